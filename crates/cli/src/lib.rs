@@ -1,0 +1,99 @@
+//! The `causeway` command: argument parsing, and what each command prints.
+
+mod check;
+mod inspect;
+mod lab;
+mod node;
+mod registrar;
+mod resize;
+mod run;
+mod site;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::Parser;
+
+/// Run an unmodified MPI job across firewalled clusters, and grow or shrink it while it runs.
+#[derive(Parser)]
+#[command(name = "causeway", version)]
+struct Arguments {
+    #[command(flatten)]
+    globals: Globals,
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// Options that every command takes.
+#[derive(clap::Args)]
+pub struct Globals {
+    /// The cluster file
+    #[arg(long, global = true, env = "CAUSEWAY_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Print one JSON value on standard output
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Globals {
+    /// The cluster file that the user named.
+    pub fn cluster_file(&self) -> anyhow::Result<&Path> {
+        self.cluster
+            .as_deref()
+            .context("no cluster file: pass --cluster FILE or set CAUSEWAY_CLUSTER")
+    }
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Run(run::Command),
+    #[command(flatten)]
+    Resize(resize::Command),
+    #[command(flatten)]
+    Inspect(inspect::Command),
+    #[command(flatten)]
+    Check(check::Command),
+    #[command(flatten)]
+    Site(site::Command),
+    #[command(flatten)]
+    Node(node::Command),
+    #[command(flatten)]
+    Registrar(registrar::Command),
+    #[command(flatten)]
+    Lab(lab::Command),
+}
+
+/// Runs the command that the process's arguments name. No thread exists yet when a command starts,
+/// so it may still change namespaces, and it builds the runtime that suits it.
+pub fn main() -> ExitCode {
+    let Arguments { globals, command } = Arguments::parse();
+    start_logging();
+    let result = match command {
+        Command::Run(command) => run::execute(command, &globals),
+        Command::Resize(command) => resize::execute(command, &globals),
+        Command::Inspect(command) => inspect::execute(command, &globals),
+        Command::Check(command) => check::execute(command, &globals),
+        Command::Site(command) => site::execute(command, &globals),
+        Command::Node(command) => node::execute(command, &globals),
+        Command::Registrar(command) => registrar::execute(command, &globals),
+        Command::Lab(command) => lab::execute(command, &globals),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("causeway: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn start_logging() {
+    let filter = tracing_subscriber::EnvFilter::builder()
+        .with_default_directive(tracing::Level::WARN.into())
+        .with_env_var("CAUSEWAY_LOG")
+        .from_env_lossy();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .init();
+}

@@ -1,0 +1,138 @@
+//! A type for each thing that has a number, so that one cannot be taken for another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $prefix:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl $name {
+            pub fn index(self) -> usize {
+                self.0 as usize
+            }
+
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, concat!($prefix, "{}"), self.0)
+            }
+        }
+    };
+}
+
+number!(
+    /// A job, unique in its cluster.
+    JobId(u32), "j"
+);
+number!(
+    /// A process's permanent identity in its job. Members are numbered as they arrive and never reused.
+    MemberId(u32), "m"
+);
+number!(
+    /// A member's position in its world, in one epoch.
+    Rank(u32), ""
+);
+number!(
+    /// The number of a rank map. A job starts at zero.
+    Epoch(u32), ""
+);
+number!(
+    /// One try at changing a job's epoch. A job's attempts count up from one.
+    AttemptId(u32), "a"
+);
+number!(
+    /// One `MPI_COMM_WORLD`: zero for the ranks that `run` starts, and a new one for each spawn.
+    WorldId(u32), "w"
+);
+number!(
+    /// One of a job's programs, in the order in which the job learnt of them.
+    ProgramId(u32), "p"
+);
+number!(
+    /// A domain, as its credentials name it.
+    DomainId(u8), "d"
+);
+
+impl DomainId {
+    pub const HOME: DomainId = DomainId(0);
+}
+
+/// What a host does, which its credentials prove.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Agent,
+    Relay,
+    Registrar,
+    /// A running `causeway` command.
+    Operator,
+}
+
+/// The address of a daemon or command: its domain, its role and a hash of its name. A host can
+/// therefore appear without asking anyone for a number, and keeps its address when it restarts.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HostId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl HostId {
+    const NAME_BITS: u32 = 54;
+
+    pub fn new(domain: DomainId, role: Role, name: &str) -> Self {
+        let hash = blake3::hash(name.as_bytes());
+        let hash = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
+        Self(
+            u64::from(domain.0) << 56
+                | (role as u64) << Self::NAME_BITS
+                | hash >> (64 - Self::NAME_BITS),
+        )
+    }
+
+    pub fn domain(self) -> DomainId {
+        DomainId((self.0 >> 56) as u8)
+    }
+
+    pub fn role(self) -> Role {
+        [Role::Agent, Role::Relay, Role::Registrar, Role::Operator]
+            [(self.0 >> Self::NAME_BITS) as usize & 3]
+    }
+}
+
+impl fmt::Debug for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{:?}/{:08x}", self.domain(), self.role(), self.0 as u32)
+    }
+}
+
+/// A machine that runs ranks, known by its agent's address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeId(pub HostId);
+
+impl NodeId {
+    pub fn new(domain: DomainId, name: &str) -> Self {
+        Self(HostId::new(domain, Role::Agent, name))
+    }
+
+    pub fn domain(self) -> DomainId {
+        self.0.domain()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_id_keeps_its_domain_and_role() {
+        for role in [Role::Agent, Role::Relay, Role::Registrar, Role::Operator] {
+            let host = HostId::new(DomainId(255), role, "east-7");
+            assert_eq!((host.domain(), host.role()), (DomainId(255), role));
+            assert_ne!(host, HostId::new(DomainId(255), role, "east-8"));
+        }
+    }
+}

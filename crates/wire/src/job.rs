@@ -1,0 +1,51 @@
+//! What the user asked to run.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::HostId;
+
+/// The part of a job that never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub name: String,
+    /// The `run` command. It takes the ranks' output, and gives their input, environment and files,
+    /// none of which belong in a replicated log.
+    pub console: HostId,
+    /// The parts of the command line, between colons.
+    pub programs: Vec<Program>,
+    pub settings: RankSettings,
+}
+
+/// One command that ranks run.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Program {
+    pub path: OsString,
+    pub arguments: Vec<OsString>,
+    pub directory: OsString,
+    /// The value of `MPI_APPNUM`.
+    pub number: u32,
+}
+
+/// The options of `run` that the library acts on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RankSettings {
+    pub elastic: bool,
+    pub sends: SendMode,
+    pub send_timeout: Option<Duration>,
+    /// Where each rank records its history.
+    pub history: Option<PathBuf>,
+}
+
+/// When a send to another domain completes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SendMode {
+    /// Once the message is in the receiver's memory.
+    #[default]
+    Confirmed,
+    /// A small one completes at once, until the link is seen to be down.
+    Buffered,
+}

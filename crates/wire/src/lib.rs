@@ -1,0 +1,37 @@
+//! What Causeway's processes say to each other: identities, epochs, job descriptions, and the
+//! conversation between a rank and its agent.
+
+pub mod codec;
+mod epoch;
+mod identity;
+mod job;
+pub mod local;
+
+pub use epoch::{Change, ChangeError, Digest, RankMap, Seat};
+pub use identity::{
+    AttemptId, DomainId, Epoch, HostId, JobId, MemberId, NodeId, ProgramId, Rank, Role, WorldId,
+};
+pub use job::{JobSpec, Program, RankSettings, SendMode};
+
+/// The version of every protocol between two Causeway processes. Peers must match exactly.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The most bytes in one frame from a rank to a rank, its delivery header included.
+pub const FRAME_BYTES_MAX: usize = 32 * 1024;
+
+/// The priority of traffic. Every queue on a path serves the lanes in this order.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub enum Lane {
+    /// Epoch traffic, heartbeats and commands.
+    Control,
+    /// Small messages and confirmations.
+    Small,
+    /// Large payloads, process images and files.
+    Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Lane; 3] = [Lane::Control, Lane::Small, Lane::Bulk];
+}

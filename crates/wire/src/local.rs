@@ -1,0 +1,185 @@
+//! The conversation between a rank and its node's agent, on a Unix stream socket.
+//!
+//! Both sides state how things stand, not what happened. A rank that finds a new agent, after a
+//! restart or a move, says hello again and loses nothing.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttemptId, Change, DomainId, Epoch, JobId, MemberId, Program, RankMap, RankSettings, WorldId,
+};
+
+/// The environment variable that holds a process's [`Ticket`], as [`Ticket::to_text`] writes it.
+pub const TICKET_VARIABLE: &str = "CAUSEWAY_TICKET";
+
+/// Tells one copy of a rank where its agent listens, and tells the agent which copy calls.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub job: JobId,
+    pub member: MemberId,
+    /// Random, and different for each copy of a moved rank.
+    pub copy: u64,
+    pub socket: String,
+}
+
+impl Ticket {
+    pub fn to_text(&self) -> String {
+        format!("{}:{}:{}:{}", self.job.0, self.member.0, self.copy, self.socket)
+    }
+
+    pub fn from_text(text: &str) -> Option<Self> {
+        let mut parts = text.splitn(4, ':');
+        Some(Self {
+            job: JobId(parts.next()?.parse().ok()?),
+            member: MemberId(parts.next()?.parse().ok()?),
+            copy: parts.next()?.parse().ok()?,
+            socket: parts.next()?.to_owned(),
+        })
+    }
+}
+
+/// Identifies a call of `MPI_Barrier` in a program's code, the same in every process that runs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallSite(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToAgent {
+    /// The first message on each connection. The state's epoch says which changes the rank lacks.
+    Hello {
+        ticket: Ticket,
+        state: RankState,
+    },
+    State(RankState),
+    /// Asks for a new world. Sent again on each new connection until it is answered.
+    Spawn(SpawnRequest),
+    /// Answers [`ToRank::Ask`], in the encoding of the crate that asked.
+    Answer {
+        question: Question,
+        answer: Vec<u8>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RankState {
+    /// The newest epoch that the rank has adopted.
+    pub epoch: Option<Epoch>,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    Running,
+    /// A joiner in its first barrier.
+    Waiting(CallSite),
+    /// Every rank of the world is in the same barrier, and this one stays until the attempt is decided.
+    Gathered(AttemptId),
+    /// In `MPI_Finalize`, with all that it sent confirmed or returned.
+    Finalizing,
+    /// A leaver whose ledgers and last messages are confirmed.
+    Drained,
+    /// In `MPI_Abort`, or after a fatal error.
+    Aborted(i32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SpawnRequest {
+    /// Counts this member's spawns, so that a repeated request starts nothing twice.
+    pub serial: u32,
+    pub parts: Vec<SpawnPart>,
+    /// What the children's library needs to find its parents.
+    pub greeting: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SpawnPart {
+    pub program: Program,
+    pub count: u32,
+    /// A domain's name. The default is the parent's.
+    pub domain: Option<String>,
+}
+
+/// What an agent can ask a rank while it runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Question {
+    /// What a move would carry, and what would stop it.
+    Survey,
+    /// Compute time, traffic and waits, for placement.
+    Profile,
+    /// What the rank waits for now, as text.
+    Waits,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToRank {
+    /// The answer to a hello. The descriptors of the node's segment come with it.
+    Welcome(Welcome),
+    /// The first epoch of a rank that has none. A joiner gets the one that admits it.
+    Map(RankMap),
+    /// The next epoch.
+    Change(Change),
+    /// Follows the changes that it speaks of.
+    Notice(Notice),
+    /// The other ranks that are attached to this node's segment, and their slots.
+    Neighbours(Vec<(MemberId, u32)>),
+    /// The domains that this node cannot reach now.
+    Cut(Vec<DomainId>),
+    /// Follows the change that seats the new world.
+    Spawned {
+        serial: u32,
+        outcome: Result<WorldId, String>,
+    },
+    Ask(Question),
+    /// Stop, and write an image to the descriptor that comes with this message.
+    Freeze(AttemptId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub settings: RankSettings,
+    /// This rank's place in the node's segment.
+    pub slot: u32,
+    pub node_name: String,
+    /// Ranks that share this node's cores, and those cores: whether spinning can pay.
+    pub ranks_on_node: u32,
+    pub cores: u32,
+    /// The value of `MPI_APPNUM`.
+    pub program_number: u32,
+    pub origin: Origin,
+}
+
+/// How a rank came into its job.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Origin {
+    /// `run` started it.
+    Founder,
+    /// `join` started it. It has no map until it is admitted, and will then have this rank and world size.
+    Joiner {
+        rank: u32,
+        size: u32,
+    },
+    Spawned {
+        greeting: Vec<u8>,
+    },
+}
+
+/// Where the epoch protocol stands, as far as a rank must know.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Notice {
+    /// A join or leave that waits for the ranks to gather.
+    pub offer: Option<Offer>,
+    /// Every attempt up to this one is decided.
+    pub decided: AttemptId,
+    /// Every leaver of the epochs up to this one has drained, or is named in a failure.
+    pub drained: Epoch,
+    /// Nobody needs this rank any more: `MPI_Finalize` may return, and a leaver may exit.
+    pub dismissed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Offer {
+    pub attempt: AttemptId,
+    pub change: Change,
+    /// Where the joiners wait. A leave takes any barrier.
+    pub site: Option<CallSite>,
+}
