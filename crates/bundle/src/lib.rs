@@ -1,1 +1,137 @@
-//! The bundle crate.
+//! Carries the MPI library inside the `causeway` binary, and substitutes it for MPICH at launch.
+
+mod program;
+
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, Permissions};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+pub use program::{ProgramError, Report, check};
+
+const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/library.so"));
+
+/// The name that conda, PyPI and Intel binaries ask for. Those with `DT_RPATH` ignore
+/// `LD_LIBRARY_PATH`, and take a preloaded library only if this is its soname.
+const SONAME: &str = "libmpi.so.12";
+
+/// Debian's name, and the one that mpi4py tries first. They are links, so the loader sees one file.
+const OTHER_NAMES: [&str; 2] = ["libmpich.so.12", "libmpi.so"];
+
+/// A hash of the library, in hexadecimal. A rank can move only between equal libraries.
+pub fn fingerprint() -> &'static str {
+    static HASH: LazyLock<String> = LazyLock::new(|| blake3::hash(LIBRARY).to_hex()[..16].into());
+    &HASH
+}
+
+/// The library, on a disk.
+#[derive(Clone, Debug)]
+pub struct Installed {
+    directory: PathBuf,
+}
+
+/// Puts the library in a subdirectory of `parent` named by its [`fingerprint`], unless it is there
+/// already. Any number of processes may do this at once, and running ranks are not disturbed.
+pub fn install(parent: &Path) -> io::Result<Installed> {
+    let directory = std::path::absolute(parent)?.join(fingerprint());
+    let explain = |error: io::Error| {
+        let cause = format!("cannot install the MPI library in {}: {error}", directory.display());
+        io::Error::new(error.kind(), cause)
+    };
+    if directory.as_os_str().as_bytes().iter().any(|byte| b" :;$".contains(byte)) {
+        let cause = "the loader cannot use a path with a space, ':', ';' or '$'; choose another";
+        return Err(explain(io::Error::new(io::ErrorKind::InvalidInput, cause)));
+    }
+    write_files(&directory).map_err(explain)?;
+    Ok(Installed { directory })
+}
+
+fn write_files(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    let library = directory.join(SONAME);
+    if !fs::read(&library).is_ok_and(|found| found == LIBRARY) {
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(LIBRARY)?;
+        file.as_file().set_permissions(Permissions::from_mode(0o755))?;
+        if library.exists() && !fs::read(&library)?.eq(LIBRARY) {
+            file.persist(&library)?;
+        } else if let Err(lost) = file.persist_noclobber(&library)
+            && lost.error.kind() != io::ErrorKind::AlreadyExists
+        {
+            return Err(lost.error);
+        }
+    }
+    for name in OTHER_NAMES {
+        match symlink(SONAME, directory.join(name)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+impl Installed {
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn library(&self) -> PathBuf {
+        self.directory.join(SONAME)
+    }
+
+    /// The variables to set on top of a program's environment, whose own values `inherited` gives,
+    /// so that the program and whatever it starts use this library.
+    pub fn environment(
+        &self,
+        inherited: impl Fn(&OsStr) -> Option<OsString>,
+    ) -> Vec<(OsString, OsString)> {
+        let join = |first: OsString, second: OsString| match (first.is_empty(), second.is_empty()) {
+            (false, false) => [first, second].join(OsStr::new(":")),
+            (true, _) => second,
+            (_, true) => first,
+        };
+        let old = |name: &str| inherited(OsStr::new(name)).unwrap_or_default();
+        vec![
+            ("LD_LIBRARY_PATH".into(), join(self.directory.clone().into(), old("LD_LIBRARY_PATH"))),
+            // The user's come first: a preloaded profiler wraps MPI calls and forwards them to us.
+            ("LD_PRELOAD".into(), join(old("LD_PRELOAD"), self.library().into())),
+        ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn a_second_install_keeps_the_file_and_repairs_a_damaged_one() {
+        let parent = tempfile::tempdir().unwrap();
+        let library = install(parent.path()).unwrap().library();
+        let inode = fs::metadata(&library).unwrap().ino();
+        let debian = install(parent.path()).unwrap().directory().join("libmpich.so.12");
+        assert_eq!(fs::metadata(debian).unwrap().ino(), inode);
+
+        fs::write(&library, "torn").unwrap();
+        install(parent.path()).unwrap();
+        assert!(fs::read(&library).unwrap() == LIBRARY);
+    }
+
+    #[test]
+    fn the_users_own_libraries_stay_in_the_environment() {
+        let installed = Installed { directory: "/state".into() };
+        let values: Vec<_> =
+            installed.environment(|_| Some("/own".into())).into_iter().map(|pair| pair.1).collect();
+        assert_eq!(values, ["/state:/own", "/own:/state/libmpi.so.12"]);
+    }
+
+    #[test]
+    fn a_path_that_the_loader_would_split_is_refused() {
+        let error = install(Path::new("/tmp/two words")).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidInput);
+    }
+}

@@ -1,0 +1,115 @@
+//! Tells from a program's file whether the library can be substituted in it.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use object::read::elf::{ElfFile64, ProgramHeader};
+use object::{Endianness, Object, ObjectSection, ObjectSymbol, elf};
+
+use crate::LIBRARY;
+
+/// Where the library names the calls that it exports only so that programs load.
+const ABSENT_SECTION: &str = "causeway_absent";
+
+/// Why a program cannot run.
+#[derive(Debug, thiserror::Error)]
+pub enum ProgramError {
+    #[error("cannot read {}: {1}", .0.display())]
+    Unreadable(PathBuf, io::Error),
+    #[error("{} was built for Open MPI; rebuild it with MPICH's mpicc or mpifort", .0.display())]
+    OpenMpi(PathBuf),
+    #[error(
+        "{} has MPI linked in statically, so Causeway's library cannot replace it; \
+         link it against the shared MPICH library", .0.display()
+    )]
+    Static(PathBuf),
+}
+
+/// What is known of a program that can start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// The MPI calls that the file itself imports. A script or an interpreter has none.
+    pub calls: BTreeSet<String>,
+    /// Those of them that fail when they are called.
+    pub missing_calls: BTreeSet<String>,
+}
+
+/// Examines the program at `path`. Scripts, and programs that do not use MPI, pass.
+pub fn check(path: &Path) -> Result<Report, ProgramError> {
+    let bytes = fs::read(path).map_err(|error| ProgramError::Unreadable(path.into(), error))?;
+    let Ok(file) = ElfFile64::<Endianness>::parse(bytes.as_slice()) else {
+        return Ok(Report::default());
+    };
+    let imports: Vec<_> = file
+        .dynamic_symbols()
+        .filter(|symbol| symbol.is_undefined())
+        .filter_map(|symbol| symbol.name().ok())
+        .collect();
+    let mentions = |text: &str| bytes.windows(text.len()).any(|window| window == text.as_bytes());
+    let mut names = file.dynamic_symbols().filter_map(|symbol| symbol.name().ok());
+    let uses_mpi = imports.iter().any(|name| call_name(name).is_some());
+    if names.any(|name| name.starts_with("ompi_"))
+        || uses_mpi && (mentions("libmpi.so.40\0") || mentions("libmpi_mpifh.so"))
+    {
+        return Err(ProgramError::OpenMpi(path.into()));
+    }
+
+    let interpreted =
+        file.elf_program_headers().iter().any(|part| part.p_type(file.endian()) == elf::PT_INTERP);
+    let mut symbols = file.symbols().filter(|symbol| symbol.is_definition());
+    // A stripped file has no symbols, but MPICH's error texts still name the call.
+    if symbols.any(|symbol| symbol.name() == Ok("PMPI_Init"))
+        || !interpreted && mentions("MPI_Init")
+    {
+        return Err(ProgramError::Static(path.into()));
+    }
+
+    let calls: BTreeSet<_> = imports.into_iter().filter_map(call_name).collect();
+    let working = working_calls();
+    let missing_calls = calls.iter().filter(|call| !working.contains(*call)).cloned().collect();
+    Ok(Report { calls, missing_calls })
+}
+
+/// The C name of the call behind a C or Fortran symbol.
+fn call_name(symbol: &str) -> Option<String> {
+    let lower = symbol.to_ascii_lowercase();
+    let (prefix, rest) = lower.strip_prefix('p').unwrap_or(&lower).split_once('_')?;
+    let constant = symbol.bytes().all(|byte| !byte.is_ascii_lowercase());
+    let rest = rest.trim_end_matches('_');
+    let rest = rest.split_once("_f08").map_or(rest, |(call, _)| call);
+    // Fortran's own library implements these alone.
+    let fortran_only = rest.ends_with("_fn") || rest.starts_with("sizeof") || rest == "f_sync_reg";
+    if !matches!(prefix, "mpi" | "mpix") || constant || fortran_only {
+        return None;
+    }
+    let (initial, rest) = rest.strip_suffix("_cptr").unwrap_or(rest).split_at_checked(1)?;
+    Some(format!("{}_{}{rest}", prefix.to_ascii_uppercase(), initial.to_ascii_uppercase()))
+}
+
+fn working_calls() -> BTreeSet<String> {
+    let library = ElfFile64::<Endianness>::parse(LIBRARY).expect("the build made an ELF file");
+    let absent = library.section_by_name(ABSENT_SECTION).and_then(|section| section.data().ok());
+    let absent = String::from_utf8_lossy(absent.unwrap_or_default());
+    let absent: BTreeSet<_> = absent.split(' ').filter_map(call_name).collect();
+    library
+        .dynamic_symbols()
+        .filter_map(|symbol| call_name(symbol.name().ok()?))
+        .filter(|call| !absent.contains(call))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_binding_of_a_call_has_the_same_name() {
+        for symbol in ["MPI_Send", "PMPI_Send", "mpi_send_", "mpi_send_f08ts_"] {
+            assert_eq!(call_name(symbol).as_deref(), Some("MPI_Send"));
+        }
+        for symbol in ["MPI_UNWEIGHTED", "printf", "mpi_comm_dup_fn_", "mpi_"] {
+            assert_eq!(call_name(symbol), None);
+        }
+    }
+}
