@@ -15,7 +15,7 @@ const ABSENT_SECTION: &str = "causeway_absent";
 /// Why a program cannot run.
 #[derive(Debug, thiserror::Error)]
 pub enum ProgramError {
-    #[error("cannot read {}: {1}", .0.display())]
+    #[error("cannot read {path}: {1}", path = .0.display())]
     Unreadable(PathBuf, io::Error),
     #[error("{} was built for Open MPI; rebuild it with MPICH's mpicc or mpifort", .0.display())]
     OpenMpi(PathBuf),
