@@ -1,0 +1,65 @@
+//! Writes one history file.
+
+use std::fs::OpenOptions;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use crate::record::{EXTENSION, HEADER};
+use crate::{Event, Record};
+
+const PENDING_BYTES_MAX: usize = 64 * 1024;
+const PENDING_NS_MAX: u64 = 100_000_000;
+
+/// Collects records in memory and appends them to a file in batches.
+///
+/// The file is open only during a write, so a process that moves carries nothing but the batch.
+/// A killed writer loses its last batch, and the checker makes no claim about what that held.
+pub struct Recorder {
+    path: PathBuf,
+    pending: Vec<u8>,
+    written_unix_ns: u64,
+}
+
+impl Recorder {
+    /// Fails if the file exists, since two writers' records would be mixed.
+    pub fn create(directory: &Path, name: &str) -> io::Result<Self> {
+        let path = std::path::absolute(directory.join(format!("{name}.{EXTENSION}")))?;
+        let created = OpenOptions::new().write(true).create_new(true).open(&path);
+        created
+            .and_then(|mut file| file.write_all(HEADER))
+            .map_err(|error| name_file(&path, error))?;
+        Ok(Self { path, pending: Vec::new(), written_unix_ns: 0 })
+    }
+
+    pub fn record(&mut self, event: Event) -> io::Result<()> {
+        let record = Record::now(event);
+        postcard::to_io(&record, &mut self.pending).map_err(io::Error::other)?;
+        let stale = record.unix_ns.abs_diff(self.written_unix_ns) > PENDING_NS_MAX;
+        if stale || self.pending.len() >= PENDING_BYTES_MAX {
+            self.written_unix_ns = record.unix_ns;
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Records an event that must survive if the writer is killed next.
+    pub fn record_now(&mut self, event: Event) -> io::Result<()> {
+        self.record(event)?;
+        self.flush()
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        if !self.pending.is_empty() {
+            let opened = OpenOptions::new().append(true).open(&self.path);
+            opened
+                .and_then(|mut file| file.write_all(&self.pending))
+                .map_err(|error| name_file(&self.path, error))?;
+            self.pending.clear();
+        }
+        Ok(())
+    }
+}
+
+fn name_file(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot write the history {}: {error}", path.display()))
+}
