@@ -1,1 +1,47 @@
-//! The placement crate.
+//! Who goes where. Pure functions from what the user asked, the cluster's nodes and the job's rank
+//! map, to seats and changes.
+//!
+//! [`Pool`] places ranks by count alone. [`Profiler`] gathers, in each rank, what it takes to do better.
+
+mod pool;
+mod profile;
+mod request;
+mod seating;
+#[cfg(test)]
+mod testing;
+
+pub use pool::{Node, Pool};
+pub use profile::{Group, Peer, Profile, Profiler, Tally};
+pub use request::{Leaver, Ranks, Relocation, Share};
+
+/// The most ranks that one request may name.
+pub const RANKS_MAX: u32 = 1 << 20;
+
+/// Why a request fits neither the cluster nor the job.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlacementError {
+    #[error("there is no domain {name:?}; the cluster has {known}")]
+    UnknownDomain { name: String, known: String },
+    #[error("domain {0} has no live node: start an agent there, and see `causeway status`")]
+    NoNodes(String),
+    #[error("domain {domain} has {have} such nodes, not {asked}")]
+    TooFewNodes { domain: String, asked: u32, have: usize },
+    #[error("say how many ranks go to {0}, as in {0}:8")]
+    NoCount(String),
+    #[error("--on places {placed} ranks, but the job has {size}")]
+    WrongTotal { placed: u64, size: u64 },
+    #[error("a job can have at most {RANKS_MAX} ranks")]
+    TooManyRanks,
+    #[error("there is no rank {rank}: the job has {size}")]
+    NoSuchRank { rank: u32, size: usize },
+    #[error("rank {0} is named twice")]
+    NamedTwice(u32),
+    #[error("the job has no rank in {0}")]
+    NoRanksIn(String),
+    #[error("the job has only {have} ranks in {domain}")]
+    TooFewRanks { domain: String, have: usize },
+    #[error("no rank would be left; use `causeway cancel` to end the job")]
+    NobodyLeft,
+    #[error("no node would be left for the job")]
+    NowhereLeft,
+}

@@ -1,0 +1,116 @@
+//! The cluster's nodes, and how a number of ranks is spread over some of them.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use causeway_wire::{DomainId, NodeId, RankMap};
+use rustc_hash::FxHashMap;
+
+use crate::PlacementError;
+
+/// A live node that can take ranks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Node {
+    pub id: NodeId,
+    pub name: String,
+    pub cores: u32,
+    /// The memory that more ranks could use.
+    pub memory_free_bytes: u64,
+}
+
+/// A cluster's domains and live nodes.
+#[derive(Clone, Debug)]
+pub struct Pool {
+    domains: Vec<(DomainId, String)>,
+    /// By domain, then by name as people count: `n2` comes before `n10`.
+    nodes: Vec<Node>,
+    positions: FxHashMap<NodeId, usize>,
+}
+
+/// How many of a job's ranks each node holds.
+pub(crate) type Loads = FxHashMap<NodeId, u32>;
+
+pub(crate) fn loads(nodes: impl IntoIterator<Item = NodeId>) -> Loads {
+    let mut loads = Loads::default();
+    nodes.into_iter().for_each(|node| *loads.entry(node).or_default() += 1);
+    loads
+}
+
+impl Pool {
+    pub fn new(
+        domains: impl IntoIterator<Item = (DomainId, String)>,
+        nodes: impl IntoIterator<Item = Node>,
+    ) -> Self {
+        let mut nodes: Vec<Node> = nodes.into_iter().collect();
+        nodes.sort_by(|a, b| {
+            (a.id.domain(), a.name.len(), &a.name).cmp(&(b.id.domain(), b.name.len(), &b.name))
+        });
+        let positions = nodes.iter().enumerate().map(|(at, node)| (node.id, at)).collect();
+        Self { domains: domains.into_iter().collect(), nodes, positions }
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.positions.get(&id).map(|&at| &self.nodes[at])
+    }
+
+    pub fn domain(&self, name: &str) -> Result<DomainId, PlacementError> {
+        let found = self.domains.iter().find(|(_, known)| known == name);
+        found.map(|(id, _)| *id).ok_or_else(|| {
+            let known: Vec<&str> = self.domains.iter().map(|(_, known)| known.as_str()).collect();
+            PlacementError::UnknownDomain { name: name.into(), known: known.join(", ") }
+        })
+    }
+
+    pub fn domain_name(&self, domain: DomainId) -> String {
+        let found = self.domains.iter().find(|(id, _)| *id == domain);
+        found.map_or_else(|| domain.to_string(), |(_, name)| name.clone())
+    }
+
+    /// A domain's nodes, of which there is at least one.
+    pub(crate) fn nodes_of(&self, domain: DomainId) -> Result<Vec<&Node>, PlacementError> {
+        let nodes: Vec<_> = self.nodes.iter().filter(|node| node.id.domain() == domain).collect();
+        if nodes.is_empty() {
+            return Err(PlacementError::NoNodes(self.domain_name(domain)));
+        }
+        Ok(nodes)
+    }
+
+    /// A node in `domain` for each of `count` new ranks, in rank order: for a spawn.
+    pub fn place(
+        &self,
+        map: &RankMap,
+        domain: DomainId,
+        count: u32,
+    ) -> Result<Vec<NodeId>, PlacementError> {
+        if count > crate::RANKS_MAX {
+            return Err(PlacementError::TooManyRanks);
+        }
+        let mut loads = loads(map.seats().iter().map(|seat| seat.node));
+        Ok(fill(&self.nodes_of(domain)?, &mut loads, count as usize))
+    }
+}
+
+/// Gives `count` ranks to `nodes` so that ranks a core end as even as they can, and adds them to
+/// `loads`. Consecutive ranks share a node. `nodes` is not empty.
+pub(crate) fn fill(nodes: &[&Node], loads: &mut Loads, count: usize) -> Vec<NodeId> {
+    // Ranks a core before one more, in fixed point: every node gets a rank before any gets two.
+    let crowding = |at: usize, load: u32| {
+        Reverse(((u64::from(load) << 20) / u64::from(nodes[at].cores.max(1)), at, load))
+    };
+    let mut emptiest: BinaryHeap<_> = (0..nodes.len())
+        .map(|at| crowding(at, loads.get(&nodes[at].id).copied().unwrap_or(0)))
+        .collect();
+    let mut chosen = Vec::with_capacity(count);
+    for _ in 0..count {
+        let Reverse((_, at, load)) = emptiest.pop().expect("there is a node to fill");
+        emptiest.push(crowding(at, load + 1));
+        loads.insert(nodes[at].id, load + 1);
+        chosen.push(at);
+    }
+    chosen.sort_unstable();
+    chosen.into_iter().map(|at| nodes[at].id).collect()
+}

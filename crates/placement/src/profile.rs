@@ -1,0 +1,164 @@
+//! What each rank counts while it runs, so that a planner can tell who waits for whom.
+//!
+//! Every counter only grows; a planner reads them twice and subtracts. Events are stamped with the
+//! rank's *work clock*, which stands still while the rank waits. Those stamps follow from the program's
+//! logic, and hardly from where it runs now, so they can predict how it would run elsewhere.
+
+use std::time::Duration;
+
+use causeway_wire::MemberId;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// The most peers and groups in a [`Profile`]; the busiest are kept.
+const PEERS_MAX: usize = 64;
+const GROUPS_MAX: usize = 32;
+
+/// A count of events, and the sum of the work clock's readings at each, in microseconds. The sum wraps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub count: u64,
+    pub stamps: u64,
+}
+
+impl Tally {
+    fn add(&mut self, stamp: u64) {
+        self.count += 1;
+        self.stamps = self.stamps.wrapping_add(stamp);
+    }
+}
+
+/// A rank's point-to-point traffic with one other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub sent: Tally,
+    pub received: Tally,
+    pub bytes_sent: u64,
+    /// Runs of receives from this peer with no send to anyone between them. Each run is one wait for
+    /// the network, however many messages it holds.
+    pub turns: u64,
+    /// Sends that the rank waited for before it did anything else. Each would cost a round trip.
+    pub blocking_sends: u64,
+}
+
+/// The collective calls on one communicator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    pub calls: u64,
+    pub bytes: u64,
+}
+
+/// A rank's answer to `Question::Profile`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The rank's own clock. Only differences mean anything.
+    pub now: Duration,
+    /// The work clock: `now`, less all the time spent waiting inside MPI.
+    pub worked: Duration,
+    /// The process's processor time. It starts again from zero after a move.
+    pub processor: Duration,
+    pub peers: Vec<(MemberId, Peer)>,
+    /// By a key that is the same on all members of the communicator, and on no other.
+    pub groups: Vec<(u64, Group)>,
+}
+
+/// The counters of one rank. `now` never goes back, also across a move.
+#[derive(Debug, Default)]
+pub struct Profiler {
+    waited: Duration,
+    waiting_since: Duration,
+    waiters: u32,
+    sends: u64,
+    /// With each peer, the value of `sends` at the last receive from it, plus one.
+    peers: FxHashMap<MemberId, (Peer, u64)>,
+    groups: FxHashMap<u64, Group>,
+}
+
+impl Profiler {
+    /// A thread starts to spin or sleep inside an MPI call.
+    pub fn wait_began(&mut self, now: Duration) {
+        if self.waiters == 0 {
+            self.waiting_since = now;
+        }
+        self.waiters += 1;
+    }
+
+    pub fn wait_ended(&mut self, now: Duration) {
+        if self.waiters == 1 {
+            self.waited += now.saturating_sub(self.waiting_since);
+        }
+        self.waiters = self.waiters.saturating_sub(1);
+    }
+
+    /// The rank posts a send. Resends do not count.
+    pub fn sent(&mut self, to: MemberId, bytes: usize, now: Duration) {
+        let stamp = self.worked(now).as_micros() as u64;
+        let (peer, _) = self.peers.entry(to).or_default();
+        peer.sent.add(stamp);
+        peer.bytes_sent += bytes as u64;
+        self.sends += 1;
+    }
+
+    /// The send just posted is one whose confirmation the rank would wait for at once.
+    pub fn send_blocks(&mut self, to: MemberId) {
+        self.peers.entry(to).or_default().0.blocking_sends += 1;
+    }
+
+    /// The program learns that a receive is complete. An earlier moment, such as the match, only makes
+    /// the pair look more tightly coupled than it is.
+    pub fn received(&mut self, from: MemberId, now: Duration) {
+        let stamp = self.worked(now).as_micros() as u64;
+        let (peer, sends) = self.peers.entry(from).or_default();
+        peer.received.add(stamp);
+        peer.turns += u64::from(*sends != self.sends + 1);
+        *sends = self.sends + 1;
+    }
+
+    /// The rank enters a collective call, to which it gives `bytes`. The call's own messages are not
+    /// counted as sends and receives, since their pattern changes with the placement.
+    pub fn collective(&mut self, communicator: u64, bytes: usize) {
+        let group = self.groups.entry(communicator).or_default();
+        group.calls += 1;
+        group.bytes += bytes as u64;
+    }
+
+    /// Drops the counters of a freed communicator.
+    pub fn forget_group(&mut self, communicator: u64) {
+        self.groups.remove(&communicator);
+    }
+
+    /// Drops the counters of a member that has left.
+    pub fn forget_peer(&mut self, member: MemberId) {
+        self.peers.remove(&member);
+    }
+
+    /// `processor` is the reading of `CLOCK_PROCESS_CPUTIME_ID`.
+    pub fn profile(&self, now: Duration, processor: Duration) -> Profile {
+        let peers = self.peers.iter().map(|(&member, &(peer, _))| (member, peer));
+        let groups = self.groups.iter().map(|(&key, &group)| (key, group));
+        Profile {
+            now,
+            worked: self.worked(now),
+            processor,
+            peers: busiest(peers, PEERS_MAX, |peer| peer.sent.count + peer.received.count),
+            groups: busiest(groups, GROUPS_MAX, |group| group.calls),
+        }
+    }
+
+    fn worked(&self, now: Duration) -> Duration {
+        (if self.waiters > 0 { self.waiting_since } else { now }).saturating_sub(self.waited)
+    }
+}
+
+/// The `count` heaviest entries, sorted by key.
+fn busiest<K: Ord + Copy, V>(
+    entries: impl Iterator<Item = (K, V)>,
+    count: usize,
+    weight: impl Fn(&V) -> u64,
+) -> Vec<(K, V)> {
+    let mut entries: Vec<_> = entries.collect();
+    entries.sort_unstable_by_key(|(key, value)| (std::cmp::Reverse(weight(value)), *key));
+    entries.truncate(count);
+    entries.sort_unstable_by_key(|(key, _)| *key);
+    entries
+}

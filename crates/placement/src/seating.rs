@@ -1,0 +1,303 @@
+//! Seats and changes that follow from the request alone, with no knowledge of the program.
+
+use std::collections::BTreeSet;
+
+use causeway_wire::{Change, DomainId, MemberId, NodeId, ProgramId, RankMap, Seat, WorldId};
+
+use crate::pool::{Loads, fill, loads};
+use crate::{Leaver, Node, PlacementError, Pool, RANKS_MAX, Ranks, Relocation, Share};
+
+const FIRST_WORLD: WorldId = WorldId(0);
+
+impl Pool {
+    /// The seats of epoch zero. `sizes` has the `-n` of each program; an empty `on` means home.
+    pub fn first_seats(&self, on: &[Share], sizes: &[u32]) -> Result<Vec<Seat>, PlacementError> {
+        let size: u64 = sizes.iter().copied().map(u64::from).sum();
+        if size > u64::from(RANKS_MAX) {
+            return Err(PlacementError::TooManyRanks);
+        }
+        let shares = match on {
+            [] => vec![(DomainId::HOME, size as u32)],
+            [Share { domain, count: None }] => vec![(self.domain(domain)?, size as u32)],
+            _ => self.counted(on)?,
+        };
+        let placed = shares.iter().map(|&(_, count)| u64::from(count)).sum();
+        if placed != size {
+            return Err(PlacementError::WrongTotal { placed, size });
+        }
+        let programs = (0..)
+            .zip(sizes)
+            .flat_map(|(program, &size)| std::iter::repeat_n(ProgramId(program), size as usize));
+        let nodes = self.fill_domains(&shares, Loads::default())?;
+        Ok(seats(MemberId(0), nodes.into_iter().zip(programs)))
+    }
+
+    /// New members, numbered from `first`, that run the program of the world's last rank.
+    pub fn join(
+        &self,
+        map: &RankMap,
+        first: MemberId,
+        shares: &[Share],
+    ) -> Result<Change, PlacementError> {
+        let shares = self.counted(shares)?;
+        let added: usize = shares.iter().map(|&(_, count)| count as usize).sum();
+        if map.seats().len() + added > RANKS_MAX as usize {
+            return Err(PlacementError::TooManyRanks);
+        }
+        let program = map.world(FIRST_WORLD).last().ok_or(PlacementError::NobodyLeft)?.program;
+        let nodes = self.fill_domains(&shares, loads(map.seats().iter().map(|seat| seat.node)))?;
+        Ok(Change::Join(seats(first, nodes.into_iter().map(|node| (node, program)))))
+    }
+
+    pub fn leave(&self, map: &RankMap, leavers: &[Leaver]) -> Result<Change, PlacementError> {
+        let world: Vec<&Seat> = map.world(FIRST_WORLD).collect();
+        let mut members = BTreeSet::new();
+        for leaver in leavers {
+            match leaver {
+                Leaver::Ranks(ranks) => {
+                    members.extend(named(&world, ranks)?.iter().map(|(_, seat)| seat.member));
+                }
+                Leaver::Domain(Share { domain: name, count }) => {
+                    let domain = self.domain(name)?;
+                    let there = world.iter().rev().filter(|seat| seat.node.domain() == domain);
+                    let there: Vec<_> = there.map(|seat| seat.member).collect();
+                    let count = count.map_or(there.len(), |count| count as usize);
+                    if there.is_empty() {
+                        return Err(PlacementError::NoRanksIn(name.clone()));
+                    }
+                    members.extend(there.get(..count).ok_or_else(|| {
+                        PlacementError::TooFewRanks { domain: name.clone(), have: there.len() }
+                    })?);
+                }
+            }
+        }
+        if members.len() == world.len() {
+            return Err(PlacementError::NobodyLeft);
+        }
+        Ok(Change::Leave(members.into_iter().collect()))
+    }
+
+    /// The moves that `causeway move` asks for. A rank that is already there stays where it is.
+    pub fn relocate(
+        &self,
+        map: &RankMap,
+        relocations: &[Relocation],
+    ) -> Result<Vec<(MemberId, NodeId)>, PlacementError> {
+        let world: Vec<&Seat> = map.world(FIRST_WORLD).collect();
+        let mut loads = loads(map.seats().iter().map(|seat| seat.node));
+        let mut seen = BTreeSet::new();
+        let mut batches = Vec::new();
+        for Relocation { ranks, target } in relocations {
+            let nodes = match self.domain(target) {
+                Ok(domain) => self.nodes_of(domain)?,
+                Err(error) => {
+                    vec![self.nodes().iter().find(|node| node.name == *target).ok_or(error)?]
+                }
+            };
+            let mut movers = Vec::new();
+            for (rank, seat) in named(&world, ranks)? {
+                if !seen.insert(rank) {
+                    return Err(PlacementError::NamedTwice(rank));
+                }
+                if nodes.iter().all(|node| node.id != seat.node) {
+                    loads.entry(seat.node).and_modify(|load| *load -= 1);
+                    movers.push(seat.member);
+                }
+            }
+            batches.push((movers, nodes));
+        }
+        let mut moves = Vec::new();
+        for (movers, nodes) in batches {
+            let targets = fill(&nodes, &mut loads, movers.len());
+            moves.extend(movers.into_iter().zip(targets));
+        }
+        Ok(moves)
+    }
+
+    /// The nodes that `grow` offers. A count asks for that many that the job does not use yet.
+    pub fn offered(&self, map: &RankMap, shares: &[Share]) -> Result<Vec<NodeId>, PlacementError> {
+        let used = loads(map.seats().iter().map(|seat| seat.node));
+        self.pick(shares, |nodes| nodes.retain(|node| !used.contains_key(&node.id)))
+    }
+
+    /// The nodes that `shrink` releases. A count asks for the last that many that the job uses.
+    pub fn released(&self, map: &RankMap, shares: &[Share]) -> Result<Vec<NodeId>, PlacementError> {
+        let used = loads(map.seats().iter().map(|seat| seat.node));
+        self.pick(shares, |nodes| {
+            nodes.retain(|node| used.contains_key(&node.id));
+            nodes.reverse();
+        })
+    }
+
+    /// The nodes that the job may use after a resize: those that it uses now and those offered,
+    /// less those released. A release also opens the whole of home to it.
+    pub fn usable(&self, map: &RankMap, offered: &[NodeId], released: &[NodeId]) -> Vec<&Node> {
+        let held = loads(map.seats().iter().map(|seat| seat.node).chain(offered.iter().copied()));
+        let released: BTreeSet<_> = released.iter().collect();
+        let open = |node: &Node| {
+            held.contains_key(&node.id)
+                || !released.is_empty() && node.id.domain() == DomainId::HOME
+        };
+        self.nodes().iter().filter(|node| open(node) && !released.contains(&node.id)).collect()
+    }
+
+    /// Moves that leave all ranks in even blocks over the job's nodes and those offered.
+    pub fn spread(
+        &self,
+        map: &RankMap,
+        offered: &[NodeId],
+    ) -> Result<Vec<(MemberId, NodeId)>, PlacementError> {
+        let nodes = self.usable(map, offered, &[]);
+        if nodes.is_empty() {
+            return Err(PlacementError::NowhereLeft);
+        }
+        let targets = fill(&nodes, &mut Loads::default(), map.seats().len());
+        let moves = map.seats().iter().zip(targets).filter(|(seat, target)| seat.node != *target);
+        Ok(moves.map(|(seat, target)| (seat.member, target)).collect())
+    }
+
+    /// Moves that empty `released`, and disturb no other rank. A rank stays in its domain if the job
+    /// keeps nodes there, or else goes home, or else to whatever is left.
+    pub fn evacuate(
+        &self,
+        map: &RankMap,
+        released: &[NodeId],
+    ) -> Result<Vec<(MemberId, NodeId)>, PlacementError> {
+        let usable = self.usable(map, &[], released);
+        let within = |domain| -> Vec<&Node> {
+            usable.iter().copied().filter(|node| node.id.domain() == domain).collect()
+        };
+        let released: BTreeSet<_> = released.iter().collect();
+        let domains: BTreeSet<_> = released.iter().map(|node| node.domain()).collect();
+        let mut loads = loads(map.seats().iter().map(|seat| seat.node));
+        let mut moves = Vec::new();
+        for domain in domains {
+            let choices = [within(domain), within(DomainId::HOME), usable.clone()];
+            let nodes = choices.iter().find(|nodes| !nodes.is_empty());
+            let movers: Vec<_> = (map.seats().iter())
+                .filter(|seat| seat.node.domain() == domain && released.contains(&seat.node))
+                .map(|seat| seat.member)
+                .collect();
+            let targets = fill(nodes.ok_or(PlacementError::NowhereLeft)?, &mut loads, movers.len());
+            moves.extend(movers.into_iter().zip(targets));
+        }
+        Ok(moves)
+    }
+
+    /// All of each share's domain, or the first so many of the nodes that `eligible` leaves.
+    fn pick(
+        &self,
+        shares: &[Share],
+        eligible: impl Fn(&mut Vec<&Node>),
+    ) -> Result<Vec<NodeId>, PlacementError> {
+        let mut picked = BTreeSet::new();
+        for Share { domain, count } in shares {
+            let mut nodes = self.nodes_of(self.domain(domain)?)?;
+            if let &Some(asked) = count {
+                eligible(&mut nodes);
+                nodes.retain(|node| !picked.contains(&node.id));
+                if nodes.len() < asked as usize {
+                    let (domain, have) = (domain.clone(), nodes.len());
+                    return Err(PlacementError::TooFewNodes { domain, asked, have });
+                }
+                nodes.truncate(asked as usize);
+            }
+            picked.extend(nodes.iter().map(|node| node.id));
+        }
+        Ok(self.nodes().iter().map(|node| node.id).filter(|id| picked.contains(id)).collect())
+    }
+
+    fn counted(&self, shares: &[Share]) -> Result<Vec<(DomainId, u32)>, PlacementError> {
+        let counted = |Share { domain, count }: &Share| {
+            Ok((
+                self.domain(domain)?,
+                count.ok_or_else(|| PlacementError::NoCount(domain.clone()))?,
+            ))
+        };
+        shares.iter().map(counted).collect()
+    }
+
+    fn fill_domains(
+        &self,
+        shares: &[(DomainId, u32)],
+        mut loads: Loads,
+    ) -> Result<Vec<NodeId>, PlacementError> {
+        let mut nodes = Vec::new();
+        for &(domain, count) in shares {
+            nodes.extend(fill(&self.nodes_of(domain)?, &mut loads, count as usize));
+        }
+        Ok(nodes)
+    }
+}
+
+fn seats(first: MemberId, places: impl Iterator<Item = (NodeId, ProgramId)>) -> Vec<Seat> {
+    let seat = |(member, (node, program))| Seat {
+        member: MemberId(member),
+        node,
+        world: FIRST_WORLD,
+        program,
+    };
+    (first.0..).zip(places).map(seat).collect()
+}
+
+fn named<'a>(world: &[&'a Seat], ranks: &Ranks) -> Result<Vec<(u32, &'a Seat)>, PlacementError> {
+    let seat = |rank| match world.get(rank as usize) {
+        Some(&seat) => Ok((rank, seat)),
+        None => Err(PlacementError::NoSuchRank { rank, size: world.len() }),
+    };
+    ranks.iter().map(seat).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{layout, pool, start, words};
+
+    #[test]
+    fn each_domain_spreads_its_ranks_in_even_blocks() {
+        let pool = pool(&[2, 11, 1], 1);
+        let map = start(&pool, "home:5 east:3", 8);
+        assert_eq!(layout(&pool, &map), "home-0 0-2, home-1 3-4, east-0 5, east-1 6, east-2 7");
+        let error = pool.first_seats(&words("home:5"), &[4, 4]).unwrap_err();
+        assert_eq!(error, PlacementError::WrongTotal { placed: 5, size: 8 });
+    }
+
+    #[test]
+    fn a_burst_and_its_release_end_where_they_began() {
+        let pool = pool(&[2, 2, 2], 1);
+        let first = start(&pool, "home", 12);
+        let offered = pool.offered(&first, &words("east west")).unwrap();
+        let burst = first.apply(&Change::Move(pool.spread(&first, &offered).unwrap())).unwrap();
+        assert_eq!(
+            layout(&pool, &burst),
+            "home-0 0-1, home-1 2-3, east-0 4-5, east-1 6-7, west-0 8-9, west-1 10-11"
+        );
+        let released = pool.released(&burst, &words("east west:1")).unwrap();
+        let back = burst.apply(&Change::Move(pool.evacuate(&burst, &released).unwrap())).unwrap();
+        assert_eq!(layout(&pool, &back), "home-0 0-1,4-5, home-1 2-3,6-7, west-0 8-11");
+    }
+
+    #[test]
+    fn joiners_fill_the_emptiest_nodes_and_leavers_go_from_the_end() {
+        let pool = pool(&[1, 2], 1);
+        let first = start(&pool, "home:1 east:1", 2);
+        let grown =
+            first.apply(&pool.join(&first, MemberId(5), &words("east:3")).unwrap()).unwrap();
+        assert_eq!(layout(&pool, &grown), "home-0 0, east-0 1-2, east-1 3-4");
+        let leave = pool.leave(&grown, &words("east:1 0")).unwrap();
+        assert_eq!(leave, Change::Leave(vec![MemberId(0), MemberId(7)]));
+        assert_eq!(pool.leave(&grown, &words("east home")), Err(PlacementError::NobodyLeft));
+    }
+
+    #[test]
+    fn a_move_names_each_rank_once_and_skips_those_already_there() {
+        let pool = pool(&[2, 2], 1);
+        let map = start(&pool, "home:3 east:1", 4);
+        let moves = pool.relocate(&map, &words("2-3:east 0:home-1")).unwrap();
+        let moved = map.apply(&Change::Move(moves)).unwrap();
+        assert_eq!(layout(&pool, &moved), "home-0 1, home-1 0, east-0 3, east-1 2");
+        let error = |text| pool.relocate(&map, &words(text)).unwrap_err();
+        assert_eq!(error("1:east 0-1:home"), PlacementError::NamedTwice(1));
+        assert_eq!(error("0-4000000000:east"), PlacementError::NoSuchRank { rank: 4, size: 4 });
+    }
+}
