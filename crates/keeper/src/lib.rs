@@ -1,1 +1,20 @@
-//! The keeper crate.
+//! The keeper: a small parent process for each rank, so that an agent can die and come back.
+//!
+//! A keeper holds what a crash would otherwise lose: the rank's exit status, the output that the
+//! console has not confirmed, and a tag in which the agent notes what it knows of the rank. It
+//! listens on a socket in the agent's state directory, so a new agent finds every keeper by listing it.
+
+mod child;
+mod handle;
+mod pipes;
+mod process;
+mod protocol;
+
+pub use handle::{Keeper, Report};
+pub use process::keep;
+pub use protocol::{
+    Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,
+};
+
+/// The descriptor under which a kept process finds the one that [`Keeper::start`] was given.
+pub const EXTRA_DESCRIPTOR: i32 = 3;

@@ -4,6 +4,7 @@
 pub mod codec;
 mod epoch;
 mod identity;
+pub mod inquiry;
 mod job;
 pub mod local;
 

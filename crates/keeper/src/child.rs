@@ -1,0 +1,125 @@
+//! Starting the kept process, and ending it with all that it started.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::{Pid, PidfdFlags, Signal, WaitOptions, WaitStatus};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+
+use crate::EXTRA_DESCRIPTOR;
+use crate::protocol::{Ending, Launch};
+
+pub struct Child {
+    pub pid: Pid,
+    /// Readable once the process has ended.
+    pub ended: OwnedFd,
+}
+
+impl Child {
+    pub fn start(
+        launch: &Launch,
+        stdio: [OwnedFd; 3],
+        extra: Option<OwnedFd>,
+    ) -> Result<Self, String> {
+        if let Some(pid) = launch.namespaces_of {
+            enter_namespaces(pid)
+                .map_err(|error| format!("cannot reach the job's files: {error}"))?;
+        }
+        let directory = Path::new(&launch.directory);
+        std::env::set_current_dir(directory).map_err(|error| {
+            format!("cannot enter the directory {}: {error}", directory.display())
+        })?;
+        let child = Self::spawn(launch, stdio, extra)
+            .map_err(|error| format!("cannot run {}: {error}", launch.program.display()));
+        // The keeper must not keep the job's directory busy.
+        let _ = std::env::set_current_dir("/");
+        child
+    }
+
+    #[allow(unsafe_code)]
+    fn spawn(
+        launch: &Launch,
+        [input, output, error]: [OwnedFd; 3],
+        extra: Option<OwnedFd>,
+    ) -> io::Result<Self> {
+        launch.limits.apply()?;
+        rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+        let mut command = Command::new(&launch.program);
+        command.args(&launch.arguments).env_clear().envs(launch.environment.iter().cloned());
+        command.stdin(input).stdout(output).stderr(error).process_group(0);
+        let extra_number = extra.as_ref().map(AsRawFd::as_raw_fd);
+        // SAFETY: the keeper has one thread, and the closure makes only system calls. The descriptor
+        // that it overwrites is one that the keeper opened for itself, before any that `spawn` uses.
+        unsafe {
+            command.pre_exec(move || {
+                rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+                // A shell leaves some signals ignored, and may leak descriptors that would stop a move.
+                for signal in 1..libc::SIGSYS {
+                    libc::signal(signal, libc::SIG_DFL);
+                }
+                libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
+                if let Some(number) = extra_number
+                    && (libc::dup2(number, EXTRA_DESCRIPTOR) < 0
+                        || libc::fcntl(EXTRA_DESCRIPTOR, libc::F_SETFD, 0) < 0)
+                {
+                    return Err(io::Error::last_os_error());
+                }
+                Ok(())
+            });
+        }
+        let pid = Pid::from_child(&command.spawn()?);
+        Ok(Self { pid, ended: rustix::process::pidfd_open(pid, PidfdFlags::empty())? })
+    }
+
+    /// Collects the status of a process that has ended.
+    pub fn reap(self) -> io::Result<Ending> {
+        let (_, status) = rustix::process::waitpid(Some(self.pid), WaitOptions::empty())?
+            .expect("a blocking wait");
+        Ok(ending(status))
+    }
+}
+
+fn ending(status: WaitStatus) -> Ending {
+    match status.terminating_signal() {
+        Some(signal) => Ending::Signalled(signal),
+        None => Ending::Exited(status.exit_status().unwrap_or_default()),
+    }
+}
+
+fn enter_namespaces(pid: u32) -> io::Result<()> {
+    let open = |name| File::open(format!("/proc/{pid}/ns/{name}"));
+    let (user, mount) = (open("user")?, open("mnt")?);
+    move_into_link_name_space(user.as_fd(), Some(LinkNameSpaceType::User))?;
+    Ok(move_into_link_name_space(mount.as_fd(), Some(LinkNameSpaceType::Mount))?)
+}
+
+/// Kills every descendant. The keeper is a subreaper, so each orphan becomes its child in turn.
+pub fn kill_descendants() {
+    loop {
+        let children = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
+        let children: Vec<_> = children
+            .split_whitespace()
+            .filter_map(|pid| Pid::from_raw(pid.parse().ok()?))
+            .collect();
+        if children.is_empty() {
+            return;
+        }
+        for &pid in &children {
+            let _ = rustix::process::kill_process(pid, Signal::KILL);
+        }
+        for &pid in &children {
+            let _ = rustix::process::waitpid(Some(pid), WaitOptions::empty());
+        }
+    }
+}
+
+/// Sends any signal, the real-time ones included, to a process, or to a group if `target` is negative.
+#[allow(unsafe_code)]
+pub fn send_signal(target: i32, signal: i32) {
+    // SAFETY: `kill` touches no memory. The target is a child that has not been reaped, so its id is still its own.
+    unsafe { libc::kill(target, signal) };
+}

@@ -1,0 +1,159 @@
+//! The keeper's ends of a process's standard streams.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::OwnedFd;
+
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use rustix::pipe::{PipeFlags, pipe_with};
+
+use crate::protocol::{Channel, Chunk, Input};
+
+/// Past this much unconfirmed output the keeper stops reading, and the process blocks in `write`.
+const OUTPUT_BYTES_MAX: usize = 1 << 20;
+const CHUNK_BYTES_MAX: usize = 64 << 10;
+
+/// Output that is kept until the console confirms it.
+#[derive(Default)]
+pub struct Outputs {
+    pipes: Vec<(Channel, OwnedFd)>,
+    kept: VecDeque<Chunk>,
+    kept_bytes: usize,
+    next: u64,
+}
+
+impl Outputs {
+    /// Returns the end that the process writes to.
+    pub fn open(&mut self, channel: Channel) -> io::Result<OwnedFd> {
+        let (ours, theirs) = pipe_with(PipeFlags::CLOEXEC)?;
+        rustix::fs::fcntl_setfl(&ours, OFlags::NONBLOCK)?;
+        self.pipes.push((channel, ours));
+        Ok(theirs)
+    }
+
+    /// The pipes worth waiting for.
+    pub fn readable(&self) -> impl Iterator<Item = &OwnedFd> {
+        self.pipes.iter().map(|(_, pipe)| pipe).filter(|_| self.kept_bytes < OUTPUT_BYTES_MAX)
+    }
+
+    /// Reads what waits in the pipes, as far as there is room, and returns the new chunks.
+    pub fn read(&mut self) -> impl Iterator<Item = &Chunk> {
+        let known = self.kept.len();
+        self.pipes.retain(|(channel, pipe)| {
+            while self.kept_bytes < OUTPUT_BYTES_MAX {
+                let mut bytes = Vec::with_capacity(CHUNK_BYTES_MAX);
+                match rustix::io::read(pipe, rustix::buffer::spare_capacity(&mut bytes)) {
+                    Err(Errno::AGAIN) => break,
+                    Ok(0) | Err(_) => return false,
+                    Ok(_) => bytes.shrink_to_fit(),
+                }
+                self.kept_bytes += bytes.len();
+                self.kept.push_back(Chunk { number: self.next, channel: *channel, bytes });
+                self.next += 1;
+            }
+            true
+        });
+        self.kept.range(known..)
+    }
+
+    pub fn confirm(&mut self, before: u64) {
+        while let Some(chunk) = self.kept.pop_front_if(|chunk| chunk.number < before) {
+            self.kept_bytes -= chunk.bytes.len();
+        }
+    }
+
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &Chunk> {
+        self.kept.iter()
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.kept.is_empty()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.pipes.is_empty()
+    }
+}
+
+/// Standard input, fetched piece by piece so that it can go on elsewhere at an exact offset.
+pub struct InputPipe {
+    writer: Option<OwnedFd>,
+    /// Only to count what the process has not read.
+    reader: OwnedFd,
+    /// The offset of the first byte that is not yet in the pipe.
+    offset: Option<u64>,
+    waiting: Vec<u8>,
+}
+
+impl InputPipe {
+    /// Also returns the end that the process reads.
+    pub fn open() -> io::Result<(Self, OwnedFd)> {
+        let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
+        rustix::fs::fcntl_setfl(&writer, OFlags::NONBLOCK)?;
+        let theirs = reader.try_clone()?;
+        Ok((Self { writer: Some(writer), reader, offset: None, waiting: Vec::new() }, theirs))
+    }
+
+    pub fn start_at(&mut self, offset: u64) {
+        self.offset.get_or_insert(offset);
+    }
+
+    pub fn wanted(&self) -> Option<u64> {
+        self.offset.filter(|_| self.writer.is_some() && self.waiting.is_empty())
+    }
+
+    pub fn accept(&mut self, input: Input) {
+        if self.wanted() == Some(input.offset) {
+            self.writer.take_if(|_| input.bytes.is_empty());
+            self.waiting = input.bytes;
+        }
+    }
+
+    pub fn writable(&self) -> Option<&OwnedFd> {
+        self.writer.as_ref().filter(|_| !self.waiting.is_empty())
+    }
+
+    pub fn write(&mut self) {
+        if let Some(Ok(written)) =
+            self.writable().map(|pipe| rustix::io::write(pipe, &self.waiting))
+        {
+            self.waiting.drain(..written);
+            self.offset = self.offset.map(|offset| offset + written as u64);
+        }
+    }
+
+    /// How much the process has read. Exact only while it is stopped.
+    pub fn consumed(&self) -> io::Result<u64> {
+        Ok(self.offset.unwrap_or(0) - rustix::io::ioctl_fionread(&self.reader)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn input_that_was_not_read_does_not_count_as_consumed() {
+        let (mut input, theirs) = InputPipe::open().unwrap();
+        input.start_at(100);
+        input.accept(Input { offset: 100, bytes: b"abcdef".to_vec() });
+        input.write();
+        input.accept(Input { offset: 100, bytes: b"repeat".to_vec() });
+        rustix::io::read(&theirs, &mut [0; 2]).unwrap();
+        assert_eq!((input.consumed().unwrap(), input.wanted()), (102, Some(106)));
+    }
+
+    #[test]
+    fn output_is_kept_until_it_is_confirmed() {
+        let mut outputs = Outputs::default();
+        let theirs = outputs.open(Channel::Error).unwrap();
+        for text in [b"one", b"two"] {
+            rustix::io::write(&theirs, text).unwrap();
+            assert_eq!(outputs.read().count(), 1);
+        }
+        outputs.confirm(1);
+        let kept: Vec<_> = outputs.unconfirmed().collect();
+        assert_eq!(kept, [&Chunk { number: 1, channel: Channel::Error, bytes: b"two".to_vec() }]);
+    }
+}

@@ -1,0 +1,254 @@
+//! The keeper process's loop.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::time::{Duration, Instant};
+
+use causeway_wire::codec;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::child::{self, Child};
+use crate::pipes::{InputPipe, Outputs};
+use crate::protocol::{Channel, Ending, FromKeeper, Launch, ToKeeper};
+
+/// With no agent for this long, the job has given the node up, and nobody else would end the rank.
+const ORPHAN_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// How long the children of an ended process, such as a `tee`, may go on writing.
+const LINGER_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Runs a keeper. Standard input is its listening socket, and standard output the descriptor to pass on, if any.
+pub fn keep(passes_descriptor: bool) -> io::Result<()> {
+    rustix::process::setsid()?;
+    let listener = UnixListener::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let extra = passes_descriptor.then(|| io::stdout().as_fd().try_clone_to_owned()).transpose()?;
+    rustix::stdio::dup2_stdout(File::create("/dev/null")?)?;
+    let (mut agent, _) = listener.accept()?;
+    let ToKeeper::Launch(launch) = codec::read(&mut agent)? else {
+        return Err(io::Error::other("a keeper's first message must be a launch"));
+    };
+    let mut keeper = Keeper::launch(listener, launch, extra)?;
+    keeper.greet(agent);
+    let result = keeper.run();
+    child::kill_descendants();
+    result
+}
+
+struct Keeper {
+    listener: UnixListener,
+    agent: Option<UnixStream>,
+    received: Vec<u8>,
+    orphan_since: Option<Instant>,
+    tag: Vec<u8>,
+    child: Option<Child>,
+    ending: Option<Ending>,
+    linger_until: Option<Instant>,
+    outputs: Outputs,
+    input: Option<InputPipe>,
+    flushes_due: u32,
+    told: Told,
+}
+
+/// What the present agent has heard.
+#[derive(Default)]
+struct Told {
+    ending: bool,
+    finished: bool,
+    input_wanted: Option<u64>,
+}
+
+impl Keeper {
+    fn launch(listener: UnixListener, launch: Launch, extra: Option<OwnedFd>) -> io::Result<Self> {
+        let mut outputs = Outputs::default();
+        let (input, their_input) = match launch.reads_input {
+            true => InputPipe::open().map(|(ours, theirs)| (Some(ours), theirs))?,
+            false => (None, File::open("/dev/null")?.into()),
+        };
+        let stdio = [their_input, outputs.open(Channel::Output)?, outputs.open(Channel::Error)?];
+        let (child, ending) = match Child::start(&launch, stdio, extra) {
+            Ok(child) => (Some(child), None),
+            Err(cause) => (None, Some(Ending::NotStarted(cause))),
+        };
+        Ok(Self {
+            listener,
+            agent: None,
+            received: Vec::new(),
+            orphan_since: None,
+            tag: launch.tag,
+            child,
+            ending,
+            linger_until: None,
+            outputs,
+            input,
+            flushes_due: 0,
+            told: Told::default(),
+        })
+    }
+
+    fn run(&mut self) -> io::Result<()> {
+        loop {
+            self.pump()?;
+            if self.orphan_since.is_some_and(|since| since.elapsed() > ORPHAN_TIME_MAX) {
+                return Ok(());
+            }
+            let [connecting, speaking, ended] = self.wait()?;
+            if ended {
+                self.reap()?;
+            }
+            if speaking {
+                self.receive();
+                while let Some(message) = codec::take(&mut self.received)? {
+                    if message == ToKeeper::Quit {
+                        return Ok(());
+                    }
+                    self.obey(message)?;
+                }
+            }
+            if connecting {
+                let (agent, _) = self.listener.accept()?;
+                self.greet(agent);
+            }
+        }
+    }
+
+    /// Sleeps until there is work. Says whether it is a new agent, a message, or the process's end.
+    fn wait(&self) -> io::Result<[bool; 3]> {
+        let watched = [
+            Some(self.listener.as_fd()),
+            self.agent.as_ref().map(AsFd::as_fd),
+            self.child.as_ref().map(|child| child.ended.as_fd()),
+        ];
+        let readable =
+            watched.into_iter().flatten().chain(self.outputs.readable().map(AsFd::as_fd));
+        let mut polled: Vec<_> =
+            readable.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+        polled.extend(
+            self.input
+                .as_ref()
+                .and_then(InputPipe::writable)
+                .map(|fd| PollFd::new(fd, PollFlags::OUT)),
+        );
+        let has_deadline = self.orphan_since.or(self.linger_until).is_some();
+        match poll(
+            &mut polled,
+            has_deadline.then_some(&Timespec { tv_sec: 0, tv_nsec: 250_000_000 }),
+        ) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let mut ready = polled.iter().map(|fd| !fd.revents().is_empty());
+        Ok(watched.map(|fd| fd.is_some() && ready.next() == Some(true)))
+    }
+
+    fn greet(&mut self, agent: UnixStream) {
+        self.agent = Some(agent);
+        self.orphan_since = None;
+        self.received.clear();
+        self.told = Told::default();
+        self.flushes_due = 0;
+        let pid = self.child.as_ref().map(|child| child.pid.as_raw_pid() as u32);
+        self.tell(&FromKeeper::Hello { tag: self.tag.clone(), pid });
+        self.repeat();
+    }
+
+    fn repeat(&mut self) {
+        self.told.input_wanted = None;
+        for chunk in self.outputs.unconfirmed().cloned().collect::<Vec<_>>() {
+            self.tell(&FromKeeper::Output(chunk));
+        }
+    }
+
+    fn receive(&mut self) {
+        let mut buffer = [0; 16 << 10];
+        match self.agent.as_mut().map(|agent| agent.read(&mut buffer)) {
+            Some(Ok(length @ 1..)) => self.received.extend(&buffer[..length]),
+            _ => {
+                self.agent = None;
+                self.orphan_since = Some(Instant::now());
+            }
+        }
+    }
+
+    /// A failed write needs no handling: the next read sees that the agent is gone.
+    fn tell(&mut self, message: &FromKeeper) {
+        if let Some(agent) = &mut self.agent {
+            let _ = agent.write_all(&codec::frame(message));
+        }
+    }
+
+    fn obey(&mut self, message: ToKeeper) -> io::Result<()> {
+        let pid = self.child.as_ref().map(|child| child.pid.as_raw_pid());
+        match message {
+            ToKeeper::Tag(tag) => self.tag = tag,
+            ToKeeper::Signal(signal) => {
+                pid.into_iter().for_each(|pid| child::send_signal(pid, signal))
+            }
+            ToKeeper::SignalGroup(signal) => {
+                pid.into_iter().for_each(|pid| child::send_signal(-pid, signal))
+            }
+            ToKeeper::Kill => {
+                pid.into_iter().for_each(|pid| child::send_signal(pid, libc::SIGKILL));
+                self.reap()?;
+                child::kill_descendants();
+            }
+            ToKeeper::Taken(before) => self.outputs.confirm(before),
+            ToKeeper::Repeat => self.repeat(),
+            ToKeeper::InputFrom(offset) => {
+                self.input.iter_mut().for_each(|input| input.start_at(offset))
+            }
+            ToKeeper::Input(piece) => {
+                self.input.iter_mut().for_each(|input| input.accept(piece.clone()))
+            }
+            ToKeeper::Flush => self.flushes_due += 1,
+            ToKeeper::Launch(_) | ToKeeper::Quit => {}
+        }
+        Ok(())
+    }
+
+    fn reap(&mut self) -> io::Result<()> {
+        if let Some(child) = self.child.take() {
+            self.ending = Some(child.reap()?);
+            self.linger_until = Some(Instant::now() + LINGER_TIME_MAX);
+        }
+        Ok(())
+    }
+
+    /// Moves bytes through the pipes, and tells the agent what is new.
+    fn pump(&mut self) -> io::Result<()> {
+        let mut news: Vec<_> = self.outputs.read().cloned().map(FromKeeper::Output).collect();
+        if let Some(input) = &mut self.input {
+            input.write();
+            if let Some(offset) =
+                input.wanted().filter(|&offset| self.told.input_wanted != Some(offset))
+            {
+                self.told.input_wanted = Some(offset);
+                news.push(FromKeeper::InputWanted(offset));
+            }
+        }
+        if self
+            .linger_until
+            .take_if(|until| self.outputs.is_closed() || *until < Instant::now())
+            .is_some()
+        {
+            child::kill_descendants();
+        }
+        if let Some(ending) = self.ending.as_ref().filter(|_| !self.told.ending) {
+            self.told.ending = true;
+            news.push(FromKeeper::Ended(ending.clone()));
+        }
+        if self.outputs.is_confirmed() {
+            for _ in 0..std::mem::take(&mut self.flushes_due) {
+                let input_offset = self.input.as_ref().map_or(Ok(0), InputPipe::consumed)?;
+                news.push(FromKeeper::Flushed { input_offset });
+            }
+            if self.ending.is_some() && self.outputs.is_closed() && !self.told.finished {
+                self.told.finished = true;
+                news.push(FromKeeper::Finished);
+            }
+        }
+        news.iter().for_each(|message| self.tell(message));
+        Ok(())
+    }
+}

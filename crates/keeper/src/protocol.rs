@@ -1,0 +1,140 @@
+//! What an agent and a keeper say to each other.
+
+use std::ffi::OsString;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+
+/// The most input that a keeper has been given and its process has not read: one piece, and a full pipe.
+pub const INPUT_BYTES_IN_FLIGHT_MAX: usize = 2 << 20;
+
+/// A process to start.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Launch {
+    pub program: OsString,
+    pub arguments: Vec<OsString>,
+    pub environment: Vec<(OsString, OsString)>,
+    pub directory: OsString,
+    pub limits: Limits,
+    /// A process whose user and mount namespaces to enter.
+    pub namespaces_of: Option<u32>,
+    /// Whether standard input is a pipe. Otherwise it is empty.
+    pub reads_input: bool,
+    pub tag: Vec<u8>,
+}
+
+/// The resource limits and file mode mask that a rank takes over from the `run` command.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Limits {
+    soft: Vec<Option<u64>>,
+    mask: Option<u32>,
+}
+
+impl Limits {
+    const RESOURCES: [Resource; 8] = [
+        Resource::Stack,
+        Resource::Core,
+        Resource::Nofile,
+        Resource::Memlock,
+        Resource::Fsize,
+        Resource::Cpu,
+        Resource::As,
+        Resource::Data,
+    ];
+
+    /// This process's own. Call it before other threads create files: reading the mask sets it briefly.
+    pub fn current() -> Self {
+        let mask = rustix::process::umask(rustix::fs::Mode::empty());
+        rustix::process::umask(mask);
+        Self {
+            soft: Self::RESOURCES.map(|resource| getrlimit(resource).current).to_vec(),
+            mask: Some(mask.bits()),
+        }
+    }
+
+    /// Adopts them, as far as this host's hard limits allow.
+    pub(crate) fn apply(&self) -> std::io::Result<()> {
+        for (resource, &soft) in Self::RESOURCES.into_iter().zip(&self.soft) {
+            let maximum = getrlimit(resource).maximum;
+            setrlimit(
+                resource,
+                Rlimit { current: soft.into_iter().chain(maximum).min(), maximum },
+            )?;
+        }
+        if let Some(mask) = self.mask {
+            rustix::process::umask(rustix::fs::Mode::from_bits_truncate(mask));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Channel {
+    Output,
+    Error,
+}
+
+/// A piece of a process's output. Pieces count from zero, over both channels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub number: u64,
+    pub channel: Channel,
+    pub bytes: Vec<u8>,
+}
+
+/// A piece of standard input. An empty one is the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Input {
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Exited(i32),
+    Signalled(i32),
+    NotStarted(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToKeeper {
+    /// The first message to a new keeper.
+    Launch(Launch),
+    Tag(Vec<u8>),
+    /// Signals the process that was launched.
+    Signal(i32),
+    /// Signals its whole process group, as a terminal would.
+    SignalGroup(i32),
+    /// Kills it and all its descendants. Their output is still delivered.
+    Kill,
+    /// The console has all output before this chunk.
+    Taken(u64),
+    /// The way to the console is new: say again all that it has not answered.
+    Repeat,
+    /// Standard input goes on at this offset. No input is asked for until this is known.
+    InputFrom(u64),
+    Input(Input),
+    /// Answer with [`FromKeeper::Flushed`] once the console has all that was written so far.
+    Flush,
+    /// Kills whatever still runs, drops its output, and ends the keeper.
+    Quit,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromKeeper {
+    /// The first message on each connection.
+    Hello {
+        tag: Vec<u8>,
+        pid: Option<u32>,
+    },
+    Output(Chunk),
+    InputWanted(u64),
+    /// Says how much standard input the process has read.
+    Flushed {
+        input_offset: u64,
+    },
+    /// The launched process has ended. Output may follow.
+    Ended(Ending),
+    /// No descendant is left, and the console has all output.
+    Finished,
+}

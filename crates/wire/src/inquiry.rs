@@ -1,0 +1,18 @@
+//! How a command puts a question to all of a job's ranks on one node.
+
+use serde::{Deserialize, Serialize};
+
+use crate::local::Question;
+use crate::{JobId, MemberId};
+
+/// The agent's service. A stream carries one [`Inquiry`] and then one [`Answers`]. Only operators may ask.
+pub const SERVICE: &str = "inquiry";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub job: JobId,
+    pub question: Question,
+}
+
+/// A rank that is stopped, or has not called `MPI_Init`, is missing.
+pub type Answers = Vec<(MemberId, Vec<u8>)>;
