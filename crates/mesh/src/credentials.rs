@@ -1,0 +1,174 @@
+//! Certificates. One authority signs one certificate for each role in each domain, and the
+//! certificate's only name says which: `relay.d2.g1.causeway`.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use causeway_wire::{DomainId, Role};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use crate::cluster::{Cluster, Domain};
+
+/// The name that every certificate also has. TLS checks this one; we check the grant afterwards.
+pub const SERVER_NAME: &str = "causeway";
+const AUTHORITY_FILE: &str = "authority.key";
+const ROLES: [Role; 4] = [Role::Agent, Role::Relay, Role::Registrar, Role::Operator];
+
+/// What a certificate entitles its holder to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    pub domain: DomainId,
+    pub role: Role,
+    pub generation: u32,
+}
+
+impl Grant {
+    fn name(self) -> String {
+        format!("{}.d{}.g{}.{SERVER_NAME}", role_name(self.role), self.domain.0, self.generation)
+    }
+
+    fn parse(name: &str) -> Option<Grant> {
+        let [role, domain, generation, SERVER_NAME] = name.split('.').collect::<Vec<_>>()[..]
+        else {
+            return None;
+        };
+        Some(Grant {
+            role: ROLES.into_iter().find(|each| role_name(*each) == role)?,
+            domain: DomainId(domain.strip_prefix('d')?.parse().ok()?),
+            generation: generation.strip_prefix('g')?.parse().ok()?,
+        })
+    }
+
+    pub fn of(certificate: &CertificateDer) -> anyhow::Result<Grant> {
+        let certificate = webpki::EndEntityCert::try_from(certificate)?;
+        certificate.valid_dns_names().find_map(Grant::parse).context("the certificate has no role")
+    }
+}
+
+pub fn role_name(role: Role) -> &'static str {
+    match role {
+        Role::Agent => "agent",
+        Role::Relay => "relay",
+        Role::Registrar => "registrar",
+        Role::Operator => "operator",
+    }
+}
+
+fn path(cluster: &Cluster, domain: &Domain, role: Role) -> PathBuf {
+    cluster.credentials_directory().join(&domain.name).join(format!("{}.pem", role_name(role)))
+}
+
+/// One role's file: its key, its certificate and the authority's certificate.
+pub struct Credentials {
+    pub key: PrivateKeyDer<'static>,
+    pub certificate: CertificateDer<'static>,
+    pub authority: CertificateDer<'static>,
+    pub grant: Grant,
+}
+
+impl Credentials {
+    pub fn load(cluster: &Cluster, domain: &Domain, role: Role) -> anyhow::Result<Credentials> {
+        let path = path(cluster, domain, role);
+        let load = || {
+            let text = read_private(&path)?;
+            // The parser's errors may quote the file, which holds a key, so they are left out.
+            let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).ok();
+            let mut certificates = CertificateDer::pem_slice_iter(text.as_bytes()).flatten();
+            let ((key, certificate), authority) = key
+                .zip(certificates.next())
+                .zip(certificates.next())
+                .context("the file is damaged; copy it again from where `causeway init` ran")?;
+            let grant = Grant::of(&certificate)?;
+            ensure!(
+                (grant.domain, grant.role) == (domain.id, role),
+                "they are for the role {} in domain {}",
+                role_name(grant.role),
+                cluster.domain_name(grant.domain)
+            );
+            ensure!(
+                grant.generation >= domain.generation,
+                "they were revoked; copy the new ones from where `causeway revoke` ran"
+            );
+            Ok(Credentials { key, certificate, authority, grant })
+        };
+        load().with_context(|| format!("cannot use the credentials in {}", path.display()))
+    }
+}
+
+/// The key that signs a cluster's certificates. No daemon needs it.
+pub struct Authority {
+    key: KeyPair,
+}
+
+impl Authority {
+    pub fn create(cluster: &Cluster) -> anyhow::Result<Authority> {
+        let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+        write_private(&cluster.credentials_directory().join(AUTHORITY_FILE), &key.serialize_pem())?;
+        Ok(Authority { key })
+    }
+
+    pub fn exists(cluster: &Cluster) -> bool {
+        cluster.credentials_directory().join(AUTHORITY_FILE).exists()
+    }
+
+    pub fn load(cluster: &Cluster) -> anyhow::Result<Authority> {
+        let path = cluster.credentials_directory().join(AUTHORITY_FILE);
+        let load = || {
+            let key = KeyPair::from_pem(&read_private(&path)?).ok();
+            key.map(|key| Authority { key }).context("the file is damaged")
+        };
+        load().with_context(|| {
+            format!("cannot use {}; run this where `causeway init` ran", path.display())
+        })
+    }
+
+    /// Writes the credentials of each role that `domain` has. They do not expire, so that neither
+    /// a long job nor a wrong clock can cut a host off; revocation ends them.
+    pub fn issue(&self, cluster: &Cluster, domain: &Domain) -> anyhow::Result<()> {
+        let mut own = CertificateParams::default();
+        own.distinguished_name.push(DnType::CommonName, "Causeway cluster authority");
+        own.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        let authority = own.self_signed(&self.key)?.pem();
+        let issuer = Issuer::new(own, &self.key);
+        let roles = if domain.id == DomainId::HOME { &ROLES[..] } else { &ROLES[..2] };
+        for &role in roles {
+            let name = Grant { domain: domain.id, role, generation: domain.generation }.name();
+            let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+            let mut request = CertificateParams::new([name.clone(), SERVER_NAME.to_owned()])?;
+            request.distinguished_name.push(DnType::CommonName, name);
+            let certificate = request.signed_by(&key, &issuer)?.pem();
+            let text = [key.serialize_pem(), certificate, authority.clone()].concat();
+            write_private(&path(cluster, domain, role), &text)?;
+        }
+        Ok(())
+    }
+}
+
+fn read_private(path: &Path) -> anyhow::Result<String> {
+    let mode = fs::metadata(path)?.permissions().mode() & 0o777;
+    ensure!(mode & 0o077 == 0, "other users may read it (mode {mode:o}); run `chmod 600` on it");
+    Ok(fs::read_to_string(path)?)
+}
+
+fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
+    let directory = path.parent().context("credentials have a directory")?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    replace_file(path, text, 0o600)
+}
+
+/// Writes a whole file or nothing, since daemons may read it at any moment.
+pub fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        anyhow::Ok(drop(file.persist(path)?))
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

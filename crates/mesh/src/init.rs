@@ -1,0 +1,128 @@
+//! Making a cluster's file and credentials, and changing them later.
+
+use std::fmt::Write;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use causeway_wire::DomainId;
+
+use crate::cluster::{self, Cluster, Domain, Registrar, Relay};
+use crate::credentials::{Authority, replace_file};
+
+/// The name that [`init`] gives the cluster file.
+pub const CLUSTER_FILE: &str = "cluster.toml";
+
+const PREAMBLE: &str = "\
+# A Causeway cluster. The first domain is home.
+# A relay's `address` is where it listens; `public` is where other domains reach it.
+";
+
+/// A domain to be made.
+#[derive(Clone, Debug)]
+pub struct DomainPlan {
+    pub name: String,
+    pub relays: Vec<Relay>,
+}
+
+impl DomainPlan {
+    fn into_domain(self, id: DomainId) -> Domain {
+        Domain { name: self.name, id, generation: 1, relays: self.relays, registrars: Vec::new() }
+    }
+}
+
+/// Writes `directory/cluster.toml` and `directory/credentials/`. The first domain is home. An
+/// existing cluster is never overwritten.
+pub fn init(
+    directory: &Path,
+    domains: Vec<DomainPlan>,
+    registrars: Vec<Registrar>,
+) -> anyhow::Result<Cluster> {
+    ensure!(domains.len() <= 256, "a cluster has at most 256 domains");
+    let mut domains: Vec<_> = domains
+        .into_iter()
+        .zip(0..=u8::MAX)
+        .map(|(plan, id)| plan.into_domain(DomainId(id)))
+        .collect();
+    domains.first_mut().context("a cluster needs a domain")?.registrars = registrars;
+    cluster::check(&domains)?;
+    let cluster = Cluster { file: std::path::absolute(directory.join(CLUSTER_FILE))?, domains };
+    ensure!(
+        !cluster.file.exists() && !Authority::exists(&cluster),
+        "{} already holds a cluster; choose another directory, or use `causeway add-domain`",
+        directory.display()
+    );
+    std::fs::create_dir_all(directory)
+        .with_context(|| format!("cannot make {}", directory.display()))?;
+    let authority = Authority::create(&cluster)?;
+    let mut text = PREAMBLE.to_owned();
+    for domain in &cluster.domains {
+        authority.issue(&cluster, domain)?;
+        text += &describe(domain);
+    }
+    replace_file(&cluster.file, &text, 0o644)?;
+    Ok(cluster)
+}
+
+/// Appends a domain to a cluster file, and writes its credentials.
+pub fn add_domain(file: &Path, plan: DomainPlan) -> anyhow::Result<Cluster> {
+    let mut cluster = Cluster::load(file)?;
+    let authority = Authority::load(&cluster)?;
+    let last = cluster.domains.iter().map(|domain| domain.id.0).max().unwrap_or(0);
+    let id = last.checked_add(1).context("a cluster has at most 256 domains")?;
+    let domain = plan.into_domain(DomainId(id));
+    cluster.domains.push(domain.clone());
+    cluster::check(&cluster.domains)?;
+    authority.issue(&cluster, &domain)?;
+    replace_file(file, &(std::fs::read_to_string(file)? + &describe(&domain)), 0o644)?;
+    Ok(cluster)
+}
+
+/// Ends a domain's credentials, and writes new ones for its next use.
+pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
+    #[derive(serde::Deserialize)]
+    struct Places {
+        domain: Vec<Place>,
+    }
+    #[derive(serde::Deserialize)]
+    struct Place {
+        name: String,
+        generation: toml::Spanned<u32>,
+    }
+
+    let cluster = Cluster::load(file)?;
+    let mut domain = cluster.domain_named(name)?.clone();
+    ensure!(
+        domain.id != DomainId::HOME,
+        "home vouches for every other domain and cannot be revoked; make a new cluster instead"
+    );
+    domain.generation = domain.generation.checked_add(1).context("no generation is left")?;
+    Authority::load(&cluster)?.issue(&cluster, &domain)?;
+    // Only the number is replaced, so that the operator's comments and layout stay.
+    let mut text = std::fs::read_to_string(file)?;
+    let places: Places = toml::from_str(&text)?;
+    let place = places.domain.iter().find(|place| place.name == name);
+    let span = place.context("the cluster file changed meanwhile")?.generation.span();
+    text.replace_range(span, &domain.generation.to_string());
+    replace_file(file, &text, 0o644)?;
+    Cluster::load(file)
+}
+
+/// Names and addresses have been checked, and hold nothing that needs an escape.
+fn describe(domain: &Domain) -> String {
+    let Domain { name, id: DomainId(id), generation, relays, registrars } = domain;
+    let mut text = format!("\n[[domain]]\nname = {name:?}\nid = {id}\ngeneration = {generation}\n");
+    text += "relay = [\n";
+    for Relay { name, address, public } in relays {
+        let public = public.as_ref().map(|at| format!(", public = {at:?}")).unwrap_or_default();
+        let _ = writeln!(text, "  {{ name = {name:?}, address = {address:?}{public} }},");
+    }
+    text += "]\n";
+    if !registrars.is_empty() {
+        text += "registrar = [\n";
+        for Registrar { name, address } in registrars {
+            let _ = writeln!(text, "  {{ name = {name:?}, address = {address:?} }},");
+        }
+        text += "]\n";
+    }
+    text
+}
