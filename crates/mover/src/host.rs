@@ -1,0 +1,64 @@
+//! What the mover needs from the agent that it runs in.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+
+use causeway_wire::{AttemptId, JobId, MemberId};
+use serde::{Deserialize, Serialize};
+
+/// One member's move in one attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Passage {
+    pub job: JobId,
+    pub attempt: AttemptId,
+    pub member: MemberId,
+}
+
+/// A running rank, on the node that it would leave.
+#[allow(async_fn_in_trait)]
+pub trait Source {
+    /// The process that the rank's keeper started.
+    fn pid(&self) -> u32;
+
+    /// The rank's answer to `Question::Survey`.
+    async fn survey(&self) -> io::Result<Vec<u8>>;
+
+    /// Sends the rank `ToRank::Freeze` with this descriptor, and closes the agent's copy of it.
+    async fn freeze(&self, image: OwnedFd) -> io::Result<()>;
+
+    /// A few bytes for the target's agent. This is asked once the rank has stopped.
+    async fn note(&self) -> Vec<u8>;
+
+    /// Whether the job's own file service supplies `path`, so that only the rank can see it.
+    fn serves(&self, _path: &Path) -> bool {
+        false
+    }
+}
+
+/// The node that ranks arrive on.
+#[allow(async_fn_in_trait)]
+pub trait Target {
+    /// Waits until this node knows of the attempt, or says why the rank may not come here. Nothing
+    /// is checked, stored or started before this has passed.
+    async fn admit(&self, passage: Passage) -> Result<(), String>;
+
+    /// Starts the restorer as if it were the rank's program: under a keeper, with new standard
+    /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.
+    async fn start(&self, passage: Passage, restorer: Restorer, note: Vec<u8>) -> io::Result<()>;
+
+    /// Whether the job's own file service supplies `path`, so that only the rank can see it.
+    fn serves(&self, _job: JobId, _path: &Path) -> bool {
+        false
+    }
+}
+
+/// The command that turns into a moved rank.
+#[derive(Debug)]
+pub struct Restorer {
+    pub program: PathBuf,
+    pub arguments: Vec<OsString>,
+    /// Becomes descriptor 3. No other process may keep a copy of it.
+    pub image: OwnedFd,
+}
