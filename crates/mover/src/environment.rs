@@ -21,7 +21,7 @@ pub fn launch_environment(
     // The lazy-binding stub sizes its register save area once, and a larger processor overruns it.
     let mut variables = vec![("LD_BIND_NOW", OsString::from("1"))];
     if let Some(baseline) = baseline {
-        let has = |name| baseline.names().any(|each| each == name);
+        let has = |name: &str| baseline.names().any(|each| each == name);
         let masked = GLIBC_FEATURES.into_iter().filter(|name| !has(name));
         let masked: Vec<_> = masked.map(|name| format!("-{}", name.to_uppercase())).collect();
         let mut tunables = inherited("GLIBC_TUNABLES").unwrap_or_default();
