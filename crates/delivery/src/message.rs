@@ -1,0 +1,123 @@
+//! What the layer above hands to delivery, and what it gets back.
+
+use causeway_wire::MemberId;
+
+/// Memory that a message is read from or written to. Delivery owns it until the operation completes.
+///
+/// Offsets count packed bytes. A large message is read and written in pieces of about 32 KiB, in any
+/// order, and a piece may be read more than once.
+pub trait Buffer: Send + 'static {
+    /// The bytes to send, or the room to receive into.
+    fn length(&self) -> usize;
+    fn read(&self, offset: usize, into: &mut [u8]);
+    fn write(&mut self, offset: usize, from: &[u8]);
+}
+
+impl Buffer for Vec<u8> {
+    fn length(&self) -> usize {
+        self.len()
+    }
+
+    fn read(&self, offset: usize, into: &mut [u8]) {
+        into.copy_from_slice(&self[offset..][..into.len()]);
+    }
+
+    fn write(&mut self, offset: usize, from: &[u8]) {
+        self[offset..][..from.len()].copy_from_slice(from);
+    }
+}
+
+/// The caller's name for an operation. It comes back in the [`Completion`].
+pub type Token = u64;
+
+/// What a receive matches on, besides the sender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Label {
+    pub context: u64,
+    pub tag: i32,
+}
+
+/// The messages that a receive or a probe accepts. `None` is a wildcard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pattern {
+    pub source: Option<MemberId>,
+    pub context: u64,
+    pub tag: Option<i32>,
+}
+
+impl Pattern {
+    pub fn exact(source: MemberId, label: Label) -> Self {
+        Self { source: Some(source), context: label.context, tag: Some(label.tag) }
+    }
+
+    #[inline]
+    pub(crate) fn accepts(&self, label: Label) -> bool {
+        self.context == label.context && self.tag.is_none_or(|tag| tag == label.tag)
+    }
+}
+
+/// A message without its payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Envelope {
+    /// The other end: the sender of a received message, the receiver of a sent one.
+    pub peer: MemberId,
+    pub label: Label,
+    /// The bytes that were sent. A shorter receive buffer holds only the first of them.
+    pub length: usize,
+}
+
+/// When a send completes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Inside a domain, a small message completes once it is copied. To another domain, the job's
+    /// [`SendMode`](causeway_wire::SendMode) decides.
+    Standard,
+    /// Only once a receive has matched it.
+    Synchronous,
+    /// For the steps of a collective call, whose own replies prove that the link works. As `Standard`
+    /// inside a domain. To another domain it is copied and completes at once, whatever its size,
+    /// unless that domain is known to be cut off. It never times out.
+    Collective,
+}
+
+/// Why an operation did not succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("member {0} left the job without receiving the message")]
+    Returned(MemberId),
+    #[error("member {0} left the job, and all its messages have been received")]
+    Departed(MemberId),
+    #[error("member {0} died, so the outcome is unknown")]
+    Unknown(MemberId),
+    #[error("the send to member {0} timed out; its outcome is unknown until the cut heals")]
+    TimedOut(MemberId),
+    #[error("the receive was cancelled")]
+    Cancelled,
+    #[error("this rank has left the job")]
+    Sealed,
+}
+
+/// The end of a send or a receive.
+#[derive(Debug)]
+pub struct Completion<B> {
+    pub token: Token,
+    pub buffer: B,
+    pub outcome: Result<Envelope, Failure>,
+}
+
+/// A message that a matched probe has set aside for one receive.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Claim {
+    pub envelope: Envelope,
+    pub(crate) key: usize,
+}
+
+/// A message that was never received, and whose send had already completed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Returned {
+    /// This rank; or, when this rank is the leaver, a sender that has gone too.
+    pub from: MemberId,
+    pub to: MemberId,
+    pub label: Label,
+    pub payload: Vec<u8>,
+}

@@ -1,0 +1,79 @@
+//! A frame with its address: the unit that rings, agents and relays carry.
+
+use causeway_wire::{FRAME_BYTES_MAX, Lane, MemberId};
+
+/// The frame's length and flags, two bytes each, then its sender and its receiver, four each.
+pub const HEADER_BYTES: usize = 12;
+
+/// The most bytes in one parcel.
+pub const PARCEL_BYTES_MAX: usize = HEADER_BYTES + FRAME_BYTES_MAX;
+
+const URGENT: u8 = 1;
+const BULK: u8 = 2;
+
+/// Where a frame goes, and how.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Address {
+    pub from: MemberId,
+    pub to: MemberId,
+    pub lane: Lane,
+    /// The sender waits for an answer, so the receiver is woken even while it computes.
+    pub urgent: bool,
+}
+
+impl Address {
+    /// Writes the header of a parcel that fills `parcel`, and gives the room for its frame.
+    #[inline]
+    pub fn write(self, parcel: &mut [u8]) -> &mut [u8] {
+        let (header, frame) = parcel.split_at_mut(HEADER_BYTES);
+        let flags = u8::from(self.urgent) * URGENT + u8::from(self.lane == Lane::Bulk) * BULK;
+        header[..2].copy_from_slice(&(frame.len() as u16).to_le_bytes());
+        header[2..4].copy_from_slice(&[flags, 0]);
+        header[4..8].copy_from_slice(&self.from.0.to_le_bytes());
+        header[8..].copy_from_slice(&self.to.0.to_le_bytes());
+        frame
+    }
+}
+
+/// A parcel states its own length, so a batch is parcels end to end.
+#[derive(Clone, Copy, Debug)]
+pub struct Parcel<'a> {
+    pub address: Address,
+    bytes: &'a [u8],
+}
+
+impl<'a> Parcel<'a> {
+    /// The parcel at the start of `batch`, if it is whole and within the size limit.
+    #[inline]
+    pub fn first(batch: &'a [u8]) -> Option<Self> {
+        let &[l0, l1, flags, _, f0, f1, f2, f3, t0, t1, t2, t3] = batch.first_chunk()?;
+        let length = HEADER_BYTES + usize::from(u16::from_le_bytes([l0, l1]));
+        let address = Address {
+            from: MemberId(u32::from_le_bytes([f0, f1, f2, f3])),
+            to: MemberId(u32::from_le_bytes([t0, t1, t2, t3])),
+            lane: if flags & BULK == 0 { Lane::Small } else { Lane::Bulk },
+            urgent: flags & URGENT != 0,
+        };
+        let bytes = batch.get(..length).filter(|_| length <= PARCEL_BYTES_MAX)?;
+        Some(Self { address, bytes })
+    }
+
+    /// The parcels of a batch, up to the first that is malformed.
+    pub fn split(mut batch: &'a [u8]) -> impl Iterator<Item = Parcel<'a>> {
+        std::iter::from_fn(move || {
+            let parcel = Self::first(batch)?;
+            batch = &batch[parcel.bytes.len()..];
+            Some(parcel)
+        })
+    }
+
+    /// The whole parcel, to append to a batch.
+    pub fn bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    #[inline]
+    pub fn frame(&self) -> &'a [u8] {
+        &self.bytes[HEADER_BYTES..]
+    }
+}
