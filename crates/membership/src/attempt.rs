@@ -1,0 +1,111 @@
+//! One try at changing a job's epoch, from the request to its outcome.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::local::CallSite;
+use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Program};
+use serde::{Deserialize, Serialize};
+
+use crate::Incarnation;
+
+/// A random number that names a request, so that sending it again does nothing twice.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
+)]
+pub struct Token(pub u64);
+
+/// What a command asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Resize {
+    /// The epoch that the change was planned against. Any other gets the request refused.
+    pub base: Epoch,
+    /// A move (which may be empty), a join or a leave. The registrar numbers joiners itself.
+    pub change: Change,
+    /// Nodes that the job may use from now on, whether or not this change does.
+    pub offer: Vec<NodeId>,
+    /// Nodes that are no longer on offer. The change must leave no rank on them.
+    pub release: Vec<NodeId>,
+    /// The attempt is refused if it is not decided within this time.
+    pub deadline: Duration,
+}
+
+/// What a join into a new world needs beyond its seats.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Spawn {
+    pub parent: MemberId,
+    pub serial: u32,
+    /// These follow the job's programs, and the seats already count on that.
+    pub programs: Vec<Program>,
+    pub greeting: Vec<u8>,
+}
+
+/// The attempt that a job is in. An aborted one is gone at once; a committed one stays until it is done.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    pub id: AttemptId,
+    pub token: Token,
+    pub resize: Arc<Resize>,
+    pub spawn: Option<Arc<Spawn>>,
+    pub phase: Phase,
+    /// The agents that start, send or receive processes for it.
+    pub(crate) agents: Arc<BTreeMap<NodeId, Incarnation>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Phase {
+    /// The job runs on while joiners start and targets are checked.
+    Staging,
+    /// Ranks gather in a barrier (at this site, for a join), or movers stop and are copied.
+    Preparing(Option<CallSite>),
+    /// Committed as this epoch.
+    Adopting(Epoch),
+}
+
+impl Attempt {
+    pub fn is_decided(&self) -> bool {
+        matches!(self.phase, Phase::Adopting(_))
+    }
+
+    /// Whether the first world must gather in a barrier for it.
+    pub fn needs_barrier(&self) -> bool {
+        self.spawn.is_none() && !matches!(self.resize.change, Change::Move(_))
+    }
+
+    /// A word for messages: move, join, leave or spawn.
+    pub fn kind(&self) -> &'static str {
+        match self.resize.change {
+            _ if self.spawn.is_some() => "spawn",
+            Change::Move(_) => "move",
+            Change::Join(_) => "join",
+            Change::Leave(_) | Change::Failure(_) => "leave",
+        }
+    }
+}
+
+/// How a request ended, as the log has it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    /// `stall` is absent if the leading registrar changed while it was being timed.
+    Done {
+        epoch: Epoch,
+        stall: Option<Duration>,
+    },
+    Refused(String),
+    /// It was committed, and then the job failed or was cancelled before every node had adopted it.
+    Overtaken(Epoch),
+}
+
+/// How a request ended, as far as the command that made it can know.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Every domain has adopted the epoch, and released nodes hold nothing.
+    Done { epoch: Epoch, stall: Option<Duration> },
+    /// It had no effect and never will.
+    Refused(String),
+    /// A fault hid or delayed the outcome. `epoch` is present if it is known to be committed.
+    Pending { epoch: Option<Epoch>, reason: String },
+    /// It was committed, but the job ended badly before it was done. This is an error.
+    JobEnded(String),
+}

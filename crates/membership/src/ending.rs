@@ -1,0 +1,148 @@
+//! How processes and jobs end, and what `run` exits with.
+
+use std::fmt;
+
+use causeway_wire::{MemberId, NodeId, Rank};
+use serde::{Deserialize, Serialize};
+
+use crate::{Job, Life};
+
+const SIGKILL: i32 = 9;
+const SIGTERM: i32 = 15;
+
+/// The most deaths that one message spells out.
+const DEATHS_NAMED_MAX: usize = 8;
+
+/// How a process ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exit {
+    Code(i32),
+    Signal(i32),
+    /// It could not be started, for this reason.
+    NotStarted(String),
+    /// It is gone and so is its status: its keeper was killed, or its node restarted.
+    Vanished,
+}
+
+/// Why a member counts as dead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    Aborted(i32),
+    Exited(Exit),
+    SkippedFinalize,
+    /// It exited with zero before `MPI_Init`, where other ranks wait for it.
+    SkippedInit,
+    NodeLost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Death {
+    pub member: MemberId,
+    /// Its rank when it died. A leaver has none.
+    pub rank: Option<Rank>,
+    pub node: NodeId,
+    pub cause: Cause,
+    /// Whether the job can still succeed: it is elastic, and the death was not the program's doing.
+    pub forgiven: bool,
+}
+
+/// Why a job stops running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ending {
+    /// Every rank reached `MPI_Finalize`, or exited without using MPI.
+    Finished,
+    /// See the job's deaths.
+    Failed,
+    Cancelled,
+    ConsoleLost,
+}
+
+impl Cause {
+    /// Whether it came from outside the program.
+    pub(crate) fn is_external(&self) -> bool {
+        matches!(
+            self,
+            Self::NodeLost | Self::Exited(Exit::Vanished | Exit::Signal(SIGKILL | SIGTERM))
+        )
+    }
+
+    /// The status that a shell would report. Only `MPI_Abort` with zero gives zero.
+    fn exit_code(&self) -> u8 {
+        match *self {
+            Self::Aborted(0) => 0,
+            Self::Aborted(code) | Self::Exited(Exit::Code(code)) => (code as u8).max(1),
+            Self::Exited(Exit::Signal(signal)) => 128 | signal as u8,
+            Self::Exited(Exit::NotStarted(_)) => 127,
+            _ => 1,
+        }
+    }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Aborted(code) => write!(f, "aborted the job with code {code}"),
+            Self::Exited(Exit::Code(code)) => write!(f, "exited with status {code}"),
+            Self::Exited(Exit::Signal(signal)) => write!(f, "was killed by signal {signal}"),
+            Self::Exited(Exit::NotStarted(reason)) => write!(f, "could not start: {reason}"),
+            Self::Exited(Exit::Vanished) => {
+                write!(f, "is gone: its node or agent restarted, or its keeper was killed")
+            }
+            Self::SkippedFinalize => write!(f, "exited without calling MPI_Finalize"),
+            Self::SkippedInit => {
+                write!(f, "exited without calling MPI_Init, which other ranks did")
+            }
+            Self::NodeLost => write!(f, "was lost with its node, which stopped answering"),
+        }
+    }
+}
+
+impl Job {
+    /// What `run` exits with. It is final once the job is closed.
+    pub fn exit_code(&self) -> u8 {
+        let fatal = self.deaths.iter().filter(|death| !death.forgiven);
+        let code = fatal.map(|death| death.cause.exit_code()).find(|&code| code != 0);
+        match self.ending() {
+            Some(Ending::Cancelled) => 128 | SIGTERM as u8,
+            Some(Ending::ConsoleLost) => 1,
+            _ => code.unwrap_or(0),
+        }
+    }
+
+    /// Why the job failed, for its user. A job that has not failed has nothing to say.
+    pub fn failure(&self) -> Option<String> {
+        match self.ending() {
+            Some(Ending::Cancelled) => return Some("it was cancelled".into()),
+            Some(Ending::ConsoleLost) => return Some("its `run` command stopped answering".into()),
+            _ => {}
+        }
+        let fatal: Vec<_> = self.deaths.iter().filter(|death| !death.forgiven).collect();
+        let mut parts: Vec<_> =
+            fatal.iter().take(DEATHS_NAMED_MAX).map(|death| self.describe(death)).collect();
+        if fatal.len() > DEATHS_NAMED_MAX {
+            parts.push(format!("and {} more", fatal.len() - DEATHS_NAMED_MAX));
+        }
+        (!parts.is_empty()).then(|| parts.join("; "))
+    }
+
+    /// A sentence such as `rank 3 (m3) on east-0 was killed by signal 9`.
+    pub fn describe(&self, death: &Death) -> String {
+        let (member, node, cause) = (death.member, self.node_name(death.node), &death.cause);
+        match death.rank {
+            Some(rank) => format!("rank {rank} ({member}) on {node} {cause}"),
+            None => format!("departing member {member} on {node} {cause}"),
+        }
+    }
+
+    pub fn ending(&self) -> Option<Ending> {
+        match self.life {
+            Life::Running => None,
+            Life::Ending(ending) | Life::Closed(ending) => Some(ending),
+        }
+    }
+
+    /// Whether every process of the job is to be killed.
+    pub fn is_doomed(&self) -> bool {
+        !matches!(self.life, Life::Running | Life::Ending(Ending::Finished))
+    }
+}

@@ -1,0 +1,385 @@
+//! The entries of a job's log, and what each does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::local::CallSite;
+use causeway_wire::{Change, ChangeError, Epoch, MemberId, NodeId, RankMap, WorldId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attempt, Cause, Death, Ending, Job, Leaver, Life, MEMBERS_MAX, NodeEntry, Phase, Resize, Spawn,
+    Token, Verdict,
+};
+
+/// A job remembers how this many requests ended.
+const VERDICTS_MAX: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Event {
+    /// Opens an attempt. `nodes` describes its sources, targets and offers.
+    Begin {
+        token: Token,
+        resize: Arc<Resize>,
+        spawn: Option<Arc<Spawn>>,
+        nodes: Vec<NodeEntry>,
+    },
+    /// Every domain has staged the attempt.
+    Prepare(Option<CallSite>),
+    Commit,
+    Abort(String),
+    /// Every domain has adopted the attempt's epoch, and what it left behind is gone.
+    Settle {
+        stall: Option<Duration>,
+    },
+    /// Refuses a request for good, though another copy of it may still be on its way.
+    Refuse(Token, String),
+    RefuseSpawn {
+        parent: MemberId,
+        serial: u32,
+        reason: String,
+    },
+    /// Every leaver has accounted for its messages.
+    Drained,
+    /// A world has finished while another lives, and leaves.
+    Retire(WorldId),
+    /// The leavers of this epoch have exited.
+    Departed(Epoch),
+    Died(Vec<(MemberId, Cause)>),
+    Lost(Vec<NodeId>),
+    Signal(Token, i32),
+    End(Ending),
+    Close,
+}
+
+/// Why an event cannot follow a job's log.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misfit {
+    #[error("the job is not at the step that this needs")]
+    Step,
+    #[error("the job is ending")]
+    Ending,
+    #[error("another resize of the job is in progress; see `causeway status`")]
+    Busy,
+    #[error("the job went on to epoch {0} while this was planned; try again")]
+    Stale(Epoch),
+    #[error("the job was started without --elastic, so its ranks can move but not join or leave")]
+    NotElastic,
+    #[error("a job has from 1 to {MEMBERS_MAX} ranks")]
+    Size,
+    #[error("member {0} is named twice, or with a world, program or node that does not fit")]
+    Seat(MemberId),
+    #[error("{0} cannot be released, since it would still hold a rank")]
+    Occupied(String),
+    #[error(transparent)]
+    Change(#[from] ChangeError),
+}
+
+impl Job {
+    /// Appends an event to the log. After an error the job is as it was.
+    pub fn apply(&mut self, event: &Event) -> Result<(), Misfit> {
+        let phase = self.attempt.as_ref().map(|attempt| attempt.phase);
+        let running = self.life == Life::Running;
+        match (event, phase) {
+            _ if self.is_closed() => return Err(Misfit::Ending),
+            (Event::Begin { token, resize, spawn, nodes }, _) => {
+                self.begin(*token, resize, spawn, nodes)?;
+            }
+            (Event::Prepare(site), Some(Phase::Staging)) => self.enter(Phase::Preparing(*site)),
+            (Event::Commit, Some(Phase::Staging | Phase::Preparing(_))) => self.commit()?,
+            (Event::Abort(reason), Some(Phase::Staging | Phase::Preparing(_))) => {
+                self.abort(reason)
+            }
+            (&Event::Settle { stall }, Some(Phase::Adopting(epoch))) => {
+                self.conclude(Verdict::Done { epoch, stall });
+                self.forget_leavers(epoch);
+            }
+            (Event::Refuse(token, reason), _) if !self.knows(*token) => {
+                self.record(*token, Verdict::Refused(reason.clone()));
+            }
+            (Event::RefuseSpawn { parent, serial, reason }, _) => {
+                self.spawns.entry((*parent, *serial)).or_insert_with(|| Err(reason.clone()));
+            }
+            (Event::Drained, _) => self.drained = self.epoch(),
+            (Event::Retire(world), None) if running => {
+                let members = self.map().world(*world).map(|seat| seat.member).collect();
+                self.advance(Change::Leave(members))?;
+            }
+            (Event::Departed(epoch), _) if *epoch <= self.drained => self.forget_leavers(*epoch),
+            (Event::Died(deaths), _) => self.bury(deaths.iter().cloned().collect())?,
+            (Event::Lost(nodes), _) => self.lose(&nodes.iter().copied().collect())?,
+            (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),
+            (Event::End(ending), _) if !self.is_doomed() => self.end(*ending),
+            (Event::Close, _) if !running => self.close(),
+            _ => return Err(Misfit::Step),
+        }
+        let digest = self.chain.last().copied().unwrap_or_default();
+        self.chain.push(digest.chain(event));
+        Ok(())
+    }
+
+    /// Whether the log holds the request with this token.
+    pub(crate) fn knows(&self, token: Token) -> bool {
+        self.verdict(token).is_some() || self.attempt.as_ref().is_some_and(|at| at.token == token)
+    }
+
+    fn begin(
+        &mut self,
+        token: Token,
+        resize: &Arc<Resize>,
+        spawn: &Option<Arc<Spawn>>,
+        nodes: &[NodeEntry],
+    ) -> Result<(), Misfit> {
+        self.check(resize, spawn.as_deref())?;
+        let mut agents = BTreeMap::new();
+        for node in nodes {
+            agents.insert(node.id, node.incarnation);
+            if !self.names.contains_key(&node.id) {
+                Arc::make_mut(&mut self.names).insert(node.id, node.name.clone());
+            }
+        }
+        let hosts = Arc::make_mut(&mut self.hosts);
+        let mut phase = Phase::Staging;
+        match &resize.change {
+            Change::Move(moves) => hosts.extend(moves.iter().map(|&(_, node)| node)),
+            Change::Join(seats) => {
+                hosts.extend(seats.iter().map(|seat| seat.node));
+                self.next_member = MemberId(self.next_member.0 + seats.len() as u32);
+            }
+            // A leave has nothing to stage, and saves that round trip.
+            Change::Leave(_) | Change::Failure(_) => phase = Phase::Preparing(None),
+        }
+        self.attempts = self.attempts.next();
+        self.attempt = Some(Attempt {
+            id: self.attempts,
+            token,
+            resize: resize.clone(),
+            spawn: spawn.clone(),
+            phase,
+            agents: Arc::new(agents),
+        });
+        Ok(())
+    }
+
+    /// Whether an attempt at `resize` may begin.
+    pub(crate) fn check(&self, resize: &Resize, spawn: Option<&Spawn>) -> Result<(), Misfit> {
+        let map = self.map();
+        let changes_size = spawn.is_none() && !matches!(resize.change, Change::Move(_));
+        if self.life != Life::Running {
+            return Err(Misfit::Ending);
+        } else if changes_size && !self.spec.settings.elastic {
+            return Err(Misfit::NotElastic);
+        } else if self.attempt.is_some() {
+            return Err(Misfit::Busy);
+        } else if resize.base != map.epoch() {
+            return Err(Misfit::Stale(map.epoch()));
+        }
+        let next = map.apply(&resize.change)?;
+        if let Some(member) = self.misfit(&resize.change, spawn) {
+            return Err(Misfit::Seat(member));
+        }
+        let first_world_lives = |map: &RankMap| map.world(WorldId(0)).next().is_some();
+        let both_live = first_world_lives(map) && first_world_lives(&next);
+        if next.seats().len() > MEMBERS_MAX
+            || changes_size && (!both_live || next.seats().len() == map.seats().len())
+        {
+            return Err(Misfit::Size);
+        }
+        let release: BTreeSet<_> = resize.release.iter().collect();
+        let staying = next.seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
+        match staying.map(|seat| seat.node).find(|node| release.contains(node)) {
+            Some(node) => Err(Misfit::Occupied(self.node_name(node).into())),
+            None => Ok(()),
+        }
+    }
+
+    /// The first member that `change` names wrongly, given that it fits the rank map.
+    fn misfit(&self, change: &Change, spawn: Option<&Spawn>) -> Option<MemberId> {
+        let mut seen = BTreeSet::new();
+        let seat = |member| self.map().seat(member);
+        match change {
+            Change::Move(moves) => moves.iter().find_map(|&(member, node)| {
+                (!seen.insert(member) || seat(member)?.node == node).then_some(member)
+            }),
+            Change::Leave(members) => members.iter().find_map(|&member| {
+                (!seen.insert(member) || seat(member)?.world != WorldId(0)).then_some(member)
+            }),
+            Change::Join(seats) => {
+                let world = spawn.map_or(WorldId(0), |_| self.next_world());
+                let programs = self.program_count() + spawn.map_or(0, |spawn| spawn.programs.len());
+                seats.iter().zip(self.next_member.0..).find_map(|(seat, number)| {
+                    let fits = seat.member.0 == number
+                        && seat.world == world
+                        && seat.program.index() < programs;
+                    (!fits).then_some(seat.member)
+                })
+            }
+            Change::Failure(members) => Some(members.first().copied().unwrap_or_default()),
+        }
+    }
+
+    pub(crate) fn program_count(&self) -> usize {
+        self.spec.programs.len() + self.spawned_programs.len()
+    }
+
+    fn enter(&mut self, phase: Phase) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.phase = phase;
+        }
+    }
+
+    fn commit(&mut self) -> Result<(), Misfit> {
+        let Attempt { id, resize, spawn, .. } = self.attempt.clone().ok_or(Misfit::Step)?;
+        self.advance(resize.change.clone())?;
+        self.enter(Phase::Adopting(self.epoch()));
+        let copies = Arc::make_mut(&mut self.copies);
+        match &resize.change {
+            Change::Move(moves) => copies.extend(moves.iter().map(|&(member, _)| (member, id))),
+            Change::Join(seats) => copies.extend(seats.iter().map(|seat| (seat.member, id))),
+            Change::Leave(_) | Change::Failure(_) => {}
+        }
+        let offered = Arc::make_mut(&mut self.offered);
+        offered.extend(&resize.offer);
+        for node in &resize.release {
+            offered.remove(node);
+        }
+        if let Some(spawn) = spawn {
+            self.spawns.insert((spawn.parent, spawn.serial), Ok(self.next_world()));
+            Arc::make_mut(&mut self.spawned_programs).extend_from_slice(&spawn.programs);
+            Arc::make_mut(&mut self.greetings).push(spawn.greeting.clone());
+        }
+        Ok(())
+    }
+
+    /// Aborts the attempt, if one is undecided. Nobody waits for its targets: a node that is no
+    /// longer a host kills what it holds whenever it learns so.
+    fn abort(&mut self, reason: &str) {
+        let Some(attempt) = self.undecided() else { return };
+        if let Some(spawn) = attempt.spawn.clone() {
+            self.spawns.insert((spawn.parent, spawn.serial), Err(reason.into()));
+        }
+        self.conclude(Verdict::Refused(reason.into()));
+        self.prune_hosts();
+    }
+
+    fn conclude(&mut self, verdict: Verdict) {
+        if let Some(attempt) = self.attempt.take().filter(|attempt| attempt.spawn.is_none()) {
+            self.record(attempt.token, verdict);
+        }
+    }
+
+    fn record(&mut self, token: Token, verdict: Verdict) {
+        let verdicts = Arc::make_mut(&mut self.verdicts);
+        verdicts.push((token, verdict));
+        verdicts.drain(..verdicts.len().saturating_sub(VERDICTS_MAX));
+    }
+
+    /// Makes the next epoch.
+    fn advance(&mut self, change: Change) -> Result<(), Misfit> {
+        let before = self.map().clone();
+        let map = before.apply(&change)?;
+        if let Change::Leave(members) = &change {
+            let seats = members.iter().filter_map(|&member| before.seat(member));
+            Arc::make_mut(&mut self.leavers)
+                .extend(seats.map(|&seat| (seat.member, Leaver { seat, epoch: map.epoch() })));
+        }
+        if self.leavers().all(|leaver| leaver.epoch <= self.drained) {
+            self.drained = map.epoch();
+        }
+        self.changes.push(Arc::new(change));
+        self.latest = Some(Arc::new(map));
+        Ok(())
+    }
+
+    fn forget_leavers(&mut self, epoch: Epoch) {
+        let gone = self.leavers().filter(|leaver| leaver.epoch == epoch);
+        for member in gone.map(|leaver| leaver.seat.member).collect::<Vec<_>>() {
+            self.forget(member);
+        }
+        self.prune_hosts();
+    }
+
+    fn forget(&mut self, member: MemberId) {
+        Arc::make_mut(&mut self.leavers).remove(&member);
+        Arc::make_mut(&mut self.copies).remove(&member);
+    }
+
+    /// Lets go of nodes with no seat. An attempt's sources and targets stay for as long as it does.
+    fn prune_hosts(&mut self) {
+        if self.attempt.is_none() {
+            let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
+            let mut used: Vec<_> = seats.map(|seat| seat.node).collect();
+            used.dedup();
+            self.hosts =
+                Arc::new(used.into_iter().filter(|node| self.hosts.contains(node)).collect());
+        }
+    }
+
+    fn lose(&mut self, nodes: &BTreeSet<NodeId>) -> Result<(), Misfit> {
+        let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
+        let lost = seats.filter(|seat| nodes.contains(&seat.node));
+        self.bury(lost.map(|seat| (seat.member, Cause::NodeLost)).collect())?;
+        if let Some(&node) = nodes.first() {
+            self.abort(&format!("{} stopped answering", self.node_name(node)));
+        }
+        Arc::make_mut(&mut self.hosts).retain(|node| !nodes.contains(node));
+        Arc::make_mut(&mut self.offered).retain(|node| !nodes.contains(node));
+        Ok(())
+    }
+
+    fn bury(&mut self, mut causes: BTreeMap<MemberId, Cause>) -> Result<(), Misfit> {
+        for death in self.deaths.iter() {
+            causes.remove(&death.member);
+        }
+        causes.retain(|&member, _| self.seat(member).is_some());
+        if causes.is_empty() || self.is_doomed() {
+            return Ok(());
+        }
+        let needed: Vec<_> = causes.keys().copied().filter(|&at| !self.is_dismissed(at)).collect();
+        let survivor = self.map().seats().iter().any(|seat| !causes.contains_key(&seat.member));
+        let goes_on = self.spec.settings.elastic
+            && self.life == Life::Running
+            && survivor
+            && !causes.values().any(|cause| matches!(cause, Cause::Aborted(_)));
+        let deaths = causes.into_iter().filter_map(|(member, cause)| {
+            let (rank, node) = (self.map().rank(member), self.seat(member)?.node);
+            Some(Death { member, rank, node, forgiven: goes_on && cause.is_external(), cause })
+        });
+        let mut deaths: Vec<_> = deaths.collect();
+        // An abort's code is the job's, whatever else died in the same moment.
+        deaths.sort_by_key(|death| !matches!(death.cause, Cause::Aborted(_)));
+        let reason = self.describe(&deaths[0]);
+        Arc::make_mut(&mut self.deaths).extend(deaths);
+        if needed.is_empty() {
+            return Ok(());
+        }
+        self.abort(&reason);
+        if goes_on {
+            needed.iter().for_each(|&member| self.forget(member));
+            self.advance(Change::Failure(needed))?;
+        } else {
+            self.end(Ending::Failed);
+        }
+        Ok(())
+    }
+
+    fn end(&mut self, ending: Ending) {
+        self.abort("the job ended");
+        self.life = Life::Ending(ending);
+        if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt()
+            && self.is_doomed()
+        {
+            self.conclude(Verdict::Overtaken(epoch));
+        }
+    }
+
+    fn close(&mut self) {
+        if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt() {
+            self.conclude(Verdict::Done { epoch, stall: None });
+        }
+        self.life = Life::Closed(self.ending().unwrap_or(Ending::Finished));
+        self.hosts = Arc::default();
+        self.offered = Arc::default();
+    }
+}

@@ -1,0 +1,288 @@
+//! A job's replicated state, and what can be read from it. Only [`Job::apply`] changes it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use causeway_wire::{
+    AttemptId, Change, Digest, DomainId, Epoch, JobId, JobSpec, MemberId, NodeId, Program,
+    ProgramId, RankMap, Seat, WorldId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, Death, Ending, Incarnation, Misfit, NodeEntry, Token, Verdict};
+
+/// The most members that a job holds at once.
+pub const MEMBERS_MAX: usize = 1 << 18;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Life {
+    Running,
+    /// Its processes are exiting or being killed.
+    Ending(Ending),
+    /// Every node has cleared or is lost.
+    Closed(Ending),
+}
+
+/// A member that has lost its seat in good order, and may still have a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Leaver {
+    pub seat: Seat,
+    /// The first epoch without it.
+    pub epoch: Epoch,
+}
+
+/// A point in a job's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    version: u64,
+    digest: Digest,
+}
+
+/// What a job's log adds up to. The large parts are shared, so a clone is cheap.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Job {
+    pub(crate) id: JobId,
+    pub(crate) token: Token,
+    pub(crate) spec: Arc<JobSpec>,
+    pub(crate) life: Life,
+    /// The log's hash after each event.
+    pub(crate) chain: Vec<Digest>,
+    pub(crate) first: Arc<RankMap>,
+    pub(crate) changes: Vec<Arc<Change>>,
+    /// The current epoch, once it is not the first.
+    pub(crate) latest: Option<Arc<RankMap>>,
+    pub(crate) founders: Arc<BTreeMap<NodeId, Incarnation>>,
+    pub(crate) names: Arc<BTreeMap<NodeId, String>>,
+    /// The nodes that hold, or may hold, a process that matters. They all report.
+    pub(crate) hosts: Arc<BTreeSet<NodeId>>,
+    pub(crate) offered: Arc<BTreeSet<NodeId>>,
+    /// The attempt that made each member's living copy. Founders that never moved are absent.
+    pub(crate) copies: Arc<BTreeMap<MemberId, AttemptId>>,
+    pub(crate) leavers: Arc<BTreeMap<MemberId, Leaver>>,
+    pub(crate) drained: Epoch,
+    pub(crate) next_member: MemberId,
+    pub(crate) spawned_programs: Arc<Vec<Program>>,
+    /// The greeting of each spawned world. The first is world one's.
+    pub(crate) greetings: Arc<Vec<Vec<u8>>>,
+    pub(crate) spawns: BTreeMap<(MemberId, u32), Result<WorldId, String>>,
+    pub(crate) attempts: AttemptId,
+    pub(crate) attempt: Option<Attempt>,
+    pub(crate) verdicts: Arc<Vec<(Token, Verdict)>>,
+    pub(crate) signals: Vec<(Token, i32)>,
+    pub(crate) deaths: Arc<Vec<Death>>,
+}
+
+impl Job {
+    /// A job at epoch zero. `nodes` describes every node that has a seat.
+    pub fn new(
+        id: JobId,
+        token: Token,
+        spec: JobSpec,
+        seats: Vec<Seat>,
+        nodes: &[NodeEntry],
+    ) -> Result<Self, Misfit> {
+        let founders: BTreeMap<_, _> =
+            nodes.iter().map(|node| (node.id, node.incarnation)).collect();
+        let Some(last) = seats.last().filter(|_| seats.len() <= MEMBERS_MAX) else {
+            return Err(Misfit::Size);
+        };
+        let next_member = last.member.0.checked_add(1).map(MemberId).ok_or(Misfit::Size)?;
+        let fits = |seat: &Seat| {
+            seat.world == WorldId(0)
+                && seat.program.index() < spec.programs.len()
+                && founders.contains_key(&seat.node)
+        };
+        if let Some(seat) = seats.iter().find(|seat| !fits(seat)) {
+            return Err(Misfit::Seat(seat.member));
+        }
+        let first = RankMap::first(seats)?;
+        Ok(Self {
+            id,
+            token,
+            life: Life::Running,
+            chain: vec![first.digest().chain(&(id, token, &spec))],
+            spec: Arc::new(spec),
+            hosts: Arc::new(first.seats().iter().map(|seat| seat.node).collect()),
+            first: Arc::new(first),
+            changes: Vec::new(),
+            latest: None,
+            founders: Arc::new(founders),
+            names: Arc::new(nodes.iter().map(|node| (node.id, node.name.clone())).collect()),
+            offered: Arc::default(),
+            copies: Arc::default(),
+            leavers: Arc::default(),
+            drained: Epoch(0),
+            next_member,
+            spawned_programs: Arc::default(),
+            greetings: Arc::default(),
+            spawns: BTreeMap::new(),
+            attempts: AttemptId(0),
+            attempt: None,
+            verdicts: Arc::default(),
+            signals: Vec::new(),
+            deaths: Arc::default(),
+        })
+    }
+
+    pub fn id(&self) -> JobId {
+        self.id
+    }
+
+    pub fn spec(&self) -> &JobSpec {
+        &self.spec
+    }
+
+    pub fn life(&self) -> Life {
+        self.life
+    }
+
+    pub fn is_closed(&self) -> bool {
+        matches!(self.life, Life::Closed(_))
+    }
+
+    /// The length of its log, which is one for a new job.
+    pub fn version(&self) -> u64 {
+        self.chain.len() as u64
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { version: self.version(), digest: self.chain.last().copied().unwrap_or_default() }
+    }
+
+    /// Whether its log holds everything up to `mark`.
+    pub fn extends(&self, mark: Mark) -> bool {
+        self.chain.get((mark.version as usize).wrapping_sub(1)) == Some(&mark.digest)
+    }
+
+    /// The current epoch.
+    pub fn map(&self) -> &Arc<RankMap> {
+        self.latest.as_ref().unwrap_or(&self.first)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.map().epoch()
+    }
+
+    /// The changes that lead from `epoch` to the current one.
+    pub fn changes_since(&self, epoch: Epoch) -> impl Iterator<Item = &Change> {
+        self.changes.iter().skip(epoch.index()).map(|change| &**change)
+    }
+
+    /// Every epoch, from zero.
+    pub fn maps(&self) -> impl Iterator<Item = RankMap> {
+        let mut changes = self.changes.iter();
+        std::iter::successors(Some(RankMap::clone(&self.first)), move |map| {
+            map.apply(changes.next()?).ok()
+        })
+    }
+
+    /// The seat of a member, or the last seat of a leaver. Frames for the member go to its node.
+    pub fn seat(&self, member: MemberId) -> Option<&Seat> {
+        self.map().seat(member).or_else(|| self.leavers.get(&member).map(|leaver| &leaver.seat))
+    }
+
+    pub fn leavers(&self) -> impl Iterator<Item = &Leaver> {
+        self.leavers.values()
+    }
+
+    /// A program of `run`'s command line, or of a spawn (the one being staged included).
+    pub fn program(&self, id: ProgramId) -> Option<&Program> {
+        let staged = self.undecided().and_then(|attempt| attempt.spawn.as_ref());
+        let staged = staged.into_iter().flat_map(|spawn| &spawn.programs);
+        self.spec.programs.iter().chain(self.spawned_programs.iter()).chain(staged).nth(id.index())
+    }
+
+    /// The name of any node that the job has used or been offered.
+    pub fn node_name(&self, node: NodeId) -> &str {
+        self.names.get(&node).map_or("an unknown node", String::as_str)
+    }
+
+    /// The nodes that hold, or may hold, one of the job's processes.
+    pub fn hosts(&self) -> &BTreeSet<NodeId> {
+        &self.hosts
+    }
+
+    /// The nodes that a resize has offered and none has released, used or not.
+    pub fn offered(&self) -> &BTreeSet<NodeId> {
+        &self.offered
+    }
+
+    /// The domains that must vote: those that the job uses or has been offered.
+    pub fn domains(&self) -> BTreeSet<DomainId> {
+        let mut domains: BTreeSet<_> = domains_of(&self.hosts).collect();
+        if self.life == Life::Running {
+            domains.extend(domains_of(&self.offered));
+            let offer = self.attempt.iter().flat_map(|attempt| &attempt.resize.offer);
+            domains.extend(offer.map(|node| node.domain()));
+        }
+        domains
+    }
+
+    /// The resize in progress.
+    pub fn attempt(&self) -> Option<&Attempt> {
+        self.attempt.as_ref()
+    }
+
+    pub(crate) fn undecided(&self) -> Option<&Attempt> {
+        self.attempt.as_ref().filter(|attempt| !attempt.is_decided())
+    }
+
+    /// Every attempt up to this one is decided.
+    pub fn decided(&self) -> AttemptId {
+        AttemptId(self.attempts.0 - u32::from(self.undecided().is_some()))
+    }
+
+    /// How each request ended, oldest first.
+    pub fn verdicts(&self) -> &[(Token, Verdict)] {
+        &self.verdicts
+    }
+
+    pub(crate) fn verdict(&self, token: Token) -> Option<&Verdict> {
+        self.verdicts.iter().rev().find(|(known, _)| *known == token).map(|(_, verdict)| verdict)
+    }
+
+    /// The number that the next joiner will get.
+    pub fn next_member(&self) -> MemberId {
+        self.next_member
+    }
+
+    pub(crate) fn next_world(&self) -> WorldId {
+        WorldId(self.greetings.len() as u32 + 1)
+    }
+
+    /// Every signal that was sent to the job. An agent passes on those that come while it watches.
+    pub fn signals(&self) -> impl ExactSizeIterator<Item = i32> {
+        self.signals.iter().map(|&(_, signal)| signal)
+    }
+
+    pub fn deaths(&self) -> &[Death] {
+        &self.deaths
+    }
+
+    /// The attempt that made a member's living copy.
+    pub(crate) fn maker(&self, member: MemberId) -> AttemptId {
+        self.copies.get(&member).copied().unwrap_or_default()
+    }
+
+    /// Whether nobody needs this member any more.
+    pub(crate) fn is_dismissed(&self, member: MemberId) -> bool {
+        self.ending() == Some(Ending::Finished)
+            || self.leavers.get(&member).is_some_and(|leaver| leaver.epoch <= self.drained)
+    }
+}
+
+/// The domains of `nodes`, in one look-up for each: node ids sort by domain.
+fn domains_of(nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = DomainId> {
+    std::iter::successors(nodes.first(), |node| {
+        let beyond =
+            (std::ops::Bound::Excluded(*span(node.domain()).end()), std::ops::Bound::Unbounded);
+        nodes.range(beyond).next()
+    })
+    .map(|node| node.domain())
+}
+
+/// Every id that a node of `domain` can have.
+pub(crate) fn span(domain: DomainId) -> std::ops::RangeInclusive<NodeId> {
+    let first = u64::from(domain.0) << 56;
+    NodeId(causeway_wire::HostId(first))..=NodeId(causeway_wire::HostId(first | u64::MAX >> 8))
+}

@@ -1,0 +1,39 @@
+//! What the cluster knows about a node.
+
+use causeway_wire::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// One life of an agent process. A later life has a larger number.
+///
+/// The log names the life that is to start each process. An agent that restarts therefore starts
+/// nothing that its former self may have started, and no member ever runs twice.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
+)]
+pub struct Incarnation(pub u64);
+
+/// How an agent describes its node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub name: String,
+    pub incarnation: Incarnation,
+    pub cores: u32,
+    pub memory_bytes: u64,
+    /// The processor's features, in the encoding of the crate that moves processes.
+    pub cpu_features: Vec<u8>,
+}
+
+/// The part of a node's description that goes into a job's log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub id: NodeId,
+    pub name: String,
+    pub incarnation: Incarnation,
+}
+
+impl From<&NodeInfo> for NodeEntry {
+    fn from(node: &NodeInfo) -> Self {
+        Self { id: node.id, name: node.name.clone(), incarnation: node.incarnation }
+    }
+}

@@ -1,0 +1,87 @@
+//! What a job's state means for one rank.
+
+use causeway_wire::local::{Notice, Offer, Origin, ToRank};
+use causeway_wire::{Change, Epoch, MemberId, RankMap, Seat, WorldId};
+
+use crate::{Job, Phase};
+
+impl Job {
+    /// The messages that take a rank from the epoch that it has to the current one: its first map if
+    /// it has none, then each change. A joiner gets nothing until it is admitted.
+    pub fn catch_up(&self, member: MemberId, known: Option<Epoch>) -> Vec<ToRank> {
+        let first = if known.is_none() { self.admission(member) } else { None };
+        let Some(from) = known.or(first.as_ref().map(RankMap::epoch)) else { return Vec::new() };
+        let changes = self.changes_since(from).cloned().map(ToRank::Change);
+        first.map(ToRank::Map).into_iter().chain(changes).collect()
+    }
+
+    /// What a rank must know of the protocol. It changes only with the job's version.
+    pub fn notice(&self, member: MemberId) -> Notice {
+        let offer = self.attempt().filter(|attempt| attempt.needs_barrier()).and_then(|attempt| {
+            let Phase::Preparing(site) = attempt.phase else { return None };
+            let gathers = self.map().seat(member)?.world == WorldId(0);
+            gathers.then(|| Offer {
+                attempt: attempt.id,
+                change: attempt.resize.change.clone(),
+                site,
+            })
+        });
+        let dismissed = self.is_dismissed(member) && self.seat(member).is_some();
+        Notice { offer, decided: self.decided(), drained: self.drained, dismissed }
+    }
+
+    /// How a member came into the job, or is coming. Nothing, if its join was aborted.
+    pub fn origin(&self, member: MemberId) -> Option<Origin> {
+        if self.first.seat(member).is_some() {
+            return Some(Origin::Founder);
+        }
+        let joiners = self.joiners();
+        if let Ok(at) = joiners.binary_search_by_key(&member, |seat| seat.member) {
+            let before = self.map().world(WorldId(0)).count();
+            return Some(match &self.attempt()?.spawn {
+                Some(spawn) => Origin::Spawned { greeting: spawn.greeting.clone() },
+                None => Origin::Joiner {
+                    rank: (before + at) as u32,
+                    size: (before + joiners.len()) as u32,
+                },
+            });
+        }
+        let map = self.admission(member)?;
+        let world = map.seat(member)?.world;
+        Some(match world.index().checked_sub(1) {
+            Some(at) => Origin::Spawned { greeting: self.greetings.get(at)?.clone() },
+            None => {
+                Origin::Joiner { rank: map.rank(member)?.0, size: map.world(world).count() as u32 }
+            }
+        })
+    }
+
+    /// The answer to a member's spawn request, once there is one.
+    pub fn spawned(&self, member: MemberId, serial: u32) -> Option<&Result<WorldId, String>> {
+        self.spawns.get(&(member, serial))
+    }
+
+    /// The seats that the undecided attempt would add.
+    pub fn joiners(&self) -> &[Seat] {
+        match self.undecided().map(|attempt| &attempt.resize.change) {
+            Some(Change::Join(seats)) => seats,
+            _ => &[],
+        }
+    }
+
+    /// The first epoch that seats a member.
+    fn admission(&self, member: MemberId) -> Option<RankMap> {
+        if self.first.seat(member).is_some() {
+            return Some(RankMap::clone(&self.first));
+        }
+        let epoch = 1 + self.changes.iter().rposition(|change| match &**change {
+            Change::Join(seats) => seats.binary_search_by_key(&member, |seat| seat.member).is_ok(),
+            _ => false,
+        })?;
+        if epoch == self.epoch().index() {
+            Some(RankMap::clone(self.map()))
+        } else {
+            self.maps().nth(epoch)
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! A node's part in the protocol: compare the job with the processes that are here.
+//!
+//! [`review`] keeps no state. An agent calls it whenever the job or a fact changes, and makes each
+//! action show in its facts at once, so that the next call does not ask for it again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use causeway_wire::local::{RankState, SpawnRequest, Stage};
+use causeway_wire::{AttemptId, Change, MemberId, NodeId, Seat, WorldId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Phase, Report};
+
+/// One of the processes that have been, or may become, a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CopyId {
+    pub member: MemberId,
+    /// The join, spawn or move that made it. A founder's is zero.
+    pub made_by: AttemptId,
+}
+
+/// The facts about one local process, from [`Action::Start`] or its arrival until [`Action::Forget`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Process {
+    pub copy: CopyId,
+    /// The last that this copy said. Nothing, before its first hello.
+    pub state: Option<RankState>,
+    /// The move for which it is frozen (the old copy) or held (the new), until it is released.
+    pub stopped_for: Option<AttemptId>,
+    /// Set once it has ended and its output is flushed.
+    pub exit: Option<Exit>,
+    /// Its requests that [`Job::spawned`] has no answer to. Answered ones are ignored.
+    pub spawns: Vec<SpawnRequest>,
+}
+
+/// How far this node is with its sources and targets in a move.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum MoveStep {
+    Staging,
+    Staged,
+    Preparing,
+    /// Every outgoing rank is frozen and sent, and every incoming one is complete and held.
+    Prepared,
+    Refused(String),
+}
+
+/// All that a node knows about one job, apart from the log.
+#[derive(Clone, Copy, Debug)]
+pub struct Facts<'a> {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    pub processes: &'a [Process],
+    /// The move that this life of the agent works on.
+    pub moving: Option<(AttemptId, &'a MoveStep)>,
+    /// Whether the node holds file writes that are not home yet.
+    pub unwritten: bool,
+}
+
+/// One rank's part in a move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Mover {
+    /// The copy that runs now. The new one is made by the transfer's attempt.
+    pub copy: CopyId,
+    /// Its seat before the move.
+    pub seat: Seat,
+    pub target: NodeId,
+}
+
+/// One node's part in a move.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Transfer {
+    pub attempt: AttemptId,
+    pub outgoing: Vec<Mover>,
+    pub incoming: Vec<Mover>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    /// Start a founder or joiner. List it at once, and give it [`Exit::NotStarted`] if that fails.
+    Start(CopyId, Seat),
+    /// Survey the outgoing ranks and check that the incoming ones fit. Set [`MoveStep::Staging`].
+    StageMove(Transfer),
+    /// Freeze and send, receive and hold. Set [`MoveStep::Preparing`], and each copy's `stopped_for`.
+    PrepareMove(Transfer),
+    /// The move is decided. Stop working on it, and clear [`Facts::moving`].
+    EndMove(AttemptId),
+    /// Let a frozen or held copy run, and clear its `stopped_for`.
+    Release(CopyId),
+    /// Kill it. This is repeated until it has an exit.
+    Kill(CopyId),
+    /// Its exit matters no more. Drop it and its keeper.
+    Forget(CopyId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Review {
+    /// In the order in which to do them.
+    pub actions: Vec<Action>,
+    pub report: Report,
+}
+
+/// What a node must do now for a job, and what it has to report.
+pub fn review(job: &Job, facts: Facts<'_>) -> Review {
+    let mut reviewer = Reviewer {
+        job,
+        facts,
+        unclaimed: facts.processes.iter().map(|process| (process.copy, process)).collect(),
+        actions: Vec::new(),
+        findings: BTreeSet::new(),
+    };
+    if let Some((attempt, _)) = facts.moving.filter(|&(attempt, _)| attempt <= job.decided()) {
+        reviewer.actions.push(Action::EndMove(attempt));
+    }
+    if !job.is_doomed() {
+        reviewer.review_attempt();
+        reviewer.review_members();
+    }
+    reviewer.review_strays();
+    let Reviewer { actions, findings, .. } = reviewer;
+    Review { actions, report: Report { version: job.version(), findings } }
+}
+
+struct Reviewer<'a> {
+    job: &'a Job,
+    facts: Facts<'a>,
+    /// The processes that the job has not been found to want.
+    unclaimed: BTreeMap<CopyId, &'a Process>,
+    actions: Vec<Action>,
+    findings: BTreeSet<Finding>,
+}
+
+impl Reviewer<'_> {
+    fn find(&mut self, finding: Finding, holds: bool) {
+        if holds {
+            self.findings.insert(finding);
+        }
+    }
+
+    /// Votes against the attempt. One reason is enough.
+    fn refuse(&mut self, reason: impl std::fmt::Display) {
+        if !self.findings.iter().any(|finding| matches!(finding, Finding::Refusal(_))) {
+            let node = self.job.node_name(self.facts.node);
+            self.findings.insert(Finding::Refusal(format!("{node}: {reason}")));
+        }
+    }
+
+    fn living_copy(&self, member: MemberId) -> CopyId {
+        CopyId { member, made_by: self.job.maker(member) }
+    }
+
+    fn seats_here<'s>(&self, seats: &'s [Seat]) -> impl Iterator<Item = &'s Seat> + use<'s> {
+        let node = self.facts.node;
+        seats.iter().filter(move |seat| seat.node == node)
+    }
+
+    fn review_attempt(&mut self) {
+        let job = self.job;
+        let Some(attempt) = job.undecided() else { return };
+        let agent = attempt.agents.get(&self.facts.node);
+        let restarted = agent.is_some_and(|&named| named != self.facts.incarnation);
+        if let Change::Move(moves) = &attempt.resize.change {
+            return self.review_move(attempt, moves, restarted);
+        }
+        for seat in self.seats_here(job.joiners()) {
+            self.review_joiner(attempt, seat, restarted);
+        }
+        if attempt.needs_barrier() {
+            for seat in self.seats_here(job.map().seats()).filter(|seat| seat.world == WorldId(0)) {
+                let process = self.unclaimed.get(&self.living_copy(seat.member));
+                let stage = process.and_then(|process| process.state).map(|state| state.stage);
+                if stage == Some(Stage::Finalizing) {
+                    self.refuse(
+                        "the program reached MPI_Finalize before a barrier that could resize it",
+                    );
+                }
+                let gathered = stage == Some(Stage::Gathered(attempt.id));
+                self.find(Finding::Stalled, gathered);
+                self.find(Finding::Unready, !gathered && attempt.phase != Phase::Staging);
+            }
+        }
+    }
+
+    fn review_joiner(&mut self, attempt: &Attempt, seat: &Seat, restarted: bool) {
+        let copy = CopyId { member: seat.member, made_by: attempt.id };
+        let Some(process) = self.unclaimed.remove(&copy) else {
+            if restarted {
+                return self.refuse("its agent restarted while new ranks were starting");
+            }
+            self.actions.push(Action::Start(copy, *seat));
+            return self.find(Finding::Unready, true);
+        };
+        let cause = match (process.state.map(|state| state.stage), &process.exit) {
+            (Some(Stage::Aborted(code)), _) => Cause::Aborted(code),
+            (_, Some(exit)) => Cause::Exited(exit.clone()),
+            (Some(Stage::Finalizing), _) => {
+                return self.refuse("a new rank reached MPI_Finalize without calling MPI_Barrier");
+            }
+            (Some(Stage::Waiting(site)), _) => return self.find(Finding::Site(site), true),
+            (Some(Stage::Gathered(_)), _) => return,
+            // A spawned rank waits in `MPI_Init` for its map.
+            (stage, _) => {
+                return self.find(Finding::Unready, stage.is_none() || attempt.needs_barrier());
+            }
+        };
+        self.refuse(format_args!("a new rank {cause}"));
+    }
+
+    fn review_move(&mut self, attempt: &Attempt, moves: &[(MemberId, NodeId)], restarted: bool) {
+        let mut transfer = Transfer { attempt: attempt.id, outgoing: vec![], incoming: vec![] };
+        for &(member, target) in moves {
+            let Some(&seat) = self.job.map().seat(member) else { continue };
+            if target == self.facts.node {
+                transfer.incoming.push(Mover { copy: self.living_copy(member), seat, target });
+            } else if seat.node == self.facts.node {
+                transfer.outgoing.push(Mover { copy: self.living_copy(member), seat, target });
+            }
+        }
+        if transfer.outgoing.is_empty() && transfer.incoming.is_empty() {
+            return;
+        }
+        for mover in &transfer.incoming {
+            let copy = CopyId { member: mover.copy.member, made_by: attempt.id };
+            if let Some(exit) = self.unclaimed.remove(&copy).and_then(|held| held.exit.clone()) {
+                self.refuse(format_args!(
+                    "the new copy of {} {}",
+                    copy.member,
+                    Cause::Exited(exit)
+                ));
+            }
+        }
+        // A rank can be surveyed once it has said hello and runs.
+        let mut can_stage = true;
+        for mover in &transfer.outgoing {
+            let process = self.unclaimed.get(&mover.copy).copied();
+            let state = process.and_then(|process| process.state);
+            can_stage &= state.is_some() && process.is_some_and(|at| at.stopped_for.is_none());
+            let finalizing = state.is_some_and(|state| state.stage == Stage::Finalizing);
+            if finalizing || process.is_some_and(|process| process.exit.is_some()) {
+                self.refuse(format_args!("{} has finished", mover.copy.member));
+            }
+        }
+        let step = self.facts.moving.filter(|&(id, _)| id == attempt.id).map(|(_, step)| step);
+        let preparing = attempt.phase != Phase::Staging;
+        self.find(Finding::Stalled, preparing);
+        match step {
+            _ if restarted => self.refuse("its agent restarted during the move"),
+            Some(MoveStep::Refused(reason)) => self.refuse(reason),
+            Some(MoveStep::Prepared) => return,
+            Some(MoveStep::Staged) if !preparing => return,
+            Some(MoveStep::Staged) => self.actions.push(Action::PrepareMove(transfer)),
+            None if can_stage => self.actions.push(Action::StageMove(transfer)),
+            None | Some(MoveStep::Staging | MoveStep::Preparing) => {}
+        }
+        self.find(Finding::Unready, true);
+    }
+
+    fn review_members(&mut self) {
+        let (job, node) = (self.job, self.facts.node);
+        let leavers = job.leavers().map(|leaver| &leaver.seat).filter(|seat| seat.node == node);
+        for seat in self.seats_here(job.map().seats()).chain(leavers) {
+            let copy = self.living_copy(seat.member);
+            let is_founder = copy.made_by == AttemptId(0)
+                && job.founders.get(&node) == Some(&self.facts.incarnation);
+            match self.unclaimed.remove(&copy) {
+                Some(process) => self.review_member(seat, process),
+                None if is_founder => {
+                    self.actions.push(Action::Start(copy, *seat));
+                    self.findings.extend([Finding::Active(seat.world), Finding::Occupied]);
+                }
+                None => self.report_death(seat.member, Cause::Exited(Exit::Vanished)),
+            }
+        }
+    }
+
+    fn review_member(&mut self, seat: &Seat, process: &Process) {
+        let (job, member) = (self.job, seat.member);
+        let stage = process.state.map(|state| state.stage);
+        let finished = matches!(stage, Some(Stage::Finalizing | Stage::Drained));
+        let alive = process.exit.is_none();
+        self.find(Finding::Occupied, alive);
+        self.find(Finding::UsesMpi, stage.is_some());
+        match (stage, &process.exit) {
+            (Some(Stage::Aborted(code)), _) => self.report_death(member, Cause::Aborted(code)),
+            (_, None) => {}
+            (_, Some(Exit::Code(0))) if finished => {}
+            (Some(_), Some(Exit::Code(0))) => self.report_death(member, Cause::SkippedFinalize),
+            (None, Some(Exit::Code(0))) => self.find(Finding::SkippedInit(member), true),
+            (_, Some(exit)) => self.report_death(member, Cause::Exited(exit.clone())),
+        }
+        if !alive {
+            return;
+        }
+        if process.stopped_for.is_some_and(|attempt| attempt <= job.decided()) {
+            self.actions.push(Action::Release(process.copy));
+        }
+        if let Some(leaver) = job.leavers.get(&member) {
+            self.find(Finding::Departing(leaver.epoch), true);
+            self.find(
+                Finding::Draining,
+                leaver.epoch > job.drained && stage != Some(Stage::Drained),
+            );
+            return;
+        }
+        self.find(Finding::Active(seat.world), !finished);
+        // A founder that has not called `MPI_Init` will get every epoch when it does.
+        let behind = match process.state {
+            Some(state) => state.epoch != Some(job.epoch()),
+            None => process.copy.made_by != AttemptId(0),
+        };
+        self.find(Finding::Adopting, behind && job.attempt().is_some_and(Attempt::is_decided));
+        let open = process.spawns.iter().filter(|at| job.spawned(member, at.serial).is_none());
+        self.findings.extend(open.map(|request| Finding::spawn(member, request)));
+    }
+
+    fn report_death(&mut self, member: MemberId, cause: Cause) {
+        let known = self.job.deaths().iter().any(|death| death.member == member);
+        self.find(Finding::Death(member, cause), !known);
+    }
+
+    /// Removes what the job does not want: losing copies, dead members, and all of a doomed job.
+    fn review_strays(&mut self) {
+        for (copy, process) in std::mem::take(&mut self.unclaimed) {
+            if process.exit.is_some() {
+                self.actions.push(Action::Forget(copy));
+            } else {
+                self.actions.push(Action::Kill(copy));
+                self.findings.extend([Finding::Residue, Finding::Occupied]);
+            }
+        }
+        if self.facts.unwritten {
+            let emptied = self.facts.processes.iter().all(|process| process.exit.is_some());
+            self.find(Finding::Residue, emptied);
+            self.find(Finding::Occupied, true);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! How things stand on a node, or in a whole domain.
+
+use std::collections::BTreeSet;
+
+use causeway_wire::local::{CallSite, SpawnRequest};
+use causeway_wire::{Epoch, MemberId, WorldId};
+use serde::{Deserialize, Serialize};
+
+use crate::Cause;
+
+/// What is true of one version of a job. A domain's report is the union of its nodes' reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    pub version: u64,
+    pub findings: BTreeSet<Finding>,
+}
+
+/// Mostly something that is not yet so. A vote is then the absence of a finding, and its size does
+/// not depend on how many ranks cast it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Finding {
+    /// A node has not reported on this version, so the absence of other findings means nothing.
+    Unheard,
+    /// The attempt's current phase is not complete.
+    Unready,
+    /// A rank stands still for the attempt.
+    Stalled,
+    /// A joiner waits at this barrier.
+    Site(CallSite),
+    /// A rank has not adopted the current epoch.
+    Adopting,
+    /// A copy that lost a move is not gone yet, or a node that has emptied has unwritten files.
+    Residue,
+    /// A leaver has not accounted for its messages.
+    Draining,
+    /// A leaver of this epoch has not exited.
+    Departing(Epoch),
+    /// A rank of this world has not finished.
+    Active(WorldId),
+    /// A process has not exited, or files are unwritten.
+    Occupied,
+    /// A rank has called `MPI_Init`, and another exited without: the two can be told only together.
+    UsesMpi,
+    SkippedInit(MemberId),
+    Refusal(String),
+    Death(MemberId, Cause),
+    /// A member's [`SpawnRequest`], encoded.
+    Spawn(MemberId, Vec<u8>),
+}
+
+impl Finding {
+    pub(crate) fn spawn(member: MemberId, request: &SpawnRequest) -> Self {
+        Self::Spawn(member, causeway_wire::codec::encode(request))
+    }
+
+    /// Whether one node's word is enough to act on.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Refusal(_) | Self::Death(..) | Self::Spawn(..))
+    }
+}
