@@ -32,13 +32,15 @@ impl Tally {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
     pub sent: Tally,
+    /// Sends that the program has seen complete.
+    pub collected: Tally,
     pub received: Tally,
     pub bytes_sent: u64,
     /// Runs of receives from this peer with no send to anyone between them. Each run is one wait for
     /// the network, however many messages it holds.
-    pub turns: u64,
-    /// Sends that the rank waited for before it did anything else. Each would cost a round trip.
-    pub blocking_sends: u64,
+    pub receive_turns: u64,
+    /// The same for completed sends.
+    pub send_turns: u64,
 }
 
 /// The collective calls on one communicator.
@@ -69,9 +71,15 @@ pub struct Profiler {
     waiting_since: Duration,
     waiters: u32,
     sends: u64,
-    /// With each peer, the value of `sends` at the last receive from it, plus one.
-    peers: FxHashMap<MemberId, (Peer, u64)>,
+    peers: FxHashMap<MemberId, (Peer, Turns)>,
     groups: FxHashMap<u64, Group>,
+}
+
+/// How many sends the rank had posted when its latest turns with a peer began.
+#[derive(Debug, Default)]
+struct Turns {
+    receive: Option<u64>,
+    send: Option<u64>,
 }
 
 impl Profiler {
@@ -99,19 +107,21 @@ impl Profiler {
         self.sends += 1;
     }
 
-    /// The send just posted is one whose confirmation the rank would wait for at once.
-    pub fn send_blocks(&mut self, to: MemberId) {
-        self.peers.entry(to).or_default().0.blocking_sends += 1;
+    /// The program learns that a send is complete: a blocking send returns, or a wait or test says so.
+    pub fn send_collected(&mut self, to: MemberId, now: Duration) {
+        let stamp = self.worked(now).as_micros() as u64;
+        let (peer, turns) = self.peers.entry(to).or_default();
+        peer.collected.add(stamp);
+        peer.send_turns += u64::from(turns.send.replace(self.sends) != Some(self.sends));
     }
 
     /// The program learns that a receive is complete. An earlier moment, such as the match, only makes
     /// the pair look more tightly coupled than it is.
     pub fn received(&mut self, from: MemberId, now: Duration) {
         let stamp = self.worked(now).as_micros() as u64;
-        let (peer, sends) = self.peers.entry(from).or_default();
+        let (peer, turns) = self.peers.entry(from).or_default();
         peer.received.add(stamp);
-        peer.turns += u64::from(*sends != self.sends + 1);
-        *sends = self.sends + 1;
+        peer.receive_turns += u64::from(turns.receive.replace(self.sends) != Some(self.sends));
     }
 
     /// The rank enters a collective call, to which it gives `bytes`. The call's own messages are not
