@@ -1,1 +1,18 @@
-//! The files crate.
+//! A job's files, from afar.
+//!
+//! The `run` command serves the job's directories ([`Server`]). A node that does not see them mounts
+//! them at the same paths, in a process of its own that outlives its agent ([`mount`]). Files that
+//! nobody is changing, and programs, are read in blocks through a cache in each domain's relays.
+
+mod blocks;
+mod cache;
+mod home;
+mod programs;
+mod protocol;
+mod remote;
+
+pub use blocks::{fetch_block, serve_domain};
+pub use home::{Marker, Server, Share};
+pub use programs::{Cargo, Landed, Warehouse};
+pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
+pub use remote::{MountPlan, mount};

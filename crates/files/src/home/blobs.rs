@@ -1,0 +1,76 @@
+//! The contents that home offers to the read caches.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use causeway_wire::codec;
+
+use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Stat};
+
+pub struct Blobs {
+    secret: [u8; 32],
+    offered: Mutex<HashMap<BlobId, Weak<Blob>>>,
+    pinned: Mutex<Vec<Arc<Blob>>>,
+}
+
+/// One version of a file, offered for as long as somebody holds this.
+pub struct Blob {
+    pub id: BlobId,
+    file: Arc<File>,
+    stat: Stat,
+}
+
+impl Blobs {
+    pub fn new() -> Self {
+        Self { secret: rand::random(), offered: Mutex::default(), pinned: Mutex::default() }
+    }
+
+    /// Offers a file's present contents, unless they could still change without its times changing.
+    pub fn offer(&self, file: &Arc<File>, stat: Stat) -> Option<Arc<Blob>> {
+        let whole_seconds = stat.changed.subsec_nanos() == 0;
+        let clock_step = Duration::from_millis(if whole_seconds { 2000 } else { 20 });
+        let age = (SystemTime::UNIX_EPOCH + stat.changed).elapsed().ok()?;
+        let id = BlobId(blake3::keyed_hash(&self.secret, &codec::encode(&stat.version())).into());
+        (age > clock_step && stat.size > 0)
+            .then(|| self.insert(Blob { id, file: file.clone(), stat }))
+    }
+
+    /// Offers a file under a given id, for good.
+    pub fn pin(&self, id: BlobId, file: File) -> io::Result<()> {
+        let blob =
+            self.insert(Blob { id, stat: Stat::from(&file.metadata()?), file: Arc::new(file) });
+        self.pinned.lock().unwrap().push(blob);
+        Ok(())
+    }
+
+    fn insert(&self, blob: Blob) -> Arc<Blob> {
+        let mut offered = self.offered.lock().unwrap();
+        if let Some(known) = offered.get(&blob.id).and_then(Weak::upgrade) {
+            return known;
+        }
+        if offered.len() == offered.capacity() {
+            offered.retain(|_, blob| blob.strong_count() > 0);
+        }
+        let blob = Arc::new(blob);
+        offered.insert(blob.id, Arc::downgrade(&blob));
+        blob
+    }
+
+    /// A block, if the file still has the contents that were offered.
+    pub fn read(&self, key: BlockKey) -> Option<Bytes> {
+        let blob = self.offered.lock().unwrap().get(&key.blob)?.upgrade()?;
+        let offset = key.index.checked_mul(BLOCK_BYTES)?;
+        let mut block = vec![0; blob.stat.size.checked_sub(offset)?.min(BLOCK_BYTES) as usize];
+        blob.file.read_exact_at(&mut block, offset).ok()?;
+        let now = Stat::from(&blob.file.metadata().ok()?);
+        // Deleting a file, as a linker does before it writes a new one, changes only its change time.
+        let deleted =
+            now.links == 0 && (now.size, now.modified) == (blob.stat.size, blob.stat.modified);
+        (deleted || now.version() == blob.stat.version()).then(|| block.into())
+    }
+}

@@ -1,0 +1,45 @@
+//! A mount's way to the mesh: its node's agent, which may be restarting.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use causeway_wire::{JobId, codec};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+
+use crate::protocol::MountRequest;
+
+pub const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub struct Agent {
+    job: JobId,
+    /// Leads through `_directory`, since the socket's own path may lie under one of our mounts.
+    socket: PathBuf,
+    _directory: File,
+}
+
+impl Agent {
+    pub fn new(job: JobId, socket: &Path) -> io::Result<Self> {
+        let (parent, name) =
+            socket.parent().zip(socket.file_name()).ok_or(io::ErrorKind::InvalidFilename)?;
+        let directory = File::open(parent)?;
+        let socket = Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd())).join(name);
+        Ok(Self { job, socket, _directory: directory })
+    }
+
+    /// Waits until an agent has been sent the request.
+    pub async fn connect(&self, request: impl FnOnce(JobId) -> MountRequest) -> UnixStream {
+        let request = codec::frame(&request(self.job));
+        loop {
+            if let Ok(mut stream) = UnixStream::connect(&self.socket).await
+                && stream.write_all(&request).await.is_ok()
+            {
+                return stream;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Reading a file that nobody is changing: in blocks, through the caches, and ahead of the reader.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use causeway_mesh::MessageReader;
+
+use super::agent::{Agent, RETRY_DELAY};
+use crate::cache::BlockCache;
+use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, MountRequest};
+
+const CACHE_BYTES: usize = 128 << 20;
+const BLOCKS_AHEAD_MAX: u64 = 48;
+
+#[derive(Clone)]
+pub struct Reader {
+    agent: Arc<Agent>,
+    cache: BlockCache,
+}
+
+/// How far one open file has been read in sequence.
+#[derive(Default)]
+pub struct ReadAhead {
+    run: Range<u64>,
+    asked_until: u64,
+}
+
+impl ReadAhead {
+    /// The blocks to fetch early after this read. The longer the run so far, the further ahead.
+    pub fn after(&mut self, read: &Range<u64>, size: u64) -> Range<u64> {
+        if read.start != self.run.end {
+            *self = Self { run: read.start..read.start, asked_until: 0 };
+        }
+        self.run.end = read.end;
+        let next = read.end.div_ceil(BLOCK_BYTES);
+        let ahead = (8 * (self.run.end - self.run.start) / BLOCK_BYTES).min(BLOCKS_AHEAD_MAX);
+        let blocks = next.max(self.asked_until)..(next + ahead).min(size.div_ceil(BLOCK_BYTES));
+        self.asked_until = self.asked_until.max(blocks.end);
+        blocks
+    }
+}
+
+impl Reader {
+    pub fn new(agent: Arc<Agent>) -> Self {
+        Self { agent, cache: BlockCache::new(CACHE_BYTES) }
+    }
+
+    /// Reads a range inside the blob, or gives `None` if the file has changed.
+    pub async fn read(&self, blob: BlobId, range: Range<u64>, ahead: Range<u64>) -> Option<Bytes> {
+        for index in ahead {
+            let reader = self.clone();
+            tokio::spawn(async move { reader.block(BlockKey { blob, index }).await });
+        }
+        let mut bytes = BytesMut::new();
+        for index in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
+            let block = self.block(BlockKey { blob, index }).await?;
+            let within =
+                |offset: u64| offset.saturating_sub(index * BLOCK_BYTES).min(BLOCK_BYTES) as usize;
+            bytes.extend_from_slice(block.get(within(range.start)..within(range.end))?);
+        }
+        Some(bytes.freeze())
+    }
+
+    async fn block(&self, key: BlockKey) -> Option<Bytes> {
+        let fetch = async {
+            loop {
+                let stream = self.agent.connect(|job| MountRequest::Block(job, key)).await;
+                match MessageReader::new(stream).expect().await {
+                    Ok(block) => return block,
+                    Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+                }
+            }
+        };
+        self.cache.get(key, fetch).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_run_of_reads_fetches_ahead_and_no_block_twice() {
+        let (mut file, size) = (ReadAhead::default(), 20 * BLOCK_BYTES);
+        assert!(file.after(&(9 * BLOCK_BYTES..9 * BLOCK_BYTES + 4096), size).is_empty());
+        let ahead: Vec<_> = (0..20)
+            .flat_map(|block| file.after(&(block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES), size))
+            .collect();
+        assert_eq!(ahead, (1..20).collect::<Vec<_>>());
+    }
+}

@@ -1,0 +1,137 @@
+//! A mount's ordered calls to home, kept until they are answered and repeated on each new connection.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use causeway_mesh::MessageWriter;
+use tokio::io::AsyncWrite;
+use tokio::sync::{Notify, oneshot};
+
+use super::agent::{Agent, RETRY_DELAY};
+use crate::protocol::{Call, Handle, MountRequest, Outcome, Reply, Request};
+
+/// The most that ranks may write ahead of home. It fills 10 Gbit/s over a round trip of 100 ms.
+const UNANSWERED_BYTES_MAX: usize = 128 << 20;
+
+/// What a call costs beyond its bytes, so that many tiny writes are bounded too.
+const CALL_BYTES: usize = 256;
+
+type Then = Box<dyn FnOnce(Outcome) + Send>;
+
+pub struct Session {
+    id: u64,
+    handles: AtomicU64,
+    calls: Mutex<Calls>,
+    called: Notify,
+}
+
+#[derive(Default)]
+struct Calls {
+    /// The number of the first unanswered call.
+    answered: u64,
+    unanswered: VecDeque<(Request, Then)>,
+    bytes: usize,
+    waiting_for_room: VecDeque<Box<dyn FnOnce() + Send>>,
+}
+
+fn cost(request: &Request) -> usize {
+    CALL_BYTES + if let Request::Write { bytes, .. } = request { bytes.len() } else { 0 }
+}
+
+impl Session {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            id: rand::random(),
+            handles: AtomicU64::new(1),
+            calls: Mutex::default(),
+            called: Notify::new(),
+        })
+    }
+
+    pub fn new_handle(&self) -> Handle {
+        Handle(self.handles.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Queues a call. The `then`s of all calls run in the order of the calls.
+    pub fn call(&self, request: Request, then: impl FnOnce(Outcome) + Send + 'static) {
+        let mut calls = self.calls.lock().unwrap();
+        calls.bytes += cost(&request);
+        calls.unanswered.push_back((request, Box::new(then)));
+        self.called.notify_one();
+    }
+
+    pub async fn ask(&self, request: Request) -> Outcome {
+        let (sender, receiver) = oneshot::channel();
+        self.call(request, |outcome| drop(sender.send(outcome)));
+        receiver.await.unwrap_or(Err(libc::EIO))
+    }
+
+    /// Runs `then` as soon as there is room to write ahead, which is usually at once.
+    pub fn when_there_is_room(&self, then: impl FnOnce() + Send + 'static) {
+        let mut calls = self.calls.lock().unwrap();
+        if calls.bytes > UNANSWERED_BYTES_MAX {
+            return calls.waiting_for_room.push_back(Box::new(then));
+        }
+        drop(calls);
+        then();
+    }
+
+    pub async fn run(&self, agent: &Agent) -> ! {
+        loop {
+            let (mut reader, mut writer) =
+                causeway_mesh::messages(agent.connect(MountRequest::Session).await);
+            if writer.send(&self.id).await.is_ok() {
+                let receive = async {
+                    while let Ok(reply) = reader.expect().await {
+                        self.accept(reply);
+                    }
+                };
+                tokio::select! {
+                    _ = self.send(writer.cast()) => {}
+                    () = receive => {}
+                }
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn send(
+        &self,
+        mut writer: MessageWriter<Call, impl AsyncWrite + Unpin>,
+    ) -> io::Result<Infallible> {
+        let mut next = 0;
+        loop {
+            match self.call_from(next) {
+                Some(call) => {
+                    next = call.number + 1;
+                    writer.send(&call).await?;
+                }
+                None => self.called.notified().await,
+            }
+        }
+    }
+
+    fn call_from(&self, number: u64) -> Option<Call> {
+        let calls = self.calls.lock().unwrap();
+        let number = number.max(calls.answered);
+        let (request, _) = calls.unanswered.get((number - calls.answered) as usize)?;
+        Some(Call { number, answered: calls.answered, request: request.clone() })
+    }
+
+    fn accept(&self, reply: Reply) {
+        let mut calls = self.calls.lock().unwrap();
+        let is_next = reply.number == calls.answered;
+        let Some((request, then)) = calls.unanswered.pop_front_if(|_| is_next) else { return };
+        calls.answered += 1;
+        calls.bytes -= cost(&request);
+        let has_room = calls.bytes <= UNANSWERED_BYTES_MAX;
+        let waiting =
+            if has_room { std::mem::take(&mut calls.waiting_for_room) } else { VecDeque::new() };
+        drop(calls);
+        then(reply.outcome);
+        waiting.into_iter().for_each(|then| then());
+    }
+}
