@@ -111,8 +111,8 @@ impl Buffer {
         match self.scattered {
             _ if self.length == 0 => Some(&[]),
             Some(_) => None,
-            // SAFETY: the constructor's contract covers `length` bytes at `address`.
             None => {
+                // SAFETY: the constructor's contract covers `length` bytes at `address`.
                 Some(unsafe { std::slice::from_raw_parts(self.address as *const u8, self.length) })
             }
         }

@@ -1,0 +1,299 @@
+//! Reductions and scans.
+//!
+//! A leader never combines two values unless the fixed tree does. It passes on the values of the
+//! largest subtrees that its group holds, and whoever has both halves of a larger one joins them.
+
+use std::collections::BTreeMap;
+
+use crate::hierarchy::{Group, Hierarchy, Link, Role, Turn};
+use crate::plan::{self, Plan, Span, Step};
+use crate::tree::Subtree;
+
+/// The order in which values may be combined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Order {
+    /// That of the fixed tree.
+    Fixed,
+    /// Any, because all give the same bits. A group then sends one value wherever its ranks are.
+    Any,
+}
+
+/// What this member gives to a reduction.
+#[derive(Clone, Copy, Debug)]
+pub struct Operands {
+    /// It must not overlap the output. A member that gives nothing still gives its length.
+    pub input: Span,
+    /// The vector is cut only at multiples of this.
+    pub item_bytes: usize,
+    pub order: Order,
+}
+
+impl Operands {
+    /// Each strand's turn, and its bytes of the vector.
+    fn slices(self, hierarchy: &Hierarchy) -> impl Iterator<Item = (Turn, std::ops::Range<usize>)> {
+        let items = self.input.length.checked_div(self.item_bytes).unwrap_or(0);
+        Turn::all(hierarchy.slices(self.input.length).min(items)).map(move |turn| {
+            let share = turn.share(&(0..items));
+            (turn, share.start * self.item_bytes..share.end * self.item_bytes)
+        })
+    }
+}
+
+impl Plan {
+    /// Leaves the reduction in every member's `output`.
+    pub fn allreduce(&mut self, hierarchy: &Hierarchy, operands: Operands, output: Span) {
+        for (turn, bytes) in operands.slices(hierarchy) {
+            let role = hierarchy.role(hierarchy.summit(turn), turn);
+            let mut strand = Strand::begin(self, hierarchy);
+            let total = strand.reduce(&role, operands.input.part(bytes.clone()), operands.order);
+            let output = output.part(bytes);
+            self.pass_down(&role, total.unwrap_or(output));
+            self.copy(total.unwrap_or(output), output);
+        }
+    }
+
+    /// Leaves the reduction in the `output` of rank `root`.
+    pub fn reduce(&mut self, hierarchy: &Hierarchy, root: usize, operands: Operands, output: Span) {
+        let root = hierarchy.position(root);
+        for (turn, bytes) in operands.slices(hierarchy) {
+            let deputy = hierarchy.deputy(root, turn);
+            let role = hierarchy.role(Some(deputy), turn);
+            let mut strand = Strand::begin(self, hierarchy);
+            match strand.reduce(&role, operands.input.part(bytes.clone()), operands.order) {
+                Some(total) if hierarchy.me == root => self.copy(total, output.part(bytes)),
+                Some(total) => self.send(hierarchy.member(root), total),
+                None if hierarchy.me == root => {
+                    self.receive(hierarchy.member(deputy), output.part(bytes))
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Leaves consecutive pieces of the reduction in each rank's `output`. `lengths` are in bytes.
+    pub fn reduce_scatter(
+        &mut self,
+        hierarchy: &Hierarchy,
+        operands: Operands,
+        lengths: &[usize],
+        output: Span,
+    ) {
+        let offsets = plan::offsets(lengths.iter().copied());
+        let piece = |position| {
+            let rank = hierarchy.rank(position);
+            operands.input.part(offsets[rank]..offsets[rank + 1])
+        };
+        // Each chunk's pieces are reduced to a member of that chunk, so results never cross.
+        let chunks = hierarchy.chunks(hierarchy.slices(operands.input.length));
+        for (turn, chunk) in Turn::all(chunks.len()).zip(chunks) {
+            let pieces: Vec<Span> = chunk.clone().map(piece).collect();
+            let mut strand = Strand::begin(self, hierarchy);
+            let input = strand.plan.concatenate(&pieces);
+            if input.length == 0 {
+                continue;
+            }
+            let Some(total) =
+                strand.reduce(&hierarchy.role(Some(chunk.start), turn), input, operands.order)
+            else {
+                if chunk.contains(&hierarchy.me) {
+                    self.receive(hierarchy.member(chunk.start), output);
+                }
+                continue;
+            };
+            let within = plan::offsets(pieces.iter().map(|piece| piece.length));
+            for (position, bounds) in chunk.zip(within.windows(2)).rev() {
+                let result = total.part(bounds[0]..bounds[1]);
+                if position == hierarchy.me {
+                    self.copy(result, output);
+                } else {
+                    self.send(hierarchy.member(position), result);
+                }
+            }
+        }
+    }
+
+    /// Leaves in `output` the reduction of the ranks before this one, and of this one too if
+    /// `inclusive`. The ranks before are the fixed tree's subtrees to the left, folded from the left.
+    pub fn scan(
+        &mut self,
+        hierarchy: &Hierarchy,
+        operands: Operands,
+        inclusive: bool,
+        output: Span,
+    ) {
+        let rank = hierarchy.rank(hierarchy.me) as u32;
+        for (turn, bytes) in operands.slices(hierarchy) {
+            let (input, output) = (operands.input.part(bytes.clone()), output.part(bytes));
+            let role = hierarchy.role(hierarchy.summit(turn), turn);
+            let mut strand = Strand { reuses: true, ..Strand::begin(self, hierarchy) };
+            strand.values.insert(Subtree::leaf(rank), input.into());
+            role.below.iter().for_each(|link| strand.receive_forest(link, input.length));
+            if let Some(led) = role.led {
+                strand.trade_prefixes(&role, led, input.length);
+            }
+            for link in role.below.iter().rev() {
+                let prefixes: Vec<Span> =
+                    strand.starts(link.group).map(|start| strand.prefix(start)).collect();
+                let message = strand.plan.concatenate(&prefixes);
+                strand.plan.send(link.member, message);
+            }
+            let result = match ((rank > 0).then(|| strand.prefix(rank)), inclusive) {
+                (Some(before), true) => strand.combine(before, input.into()).span,
+                (Some(before), false) => before,
+                (None, true) => input,
+                (None, false) => continue,
+            };
+            self.copy(result, output);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Value {
+    span: Span,
+    /// Whether a result may overwrite it: it is scratch, and no send or later step reads it.
+    spare: bool,
+}
+
+impl From<Span> for Value {
+    fn from(span: Span) -> Value {
+        Value { span, spare: false }
+    }
+}
+
+/// The values that this member will have at the current point of one strand.
+struct Strand<'a> {
+    plan: &'a mut Plan,
+    hierarchy: &'a Hierarchy,
+    values: BTreeMap<Subtree, Value>,
+    /// For a scan: by rank, the reduction of all ranks before it.
+    prefixes: BTreeMap<u32, Span>,
+    /// Whether a value is needed again after it has been combined.
+    reuses: bool,
+}
+
+impl<'a> Strand<'a> {
+    fn begin(plan: &'a mut Plan, hierarchy: &'a Hierarchy) -> Self {
+        plan.begin_strand();
+        Strand {
+            plan,
+            hierarchy,
+            values: BTreeMap::new(),
+            prefixes: BTreeMap::new(),
+            reuses: false,
+        }
+    }
+
+    /// Plans the way up. Those at the top get the total.
+    fn reduce(&mut self, role: &Role, input: Span, order: Order) -> Option<Span> {
+        let rank = self.hierarchy.rank(self.hierarchy.me) as u32;
+        let own = (rank < self.hierarchy.contributors).then(|| Value::from(input));
+        if order == Order::Any {
+            let gathered = self.fold(own, &role.below, input.length).map(|value| value.span);
+            gathered
+                .into_iter()
+                .for_each(|span| role.listeners().for_each(|to| self.plan.send(to, span)));
+            let total = self.fold(gathered.map(Value::from), &role.beside, input.length);
+            return total.filter(|_| role.above.is_none()).map(|value| value.span);
+        }
+        self.values.extend(own.map(|value| (Subtree::leaf(rank), value)));
+        role.below.iter().for_each(|link| self.receive_forest(link, input.length));
+        if let Some(led) = role.led {
+            let message = self.forest_message(led);
+            role.listeners().for_each(|to| self.plan.send(to, message));
+        }
+        role.beside.iter().for_each(|link| self.receive_forest(link, input.length));
+        role.above
+            .is_none()
+            .then(|| self.value(Subtree { start: 0, end: self.hierarchy.contributors }).span)
+    }
+
+    /// Combines `first` with one value from each link, in the order of their arrival steps.
+    fn fold(&mut self, first: Option<Value>, links: &[Link], length: usize) -> Option<Value> {
+        let hierarchy = self.hierarchy;
+        links.iter().filter(|link| !hierarchy.forest(link.group).is_empty()).fold(
+            first,
+            |total, link| {
+                let next = Value { span: self.plan.scratch(length), spare: true };
+                self.plan.receive(link.member, next.span);
+                Some(total.map_or(next, |total| self.combine(total.span, next)))
+            },
+        )
+    }
+
+    fn receive_forest(&mut self, link: &Link, length: usize) {
+        let forest = self.hierarchy.forest(link.group);
+        let message = self.plan.scratch(forest.len() * length);
+        self.plan.receive(link.member, message);
+        for (index, &subtree) in forest.iter().enumerate() {
+            let span = message.part(index * length..(index + 1) * length);
+            self.values.insert(subtree, Value { span, spare: !self.reuses });
+        }
+    }
+
+    fn forest_message(&mut self, group: &Group) -> Span {
+        let forest = self.hierarchy.forest(group);
+        let spans: Vec<Span> = forest.iter().map(|&subtree| self.value(subtree).span).collect();
+        self.values
+            .extend(forest.iter().zip(&spans).map(|(&subtree, &span)| (subtree, span.into())));
+        self.plan.concatenate(&spans)
+    }
+
+    fn value(&mut self, subtree: Subtree) -> Value {
+        if let Some(&value) = self.values.get(&subtree) {
+            return value;
+        }
+        let (left, right) = subtree.halves();
+        let (left, right) = (self.value(left), self.value(right));
+        let value = self.combine(left.span, right);
+        self.values.insert(subtree, value);
+        value
+    }
+
+    fn combine(&mut self, left: Span, right: Value) -> Value {
+        let span = if right.spare { right.span } else { self.plan.scratch(left.length) };
+        self.plan.copy(right.span, span);
+        self.plan.steps.push(Step::Combine { left, right: span });
+        Value { span, spare: !self.reuses }
+    }
+
+    /// The ranks at which a group needs a prefix from outside.
+    fn starts<'g>(&self, group: &'g Group) -> impl Iterator<Item = u32> + use<'g> {
+        self.hierarchy.forest(group).iter().map(|subtree| subtree.start).filter(|&start| start > 0)
+    }
+
+    /// Gives this group's values to those who need them, and gets what its own prefixes need.
+    fn trade_prefixes(&mut self, role: &Role, led: &Group, length: usize) {
+        let hierarchy = self.hierarchy;
+        let precedes = |a, b| hierarchy.forest(a).first() < hierarchy.forest(b).last();
+        let message = self.forest_message(led);
+        if let Some(above) = role.above {
+            self.plan.send(above, message);
+            let prefixes = self.plan.scratch(self.starts(led).count() * length);
+            self.plan.receive(above, prefixes);
+            for (index, start) in self.starts(led).enumerate() {
+                self.prefixes.insert(start, prefixes.part(index * length..(index + 1) * length));
+            }
+        }
+        for link in role.beside.iter().filter(|link| precedes(led, link.group)) {
+            self.plan.send(link.member, message);
+        }
+        for link in role.beside.iter().filter(|link| precedes(link.group, led)) {
+            self.receive_forest(link, length);
+        }
+    }
+
+    fn prefix(&mut self, rank: u32) -> Span {
+        if let Some(&known) = self.prefixes.get(&rank) {
+            return known;
+        }
+        let last = Subtree::before(rank);
+        let mut prefix = self.value(last);
+        if last.start > 0 {
+            let earlier = self.prefix(last.start);
+            prefix = self.combine(earlier, prefix);
+        }
+        self.prefixes.insert(rank, prefix.span);
+        prefix.span
+    }
+}

@@ -1,0 +1,381 @@
+//! Every algorithm, on random placements, over a network that delivers in random order and reads a
+//! sender's memory as late as it may.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use causeway_datatype::Buffer;
+use causeway_wire::{DomainId, MemberId, NodeId};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::*;
+
+type Seats = Vec<(MemberId, NodeId)>;
+
+/// Neither commutative nor associative, so any other order or grouping shows.
+fn mix(left: u64, right: u64) -> u64 {
+    (left.rotate_left(17) ^ 0x9e37_79b9)
+        .wrapping_mul(0xff51_afd7_ed55_8ccd)
+        .wrapping_add(right.wrapping_mul(31))
+}
+
+fn operation(order: Order) -> fn(u64, u64) -> u64 {
+    if order == Order::Fixed { mix } else { u64::wrapping_add }
+}
+
+/// The fixed tree, stated another way: neighbours pair up, level by level.
+fn tree(mut values: Vec<u64>, combine: fn(u64, u64) -> u64) -> u64 {
+    while values.len() > 1 {
+        values =
+            values.chunks(2).map(|pair| pair.iter().copied().reduce(combine).unwrap()).collect();
+    }
+    values[0]
+}
+
+fn words(buffer: &Buffer) -> Vec<u64> {
+    buffer.to_vec().chunks(8).map(|word| u64::from_ne_bytes(word.try_into().unwrap())).collect()
+}
+
+fn buffer(words: &[u64]) -> Buffer {
+    Buffer::from_vec(words.iter().flat_map(|word| word.to_ne_bytes()).collect())
+}
+
+fn placement(random: &mut StdRng, size: usize) -> Seats {
+    let (domains, nodes) = (random.random_range(1..5), random.random_range(1..=size.min(80)));
+    let style = random.random_range(0..3);
+    let seat = |rank| {
+        let node = [rank * nodes / size, rank % nodes, random.random_range(0..nodes)][style];
+        let domain = DomainId((node * domains / nodes) as u8);
+        (MemberId(rank as u32), NodeId::new(domain, &node.to_string()))
+    };
+    (0..size).map(seat).collect()
+}
+
+#[derive(Default)]
+struct Channel {
+    sends: VecDeque<(StepId, Buffer)>,
+    receives: VecDeque<(StepId, Buffer)>,
+}
+
+struct Network {
+    channels: BTreeMap<(usize, usize, u32), Channel>,
+    matched: Vec<(usize, usize, u32)>,
+    acting: usize,
+    combine: fn(u64, u64) -> u64,
+}
+
+impl Transport for Network {
+    type Error = ();
+
+    fn send(
+        &mut self,
+        step: StepId,
+        to: MemberId,
+        strand: u32,
+        data: Buffer,
+    ) -> Option<Result<usize, ()>> {
+        let key = (self.acting, to.index(), strand);
+        let channel = self.channels.entry(key).or_default();
+        channel.sends.push_back((step, data));
+        self.matched.extend((channel.sends.len() <= channel.receives.len()).then_some(key));
+        None
+    }
+
+    fn receive(
+        &mut self,
+        step: StepId,
+        from: MemberId,
+        strand: u32,
+        into: Buffer,
+    ) -> Option<Result<usize, ()>> {
+        let key = (from.index(), self.acting, strand);
+        let channel = self.channels.entry(key).or_default();
+        channel.receives.push_back((step, into));
+        self.matched.extend((channel.receives.len() <= channel.sends.len()).then_some(key));
+        None
+    }
+
+    fn combine(&mut self, left: &Buffer, right: &Buffer) -> bool {
+        let combined: Vec<u64> =
+            words(left).into_iter().zip(words(right)).map(|(a, b)| (self.combine)(a, b)).collect();
+        right.copy_from(&buffer(&combined));
+        true
+    }
+}
+
+struct Outcome {
+    outputs: Vec<Result<Vec<u64>, Fault<()>>>,
+    /// Bytes sent from one domain to another.
+    link_bytes: BTreeMap<(DomainId, DomainId), usize>,
+}
+
+struct Case {
+    random: StdRng,
+    seats: Seats,
+    inputs: Vec<Vec<u64>>,
+    order: Order,
+    root: usize,
+    /// A member all of whose receives fail.
+    broken: Option<usize>,
+}
+
+impl Case {
+    fn new(seed: u64) -> Case {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (size_max, items_max) = [(9, 4), (300, 3), (40, 40), (12, 20_000)][seed as usize % 4];
+        let (size, items) = (random.random_range(1..=size_max), random.random_range(1..=items_max));
+        Case {
+            seats: placement(&mut random, size),
+            inputs: (0..size).map(|_| (0..items).map(|_| random.random()).collect()).collect(),
+            order: if random.random() { Order::Fixed } else { Order::Any },
+            root: random.random_range(0..size),
+            broken: None,
+            random,
+        }
+    }
+
+    fn operands(&self) -> Operands {
+        Operands {
+            input: Span::given(0, 8 * self.inputs[0].len()),
+            item_bytes: 8,
+            order: self.order,
+        }
+    }
+
+    fn reduced(&self, ranks: std::ops::Range<usize>) -> Vec<u64> {
+        let column =
+            |item: usize| self.inputs[ranks.clone()].iter().map(|input| input[item]).collect();
+        (0..self.inputs[0].len()).map(|item| tree(column(item), operation(self.order))).collect()
+    }
+
+    /// `build` makes a rank's plan and says how long its output is. Each run also checks that no
+    /// chain of messages crosses the wide area twice.
+    fn run(&mut self, build: impl Fn(&mut Plan, Hierarchy, usize) -> usize) -> Outcome {
+        let size = self.seats.len();
+        let (mut runs, mut outputs, mut plans) = (Vec::new(), Vec::new(), Vec::new());
+        for rank in 0..size {
+            let mut plan = Plan::default();
+            outputs.push(Buffer::zeroed(build(&mut plan, Hierarchy::new(&self.seats, rank), rank)));
+            plans.push(Arc::new(plan));
+            runs.push(Run::new(
+                plans[rank].clone(),
+                [buffer(&self.inputs[rank]), outputs[rank].clone()],
+            ));
+        }
+        assert!(self.crossings(&plans) <= 1);
+
+        let mut network = Network {
+            channels: BTreeMap::new(),
+            matched: Vec::new(),
+            acting: 0,
+            combine: operation(self.order),
+        };
+        let mut ended: Vec<_> = (0..size).map(|_| None).collect();
+        let mut link_bytes = BTreeMap::new();
+        let mut awake: Vec<usize> = (0..size).collect();
+        loop {
+            for rank in awake.drain(..) {
+                network.acting = rank;
+                ended[rank] = runs[rank].advance(&mut network);
+            }
+            if network.matched.is_empty() {
+                break;
+            }
+            let key @ (from, to, _) =
+                network.matched.swap_remove(self.random.random_range(0..network.matched.len()));
+            let channel = network.channels.get_mut(&key).unwrap();
+            let ((send, data), (receive, into)) =
+                (channel.sends.pop_front().unwrap(), channel.receives.pop_front().unwrap());
+            into.copy_from(&data);
+            runs[from].finish(send, Ok(data.len()));
+            runs[to]
+                .finish(receive, if self.broken == Some(to) { Err(()) } else { Ok(data.len()) });
+            let link = (self.seats[from].1.domain(), self.seats[to].1.domain());
+            if link.0 != link.1 {
+                *link_bytes.entry(link).or_default() += data.len();
+            }
+            awake.extend([from, to]);
+        }
+        let outputs = ended
+            .into_iter()
+            .zip(&outputs)
+            .map(|(end, output)| end.expect("no rank hangs").map(|()| words(output)));
+        Outcome { outputs: outputs.collect(), link_bytes }
+    }
+
+    /// The most wide-area crossings on any chain of steps.
+    fn crossings(&self, plans: &[Arc<Plan>]) -> usize {
+        let mut strands = Vec::new();
+        for (rank, plan) in plans.iter().enumerate() {
+            strands.extend(
+                plan.strands()
+                    .enumerate()
+                    .map(|(strand, steps)| (rank, strand, &plan.steps[steps], 0)),
+            );
+        }
+        let mut flying: BTreeMap<_, VecDeque<usize>> = BTreeMap::new();
+        let mut moved = true;
+        while std::mem::take(&mut moved) {
+            for (rank, strand, steps, crossed) in &mut strands {
+                while let Some((step, rest)) = steps.split_first() {
+                    if let plan::Step::Send { to, .. } = step {
+                        let far = self.seats[*rank].1.domain() != self.seats[to.index()].1.domain();
+                        flying
+                            .entry((*rank, to.index(), *strand))
+                            .or_default()
+                            .push_back(*crossed + usize::from(far));
+                    } else if let plan::Step::Receive { from, .. } = step {
+                        let Some(count) =
+                            flying.entry((from.index(), *rank, *strand)).or_default().pop_front()
+                        else {
+                            break;
+                        };
+                        *crossed = count.max(*crossed);
+                    }
+                    (*steps, moved) = (rest, true);
+                }
+            }
+        }
+        strands.iter().map(|&(.., crossed)| crossed).max().unwrap_or(0)
+    }
+
+    fn allreduce(&mut self, contributors: usize) -> Outcome {
+        let operands = self.operands();
+        self.run(|plan, hierarchy, _| {
+            plan.allreduce(
+                &hierarchy.with_contributors(contributors),
+                operands,
+                Span::given(1, operands.input.length),
+            );
+            operands.input.length
+        })
+    }
+}
+
+fn cases() -> impl Iterator<Item = (u64, Case)> {
+    (0..160).map(|seed| (seed, Case::new(seed)))
+}
+
+#[test]
+fn allreduce_gives_the_fixed_trees_bits_wherever_ranks_are() {
+    for (seed, mut case) in cases() {
+        for contributors in [case.seats.len(), case.root + 1] {
+            let expected = Ok(case.reduced(0..contributors));
+            let outcome = case.allreduce(contributors);
+            assert!(outcome.outputs.iter().all(|output| *output == expected), "seed {seed}");
+            let once =
+                outcome.link_bytes.values().all(|&bytes| bytes == case.operands().input.length);
+            assert!(once || case.order == Order::Fixed, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn reduce_and_reduce_scatter_give_the_same_bits_as_allreduce() {
+    for (seed, mut case) in cases() {
+        let (operands, root, expected) =
+            (case.operands(), case.root, case.reduced(0..case.seats.len()));
+        let outcome = case.run(|plan, hierarchy, _| {
+            plan.reduce(&hierarchy, root, operands, Span::given(1, operands.input.length));
+            operands.input.length
+        });
+        assert!(outcome.outputs[root].as_ref() == Ok(&expected), "seed {seed}");
+
+        let mut lengths = vec![0; case.seats.len()];
+        expected.iter().for_each(|_| lengths[case.random.random_range(0..case.seats.len())] += 8);
+        let outcome = case.run(|plan, hierarchy, rank| {
+            plan.reduce_scatter(&hierarchy, operands, &lengths, Span::given(1, lengths[rank]));
+            lengths[rank]
+        });
+        assert!(outcome.outputs.into_iter().flat_map(Result::unwrap).eq(expected), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_scan_folds_the_subtrees_before_each_rank() {
+    for (seed, mut case) in cases() {
+        let (operands, combine, inclusive) = (case.operands(), operation(case.order), seed % 8 < 4);
+        let outcome = case.run(|plan, hierarchy, _| {
+            plan.scan(&hierarchy, operands, inclusive, Span::given(1, operands.input.length));
+            operands.input.length
+        });
+        for (rank, output) in outcome.outputs.into_iter().enumerate() {
+            let bits = (0..16).rev().filter(|bit| rank >> bit & 1 == 1);
+            let before = bits.map(|bit| rank >> (bit + 1) << (bit + 1)..rank >> bit << bit);
+            let values =
+                before.chain(inclusive.then_some(rank..rank + 1)).map(|ranks| case.reduced(ranks));
+            let expected =
+                values.reduce(|a, b| a.into_iter().zip(b).map(|(a, b)| combine(a, b)).collect());
+            assert!(
+                expected.is_none_or(|expected| output == Ok(expected)),
+                "seed {seed}, rank {rank}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_broadcast_crosses_each_link_once() {
+    for (seed, mut case) in cases() {
+        let (root, length) = (case.root, case.operands().input.length);
+        let mut outcome = case.run(|plan, hierarchy, rank| {
+            plan.broadcast(&hierarchy, root, Span::given(usize::from(rank != root), length));
+            length
+        });
+        outcome.outputs.remove(root).unwrap();
+        assert!(
+            outcome.outputs.iter().all(|output| output.as_ref() == Ok(&case.inputs[root])),
+            "seed {seed}"
+        );
+        assert!(outcome.link_bytes.values().all(|&bytes| bytes == length), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_allgather_sends_each_block_over_each_link_once() {
+    for (seed, mut case) in cases() {
+        case.inputs
+            .iter_mut()
+            .for_each(|input| input.truncate(case.random.random_range(0..=input.len())));
+        let offsets = plan::offsets(case.inputs.iter().map(|input| 8 * input.len()));
+        let all = Span::given(1, offsets[case.seats.len()]);
+        let blocks: Vec<Span> =
+            offsets.windows(2).map(|bounds| all.part(bounds[0]..bounds[1])).collect();
+        let outcome = case.run(|plan, hierarchy, rank| {
+            plan.allgather(&hierarchy, Span::given(0, blocks[rank].length), &blocks);
+            all.length
+        });
+        let expected = Ok(case.inputs.concat());
+        assert!(outcome.outputs.iter().all(|output| *output == expected), "seed {seed}");
+        for (&(from, _), &bytes) in &outcome.link_bytes {
+            let held = case.seats.iter().zip(&blocks).filter(|(seat, _)| seat.1.domain() == from);
+            assert_eq!(bytes, held.map(|(_, block)| block.length).sum(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn after_a_fault_nobody_hangs_or_takes_a_wrong_result() {
+    for (seed, mut case) in cases().filter(|(_, case)| case.seats.len() > 1) {
+        case.broken = Some(case.root);
+        let expected = case.reduced(0..case.seats.len());
+        let outcome = case.allreduce(case.seats.len());
+        assert!(outcome.outputs[case.root].is_err(), "seed {seed}");
+        assert!(outcome.outputs.iter().flatten().all(|output| *output == expected), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_plan_among_ten_thousand_ranks_is_short() {
+    let seat = |rank: u32| {
+        (MemberId(rank), NodeId::new(DomainId((rank / 1250) as u8), &(rank / 4).to_string()))
+    };
+    let seats: Seats = (0..10_000).map(seat).collect();
+    let operands = Operands { input: Span::given(0, 8), item_bytes: 8, order: Order::Fixed };
+    for rank in [0, 1, 1250, 5004, 9999] {
+        let mut plan = Plan::default();
+        plan.allreduce(&Hierarchy::new(&seats, rank), operands, Span::given(1, 8));
+        assert!(plan.steps.len() < 400, "{} steps", plan.steps.len());
+    }
+}
