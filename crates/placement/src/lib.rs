@@ -1,18 +1,27 @@
 //! Who goes where. Pure functions from what the user asked, the cluster's nodes and the job's rank
 //! map, to seats and changes.
 //!
-//! [`Pool`] places ranks by count alone. [`Profiler`] gathers, in each rank, what it takes to do better.
+//! [`Pool`] places ranks by count alone. To do better, a [`Profiler`] counts in each rank, two readings
+//! of those make a [`Workload`], and [`Situation::plan`] searches for the placement that runs it fastest.
 
+mod clusters;
+mod forecast;
+mod packing;
+mod planner;
 mod pool;
 mod profile;
 mod request;
 mod seating;
 #[cfg(test)]
 mod testing;
+mod workload;
 
+pub use forecast::{Forecast, Link, Links, Transfer};
+pub use planner::{Cargo, GAIN_MIN, Situation};
 pub use pool::{Node, Pool};
 pub use profile::{Group, Peer, Profile, Profiler, Tally};
 pub use request::{Leaver, Ranks, Relocation, Share};
+pub use workload::{Observation, Workload};
 
 /// The most ranks that one request may name.
 pub const RANKS_MAX: u32 = 1 << 20;

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 /// The most peers and groups in a [`Profile`]; the busiest are kept.
-const PEERS_MAX: usize = 64;
+pub(crate) const PEERS_MAX: usize = 64;
 const GROUPS_MAX: usize = 32;
 
 /// A count of events, and the sum of the work clock's readings at each, in microseconds. The sum wraps.

@@ -1,0 +1,157 @@
+//! How fast a workload would run in a placement, and what it takes to get there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causeway_wire::{DomainId, NodeId};
+use rustc_hash::FxHashMap;
+
+use crate::{Pool, Workload};
+
+/// What one node's memory copy and sockets are taken to carry.
+const NODE_BYTES_PER_SECOND: f64 = 1e9;
+
+/// From the order to stop until the movers run again: the order, the copy's end, the vote, the decision.
+const STALL_ROUND_TRIPS: f64 = 2.0;
+const STALL_SECONDS_MIN: f64 = 0.05;
+
+/// The path between two domains, the same in each direction.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Link {
+    pub round_trip: Duration,
+    pub bytes_per_second: f64,
+}
+
+/// The links between all pairs of domains.
+#[derive(Clone, Debug)]
+pub struct Links {
+    known: BTreeMap<(DomainId, DomainId), Link>,
+    otherwise: Link,
+}
+
+impl Links {
+    pub fn new(otherwise: Link) -> Self {
+        Self { known: BTreeMap::new(), otherwise }
+    }
+
+    pub fn insert(&mut self, a: DomainId, b: DomainId, link: Link) {
+        self.known.insert((a.min(b), a.max(b)), link);
+    }
+
+    pub fn between(&self, a: DomainId, b: DomainId) -> Link {
+        self.known.get(&(a.min(b), a.max(b))).copied().unwrap_or(self.otherwise)
+    }
+
+    /// The longest round trip among these domains, in seconds.
+    pub(crate) fn round_trip(&self, domains: &[DomainId]) -> f64 {
+        let pairs =
+            domains.iter().flat_map(|a| domains.iter().filter(move |b| a < b).map(move |b| (a, b)));
+        pairs.map(|(&a, &b)| self.between(a, b).round_trip.as_secs_f64()).fold(0.0, f64::max)
+    }
+}
+
+/// The time and wide-area bytes of one unit of progress, leaving out whatever no placement changes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pace {
+    pub seconds: f64,
+    pub wide_area_bytes: f64,
+}
+
+impl Workload {
+    /// The slowest rank sets the pace. It waits for its peers all at once, as in a halo exchange, and
+    /// for its communicators one after another.
+    pub(crate) fn pace(&self, pool: &Pool, links: &Links, nodes: &[NodeId]) -> Pace {
+        let mut loads: FxHashMap<NodeId, f64> = FxHashMap::default();
+        for (node, work) in nodes.iter().zip(&self.work) {
+            *loads.entry(*node).or_default() += work.core_seconds;
+        }
+        let cores = |node| f64::from(pool.node(node).map_or(1, |node| node.cores.max(1)));
+        let compute: Vec<f64> = (nodes.iter().zip(&self.work))
+            .map(|(&node, work)| (loads[&node] / cores(node)).max(work.seconds_min))
+            .collect();
+
+        let (mut for_peers, mut for_groups) = (vec![0.0; nodes.len()], vec![0.0; nodes.len()]);
+        let mut traffic: BTreeMap<_, f64> = BTreeMap::new();
+        let mut domains = Vec::new();
+        for bond in &self.bonds {
+            domains.clear();
+            domains.extend(bond.ranks.iter().map(|&rank| nodes[rank].domain()));
+            domains.sort_unstable();
+            domains.dedup();
+            if domains.len() == 1 {
+                continue;
+            }
+            let round_trip = links.round_trip(&domains);
+            for &rank in &bond.ranks {
+                let stall = bond.stall(round_trip, compute[rank]);
+                if bond.collective {
+                    for_groups[rank] += stall;
+                } else {
+                    for_peers[rank] = stall.max(for_peers[rank]);
+                }
+            }
+            for (at, &a) in domains.iter().enumerate() {
+                domains[..at]
+                    .iter()
+                    .for_each(|&b| *traffic.entry((a, b)).or_default() += bond.bytes);
+            }
+        }
+        let ranks = (0..nodes.len()).map(|rank| compute[rank] + for_peers[rank] + for_groups[rank]);
+        let wires =
+            traffic.iter().map(|(&(a, b), bytes)| bytes / links.between(a, b).bytes_per_second);
+        Pace {
+            seconds: ranks.chain(wires).fold(0.0, f64::max),
+            wide_area_bytes: traffic.values().sum::<f64>() + 0.0,
+        }
+    }
+}
+
+/// What a set of moves copies, and how long the job stands still for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Transfer {
+    pub bytes: u64,
+    pub wide_area_bytes: u64,
+    pub stall: Duration,
+}
+
+impl Transfer {
+    /// `moves` gives each mover's old node, new node and bytes.
+    pub fn of(moves: impl IntoIterator<Item = (NodeId, NodeId, u64)>, links: &Links) -> Self {
+        let mut transfer = Self::default();
+        let mut by_link: BTreeMap<_, u64> = BTreeMap::new();
+        let mut by_node: BTreeMap<_, u64> = BTreeMap::new();
+        for (from, to, bytes) in moves {
+            transfer.bytes += bytes;
+            *by_node.entry(from).or_default() += bytes;
+            *by_node.entry(to).or_default() += bytes;
+            if from.domain() != to.domain() {
+                transfer.wide_area_bytes += bytes;
+                *by_link.entry((from.domain(), to.domain())).or_default() += bytes;
+            }
+        }
+        let links = by_link.iter().map(|(&(from, to), &bytes)| {
+            let link = links.between(from, to);
+            bytes as f64 / link.bytes_per_second + STALL_ROUND_TRIPS * link.round_trip.as_secs_f64()
+        });
+        let nodes = by_node.values().map(|&bytes| bytes as f64 / NODE_BYTES_PER_SECOND);
+        if let Some(seconds) = links.chain(nodes).reduce(f64::max) {
+            transfer.stall = Duration::from_secs_f64(STALL_SECONDS_MIN + seconds);
+        }
+        transfer
+    }
+}
+
+/// How the job is expected to run after a resize.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Forecast {
+    /// Its speed, as a multiple of its speed now.
+    pub gain: f64,
+    pub wide_area_bytes_per_hour: f64,
+}
+
+impl Forecast {
+    /// How long after a stall the job is back where it would have been without the resize.
+    pub fn break_even(&self, stall: Duration) -> Option<Duration> {
+        (self.gain > 1.01).then(|| stall.div_f64(self.gain - 1.0))
+    }
+}

@@ -1,0 +1,251 @@
+//! Packs clusters of ranks into domains, and ranks into nodes, so that no node passes a time limit.
+
+use std::ops::Range;
+
+use causeway_wire::{DomainId, NodeId};
+
+use crate::{Node, Situation, Workload};
+
+/// Measured work is noisy, so a packing may pass the tightest limit by this much. Without it, ranks
+/// would move and nodes be kept for differences that are not there.
+const TOLERANCE: f64 = 1.06;
+const BISECTIONS: usize = 10;
+
+/// The share of a node's free memory that arriving ranks may fill.
+const MEMORY_SHARE: f64 = 0.9;
+
+pub(crate) struct Packer<'a> {
+    situation: &'a Situation<'a>,
+    workload: &'a Workload,
+    /// Sorted by domain.
+    nodes: &'a [&'a Node],
+    /// Each domain's part of `nodes`, nearest to home first.
+    domains: Vec<Range<usize>>,
+    /// Each rank's present place in `nodes` and in `domains`, unless it must leave it.
+    old_nodes: Vec<Option<usize>>,
+    old_domains: Vec<Option<usize>>,
+}
+
+/// What each node can still take.
+#[derive(Clone, Copy)]
+struct Room {
+    core_seconds: f64,
+    bytes: f64,
+}
+
+struct Cluster<'a> {
+    ranks: &'a [usize],
+    core_seconds: f64,
+    /// Clusters of one class have about the same work, and are packed in their given order.
+    class: i32,
+    /// The domain that holds most of its bytes.
+    domain: Option<usize>,
+}
+
+impl<'a> Packer<'a> {
+    pub fn new(
+        situation: &'a Situation<'a>,
+        workload: &'a Workload,
+        nodes: &'a [&'a Node],
+    ) -> Self {
+        let mut domains: Vec<Range<usize>> = Vec::new();
+        for run in nodes.chunk_by(|a, b| a.id.domain() == b.id.domain()) {
+            let start = domains.last().map_or(0, |range| range.end);
+            domains.push(start..start + run.len());
+        }
+        let id = |range: &Range<usize>| nodes[range.start].id.domain();
+        // Round trips within 10 ms of each other count as equal, so that jitter does not choose.
+        domains.sort_by_key(|range| {
+            (situation.links.round_trip(&[DomainId::HOME, id(range)]) * 100.0).round() as u64
+        });
+        let positions: rustc_hash::FxHashMap<_, _> =
+            nodes.iter().enumerate().map(|(at, node)| (node.id, at)).collect();
+        let seats = situation.map.seats();
+        let old_nodes = seats.iter().map(|seat| positions.get(&seat.node).copied()).collect();
+        let old_domains = (seats.iter())
+            .map(|seat| domains.iter().position(|range| id(range) == seat.node.domain()))
+            .collect();
+        Self { situation, workload, nodes, domains, old_nodes, old_domains }
+    }
+
+    /// A node for each rank, with each cluster in one domain and the busiest node as idle as can be found.
+    pub fn tightest(&self, clusters: &[Vec<usize>], seconds_min: f64) -> Option<Vec<NodeId>> {
+        let mut clusters: Vec<_> = clusters.iter().map(|ranks| self.cluster(ranks)).collect();
+        let stuck = |cluster: &Cluster| {
+            cluster.ranks.iter().any(|&rank| !self.situation.cargo[rank].movable)
+        };
+        clusters.sort_by_cached_key(|cluster| (!stuck(cluster), -cluster.class));
+
+        let all: f64 = self.workload.work.iter().map(|work| work.core_seconds).sum();
+        let (mut low, mut high) = (seconds_min, all.max(seconds_min) * TOLERANCE);
+        let mut best = self.pack(&clusters, high)?;
+        for _ in 0..BISECTIONS {
+            let middle = (low * high).sqrt();
+            match self.pack(&clusters, middle) {
+                Some(places) => (best, high) = (places, middle),
+                None => low = middle,
+            }
+        }
+        let limit = high * TOLERANCE;
+        let mut places = self.pack(&clusters, limit).unwrap_or(best);
+        let order: Vec<usize> =
+            clusters.iter().flat_map(|cluster| cluster.ranks).copied().collect();
+        self.domains.iter().for_each(|domain| self.settle(domain, &order, limit, &mut places));
+        Some(places.into_iter().map(|at| self.nodes[at].id).collect())
+    }
+
+    fn cluster(&self, ranks: &'a [usize]) -> Cluster<'a> {
+        let core_seconds: f64 = ranks.iter().map(|&rank| self.work(rank)).sum();
+        let mut bytes = vec![0; self.domains.len()];
+        for &rank in ranks {
+            if let Some(domain) = self.old_domains[rank] {
+                bytes[domain] += 1 + self.situation.cargo[rank].bytes;
+            }
+        }
+        let domain = (0..bytes.len()).rev().filter(|&at| bytes[at] > 0).max_by_key(|&at| bytes[at]);
+        let mean = self.workload.work[0].core_seconds.max(1e-9);
+        let class = (core_seconds.max(1e-9) / mean / ranks.len() as f64).log2().round() as i32
+            + (ranks.len() as f64).log2().round() as i32;
+        Cluster { ranks, core_seconds, class, domain }
+    }
+
+    fn work(&self, rank: usize) -> f64 {
+        self.workload.work[rank].core_seconds
+    }
+
+    fn rooms(&self, limit: f64) -> Vec<Room> {
+        let room = |node: &&Node| Room {
+            core_seconds: limit * f64::from(node.cores.max(1)),
+            bytes: node.memory_free_bytes as f64 * MEMORY_SHARE,
+        };
+        let mut rooms: Vec<Room> = self.nodes.iter().map(room).collect();
+        for (rank, old) in self.old_nodes.iter().enumerate() {
+            if let (Some(at), false) = (*old, self.situation.cargo[rank].movable) {
+                rooms[at].core_seconds -= self.work(rank);
+            }
+        }
+        rooms
+    }
+
+    /// First fit, largest first. A cluster tries its own domain, then those where it pushes nobody out.
+    fn pack(&self, clusters: &[Cluster], limit: f64) -> Option<Vec<usize>> {
+        let mut rooms = self.rooms(limit);
+        if rooms.iter().any(|room| room.core_seconds < 0.0) {
+            return None;
+        }
+        let cores = |range: &Range<usize>| {
+            self.nodes[range.clone()].iter().map(|node| f64::from(node.cores)).sum::<f64>()
+        };
+        let mut spare: Vec<f64> = self.domains.iter().map(|range| cores(range) * limit).collect();
+        for cluster in clusters {
+            cluster.domain.inspect(|&domain| spare[domain] -= cluster.core_seconds);
+        }
+        let mut places = vec![0; self.old_nodes.len()];
+        for class in clusters.chunk_by(|a, b| a.class == b.class) {
+            // Within a class, nodes that were passed over are not tried again. That bounds the search.
+            let mut untried = self.domains.clone();
+            for cluster in class {
+                cluster.domain.inspect(|&domain| spare[domain] += cluster.core_seconds);
+                let roomy = |domain: &usize| spare[*domain] >= cluster.core_seconds;
+                let all = 0..self.domains.len();
+                let mut choices =
+                    cluster.domain.into_iter().chain(all.clone().filter(roomy)).chain(all);
+                let domain = choices.find(|&domain| {
+                    self.fit(cluster.ranks, domain, &mut untried[domain], &mut rooms, &mut places)
+                })?;
+                spare[domain] -= cluster.core_seconds;
+            }
+        }
+        Some(places)
+    }
+
+    /// Puts all the ranks on the untried nodes, in order, or else none of them.
+    fn fit(
+        &self,
+        ranks: &[usize],
+        domain: usize,
+        untried: &mut Range<usize>,
+        rooms: &mut [Room],
+        places: &mut [usize],
+    ) -> bool {
+        let mut candidates = untried.clone();
+        for (done, &rank) in ranks.iter().enumerate() {
+            let place = if self.situation.cargo[rank].movable {
+                self.next_fit(rank, &mut candidates, rooms)
+            } else {
+                self.old_nodes[rank].filter(|_| self.old_domains[rank] == Some(domain))
+            };
+            let Some(place) = place else {
+                for &rank in
+                    ranks[..done].iter().filter(|&&rank| self.situation.cargo[rank].movable)
+                {
+                    self.charge(rank, places[rank], rooms, -1.0);
+                }
+                if ranks.len() == 1 && self.situation.cargo[rank].movable {
+                    untried.start = untried.end.saturating_sub(1).max(untried.start);
+                }
+                return false;
+            };
+            places[rank] = place;
+        }
+        *untried = candidates;
+        true
+    }
+
+    fn next_fit(
+        &self,
+        rank: usize,
+        candidates: &mut Range<usize>,
+        rooms: &mut [Room],
+    ) -> Option<usize> {
+        let at = candidates.clone().find(|&at| self.has_room(rank, at, rooms))?;
+        candidates.start = at;
+        self.charge(rank, at, rooms, 1.0);
+        Some(at)
+    }
+
+    fn has_room(&self, rank: usize, at: usize, rooms: &[Room]) -> bool {
+        rooms[at].core_seconds >= self.work(rank)
+            && (self.old_nodes[rank] == Some(at)
+                || rooms[at].bytes >= self.situation.cargo[rank].bytes as f64
+                    && (self.situation.runs_on)(rank, self.nodes[at].id))
+    }
+
+    /// A mover's old copy holds its memory until the move is decided, so a node gets none back in time.
+    fn charge(&self, rank: usize, at: usize, rooms: &mut [Room], sign: f64) {
+        rooms[at].core_seconds -= sign * self.work(rank);
+        if self.old_nodes[rank] != Some(at) {
+            rooms[at].bytes -= sign * self.situation.cargo[rank].bytes as f64;
+        }
+    }
+
+    /// Packs one domain's ranks again, leaving as many as fit where they are. Keeps `places` if that fails.
+    fn settle(&self, domain: &Range<usize>, order: &[usize], limit: f64, places: &mut [usize]) {
+        let mut rooms = self.rooms(limit);
+        let (mut settled, mut movers) = (Vec::new(), Vec::new());
+        for &rank in order {
+            if !domain.contains(&places[rank]) || !self.situation.cargo[rank].movable {
+                continue;
+            }
+            match self.old_nodes[rank]
+                .filter(|at| domain.contains(at) && self.has_room(rank, *at, &rooms))
+            {
+                Some(at) => {
+                    self.charge(rank, at, &mut rooms, 1.0);
+                    settled.push((rank, at));
+                }
+                None => movers.push(rank),
+            }
+        }
+        let mut candidates = domain.clone();
+        for rank in movers {
+            let place = self.next_fit(rank, &mut candidates, &mut rooms).or_else(|| {
+                candidates = domain.clone();
+                self.next_fit(rank, &mut candidates, &mut rooms)
+            });
+            let Some(at) = place else { return };
+            settled.push((rank, at));
+        }
+        settled.into_iter().for_each(|(rank, at)| places[rank] = at);
+    }
+}

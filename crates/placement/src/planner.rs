@@ -1,0 +1,100 @@
+//! Chooses who moves where: packs the ranks at each degree of clustering, and keeps the fastest.
+
+use causeway_wire::{MemberId, NodeId, RankMap};
+
+use crate::clusters::partitions;
+use crate::packing::Packer;
+use crate::{Forecast, Links, Node, Pool, Transfer, Workload};
+
+/// The least gain for which a job is worth disturbing. Smaller ones are within the forecast's error.
+pub const GAIN_MIN: f64 = 1.1;
+
+/// Placements this close in speed are told apart by the bytes that they move.
+const SAME_SPEED: f64 = 1.03;
+
+/// What it takes to move one rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cargo {
+    pub bytes: u64,
+    pub movable: bool,
+}
+
+/// A job and its surroundings. Ranks are positions in `map`.
+pub struct Situation<'a> {
+    pub pool: &'a Pool,
+    pub map: &'a RankMap,
+    pub links: &'a Links,
+    pub cargo: &'a [Cargo],
+    /// Whether a node's processor can run a rank.
+    pub runs_on: &'a dyn Fn(usize, NodeId) -> bool,
+}
+
+impl Situation<'_> {
+    /// The moves to the fastest placement found on `usable`, which is in the pool's order. `None` means
+    /// that memory, processors or ranks that cannot move allow no placement at all.
+    pub fn plan(&self, workload: &Workload, usable: &[&Node]) -> Option<Vec<(MemberId, NodeId)>> {
+        let cores: f64 = usable.iter().map(|node| f64::from(node.cores.max(1))).sum();
+        let all: f64 = workload.work.iter().map(|work| work.core_seconds).sum();
+        let longest = workload.work.iter().map(|work| work.seconds_min).fold(1e-6, f64::max);
+        let seconds_min = longest.max(all / cores.max(1.0));
+        let mut domains: Vec<_> = usable.iter().map(|node| node.id.domain()).collect();
+        domains.dedup();
+
+        let packer = Packer::new(self, workload, usable);
+        // A link's cost is weighed against all of the job's time, also that which no placement changes.
+        let compute = seconds_min + self.unexplained(workload);
+        let candidates: Vec<_> = partitions(workload, self.links.round_trip(&domains), compute)
+            .iter()
+            .filter_map(|clusters| packer.tightest(clusters, seconds_min))
+            .map(|nodes| self.moves_to(&nodes))
+            .map(|moves| (self.forecast(workload, &moves).gain, moves))
+            .collect();
+        let best = candidates.iter().map(|&(gain, _)| gain).fold(0.0, f64::max);
+        let fast = candidates.into_iter().filter(|&(gain, _)| gain * SAME_SPEED >= best);
+        fast.map(|(_, moves)| moves).min_by_key(|moves| {
+            let transfer = self.transfer(moves);
+            (transfer.wide_area_bytes, transfer.bytes)
+        })
+    }
+
+    pub fn forecast(&self, workload: &Workload, moves: &[(MemberId, NodeId)]) -> Forecast {
+        let mut nodes = self.nodes();
+        let now = workload.pace(self.pool, self.links, &nodes).seconds;
+        moves.iter().for_each(|&(member, node)| nodes[self.position(member)] = node);
+        let then = workload.pace(self.pool, self.links, &nodes);
+        let unexplained = (1.0 - now).max(0.0);
+        let gain = (now + unexplained) / (then.seconds + unexplained).max(1e-6);
+        Forecast { gain, wide_area_bytes_per_hour: then.wide_area_bytes * gain * 3600.0 }
+    }
+
+    pub fn transfer(&self, moves: &[(MemberId, NodeId)]) -> Transfer {
+        let journey = |&(member, to): &(MemberId, NodeId)| {
+            let rank = self.position(member);
+            (self.map.seats()[rank].node, to, self.cargo[rank].bytes)
+        };
+        Transfer::of(moves.iter().map(journey), self.links)
+    }
+
+    /// The part of each second that neither compute nor links account for, such as latency within a
+    /// domain and waits for disks. It is taken to stay as it is.
+    fn unexplained(&self, workload: &Workload) -> f64 {
+        (1.0 - workload.pace(self.pool, self.links, &self.nodes()).seconds).max(0.0)
+    }
+
+    fn nodes(&self) -> Vec<NodeId> {
+        self.map.seats().iter().map(|seat| seat.node).collect()
+    }
+
+    fn position(&self, member: MemberId) -> usize {
+        let found = self.map.seats().binary_search_by_key(&member, |seat| seat.member);
+        found.expect("a move names a member of the map")
+    }
+
+    fn moves_to(&self, nodes: &[NodeId]) -> Vec<(MemberId, NodeId)> {
+        let moves = self.map.seats().iter().zip(nodes).filter(|(seat, node)| seat.node != **node);
+        moves.map(|(seat, &node)| (seat.member, node)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

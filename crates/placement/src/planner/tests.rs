@@ -1,0 +1,204 @@
+//! Programs are played through real profilers, in virtual time, and then planned.
+
+use std::time::Duration;
+
+use causeway_wire::{Change, DomainId};
+
+use super::*;
+use crate::testing::{layout, pool, start, words};
+use crate::{Link, Observation, Profiler};
+
+/// One rank of an imagined program. Its compute takes `crowding` times as long as it would alone.
+struct Actor {
+    profiler: Profiler,
+    now: Duration,
+    processor: Duration,
+    crowding: u32,
+}
+
+impl Actor {
+    fn compute(&mut self, ms: u64) {
+        self.processor += Duration::from_millis(ms);
+        self.now += Duration::from_millis(ms) * self.crowding;
+    }
+
+    fn send(&mut self, to: usize) {
+        self.profiler.sent(MemberId(to as u32), 8000, self.now);
+    }
+
+    fn finish(&mut self, to: usize, from: usize) {
+        self.profiler.send_collected(MemberId(to as u32), self.now);
+        self.profiler.received(MemberId(from as u32), self.now);
+    }
+
+    fn reduce(&mut self, group: usize, times: usize) {
+        (0..times).for_each(|_| self.profiler.collective(group as u64, 8));
+    }
+}
+
+/// Watches eight steps, after two that are not watched.
+fn watch(map: &RankMap, crowding: u32, step: impl Fn(usize, &mut Actor)) -> Workload {
+    let observe = |rank| {
+        let (now, processor) = Default::default();
+        let mut actor = Actor { profiler: Profiler::default(), now, processor, crowding };
+        let [before, after] = [2, 8].map(|steps| {
+            (0..steps).for_each(|_| step(rank, &mut actor));
+            actor.profiler.profile(actor.now, actor.processor)
+        });
+        Observation { before, after }
+    };
+    Workload::new(map, &(0..map.seats().len()).map(observe).collect::<Vec<_>>(), true)
+}
+
+/// Two components, even and odd ranks, that reduce often and are coupled with or without a step's lag.
+fn coupled(lagged: bool) -> impl Fn(usize, &mut Actor) {
+    move |rank, actor| {
+        actor.send(rank ^ 1);
+        if !lagged {
+            actor.finish(rank ^ 1, rank ^ 1);
+        }
+        actor.compute(100);
+        actor.reduce(rank % 2, 40);
+        if lagged {
+            actor.finish(rank ^ 1, rank ^ 1);
+        }
+    }
+}
+
+struct Case {
+    pool: Pool,
+    map: RankMap,
+    cargo: Vec<Cargo>,
+}
+
+impl Case {
+    fn new(nodes: &[u32], on: &str, size: u32) -> Self {
+        let pool = pool(nodes, 1);
+        let cargo = vec![Cargo { bytes: 20_000_000, movable: true }; size as usize];
+        Self { map: start(&pool, on, size), pool, cargo }
+    }
+
+    fn resize(&self, workload: &Workload, offer: &str, release: &str) -> Option<(RankMap, f64)> {
+        let Self { pool, map, cargo } = self;
+        let links =
+            Links::new(Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 });
+        let situation = Situation { pool, map, links: &links, cargo, runs_on: &|_, _| true };
+        let offered = pool.offered(map, &words(offer)).unwrap();
+        let released = pool.released(map, &words(release)).unwrap();
+        let moves = situation.plan(workload, &pool.usable(map, &offered, &released))?;
+        let gain = situation.forecast(workload, &moves).gain;
+        Some((map.apply(&Change::Move(moves)).unwrap(), (gain * 10.0).round() / 10.0))
+    }
+}
+
+fn domains(map: &RankMap) -> String {
+    map.seats().iter().map(|seat| ['h', 'e', 'w'][seat.node.domain().index()]).collect()
+}
+
+#[test]
+fn interleaved_components_each_get_a_domain() {
+    let case = Case::new(&[2, 4, 4], "home", 8);
+    let (map, gain) = case.resize(&watch(&case.map, 4, coupled(true)), "east west", "").unwrap();
+    assert_eq!((domains(&map).as_str(), gain), ("ewewewew", 4.0));
+}
+
+#[test]
+fn coupling_without_lag_costs_a_round_trip_a_step() {
+    let case = Case::new(&[2, 4, 4], "home", 8);
+    let (map, gain) = case.resize(&watch(&case.map, 4, coupled(false)), "east west", "").unwrap();
+    assert_eq!((domains(&map).as_str(), gain), ("ewewewew", 400.0 / 160.0));
+}
+
+#[test]
+fn one_tight_group_stays_put_unless_a_larger_domain_takes_it_whole() {
+    let stencil = |_, actor: &mut Actor| {
+        actor.compute(100);
+        actor.reduce(0, 40);
+    };
+    let case = Case::new(&[2, 2, 4], "home", 8);
+    let workload = watch(&case.map, 4, stencil);
+    let (map, gain) = case.resize(&workload, "east", "").unwrap();
+    assert_eq!((map.seats(), gain), (case.map.seats(), 1.0));
+    let (map, gain) = case.resize(&workload, "east west", "").unwrap();
+    assert_eq!((domains(&map).as_str(), gain), ("wwwwwwww", 2.0));
+}
+
+#[test]
+fn a_group_that_fits_at_home_stays_and_spare_nodes_go_unused() {
+    let case = Case::new(&[2, 9, 9], "home", 6);
+    let ensemble = |rank: usize, actor: &mut Actor| {
+        actor.compute(100);
+        actor.reduce(rank / 2, 20);
+    };
+    let (map, gain) = case.resize(&watch(&case.map, 3, ensemble), "east west", "").unwrap();
+    let expected = "home-0 0, home-1 1, east-0 2, east-1 3, east-2 4, east-3 5";
+    assert_eq!((layout(&case.pool, &map).as_str(), gain), (expected, 3.0));
+}
+
+#[test]
+fn a_rank_that_cannot_move_keeps_its_group_with_it() {
+    let mut case = Case::new(&[4, 4], "home", 8);
+    case.cargo[7].movable = false;
+    let (map, gain) = case.resize(&watch(&case.map, 2, coupled(true)), "east", "").unwrap();
+    assert_eq!((domains(&map).as_str(), gain), ("eheheheh", 2.0));
+    assert_eq!(map.seats()[7], case.map.seats()[7]);
+}
+
+#[test]
+fn a_release_brings_a_whole_group_back_if_memory_allows() {
+    let mut case = Case::new(&[2, 4, 4], "east:4 west:4", 8);
+    let blocks = |rank: usize, actor: &mut Actor| {
+        actor.compute(100);
+        actor.reduce(rank / 4, 20);
+    };
+    let workload = watch(&case.map, 1, blocks);
+    let (map, gain) = case.resize(&workload, "", "west").unwrap();
+    assert_eq!((domains(&map).as_str(), gain), ("eeeehhhh", 0.5));
+    case.cargo.iter_mut().for_each(|cargo| cargo.bytes = 1 << 33);
+    assert_eq!(case.resize(&workload, "", "east west"), None);
+}
+
+#[test]
+fn blocking_sends_in_one_direction_tie_a_pair() {
+    let case = Case::new(&[1, 1], "home", 2);
+    let stream = |blocking: bool| {
+        move |rank: usize, actor: &mut Actor| {
+            for _ in 0..10 {
+                if rank == 0 {
+                    actor.send(1);
+                }
+                if rank == 0 && blocking {
+                    actor.profiler.send_collected(MemberId(1), actor.now);
+                }
+                if rank == 1 {
+                    actor.profiler.received(MemberId(0), actor.now);
+                }
+                actor.compute(10);
+            }
+        }
+    };
+    let grown = |blocking| case.resize(&watch(&case.map, 2, stream(blocking)), "east", "").unwrap();
+    assert_eq!((grown(true).1, grown(false).1), (1.0, 2.0));
+}
+
+#[test]
+fn ten_thousand_ranks_with_halos_are_planned() {
+    let case = Case::new(&[512, 1500, 1500], "home", 10_000);
+    let model = |rank: usize, actor: &mut Actor| {
+        for distance in [2, 9998, 200, 9800] {
+            actor.send((rank + distance) % 10_000);
+            actor.finish((rank + distance) % 10_000, (rank + 10_000 - distance) % 10_000);
+        }
+        coupled(true)(rank, actor);
+        actor.compute(rank as u64 * 7 % 5);
+    };
+    let began = std::time::Instant::now();
+    let workload = watch(&case.map, 20, model);
+    let (map, gain) = case.resize(&workload, "east west", "").unwrap();
+    println!("played and planned in {:?}", began.elapsed());
+    let domain = |rank: usize| map.seats()[rank].node.domain();
+    assert!(
+        (0..10_000).all(|rank| domain(rank) == domain(rank % 2) && domain(rank) != DomainId::HOME)
+    );
+    assert!(gain > 4.5, "{gain}");
+}

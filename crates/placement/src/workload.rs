@@ -1,0 +1,231 @@
+//! What two readings of the ranks' profiles say about the program, wherever it runs.
+//!
+//! All amounts are for one *unit* of progress: what the job now gets done in a second.
+
+use std::collections::BTreeMap;
+
+use causeway_wire::{MemberId, RankMap};
+
+use crate::{Peer, Profile, Tally};
+
+/// A rank's profile at the start and at the end of the time for which it was watched.
+#[derive(Clone, Debug, Default)]
+pub struct Observation {
+    pub before: Profile,
+    pub after: Profile,
+}
+
+/// The job's processor time, and the ties between its ranks. Ranks are positions in the rank map.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub(crate) work: Vec<Work>,
+    pub(crate) bonds: Vec<Bond>,
+    events_min: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Work {
+    pub core_seconds: f64,
+    /// The time that it takes on as many cores as the rank can use.
+    pub seconds_min: f64,
+}
+
+/// Ranks that wait for one another: a pair that exchanges messages, or a communicator's members.
+#[derive(Clone, Debug)]
+pub(crate) struct Bond {
+    pub ranks: Vec<usize>,
+    pub collective: bool,
+    /// What would cross a link that parted the ranks.
+    pub bytes: f64,
+    waits: Vec<Waits>,
+}
+
+/// Repeated waits for the network, and the work that overlaps them.
+#[derive(Clone, Copy, Debug)]
+struct Waits {
+    round_trips: f64,
+    /// As a multiple of the rank's whole compute time. Above 1, several journeys overlap each other.
+    overlap: f64,
+}
+
+impl Bond {
+    /// The time that the ranks would lose with a link between them, if they compute for `compute`.
+    pub fn stall(&self, round_trip: f64, compute: f64) -> f64 {
+        let stall = |waits: &Waits| waits.round_trips * round_trip - waits.overlap * compute;
+        self.waits.iter().map(stall).fold(0.0, f64::max)
+    }
+}
+
+/// One direction of one kind of event, over the time watched.
+#[derive(Clone, Copy, Default)]
+struct Flow {
+    count: f64,
+    /// The running count, averaged over the rank's work.
+    mean: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Side {
+    sent: Flow,
+    collected: Flow,
+    received: Flow,
+    receive_turns: f64,
+    send_turns: f64,
+    bytes: f64,
+    seconds: f64,
+}
+
+impl Observation {
+    fn seconds(&self) -> f64 {
+        self.after.now.saturating_sub(self.before.now).as_secs_f64().max(1e-3)
+    }
+
+    fn work(&self) -> Work {
+        let (before, after, seconds) = (&self.before, &self.after, self.seconds());
+        let worked = after.worked.saturating_sub(before.worked).as_secs_f64() / seconds;
+        let processor = after.processor.saturating_sub(before.processor).as_secs_f64() / seconds;
+        if processor > 1.2 {
+            // Several threads compute, and at most one spun while the rank waited.
+            return Work { core_seconds: processor - (1.0 - worked), seconds_min: worked };
+        }
+        // On a crowded core the work clock also runs for others; on a free one, waits spin.
+        let core_seconds = processor.min(worked);
+        Work { core_seconds, seconds_min: core_seconds }
+    }
+
+    fn flow(&self, before: Tally, after: Tally) -> Flow {
+        let (start, end) =
+            (self.before.worked.as_micros() as u64, self.after.worked.as_micros() as u64);
+        let count = after.count.saturating_sub(before.count);
+        let ages = count.wrapping_mul(end).wrapping_sub(after.stamps.wrapping_sub(before.stamps));
+        let mean = (ages as f64 / end.saturating_sub(start).max(1) as f64).min(count as f64);
+        Flow { count: count as f64, mean: before.count as f64 + mean }
+    }
+
+    /// A peer that is in one reading alone was either new or crowded out, and says nothing reliable,
+    /// unless the earlier reading had room for it.
+    fn side(&self, peer: MemberId, after: &Peer) -> Option<Side> {
+        let before = match self.before.peers.binary_search_by_key(&peer, |&(member, _)| member) {
+            Ok(at) => self.before.peers[at].1,
+            Err(_) if self.before.peers.len() < crate::profile::PEERS_MAX => Peer::default(),
+            Err(_) => return None,
+        };
+        Some(Side {
+            sent: self.flow(before.sent, after.sent),
+            collected: self.flow(before.collected, after.collected),
+            received: self.flow(before.received, after.received),
+            receive_turns: after.receive_turns.saturating_sub(before.receive_turns) as f64,
+            send_turns: after.send_turns.saturating_sub(before.send_turns) as f64,
+            bytes: after.bytes_sent.saturating_sub(before.bytes_sent) as f64,
+            seconds: self.seconds(),
+        })
+    }
+}
+
+impl Workload {
+    /// `observations` has one entry for each seat of `map`. With `confirmed`, a send to another domain
+    /// takes a round trip to complete.
+    pub fn new(map: &RankMap, observations: &[Observation], confirmed: bool) -> Self {
+        let mut workload = Self {
+            work: observations.iter().map(Observation::work).collect(),
+            bonds: Vec::new(),
+            events_min: None,
+        };
+        workload.add_pairs(map, observations, confirmed);
+        workload.add_groups(observations);
+        workload
+    }
+
+    /// Whether the ranks were watched for several repeats of everything that they were seen to do.
+    pub fn is_steady(&self) -> bool {
+        self.events_min.is_some_and(|events| events >= 4)
+    }
+
+    fn saw(&mut self, events: f64) {
+        self.events_min = Some(self.events_min.unwrap_or(u64::MAX).min(events as u64));
+    }
+
+    fn add_pairs(&mut self, map: &RankMap, observations: &[Observation], confirmed: bool) {
+        let mut sides = Vec::new();
+        for (rank, observation) in observations.iter().enumerate() {
+            for (member, peer) in &observation.after.peers {
+                let other = map.seats().binary_search_by_key(member, |seat| seat.member);
+                if let (Ok(other), Some(side)) = (other, observation.side(*member, peer))
+                    && other != rank
+                    && side.sent.count + side.received.count > 0.0
+                {
+                    sides.push(((rank.min(other), rank.max(other)), side));
+                }
+            }
+        }
+        sides.sort_by_key(|&(pair, _)| pair);
+        for sides in sides.chunk_by(|a, b| a.0 == b.0) {
+            let ((low, high), a) = sides[0];
+            let b = sides.get(1).map(|&(_, side)| side);
+            let mut waits: Vec<Waits> = data_waits(&a, b.as_ref()).into_iter().collect();
+            if confirmed {
+                waits.extend(sides.iter().filter_map(|(_, side)| confirmation_waits(side)));
+            }
+            let bytes = sides.iter().map(|(_, side)| side.bytes / side.seconds).sum();
+            self.saw(a.sent.count.max(a.received.count));
+            self.bonds.push(Bond { ranks: vec![low, high], collective: false, bytes, waits });
+        }
+    }
+
+    fn add_groups(&mut self, observations: &[Observation]) {
+        let mut groups: BTreeMap<u64, (Vec<usize>, f64, f64, f64)> = BTreeMap::new();
+        for (rank, observation) in observations.iter().enumerate() {
+            for (key, after) in &observation.after.groups {
+                let earlier = observation.before.groups.iter().find(|(known, _)| known == key);
+                let before = earlier.map(|&(_, group)| group).unwrap_or_default();
+                let (ranks, calls, rate, bytes) = groups.entry(*key).or_default();
+                let made = after.calls.saturating_sub(before.calls) as f64;
+                ranks.push(rank);
+                *calls = calls.max(made);
+                *rate += made / observation.seconds();
+                *bytes += after.bytes.saturating_sub(before.bytes) as f64 / observation.seconds();
+            }
+        }
+        for (ranks, calls, rate, bytes) in groups.into_values() {
+            let size = ranks.len() as f64;
+            if ranks.len() > 1 && calls > 0.0 {
+                self.saw(calls);
+                // A call crosses once, in both directions at the same time.
+                let waits = vec![Waits { round_trips: rate / size / 2.0, overlap: 0.0 }];
+                self.bonds.push(Bond { ranks, collective: true, bytes: 2.0 * bytes / size, waits });
+            }
+        }
+    }
+}
+
+/// The waits of a pair that answer one another. Traffic in one direction alone only adds a constant delay.
+///
+/// By Little's law, the messages that are sent and not yet used, averaged over each rank's work, give the
+/// *lag* of the cycle in turns: -1 for a question and its answer, 0 for a halo exchange, and 2 when each
+/// side uses the other's data a step late. A skew between the ranks adds to one direction what it takes
+/// from the other.
+fn data_waits(a: &Side, b: Option<&Side>) -> Option<Waits> {
+    let Some(b) = b else {
+        let turns = a.receive_turns.min(a.sent.count);
+        return Some(Waits { round_trips: turns / a.seconds / 2.0, overlap: 0.0 });
+    };
+    let turns = a.receive_turns.min(b.receive_turns);
+    if turns == 0.0 || a.sent.count == 0.0 || b.sent.count == 0.0 {
+        return None;
+    }
+    let unused = |from: &Side, to: &Side| {
+        (from.sent.mean - to.received.mean) * 2.0 / (from.sent.count + to.received.count)
+    };
+    let lag = (unused(a, b) + unused(b, a)) * turns;
+    let crossings = 1.0 + (-lag).clamp(0.0, 1.0);
+    Some(Waits { round_trips: turns / a.seconds * crossings / 2.0, overlap: lag.max(0.0) / 2.0 })
+}
+
+/// The waits for a side's own sends to be confirmed. Its work overlaps them while they are outstanding.
+fn confirmation_waits(side: &Side) -> Option<Waits> {
+    let outstanding = (side.sent.mean - side.collected.mean).max(0.0);
+    (side.collected.count > 0.0).then(|| Waits {
+        round_trips: side.send_turns / side.seconds,
+        overlap: outstanding * side.send_turns / side.collected.count,
+    })
+}
