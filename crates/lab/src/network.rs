@@ -1,0 +1,171 @@
+//! Addresses, routes and firewalls.
+//!
+//! Each domain has a gateway namespace, which routes between its hosts' cables and one tunnel device
+//! for each other domain. Neighbours are fixed, since the kernel's table of learnt ones is shared by
+//! all namespaces and by default too small for 500 nodes.
+
+use std::fmt::Write as _;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::{env, fs};
+
+use anyhow::{Context, ensure};
+
+use crate::namespace::sysctl_path;
+use crate::{Host, Plan, RELAY_PORT};
+
+const GATEWAY_HARDWARE_ADDRESS: &str = "02:00:00:00:00:01";
+
+/// Lets one TCP connection fill 10 Gbit/s at 160 ms.
+const TCP_BUFFER_BYTES: &str = "4096 131072 268435456";
+
+/// A program that the lab runs, and the Debian package that has it.
+#[derive(Clone, Copy)]
+struct Tool(&'static str, &'static str);
+
+const IP: Tool = Tool("ip", "iproute2");
+const NFT: Tool = Tool("nft", "nftables");
+
+impl Tool {
+    /// An ordinary user's `PATH` lacks the system's folders.
+    fn find(self) -> anyhow::Result<PathBuf> {
+        let Self(name, package) = self;
+        let path = env::var_os("PATH").unwrap_or_default();
+        let folders = env::split_paths(&path).chain(["/usr/sbin", "/sbin"].map(PathBuf::from));
+        let found = folders.map(|folder| folder.join(name)).find(|program| program.is_file());
+        found.with_context(|| format!("the lab needs `{name}`; install the package {package}"))
+    }
+
+    fn run(self, script_option: &str, script: &str) -> anyhow::Result<()> {
+        let mut command = Command::new(self.find()?);
+        command.args([script_option, "-"]).stdin(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn()?;
+        let written = child.stdin.take().context("no pipe")?.write_all(script.as_bytes());
+        let output = child.wait_with_output()?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`{}` failed: {}", self.0, complaint.trim());
+        Ok(written?)
+    }
+}
+
+pub fn find_tools() -> anyhow::Result<()> {
+    [IP, NFT].into_iter().try_for_each(|tool| tool.find().map(drop))
+}
+
+/// The gateway's device that leads to domain `to`.
+pub fn tunnel_name(to: usize) -> String {
+    format!("wan{to}")
+}
+
+fn cable_name(host: &Host) -> String {
+    let [_, _, group, number] = host.address.octets();
+    format!("lan{group}-{number}")
+}
+
+fn hardware_address(host: &Host) -> String {
+    let [_, domain, group, number] = host.address.octets();
+    format!("02:00:0a:{domain:02x}:{group:02x}:{number:02x}")
+}
+
+/// Call this in a new network namespace, before it has devices. IPv6 would chatter on each.
+pub fn prepare() {
+    let _ = fs::write(sysctl_path("net.ipv6.conf.default.disable_ipv6"), "1");
+}
+
+/// Sets up the calling thread's namespace as `host`. `gateway` is the path of its gateway's.
+pub fn connect_host(plan: &Plan, host: &Host, gateway: &str) -> anyhow::Result<()> {
+    prepare();
+    for name in ["net.ipv4.tcp_rmem", "net.ipv4.tcp_wmem"] {
+        fs::write(sysctl_path(name), TCP_BUFFER_BYTES).context(name)?;
+    }
+    let (cable, hardware, address) = (cable_name(host), hardware_address(host), host.address);
+    let router = plan.gateway_address(host.domain);
+    let script = format!(
+        "link set lo up
+         link add eth0 address {hardware} numtxqueues 1 numrxqueues 1 type veth peer name {cable} \
+            address {GATEWAY_HARDWARE_ADDRESS} numtxqueues 1 numrxqueues 1 netns {gateway}
+         address add {address}/16 dev eth0 noprefixroute
+         link set eth0 up
+         neighbour add {router} lladdr {GATEWAY_HARDWARE_ADDRESS} dev eth0 nud permanent
+         route add {router} dev eth0
+         route add default via {router}\n"
+    );
+    IP.run("-batch", &script)
+}
+
+/// Sets up the calling thread's namespace as a gateway, once it has all its cables and tunnels.
+pub fn connect_gateway(plan: &Plan, domain: usize) -> anyhow::Result<()> {
+    for (name, value) in [
+        ("net.ipv4.ip_forward", "1"),
+        ("net.ipv4.conf.all.send_redirects", "0"),
+        ("net.ipv4.conf.all.rp_filter", "0"),
+    ] {
+        fs::write(sysctl_path(name), value).context(name)?;
+    }
+    if !plan.options.open {
+        NFT.run("-f", &firewall(plan, domain)?)?;
+    }
+    let mut script =
+        format!("link set lo up\naddress add {} dev lo\n", plan.gateway_address(domain));
+    for host in plan.hosts.iter().filter(|host| host.domain == domain) {
+        let (cable, hardware, address) = (cable_name(host), hardware_address(host), host.address);
+        writeln!(script, "link set {cable} up")?;
+        writeln!(script, "neighbour add {address} lladdr {hardware} dev {cable} nud permanent")?;
+        writeln!(script, "route add {address} dev {cable}")?;
+    }
+    for to in (0..plan.options.domains.len()).filter(|&to| to != domain) {
+        let tunnel = tunnel_name(to);
+        writeln!(script, "link set {tunnel} mtu {} txqueuelen 20000 up", plan.options.mtu)?;
+        writeln!(script, "route add {} dev {tunnel}", plan.routed_range(to))?;
+    }
+    IP.run("-batch", &script)
+}
+
+/// Only relays cross, only to the relay port, and under their public addresses.
+fn firewall(plan: &Plan, domain: usize) -> anyhow::Result<String> {
+    let (mut relays, mut inward, mut outward) = (Vec::new(), String::new(), String::new());
+    for host in plan.hosts.iter().filter(|host| host.domain == domain) {
+        let (private, Some(public)) = (host.address, host.public_address) else { continue };
+        relays.push(private.to_string());
+        writeln!(inward, "ip daddr {public} dnat to {private}")?;
+        writeln!(outward, "oifname \"wan*\" ip saddr {private} snat to {public}")?;
+    }
+    let relays = relays.join(", ");
+    let protocols = if plan.options.block_udp { "tcp" } else { "{ tcp, udp }" };
+    let admitted = format!("meta l4proto {protocols} th dport {RELAY_PORT} accept");
+    let closed = !plan.admits_calls(domain);
+    let calls_in =
+        if closed { String::new() } else { format!("ip daddr {{ {relays} }} {admitted}") };
+    Ok(format!(
+        r#"table ip lab {{
+            chain untracked {{
+                type filter hook prerouting priority raw
+                iifname "lan*" ip daddr 10.0.0.0/16 notrack
+            }}
+            chain inward {{
+                type nat hook prerouting priority dstnat
+                {inward}
+            }}
+            chain firewall {{
+                type filter hook forward priority filter; policy drop;
+                iifname "lan*" oifname "lan*" accept
+                ct state established,related accept
+                ip saddr {{ {relays} }} {admitted}
+                {calls_in}
+            }}
+            chain outward {{
+                type nat hook postrouting priority 100
+                {outward}
+            }}
+        }}
+        "#
+    ))
+}
+
+/// The `/etc/hosts` of a domain: the hosts that it can reach.
+pub fn names(plan: &Plan, domain: usize) -> String {
+    let reachable = plan.hosts.iter().filter(|host| plan.options.open || host.domain == domain);
+    let lines = reachable.map(|host| format!("{} {}\n", host.address, host.name));
+    lines.fold("127.0.0.1 localhost\n".to_owned(), |text, line| text + &line)
+}

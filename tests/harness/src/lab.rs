@@ -1,0 +1,245 @@
+//! A lab that lasts as long as a test.
+
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{self, Child, Command, Stdio};
+use std::{env, fs, thread};
+
+use causeway_lab::{Directory, Plan, Target};
+
+use crate::{Finished, Process, causeway, words};
+
+/// Outlives the test, however that ends, and then removes its files unless it was told to keep them.
+const JANITOR: &str = r#"read -r keep && exit; "$1" lab down "$2/lab"; rm -rf "$2""#;
+
+const LOG_LINES: usize = 12;
+
+/// Commands run in a folder of the test's own, on the login host unless another is named.
+pub struct Lab {
+    handle: causeway_lab::Lab,
+    root: PathBuf,
+    janitor: Child,
+}
+
+/// What a host's daemon holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    pub resident_kib: u64,
+    pub descriptors: u64,
+}
+
+impl Lab {
+    /// Takes the options of `causeway lab up`. `--private-files .` hides the test's folder.
+    #[track_caller]
+    pub fn up(options: &str) -> Self {
+        let root = tempfile::Builder::new().prefix("causeway-").tempdir().unwrap().keep();
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", JANITOR, "janitor"]).arg(causeway()).arg(&root).process_group(0);
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        let janitor = janitor.spawn().unwrap();
+        fs::create_dir(root.join("work")).unwrap();
+        let mut up = Command::new(causeway());
+        up.args(["lab", "up"]).arg(root.join("lab")).args(words(options));
+        up.args(["--owner", &process::id().to_string()]).current_dir(root.join("work"));
+        let outcome = Process::start(up).wait();
+        let handle = causeway_lab::Lab::open(&root.join("lab"));
+        let lab = Self { handle: handle.unwrap_or_else(|_| panic!("{outcome}")), root, janitor };
+        outcome.succeeded();
+        lab
+    }
+
+    pub fn plan(&self) -> &Plan {
+        self.handle.plan()
+    }
+
+    /// The lab's own files: logs, disks and the cluster file.
+    pub fn directory(&self) -> &Directory {
+        self.handle.directory()
+    }
+
+    /// A path in the folder where commands run.
+    pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.root.join("work").join(name)
+    }
+
+    #[track_caller]
+    pub fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    #[track_caller]
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap_or_else(|error| panic!("{name}: {error}"))
+    }
+
+    /// A command for a host, to which a test may add before [`Process::start`]. The `causeway` under
+    /// test is on its `PATH`.
+    #[track_caller]
+    pub fn command(&self, host: &str, line: &str) -> Command {
+        let mut command = self.lab_command("exec");
+        command.args([host, "--"]).args(words(line));
+        command
+    }
+
+    /// `causeway lab ACTION DIR`, to which a test adds the rest.
+    pub fn lab_command(&self, action: &str) -> Command {
+        let inherited = env::var_os("PATH").unwrap_or_default();
+        let folders = [crate::build_directory()].into_iter().chain(env::split_paths(&inherited));
+        let mut command = Command::new(causeway());
+        command.args(["lab", action]).arg(self.directory().path());
+        command.current_dir(self.path("")).env("PATH", env::join_paths(folders).unwrap());
+        command
+    }
+
+    #[track_caller]
+    pub fn spawn(&self, host: &str, line: &str) -> Process {
+        Process::start(self.command(host, line))
+    }
+
+    #[track_caller]
+    pub fn exec(&self, host: &str, line: &str) -> Finished {
+        self.spawn(host, line).wait()
+    }
+
+    /// Starts `causeway LINE`.
+    #[track_caller]
+    pub fn spawn_causeway(&self, line: &str) -> Process {
+        self.spawn(&self.plan().login_host(), &format!("causeway {line}"))
+    }
+
+    /// Runs `causeway LINE` to its end.
+    #[track_caller]
+    pub fn causeway(&self, line: &str) -> Finished {
+        self.spawn_causeway(line).wait()
+    }
+
+    /// Starts `causeway run LINE`.
+    #[track_caller]
+    pub fn run(&self, line: &str) -> Process {
+        self.spawn_causeway(&format!("run {line}"))
+    }
+
+    /// Runs a `causeway lab` command without its directory: `cut east west --one-way`, or
+    /// `set --from east --loss-percent 5`.
+    #[track_caller]
+    pub fn control(&self, line: &str) -> Finished {
+        let words = words(line);
+        let mut command = self.lab_command(&words[0]);
+        command.args(&words[1..]);
+        Process::start(command).wait().succeeded()
+    }
+
+    /// Cuts a domain off from all others, both ways.
+    #[track_caller]
+    pub fn cut(&self, domain: &str) {
+        self.handle.cut(domain, None, false).unwrap();
+    }
+
+    #[track_caller]
+    pub fn heal(&self) {
+        self.handle.heal().unwrap();
+    }
+
+    /// Kills all that runs on a host.
+    #[track_caller]
+    pub fn kill(&self, host: &str) {
+        self.handle.kill(host, Target::Everything).unwrap();
+    }
+
+    #[track_caller]
+    pub fn kill_daemon(&self, host: &str) {
+        self.handle.kill(host, Target::Daemon).unwrap();
+    }
+
+    #[track_caller]
+    pub fn pause(&self, host: &str) {
+        self.handle.pause(host, Target::Everything).unwrap();
+    }
+
+    #[track_caller]
+    pub fn pause_daemon(&self, host: &str) {
+        self.handle.pause(host, Target::Daemon).unwrap();
+    }
+
+    #[track_caller]
+    pub fn resume(&self, host: &str) {
+        self.handle.resume(host).unwrap();
+    }
+
+    /// Starts a host's daemon again, and does not wait until it is ready.
+    #[track_caller]
+    pub fn start(&self, host: &str) {
+        self.handle.start(host, false).unwrap();
+    }
+
+    /// Waits until the cluster has every node of the lab.
+    #[track_caller]
+    pub fn wait_until_ready(&self) {
+        let mut command = self.command(&self.plan().login_host(), "causeway lab await");
+        command.arg(self.directory().path());
+        Process::start(command).wait().succeeded();
+    }
+
+    /// The processes on a host besides its daemon: ranks, their keepers, and commands.
+    #[track_caller]
+    pub fn processes(&self, host: &str) -> usize {
+        let report = self.handle.host(host).unwrap();
+        report.processes - usize::from(report.daemon.is_some())
+    }
+
+    #[track_caller]
+    pub fn usage(&self, host: &str) -> Usage {
+        let daemon = self.handle.host(host).unwrap().daemon.expect("a daemon runs there");
+        let script =
+            format!("sh -c 'grep RssAnon /proc/{daemon}/status; ls /proc/{daemon}/fd | wc -l'");
+        let output = self.exec(host, &script).succeeded().stdout;
+        let numbers: Vec<u64> =
+            output.split_whitespace().filter_map(|word| word.parse().ok()).collect();
+        Usage { resident_kib: numbers[0], descriptors: numbers[1] }
+    }
+
+    /// The bytes that have left any domain for another, headers included.
+    #[track_caller]
+    pub fn wide_area_bytes(&self) -> u64 {
+        self.handle.links().unwrap().iter().map(|link| link.counters.sent_bytes).sum()
+    }
+
+    pub fn log(&self, host: &str) -> String {
+        self.directory().log_tail(host, usize::MAX)
+    }
+
+    /// Requires that no daemon has crashed.
+    #[track_caller]
+    pub fn assert_daemons_survived(&self) {
+        self.handle.check_daemons().unwrap();
+    }
+
+    /// Requires that the history in this folder keeps every promise, given the lab's cuts.
+    #[track_caller]
+    pub fn check(&self, history: &str) -> Finished {
+        let mut command = Command::new(causeway());
+        command.arg("check").arg(self.path(history)).arg("--lab").arg(self.directory().path());
+        Process::start(command).wait().succeeded()
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        let _ = self.handle.stop();
+        let mut orders = self.janitor.stdin.take();
+        if thread::panicking() {
+            let hosts = self.plan().hosts.iter().map(|host| &*host.name);
+            for host in hosts.chain(["lab"]) {
+                let tail = self.directory().log_tail(host, LOG_LINES);
+                tail.lines().for_each(|line| eprintln!("  {host}| {line}"));
+            }
+            if let (Some(orders), Some(_)) = (&mut orders, env::var_os("CAUSEWAY_KEEP")) {
+                let _ = orders.write_all(b"keep\n");
+                eprintln!("the test's files are in {}", self.root.display());
+            }
+        }
+        drop(orders);
+        let _ = self.janitor.wait();
+    }
+}
