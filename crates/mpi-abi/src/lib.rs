@@ -1,1 +1,17 @@
-//! The mpi-abi crate.
+//! The C surface of the library, with MPICH's ABI.
+//!
+//! Each call is one entry in a [`calls!`] table, and each area of MPI has a file of them. The types
+//! in [`argument`] carry C's pointers into safe code, so entries seldom need `unsafe` themselves.
+
+#![allow(unsafe_code)]
+// MPI fixes the number of each call's arguments.
+#![allow(clippy::too_many_arguments)]
+
+#[macro_use]
+extern crate causeway_mpi;
+#[macro_use]
+mod table;
+
+mod absent;
+mod argument;
+mod point;

@@ -1,0 +1,202 @@
+//! Point-to-point calls.
+
+use causeway_mpi::engine::Outcome;
+use causeway_mpi::point::{self, Peer, SendMode};
+use causeway_mpi::{Buffer, Result, Status, request};
+
+use crate::argument::{Address, Comm, Out, StatusOut, Type, items};
+
+/// The blocking, non-blocking and persistent calls of one send mode.
+macro_rules! sends {
+    ($($blocking:ident $immediate:ident $persistent:ident: $mode:expr;)*) => {$(calls! {
+        fn $blocking[c](buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm) on comm {
+            let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
+            point::blocking(|engine| point::post_send(engine, to, buffer, $mode))?.into_result().map(drop)
+        }
+
+        fn $immediate[c](
+            buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
+        ) on comm {
+            let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
+            request.checked()?.set(request::post(|engine| point::post_send(engine, to, buffer, $mode))?)
+        }
+
+        fn $persistent[c](
+            buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
+        ) on comm {
+            let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
+            request.checked()?.set(point::persistent_send(to, buffer, $mode)?)
+        }
+    })*};
+}
+
+sends! {
+    Send Isend Send_init: SendMode::Standard;
+    Rsend Irsend Rsend_init: SendMode::Standard;
+    Ssend Issend Ssend_init: SendMode::Synchronous;
+    Bsend Ibsend Bsend_init: SendMode::Buffered;
+}
+
+/// Stores the status even if there is an error, as for a truncated message.
+pub fn deliver(outcome: Outcome, status: StatusOut) -> Result<()> {
+    status.set(outcome.status)?;
+    outcome.into_result().map(drop)
+}
+
+type Half = (Peer, Buffer);
+
+/// The two halves of a send-receive. With no `outgoing`, a copy of `incoming` is sent.
+fn halves(
+    comm: Comm,
+    [destination, send_tag, source, receive_tag]: [i32; 4],
+    outgoing: Option<Buffer>,
+    incoming: Buffer,
+) -> Result<(Half, Half)> {
+    let comm = comm.get()?;
+    let to = Peer::destination(comm.clone(), destination, send_tag)?;
+    let outgoing = outgoing.unwrap_or_else(|| Buffer::from_vec(incoming.to_vec()));
+    Ok(((to, outgoing), (Peer::source(comm, source, receive_tag)?, incoming)))
+}
+
+fn found(flag: Option<Out<i32>>, status: StatusOut, result: Option<Status>) -> Result<()> {
+    flag.map_or(Ok(()), |flag| flag.set(result.is_some().into()))?;
+    result.map_or(Ok(()), |result| status.set(result))
+}
+
+fn matched_probe(
+    from: Peer,
+    flag: Option<Out<i32>>,
+    message: Out<i32>,
+    status: StatusOut,
+) -> Result<()> {
+    message.set(point::MESSAGE_NULL)?;
+    flag.map(Out::checked).transpose()?;
+    let result = point::matched_probe(&from, flag.is_none())?;
+    result.map_or(Ok(()), |(handle, _)| message.set(handle))?;
+    found(flag, status, result.map(|(_, status)| status))
+}
+
+pub fn detach<T: Copy + From<i16> + TryFrom<usize>>(
+    owner: i32,
+    address: Out<isize>,
+    size: Out<T>,
+) -> Result<()> {
+    let (address, size) = (address.checked()?, size.checked()?);
+    let attached = point::detach_buffer(owner)?;
+    address.set(attached.0)?;
+    size.set_number(attached.1)
+}
+
+calls! {
+    fn Recv[c](
+        buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, status: StatusOut,
+    ) on comm {
+        let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
+        deliver(point::blocking(|engine| point::post_receive(engine, from, buffer))?, status)
+    }
+
+    fn Irecv[c](
+        buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
+    ) on comm {
+        let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
+        request.checked()?.set(request::post(|engine| point::post_receive(engine, from, buffer))?)
+    }
+
+    fn Recv_init[c](
+        buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
+    ) on comm {
+        let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
+        request.checked()?.set(point::persistent_receive(from, buffer)?)
+    }
+
+    fn Sendrecv[c](
+        outgoing: Address, send_count: Count, send_type: Type, destination: i32, send_tag: i32,
+        incoming: Address, count: Count, datatype: Type, source: i32, tag: i32,
+        comm: Comm, status: StatusOut,
+    ) on comm {
+        let (outgoing, incoming) = (outgoing.buffer(send_count, send_type)?, incoming.buffer(count, datatype)?);
+        let (send, receive) = halves(comm, [destination, send_tag, source, tag], Some(outgoing), incoming)?;
+        deliver(point::blocking(|engine| point::post_exchange(engine, send, receive))?, status)
+    }
+
+    fn Isendrecv[c](
+        outgoing: Address, send_count: Count, send_type: Type, destination: i32, send_tag: i32,
+        incoming: Address, count: Count, datatype: Type, source: i32, tag: i32,
+        comm: Comm, request: Out<i32>,
+    ) on comm {
+        let (outgoing, incoming) = (outgoing.buffer(send_count, send_type)?, incoming.buffer(count, datatype)?);
+        let (send, receive) = halves(comm, [destination, send_tag, source, tag], Some(outgoing), incoming)?;
+        request.checked()?.set(request::post(|engine| point::post_exchange(engine, send, receive))?)
+    }
+
+    fn Sendrecv_replace[c](
+        buffer: Address, count: Count, datatype: Type, destination: i32, send_tag: i32, source: i32, tag: i32,
+        comm: Comm, status: StatusOut,
+    ) on comm {
+        let buffer = buffer.buffer(count, datatype)?;
+        let (send, receive) = halves(comm, [destination, send_tag, source, tag], None, buffer)?;
+        deliver(point::blocking(|engine| point::post_exchange(engine, send, receive))?, status)
+    }
+
+    fn Isendrecv_replace[c](
+        buffer: Address, count: Count, datatype: Type, destination: i32, send_tag: i32, source: i32, tag: i32,
+        comm: Comm, request: Out<i32>,
+    ) on comm {
+        let buffer = buffer.buffer(count, datatype)?;
+        let (send, receive) = halves(comm, [destination, send_tag, source, tag], None, buffer)?;
+        request.checked()?.set(request::post(|engine| point::post_exchange(engine, send, receive))?)
+    }
+
+    fn Probe(rank: i32, tag: i32, comm: Comm, status: StatusOut) on comm {
+        found(None, status, point::probe(&Peer::source(comm.get()?, rank, tag)?, true)?)
+    }
+
+    fn Iprobe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, status: StatusOut) on comm {
+        found(Some(flag), status, point::probe(&Peer::source(comm.get()?, rank, tag)?, false)?)
+    }
+
+    fn Mprobe(rank: i32, tag: i32, comm: Comm, message: Out<i32>, status: StatusOut) on comm {
+        matched_probe(Peer::source(comm.get()?, rank, tag)?, None, message, status)
+    }
+
+    fn Improbe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, message: Out<i32>, status: StatusOut) on comm {
+        matched_probe(Peer::source(comm.get()?, rank, tag)?, Some(flag), message, status)
+    }
+
+    fn Mrecv[c](buffer: Address, count: Count, datatype: Type, message: Out<i32>, status: StatusOut) {
+        let (buffer, handle) = (buffer.buffer(count, datatype)?, message.get()?);
+        let outcome = point::blocking(|engine| point::post_matched_receive(engine, handle, buffer))?;
+        message.set(point::MESSAGE_NULL)?;
+        deliver(outcome, status)
+    }
+
+    fn Imrecv[c](buffer: Address, count: Count, datatype: Type, message: Out<i32>, request: Out<i32>) {
+        let (buffer, handle) = (buffer.buffer(count, datatype)?, message.get()?);
+        request.checked()?.set(request::post(|engine| point::post_matched_receive(engine, handle, buffer))?)?;
+        message.set(point::MESSAGE_NULL)
+    }
+
+    fn Buffer_attach[c](address: isize, size: Count) {
+        point::attach_buffer(0, address, items(size)?)
+    }
+
+    fn Buffer_detach[c](address: Out<isize>, size: Out<Count>) {
+        detach(0, address, size)
+    }
+
+    fn Buffer_flush() {
+        point::flush_buffers()
+    }
+
+    fn Comm_attach_buffer[c](comm: Comm, address: isize, size: Count) on comm {
+        point::attach_buffer(comm.get()?.handle(), address, items(size)?)
+    }
+
+    fn Comm_detach_buffer[c](comm: Comm, address: Out<isize>, size: Out<Count>) on comm {
+        detach(comm.get()?.handle(), address, size)
+    }
+
+    fn Comm_flush_buffer(comm: Comm) on comm {
+        comm.get().and_then(|_| point::flush_buffers())
+    }
+}

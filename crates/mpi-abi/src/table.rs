@@ -1,0 +1,124 @@
+//! Turns the description of a call into its exported symbols.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use causeway_mpi::handler::{self, Scope};
+use causeway_mpi::{Result, returned};
+
+/// A table of calls. This entry exports `MPI_Send`, `PMPI_Send`, `MPI_Send_c` and `PMPI_Send_c`:
+///
+/// ```text
+/// fn Send[c](buffer: Address, count: Count, ..., comm: Comm) on comm { ... }
+/// ```
+///
+/// - The body gives a `Result<()>`. An error or a panic goes to the handler of the argument after
+///   `on`, which is a [`Handled`]; without one it goes to the world's.
+/// - With `[c]` the body is compiled twice. `Count` and `Displacement` are `int` in the classic call,
+///   and `MPI_Count` and `MPI_Aint` in the large one. `LARGE` tells which it is.
+/// - A table that starts with `prefix "MPIX_";` uses that instead of `MPI_`.
+macro_rules! calls {
+    (prefix $prefix:literal; $(
+        $(#[$meta:meta])* fn $name:ident $([$large:ident])? ($($arguments:tt)*) $(on $object:ident)? $body:block
+    )*) => {$(
+        calls!(@sizes [$($large)?] $prefix $name ($($arguments)*) [$($object)?] $body);
+    )*};
+    (@sizes [] $prefix:literal $name:ident $($rest:tt)*) => {
+        calls!(@one i32, i32, concat!($prefix, stringify!($name)), $($rest)*);
+    };
+    (@sizes [c] $prefix:literal $name:ident $($rest:tt)*) => {
+        calls!(@sizes [] $prefix $name $($rest)*);
+        calls!(@one i64, isize, concat!($prefix, stringify!($name), "_c"), $($rest)*);
+    };
+    (@one $count:ty, $displacement:ty, $symbol:expr,
+        ($($argument:ident: $type:ty),* $(,)?) [$($object:ident)?] $body:block
+    ) => {
+        #[allow(dead_code)]
+        const _: () = {
+            type Count = $count;
+            type Displacement = $displacement;
+            const LARGE: bool = size_of::<Count>() == 8;
+
+            #[inline(never)]
+            extern "C" fn call($($argument: $type),*) -> i32 {
+                let _object: Option<&dyn $crate::table::Handled> = None;
+                $(
+                    let object = $crate::table::Subject::subject(&$object);
+                    let _object: Option<&dyn $crate::table::Handled> = Some(&object);
+                )?
+                $crate::table::enter($symbol, _object, move || $body)
+            }
+            twins!($symbol, fn($($argument: $type),*) -> i32 { call($($argument),*) });
+        };
+    };
+    ($($entries:tt)*) => {
+        calls!(prefix "MPI_"; $($entries)*);
+    };
+}
+
+/// Exports a function under a name and under its profiling name. Neither calls the other, because a
+/// profiler replaces the first. By itself, this is for the few calls that do not return a code.
+macro_rules! twins {
+    ($symbol:expr, fn($($argument:ident: $type:ty),*) -> $result:ty $body:block) => {
+        const _: () = {
+            #[unsafe(export_name = $symbol)]
+            extern "C" fn standard($($argument: $type),*) -> $result $body
+            #[unsafe(export_name = concat!("P", $symbol))]
+            extern "C" fn profiled($($argument: $type),*) -> $result $body
+        };
+    };
+}
+
+/// Exports calls that only fail, with their own name, so that programs which mention them load.
+/// The names also go in a section, where `causeway doctor` finds them.
+macro_rules! absent {
+    ($($name:ident)*) => {$(
+        twins!(stringify!($name), fn() -> i32 { $crate::table::refuse(stringify!($name)) });
+        const _: () = {
+            const TEXT: &str = concat!(stringify!($name), " ");
+            #[used]
+            #[unsafe(link_section = "causeway_absent")]
+            static NAME: [u8; TEXT.len()] = *TEXT.as_bytes().first_chunk().unwrap();
+        };
+    )*};
+}
+
+/// A handle whose object has an error handler.
+pub trait Handled {
+    /// `None` if the handle is not valid.
+    fn scope(&self) -> Option<Scope>;
+}
+
+/// An argument that names such a handle, directly or through a pointer that the call may overwrite.
+pub trait Subject {
+    fn subject(&self) -> impl Handled + use<Self>;
+}
+
+impl<T: Handled + Copy> Subject for T {
+    fn subject(&self) -> impl Handled + use<T> {
+        *self
+    }
+}
+
+impl<T: Handled> Handled for Option<T> {
+    fn scope(&self) -> Option<Scope> {
+        self.as_ref()?.scope()
+    }
+}
+
+#[inline(always)]
+pub fn enter(call: &str, object: Option<&dyn Handled>, body: impl FnOnce() -> Result<()>) -> i32 {
+    match catch_unwind(AssertUnwindSafe(body)) {
+        Ok(Ok(())) if returned::are_waiting() => returned::report_at(call),
+        Ok(Ok(())) => 0,
+        Ok(Err(error)) => handler::raise(call, &error, object.and_then(Handled::scope)),
+        // The library's state may be half changed, so no handler may let the program go on.
+        Err(_) => {
+            handler::raise(call, &error!(Intern, "this is a bug in Causeway"), Some(Scope::Fatal))
+        }
+    }
+}
+
+#[cold]
+pub fn refuse(call: &str) -> i32 {
+    handler::raise(call, &error!(UnsupportedOperation, "Causeway does not implement {call}"), None)
+}

@@ -1,0 +1,325 @@
+//! Communicators, and the contexts that keep their messages apart.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+use causeway_endpoint::Label;
+use causeway_wire::{MemberId, RankMap, codec};
+use serde::Serialize;
+
+use crate::attribute::Attributes;
+use crate::handle::{Table, locked};
+use crate::handler::{self, Kind, Scope};
+use crate::info::Info;
+use crate::topology::Topology;
+use crate::{Class, Group, Result, collective};
+
+pub const NULL: i32 = 0x0400_0000;
+pub const WORLD: i32 = 0x4400_0000;
+pub const SELF: i32 = 0x4400_0001;
+
+/// Names a communicator on the wire. It is a hash of how the communicator was made, so all members
+/// arrive at the same one without a message. The low bits are zero, and select a [`Channel`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, serde::Deserialize)]
+pub struct Context(u64);
+
+/// The separate matching spaces of one communicator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    Point = 0,
+    /// The making of other communicators.
+    Library = 1,
+    Partitioned = 2,
+    /// This one and the three after it.
+    Collective = 4,
+}
+
+impl Context {
+    const CHANNEL_MASK: u64 = 7;
+
+    pub fn of(origin: &impl Serialize) -> Self {
+        let hash = blake3::hash(&codec::encode(origin));
+        let bits = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
+        Self(bits & !Self::CHANNEL_MASK)
+    }
+
+    pub fn channel(self, channel: Channel) -> u64 {
+        self.0 | channel as u64
+    }
+
+    /// The context whose [`Channel::Point`] this is, if it is one.
+    pub(crate) fn of_point_channel(channel: u64) -> Option<Self> {
+        (channel & Self::CHANNEL_MASK == 0).then_some(Self(channel))
+    }
+}
+
+/// What a program attaches to a handle. The world keeps it when its members change.
+pub struct Properties {
+    pub name: Mutex<Vec<u8>>,
+    pub hints: Mutex<Info>,
+    pub handler: handler::Slot,
+    pub attributes: Attributes,
+    handle: OnceLock<i32>,
+}
+
+impl Properties {
+    pub fn new(handler: handler::Slot) -> Arc<Self> {
+        Arc::new(Self {
+            name: Mutex::default(),
+            hints: Mutex::default(),
+            handler,
+            attributes: Attributes::new(Kind::Communicator),
+            handle: OnceLock::new(),
+        })
+    }
+
+    pub(crate) fn predefined(handle: i32, name: &str) -> Arc<Self> {
+        let properties = Self::new(handler::Slot::new(Kind::Communicator, handler::FATAL));
+        *locked(&properties.name) = name.into();
+        properties.handle.get_or_init(|| handle);
+        properties
+    }
+}
+
+/// A communicator's members never change. When the world's do, its handle gets a new
+/// `Communicator`, and operations that were posted on the old one keep their numbering.
+pub struct Communicator {
+    /// For point-to-point messages. Unlike `context`, it is the same in all the world's epochs.
+    pub point_context: Context,
+    pub context: Context,
+    pub local: Group,
+    /// The other side of an intercommunicator.
+    pub remote: Option<Group>,
+    pub rank: usize,
+    pub topology: Option<Arc<Topology>>,
+    /// An epoch that holds all members, the same for each of them.
+    pub founding_map: Arc<RankMap>,
+    pub collective: collective::State,
+    pub properties: Arc<Properties>,
+    /// False only for a joiner's world, before its first barrier.
+    pub(crate) admitted: bool,
+    lost: OnceLock<MemberId>,
+    /// How many contexts have been derived from this one, for each purpose.
+    derived: Mutex<BTreeMap<Context, u64>>,
+}
+
+impl Communicator {
+    /// An intracommunicator with no topology. Adjust its fields, then call [`Self::open`].
+    pub fn new(
+        context: Context,
+        local: Group,
+        member: MemberId,
+        map: Arc<RankMap>,
+        properties: Arc<Properties>,
+    ) -> Self {
+        Self {
+            point_context: context,
+            context,
+            rank: local.position(member).expect("a process makes only its own communicators"),
+            local,
+            remote: None,
+            topology: None,
+            collective: collective::State::new(map.clone()),
+            founding_map: map,
+            properties,
+            admitted: true,
+            lost: OnceLock::new(),
+            derived: Mutex::default(),
+        }
+    }
+
+    /// Enters the communicator among the live ones, which learn of lost members.
+    pub fn open(self) -> Result<Arc<Self>> {
+        let communicator = Arc::new(self);
+        let mut live = locked(&LIVE);
+        let taken =
+            live.by_context.get(&communicator.context).is_some_and(|old| old.strong_count() > 0);
+        ensure!(!taken, Intern, "two live communicators drew the same 61-bit context");
+        live.by_context.insert(communicator.context, Arc::downgrade(&communicator));
+        communicator.note_lost(&live.dead);
+        Ok(communicator)
+    }
+
+    /// A context that no other communicator has. Processes that ask equally often with an equal
+    /// `purpose` get the same one. Calls that all members make in the same order use `&()`.
+    pub fn derive_context(&self, purpose: &impl Serialize) -> Context {
+        let stem = Context::of(&(self.context, purpose));
+        let mut derived = locked(&self.derived);
+        let count = derived.entry(stem).or_default();
+        *count += 1;
+        Context::of(&(stem, *count))
+    }
+
+    /// A communicator of some of this one's members, made by a call that is collective over this one.
+    pub fn child(&self, context: Context, local: Group) -> Self {
+        let properties = Properties::new(self.properties.handler.clone());
+        let mut child =
+            Self::new(context, local, self.member(), self.founding_map.clone(), properties);
+        child.collective = collective::State::inherit(&self.collective);
+        child
+    }
+
+    /// The same members and topology under a new context. It is collective, but sends nothing.
+    pub fn duplicate(&self) -> Result<Arc<Self>> {
+        self.check_whole()?;
+        let mut twin = self.child(self.derive_context(&()), self.local.clone());
+        twin.remote = self.remote.clone();
+        twin.topology = self.topology.clone();
+        twin.open()
+    }
+
+    pub fn size(&self) -> usize {
+        self.local.size()
+    }
+
+    /// This process.
+    pub fn member(&self) -> MemberId {
+        self.local.members()[self.rank]
+    }
+
+    /// The group that sources and destinations are ranks of.
+    pub fn peers(&self) -> &Group {
+        self.remote.as_ref().unwrap_or(&self.local)
+    }
+
+    pub fn contains(&self, member: MemberId) -> bool {
+        self.local.contains(member) || self.peers().contains(member)
+    }
+
+    /// What a point-to-point message with this tag is matched on.
+    pub(crate) fn label(&self, tag: i32) -> Label {
+        Label { context: self.point_context.channel(Channel::Point), tag }
+    }
+
+    pub fn handle(&self) -> i32 {
+        self.properties.handle.get().copied().unwrap_or(NULL)
+    }
+
+    pub fn scope(&self) -> Scope {
+        self.properties.handler.scope(self.handle() as isize)
+    }
+
+    /// A name for messages.
+    pub fn describe(&self) -> String {
+        match locked(&self.properties.name).as_slice() {
+            [] => format!("a communicator of {} ranks", self.size()),
+            name => name.escape_ascii().to_string(),
+        }
+    }
+
+    pub fn check_admitted(&self) -> Result<()> {
+        ensure!(
+            self.admitted,
+            Comm,
+            "this rank was started by `causeway join`, and must call MPI_Barrier(MPI_COMM_WORLD) \
+             to be admitted before it communicates; move set-up that communicates after that barrier"
+        );
+        Ok(())
+    }
+
+    /// Fails unless a collective call can work: no member has died or left at a world barrier.
+    /// Every task is advanced when that changes.
+    pub fn check_whole(&self) -> Result<()> {
+        self.check_admitted()?;
+        let Some(&member) = self.lost.get() else { return Ok(()) };
+        Err(if self.dead_member().is_some() {
+            error!(ProcFailed, "{} lost member {member}; the outcome is unknown", self.describe())
+        } else {
+            error!(ProcAborted, "member {member} of {} has left the job", self.describe())
+        })
+    }
+
+    pub fn check_intra(&self) -> Result<()> {
+        ensure!(self.remote.is_none(), Comm, "this call does not take an intercommunicator");
+        Ok(())
+    }
+
+    pub fn remote(&self) -> Result<&Group> {
+        self.remote.as_ref().ok_or_else(|| error!(Comm, "this call needs an intercommunicator"))
+    }
+
+    pub(crate) fn has_lost_a_member(&self) -> bool {
+        self.lost.get().is_some()
+    }
+
+    pub(crate) fn dead_member(&self) -> Option<MemberId> {
+        self.lost.get()?;
+        locked(&LIVE).dead.iter().copied().find(|&member| self.contains(member))
+    }
+
+    fn note_lost(&self, members: &[MemberId]) {
+        if let Some(&member) = members.iter().find(|&&member| self.contains(member)) {
+            self.lost.get_or_init(|| member);
+        }
+    }
+}
+
+impl Drop for Communicator {
+    fn drop(&mut self) {
+        let mut live = locked(&LIVE);
+        if live.by_context.get(&self.context).is_some_and(|entry| entry.strong_count() == 0) {
+            live.by_context.remove(&self.context);
+        }
+    }
+}
+
+/// No communicator may be dropped under this lock.
+struct Live {
+    by_context: BTreeMap<Context, Weak<Communicator>>,
+    dead: Vec<MemberId>,
+}
+
+static LIVE: Mutex<Live> = Mutex::new(Live { by_context: BTreeMap::new(), dead: Vec::new() });
+static COMMUNICATORS: Table<Arc<Communicator>> = Table::new(NULL, Class::Comm);
+static PREDEFINED: [Mutex<Option<Arc<Communicator>>>; 2] = [const { Mutex::new(None) }; 2];
+
+/// Marks every communicator that holds one of `members`.
+pub(crate) fn lose(members: &[MemberId], died: bool) {
+    let all: Vec<_> = {
+        let mut live = locked(&LIVE);
+        if died {
+            live.dead.extend(members);
+        }
+        live.by_context.values().filter_map(Weak::upgrade).collect()
+    };
+    all.iter().for_each(|communicator| communicator.note_lost(members));
+}
+
+/// The communicator that carried a point-to-point message, unless it has been freed.
+pub(crate) fn carrier(context: Context) -> Option<Arc<Communicator>> {
+    let world = get(WORLD).ok().filter(|world| world.point_context == context);
+    world.or_else(|| locked(&LIVE).by_context.get(&context)?.upgrade())
+}
+
+/// Puts a communicator behind the predefined handle that its properties name.
+pub(crate) fn install(communicator: Arc<Communicator>) {
+    let at = (communicator.handle() - WORLD) as usize;
+    let _old = locked(&PREDEFINED[at]).replace(communicator);
+}
+
+pub fn register(communicator: Arc<Communicator>) -> i32 {
+    COMMUNICATORS.insert_with(|handle| {
+        communicator.properties.handle.get_or_init(|| handle);
+        communicator
+    })
+}
+
+pub fn get(handle: i32) -> Result<Arc<Communicator>> {
+    match handle {
+        WORLD | SELF => locked(&PREDEFINED[(handle - WORLD) as usize])
+            .clone()
+            .ok_or_else(|| error!(Other, "MPI_Init has not been called")),
+        _ => COMMUNICATORS.get(handle),
+    }
+}
+
+/// Where errors on a handle go, if it is valid.
+pub fn scope(handle: i32) -> Option<Scope> {
+    get(handle).ok().map(|communicator| communicator.scope())
+}
+
+/// Ends a handle. Operations that are still open keep the communicator alive.
+pub fn free(handle: i32) -> Result<()> {
+    COMMUNICATORS.get(handle)?.properties.attributes.clear(handle)?;
+    COMMUNICATORS.release(handle).map(drop)
+}

@@ -1,0 +1,364 @@
+//! The table of open requests, and how the endpoint's completions finish them.
+
+use std::sync::Arc;
+
+use causeway_endpoint::{Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Token};
+use causeway_history::rank as history;
+use causeway_history::{Fingerprint, Operation, SendOutcome};
+use causeway_wire::{DomainId, MemberId};
+use slab::Slab;
+
+use crate::request::{Generalized, Persistent};
+use crate::task::Running;
+use crate::{Buffer, Communicator, Error, Result, Status, UNDEFINED, returned};
+
+pub type Endpoint = causeway_endpoint::Endpoint<Payload>;
+
+/// A [`Buffer`], as the endpoint reads and writes it.
+pub struct Payload(pub Buffer);
+
+impl causeway_endpoint::Buffer for Payload {
+    fn length(&self) -> usize {
+        self.0.len()
+    }
+
+    fn read(&self, offset: usize, into: &mut [u8]) {
+        self.0.read(offset, into);
+    }
+
+    fn write(&mut self, offset: usize, from: &[u8]) {
+        self.0.write(offset, from);
+    }
+}
+
+/// A request's place in the table. It is the high half of each of its tokens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestId(pub(crate) usize);
+
+impl RequestId {
+    pub(crate) fn token(self, step: u32) -> Token {
+        (self.0 as u64) << 32 | u64::from(step)
+    }
+
+    pub(crate) fn of(token: Token) -> Self {
+        Self((token >> 32) as usize)
+    }
+}
+
+/// How a request ended. A truncated receive has both a status and an error.
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    pub status: Status,
+    pub error: Option<Error>,
+}
+
+impl Outcome {
+    pub const EMPTY: Outcome = Outcome { status: Status::EMPTY, error: None };
+
+    pub fn into_result(self) -> Result<Status> {
+        self.error.map_or(Ok(self.status), Err)
+    }
+}
+
+impl From<Result<Status>> for Outcome {
+    fn from(result: Result<Status>) -> Self {
+        Self { status: *result.as_ref().unwrap_or(&Status::EMPTY), error: result.err() }
+    }
+}
+
+pub(crate) enum Work {
+    Send { communicator: Arc<Communicator>, to: MemberId, tag: i32, operation: Operation },
+    Receive { communicator: Arc<Communicator>, pattern: Pattern, operation: Operation },
+    Task(Box<Running>),
+    Persistent(Box<Persistent>),
+    Generalized(Box<Generalized>),
+    Done(Outcome),
+}
+
+pub(crate) struct Request {
+    pub work: Work,
+    /// Nobody will wait for it, so it goes when it is done.
+    pub detached: bool,
+    /// Not even its error matters.
+    abandoned: bool,
+    /// Another request that the program sees as part of this one.
+    pub partner: Option<RequestId>,
+    /// The bytes that it holds of the allowance for buffered sends.
+    pub buffered_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Requests {
+    pub(crate) table: Slab<Request>,
+    /// Counts the requests that have finished, so that a waiter knows when to look again.
+    pub(crate) finished: u64,
+    pub(crate) runnable: Vec<RequestId>,
+    /// Tasks that wait for one of the program's threads.
+    pub(crate) deferred: Vec<RequestId>,
+    pub(crate) buffered_bytes: usize,
+    cut: Vec<DomainId>,
+}
+
+impl Requests {
+    pub(crate) fn insert(&mut self, work: Work) -> RequestId {
+        let request =
+            Request { work, detached: false, abandoned: false, partner: None, buffered_bytes: 0 };
+        RequestId(self.table.insert(request))
+    }
+
+    /// A request that is complete from the start.
+    pub fn finished(&mut self, outcome: impl Into<Outcome>) -> RequestId {
+        self.insert(Work::Done(outcome.into()))
+    }
+
+    pub(crate) fn finish(&mut self, id: RequestId, outcome: Outcome) {
+        self.finished += 1;
+        let request = &mut self.table[id.0];
+        self.buffered_bytes -= std::mem::take(&mut request.buffered_bytes);
+        request.work = Work::Done(outcome);
+        if request.detached {
+            self.detach(id);
+        }
+    }
+
+    /// Lets a request run on unwatched. An error in it is reported by a later call.
+    pub fn detach(&mut self, id: RequestId) {
+        let request = &mut self.table[id.0];
+        request.detached = true;
+        let partner = request.partner.take();
+        match &request.work {
+            Work::Done(outcome) => {
+                if let Some(error) = outcome.error.clone().filter(|_| !request.abandoned) {
+                    returned::defer(error);
+                }
+                self.table.remove(id.0);
+            }
+            Work::Persistent(_) => drop(self.table.remove(id.0)),
+            _ => {}
+        }
+        if let Some(partner) = partner {
+            self.detach(partner);
+        }
+    }
+
+    /// As [`Self::detach`], for a request whose failure has been dealt with.
+    pub fn abandon(&mut self, id: RequestId) {
+        self.table[id.0].abandoned = true;
+        self.detach(id);
+    }
+
+    pub fn is_done(&self, id: RequestId) -> bool {
+        let request = &self.table[id.0];
+        let done = match &request.work {
+            Work::Done(_) | Work::Persistent(_) => true,
+            Work::Generalized(generalized) => generalized.complete,
+            _ => false,
+        };
+        done && request.partner.is_none_or(|partner| self.is_done(partner))
+    }
+
+    /// Removes a send, receive or task, if it is done.
+    pub fn take(&mut self, id: RequestId) -> Option<Outcome> {
+        if !self.is_done(id) {
+            return None;
+        }
+        let Request { work: Work::Done(mut outcome), partner, .. } = self.table.remove(id.0) else {
+            unreachable!("the program's own kinds of request end in `request`")
+        };
+        let other = partner.and_then(|partner| self.take(partner)?.error);
+        outcome.error = outcome.error.or(other);
+        Some(outcome)
+    }
+
+    /// The first few open requests, in words.
+    pub(crate) fn describe(&self) -> Option<String> {
+        let open = self.table.iter().filter_map(|(_, request)| match &request.work {
+            Work::Send { communicator, to, tag, .. } => {
+                let rank = communicator.peers().rank(*to);
+                Some(format!("a send to rank {rank} of {}, tag {tag}", communicator.describe()))
+            }
+            Work::Receive { communicator, pattern, .. } => {
+                let rank = pattern.source.map(|member| communicator.peers().rank(member));
+                let [rank, tag] =
+                    [rank, pattern.tag].map(|field| field.map_or("any".into(), |n| n.to_string()));
+                Some(format!(
+                    "a receive from rank {rank} of {}, tag {tag}",
+                    communicator.describe()
+                ))
+            }
+            Work::Task(running) => running.describe(),
+            _ => None,
+        });
+        Some(open.take(4).collect::<Vec<_>>().join("; ")).filter(|text| !text.is_empty())
+    }
+}
+
+/// The requests and the endpoint, under the library's lock.
+pub struct Engine<'a> {
+    pub requests: &'a mut Requests,
+    pub endpoint: &'a mut Endpoint,
+    /// Whether this is the library's own thread.
+    pub(crate) background: bool,
+}
+
+impl Engine<'_> {
+    pub(crate) fn send(
+        &mut self,
+        communicator: Arc<Communicator>,
+        to: MemberId,
+        label: Label,
+        buffer: Buffer,
+        mode: Mode,
+    ) -> RequestId {
+        if !history::recording()
+            && buffer
+                .contiguous()
+                .is_some_and(|bytes| self.endpoint.try_send(to, label, bytes, mode))
+        {
+            return self.requests.finished(Outcome::EMPTY);
+        }
+        let operation = history::sent(recorded(to, label), || Fingerprint::of(&buffer.bytes()));
+        let id = self.requests.insert(Work::Send { communicator, to, tag: label.tag, operation });
+        let completion = self.endpoint.send(to, label, Payload(buffer), mode, id.token(0));
+        self.dispatch(completion);
+        id
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        communicator: Arc<Communicator>,
+        pattern: Pattern,
+        buffer: Buffer,
+    ) -> RequestId {
+        let dead = communicator.dead_member().filter(|_| pattern.source.is_none());
+        let operation = history::post();
+        let id = self.requests.insert(Work::Receive { communicator, pattern, operation });
+        let completion = self.endpoint.receive(pattern, Payload(buffer), id.token(0));
+        self.dispatch(completion);
+        if let Some(member) = dead {
+            self.fail_wildcard_receives(member);
+        }
+        id
+    }
+
+    pub(crate) fn receive_claimed(
+        &mut self,
+        work: Work,
+        claim: Claim,
+        buffer: Buffer,
+    ) -> RequestId {
+        let id = self.requests.insert(work);
+        let completion = self.endpoint.receive_claimed(claim, Payload(buffer), id.token(0));
+        self.dispatch(completion);
+        id
+    }
+
+    /// A receive from any source may be waiting for the member that died, and must not hang.
+    pub(crate) fn fail_wildcard_receives(&mut self, dead: MemberId) {
+        let table = &self.requests.table;
+        self.endpoint.fail_receives(Failure::Unknown(dead), |token, pattern| {
+            matches!(&table[RequestId::of(token).0].work, Work::Receive { communicator, .. }
+                if pattern.source.is_none() && communicator.peers().contains(dead))
+        });
+    }
+
+    /// Takes the endpoint's completions, and runs the tasks that they concern.
+    pub(crate) fn advance(&mut self) {
+        if !self.requests.cut.iter().eq(self.endpoint.cut()) {
+            self.requests.cut = self.endpoint.cut().to_vec();
+            self.wake_all();
+        }
+        if !self.background {
+            while let Some(id) = self.requests.deferred.pop() {
+                self.wake(id);
+            }
+        }
+        loop {
+            while let completion @ Some(_) = self.endpoint.next_completion() {
+                self.dispatch(completion);
+            }
+            let Some(id) = self.requests.runnable.pop() else { return };
+            self.run_task(id);
+        }
+    }
+
+    pub(crate) fn dispatch(&mut self, completion: Option<Completion<Payload>>) {
+        let Some(Completion { token, buffer: Payload(buffer), outcome }) = completion else {
+            return;
+        };
+        let id = RequestId::of(token);
+        let (mut outcome, communicator) = match &mut self.requests.table[id.0].work {
+            Work::Send { communicator, to, tag, operation } => {
+                let label = communicator.label(*tag);
+                match outcome {
+                    Ok(_) => history::send_ended(*operation, SendOutcome::Completed),
+                    Err(Failure::Returned(_)) => history::returned(recorded(*to, label)),
+                    Err(_) => history::send_ended(*operation, SendOutcome::Unknown),
+                }
+                (Outcome::from(outcome.map(|_| Status::EMPTY).map_err(Error::from)), communicator)
+            }
+            Work::Receive { communicator, pattern, operation } => {
+                if let Ok(Envelope { peer, label, length }) = outcome {
+                    history::received(
+                        *operation,
+                        recorded(peer, label),
+                        pattern.tag.is_none(),
+                        || {
+                            let whole = length <= buffer.len();
+                            whole.then(|| Fingerprint::of(&buffer.slice(0, length).bytes()))
+                        },
+                    );
+                }
+                (received(self.endpoint, communicator, buffer.len(), outcome), communicator)
+            }
+            Work::Task(running) => {
+                running.complete(token as u32, buffer, outcome);
+                return self.wake(id);
+            }
+            _ => unreachable!("a request stays open until all its tokens are back"),
+        };
+        outcome.error = outcome.error.map(|error| error.on(communicator.scope()));
+        self.requests.finish(id, outcome);
+    }
+}
+
+pub(crate) fn recorded(peer: MemberId, label: Label) -> causeway_history::Envelope {
+    causeway_history::Envelope { peer, context: label.context, tag: label.tag }
+}
+
+/// The status of a message, in the numbering of the epoch in which its receive was posted.
+pub(crate) fn status_of(
+    endpoint: &Endpoint,
+    communicator: &Communicator,
+    message: Envelope,
+) -> Status {
+    let departed = communicator.has_lost_a_member()
+        && endpoint.map().is_some_and(|map| map.seat(message.peer).is_none());
+    let source = if departed { UNDEFINED } else { communicator.peers().rank(message.peer) };
+    Status::new(source, message.label.tag, message.length)
+}
+
+fn received(
+    endpoint: &Endpoint,
+    communicator: &Communicator,
+    room: usize,
+    outcome: Result<Envelope, Failure>,
+) -> Outcome {
+    match outcome {
+        Ok(message) => {
+            let mut status = status_of(endpoint, communicator, message);
+            let (length, source) = (message.length, status.source);
+            let error = (length > room).then(|| {
+                status.set_bytes(room);
+                error!(Truncate, "rank {source} sent {length} bytes, and the buffer holds {room}")
+            });
+            Outcome { status, error }
+        }
+        Err(Failure::Cancelled) => {
+            let mut outcome = Outcome::EMPTY;
+            outcome.status.set_cancelled(true);
+            outcome
+        }
+        Err(failure) => Outcome::from(Err(failure.into())),
+    }
+}

@@ -1,0 +1,141 @@
+//! Error handlers.
+
+use std::sync::{Arc, Mutex};
+
+use crate::handle::{Table, locked};
+use crate::{Class, Error, Result, communicator, runtime};
+
+pub const NULL: i32 = 0x1400_0000;
+pub const FATAL: i32 = 0x5400_0000;
+pub const RETURN: i32 = 0x5400_0001;
+/// The C++ binding throws when a call returns an error.
+const THROW: i32 = 0x5400_0002;
+pub const ABORT: i32 = 0x5400_0003;
+
+/// The kinds of object that have error handlers or attributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Communicator,
+    Datatype,
+    Window,
+    File,
+    Session,
+}
+
+/// Takes the object's C handle and the error code.
+pub type Callback = Arc<dyn Fn(isize, i32) + Send + Sync>;
+
+static HANDLERS: Table<(Kind, Callback)> = Table::new(NULL, Class::Arg);
+
+fn is_predefined(handler: i32) -> bool {
+    matches!(handler, FATAL | RETURN | THROW | ABORT)
+}
+
+pub fn create(kind: Kind, callback: Callback) -> i32 {
+    HANDLERS.insert((kind, callback))
+}
+
+/// Changes how a handler is called, for a binding with another calling convention.
+pub fn replace(handler: i32, callback: Callback) -> Result<()> {
+    HANDLERS.with(handler, |entry| entry.1 = callback)
+}
+
+pub fn free(handler: i32) -> Result<()> {
+    if is_predefined(handler) { Ok(()) } else { HANDLERS.release(handler).map(drop) }
+}
+
+/// Where an object keeps its handler. It holds one reference to it.
+pub struct Slot {
+    kind: Kind,
+    handler: Mutex<i32>,
+}
+
+impl Slot {
+    /// `handler` must be predefined.
+    pub const fn new(kind: Kind, handler: i32) -> Self {
+        Self { kind, handler: Mutex::new(handler) }
+    }
+
+    pub fn set(&self, handler: i32) -> Result<()> {
+        if !is_predefined(handler) {
+            let (kind, _) = HANDLERS.get(handler)?;
+            ensure!(kind == self.kind, Arg, "a {kind:?}'s handler cannot serve a {:?}", self.kind);
+            HANDLERS.retain(handler)?;
+        }
+        free(std::mem::replace(&mut *locked(&self.handler), handler))
+    }
+
+    /// A new reference to the handler, for the program to free.
+    pub fn get(&self) -> i32 {
+        let handler = locked(&self.handler);
+        if !is_predefined(*handler) {
+            // This fails only if the program freed the handler more often than it got it.
+            let _ = HANDLERS.retain(*handler);
+        }
+        *handler
+    }
+
+    /// Where errors on the object with this C handle go now.
+    pub fn scope(&self, object: isize) -> Scope {
+        match *locked(&self.handler) {
+            RETURN | THROW => Scope::Return,
+            handler => match HANDLERS.get(handler) {
+                Ok((_, callback)) => Scope::Call(callback, object),
+                Err(_) => Scope::Fatal,
+            },
+        }
+    }
+}
+
+impl Clone for Slot {
+    fn clone(&self) -> Self {
+        Self { kind: self.kind, handler: Mutex::new(self.get()) }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let _ = free(*locked(&self.handler));
+    }
+}
+
+/// What to do with an error.
+#[derive(Clone)]
+pub enum Scope {
+    Fatal,
+    Return,
+    Call(Callback, isize),
+}
+
+impl Scope {
+    /// For an error that belongs to no object. MPI 3 gives it to the world and MPI 4 to
+    /// `MPI_COMM_SELF`, so it goes to whichever the program has set.
+    pub fn unattached() -> Scope {
+        let scopes = [communicator::WORLD, communicator::SELF].map(communicator::scope);
+        scopes
+            .into_iter()
+            .flatten()
+            .find(|scope| !matches!(scope, Scope::Fatal))
+            .unwrap_or(Scope::Fatal)
+    }
+
+    /// Runs the handler. No lock may be held.
+    pub fn invoke(&self, code: i32) {
+        match self {
+            Scope::Return => {}
+            Scope::Call(callback, object) => callback(*object, code),
+            Scope::Fatal => {
+                let text = crate::error::text_of(code).unwrap_or_else(|_| format!("error {code}"));
+                let class = crate::error::class_of(code).unwrap_or(code);
+                runtime::abort(if (1..256).contains(&class) { class } else { 1 }, &text)
+            }
+        }
+    }
+}
+
+/// Gives the error of `call` to the proper handler, and returns its code if the handler returns.
+pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
+    let code = error.code(call);
+    error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).invoke(code);
+    code
+}

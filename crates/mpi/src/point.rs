@@ -1,0 +1,251 @@
+//! Point-to-point calls. A rank becomes a member here, when an operation is posted.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+use causeway_endpoint::{Claim, Failure, Mode, Pattern};
+use causeway_history::rank as history;
+
+use crate::engine::{Engine, Outcome, RequestId, Work, status_of};
+use crate::handle::{Table, locked};
+use crate::{
+    ANY_SOURCE, ANY_TAG, Buffer, Class, Communicator, PROC_NULL, Result, Status, TAG_MAX,
+    communicator, request, runtime,
+};
+
+/// A ready send is a standard one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SendMode {
+    Standard,
+    Synchronous,
+    Buffered,
+}
+
+/// The other end of a message, as the program names it.
+#[derive(Clone)]
+pub struct Peer {
+    pub communicator: Arc<Communicator>,
+    pub rank: i32,
+    pub tag: i32,
+}
+
+impl Peer {
+    pub fn destination(communicator: Arc<Communicator>, rank: i32, tag: i32) -> Result<Self> {
+        ensure!(rank != ANY_SOURCE, Rank, "a message cannot be sent to MPI_ANY_SOURCE");
+        ensure!(tag != ANY_TAG, Tag, "a message cannot be sent with MPI_ANY_TAG");
+        Self::source(communicator, rank, tag)
+    }
+
+    pub fn source(communicator: Arc<Communicator>, rank: i32, tag: i32) -> Result<Self> {
+        ensure!((ANY_TAG..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
+        if rank != PROC_NULL && rank != ANY_SOURCE {
+            communicator.peers().member(rank)?;
+        }
+        Ok(Self { communicator, rank, tag })
+    }
+
+    /// The same rank number in the world as it is now. A persistent request outlives an epoch.
+    fn renewed(&self) -> Result<Self> {
+        match self.communicator.handle() {
+            communicator::WORLD => {
+                Self::source(communicator::get(communicator::WORLD)?, self.rank, self.tag)
+            }
+            _ => Ok(self.clone()),
+        }
+    }
+
+    fn pattern(&self) -> Result<Pattern> {
+        self.communicator.check_admitted()?;
+        let source = match self.rank {
+            ANY_SOURCE => None,
+            rank => Some(self.communicator.peers().member(rank)?),
+        };
+        let context = self.communicator.label(0).context;
+        Ok(Pattern { source, context, tag: (self.tag != ANY_TAG).then_some(self.tag) })
+    }
+}
+
+pub fn post_send(
+    engine: &mut Engine,
+    to: Peer,
+    buffer: Buffer,
+    mode: SendMode,
+) -> Result<RequestId> {
+    if to.rank == PROC_NULL {
+        return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
+    }
+    let Peer { communicator, rank, tag } = to;
+    communicator.check_admitted()?;
+    let (member, label) = (communicator.peers().member(rank)?, communicator.label(tag));
+    Ok(match mode {
+        SendMode::Standard => engine.send(communicator, member, label, buffer, Mode::Standard),
+        SendMode::Synchronous => {
+            engine.send(communicator, member, label, buffer, Mode::Synchronous)
+        }
+        SendMode::Buffered => {
+            let bytes = buffer.len() + BUFFERED_OVERHEAD_BYTES;
+            check_buffered_room(bytes, engine.requests.buffered_bytes)?;
+            let copy = Buffer::from_vec(buffer.to_vec());
+            let id = engine.send(communicator, member, label, copy, Mode::Standard);
+            if !engine.requests.is_done(id) {
+                engine.requests.table[id.0].buffered_bytes = bytes;
+                engine.requests.buffered_bytes += bytes;
+            }
+            engine.requests.detach(id);
+            engine.requests.finished(Outcome::EMPTY)
+        }
+    })
+}
+
+pub fn post_receive(engine: &mut Engine, from: Peer, buffer: Buffer) -> Result<RequestId> {
+    if from.rank == PROC_NULL {
+        return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
+    }
+    let pattern = from.pattern()?;
+    Ok(engine.receive(from.communicator, pattern, buffer))
+}
+
+/// Posts a send and a receive as one request, which has the receive's status.
+pub fn post_exchange(
+    engine: &mut Engine,
+    (to, outgoing): (Peer, Buffer),
+    (from, incoming): (Peer, Buffer),
+) -> Result<RequestId> {
+    to.communicator.check_admitted()?;
+    let receive = post_receive(engine, from, incoming)?;
+    let send = post_send(engine, to, outgoing, SendMode::Standard)?;
+    engine.requests.table[receive.0].partner = Some(send);
+    Ok(receive)
+}
+
+/// Posts a request and waits for it.
+pub fn blocking(post: impl FnOnce(&mut Engine) -> Result<RequestId>) -> Result<Outcome> {
+    let mut library = runtime::lock()?;
+    let id = post(&mut library.engine())?;
+    Ok(library.wait(id))
+}
+
+pub fn persistent_send(to: Peer, buffer: Buffer, mode: SendMode) -> Result<i32> {
+    request::persistent(move |engine| post_send(engine, to.renewed()?, buffer.clone(), mode))
+}
+
+pub fn persistent_receive(from: Peer, buffer: Buffer) -> Result<i32> {
+    request::persistent(move |engine| post_receive(engine, from.renewed()?, buffer.clone()))
+}
+
+/// Looks for a message with `look`, once or until one is there.
+fn search<T>(
+    from: &Peer,
+    wait: bool,
+    mut look: impl FnMut(&mut Engine, Pattern) -> Result<Option<T>, Failure>,
+) -> Result<Option<T>> {
+    let pattern = from.pattern()?;
+    let mut attempt = |engine: &mut Engine| {
+        let dead = || from.communicator.dead_member().filter(|_| pattern.source.is_none());
+        look(engine, pattern).transpose().or_else(|| Some(Err(Failure::Unknown(dead()?))))
+    };
+    let mut library = runtime::lock()?;
+    if wait {
+        return Ok(Some(library.wait_until(attempt)?));
+    }
+    library.poll();
+    Ok(attempt(&mut library.engine()).transpose()?)
+}
+
+pub fn probe(from: &Peer, wait: bool) -> Result<Option<Status>> {
+    if from.rank == PROC_NULL {
+        return Ok(Some(Status::FROM_NOBODY));
+    }
+    search(from, wait, |engine, pattern| {
+        let message = engine.endpoint.probe(pattern)?;
+        Ok(message.map(|message| status_of(engine.endpoint, &from.communicator, message)))
+    })
+}
+
+pub const MESSAGE_NULL: i32 = 0x2c00_0000;
+const MESSAGE_FROM_NOBODY: i32 = 0x6c00_0000;
+
+static MESSAGES: Table<(Work, Claim)> = Table::new(MESSAGE_NULL, Class::Request);
+
+/// Sets a message aside, and gives a handle for it.
+pub fn matched_probe(from: &Peer, wait: bool) -> Result<Option<(i32, Status)>> {
+    if from.rank == PROC_NULL {
+        return Ok(Some((MESSAGE_FROM_NOBODY, Status::FROM_NOBODY)));
+    }
+    search(from, wait, |engine, pattern| {
+        let Some(claim) = engine.endpoint.claim(pattern)? else { return Ok(None) };
+        let communicator = from.communicator.clone();
+        let status = status_of(engine.endpoint, &communicator, claim.envelope);
+        let work = Work::Receive { communicator, pattern, operation: history::post() };
+        Ok(Some((MESSAGES.insert((work, claim)), status)))
+    })
+}
+
+pub fn post_matched_receive(
+    engine: &mut Engine,
+    message: i32,
+    buffer: Buffer,
+) -> Result<RequestId> {
+    if message == MESSAGE_FROM_NOBODY {
+        return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
+    }
+    let (work, claim) = MESSAGES.release(message)?.expect("a message has one reference");
+    Ok(engine.receive_claimed(work, claim, buffer))
+}
+
+/// `MPI_BSEND_OVERHEAD`.
+const BUFFERED_OVERHEAD_BYTES: usize = 96;
+
+/// Stock MPICH frees a small message's room at once, and programs size their buffers by that. Here
+/// a message is held until it is confirmed, so the copies live on the heap, with this much to spare.
+const BUFFERED_SPARE_BYTES: usize = 64 << 20;
+
+/// `MPI_BUFFER_AUTOMATIC`, for which the library finds the room.
+const AUTOMATIC: isize = -2;
+const AUTOMATIC_BYTES: usize = 1 << 32;
+
+/// The room that the program has attached, in all.
+static ATTACHED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Each attached buffer's owner, address and size. An owner is a communicator's or a session's
+/// handle, or zero for the process.
+static ATTACHED: Mutex<Vec<(i32, isize, usize)>> = Mutex::new(Vec::new());
+
+fn check_buffered_room(bytes: usize, used: usize) -> Result<()> {
+    let room = ATTACHED_BYTES.load(Ordering::Relaxed);
+    ensure!(
+        bytes - BUFFERED_OVERHEAD_BYTES <= room
+            && room > 0
+            && used + bytes <= room + BUFFERED_SPARE_BYTES,
+        Buffer,
+        "the message needs {bytes} bytes; {room} are attached and {used} in use"
+    );
+    Ok(())
+}
+
+fn room_of(address: isize, size: usize) -> usize {
+    if address == AUTOMATIC { AUTOMATIC_BYTES } else { size }
+}
+
+pub fn attach_buffer(owner: i32, address: isize, size: usize) -> Result<()> {
+    let mut attached = locked(&ATTACHED);
+    ensure!(attached.iter().all(|entry| entry.0 != owner), Buffer, "a buffer is attached already");
+    attached.push((owner, address, size));
+    ATTACHED_BYTES.fetch_add(room_of(address, size), Ordering::Relaxed);
+    Ok(())
+}
+
+/// Waits until all buffered messages have been sent.
+pub fn flush_buffers() -> Result<()> {
+    runtime::lock()?.wait_until(|engine| (engine.requests.buffered_bytes == 0).then_some(()));
+    Ok(())
+}
+
+/// Gives back the address and size that were attached, or zeros.
+pub fn detach_buffer(owner: i32) -> Result<(isize, usize)> {
+    flush_buffers()?;
+    let found = locked(&ATTACHED).extract_if(.., |entry| entry.0 == owner).next();
+    let (_, address, size) = found.unwrap_or_default();
+    ATTACHED_BYTES.fetch_sub(room_of(address, size), Ordering::Relaxed);
+    Ok((address, size))
+}

@@ -1,0 +1,283 @@
+//! Requests as the program sees them: waiting, testing, freeing, cancelling and restarting.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::engine::{Engine, Outcome, RequestId, Requests, Work};
+use crate::runtime::{self, Library};
+use crate::{Error, Result, Status};
+
+pub const NULL: i32 = 0x2c00_0000;
+const FIRST_HANDLE: u32 = 0xec00_0000;
+
+/// Posts one round of a persistent request.
+pub type Starter = Box<dyn FnMut(&mut Engine) -> Result<RequestId> + Send>;
+
+/// While it is active, the round in progress is its request's partner.
+pub(crate) struct Persistent {
+    start: Option<Starter>,
+}
+
+/// The program's functions for a generalized request. Each returns an MPI error code.
+pub trait Callbacks: Send + Sync {
+    fn query(&self, status: &mut Status) -> i32;
+    fn free(&self) -> i32;
+    fn cancel(&self, complete: bool) -> i32;
+    /// For the binding that made the request to adjust it.
+    fn as_any(&self) -> &dyn std::any::Any;
+}
+
+pub(crate) struct Generalized {
+    callbacks: Arc<dyn Callbacks>,
+    pub complete: bool,
+}
+
+impl RequestId {
+    pub fn handle(self) -> i32 {
+        (FIRST_HANDLE + self.0 as u32) as i32
+    }
+}
+
+impl Requests {
+    pub fn find(&self, handle: i32) -> Result<RequestId> {
+        let index = (handle as u32).wrapping_sub(FIRST_HANDLE) as usize;
+        let open = self.table.get(index).is_some_and(|request| !request.detached);
+        ensure!(open, Request, "handle {handle:#x} is null, completed, freed or never made");
+        Ok(RequestId(index))
+    }
+
+    /// `None` for the null handle, and for a persistent request between rounds.
+    fn active(&self, handle: i32) -> Result<Option<RequestId>> {
+        if handle == NULL {
+            return Ok(None);
+        }
+        let id = self.find(handle)?;
+        let request = &self.table[id.0];
+        let idle = matches!(request.work, Work::Persistent(_)) && request.partner.is_none();
+        Ok((!idle).then_some(id))
+    }
+
+    fn generalized(&mut self, handle: i32) -> Result<&mut Generalized> {
+        let index = (handle as u32).wrapping_sub(FIRST_HANDLE) as usize;
+        match self.table.get_mut(index).map(|request| &mut request.work) {
+            Some(Work::Generalized(generalized)) => Ok(generalized),
+            _ => Err(error!(Request, "handle {handle:#x} is not a generalized request")),
+        }
+    }
+
+    pub(crate) fn peek(&self, id: RequestId) -> Outcome {
+        let request = &self.table[id.0];
+        match (&request.work, request.partner) {
+            (Work::Done(outcome), _) => outcome.clone(),
+            (_, Some(round)) => self.peek(round),
+            _ => Outcome::EMPTY,
+        }
+    }
+}
+
+impl Library {
+    /// Waits for a send, a receive or a task, and removes it.
+    pub fn wait(&mut self, id: RequestId) -> Outcome {
+        match self.engine().requests.take(id) {
+            Some(outcome) => outcome,
+            None => self.wait_until(|engine| engine.requests.take(id)),
+        }
+    }
+
+    /// The outcome of a request that is done. Unless it is to be kept, its handle is used up.
+    fn conclude(&mut self, handle: &mut i32, keep: bool) -> Result<Outcome> {
+        let requests = self.engine().requests;
+        let Some(id) = requests.active(*handle)? else { return Ok(Outcome::EMPTY) };
+        let request = &mut requests.table[id.0];
+        let ended = match &request.work {
+            Work::Generalized(generalized) => {
+                let callbacks = generalized.callbacks.clone();
+                if !keep {
+                    requests.table.remove(id.0);
+                    *handle = NULL;
+                }
+                return Ok(self.unlocked(|| query(&*callbacks, keep)));
+            }
+            _ if keep => return Ok(requests.peek(id)),
+            Work::Persistent(_) => request.partner.take().unwrap_or(id),
+            _ => {
+                *handle = NULL;
+                id
+            }
+        };
+        requests.take(ended).ok_or_else(|| error!(Request, "two threads completed one request"))
+    }
+}
+
+fn query(callbacks: &dyn Callbacks, keep: bool) -> Outcome {
+    let mut status = Status::EMPTY;
+    let queried = Error::check_callback(callbacks.query(&mut status), "query function");
+    let freed =
+        if keep { Ok(()) } else { Error::check_callback(callbacks.free(), "free function") };
+    Outcome { status, error: queried.and(freed).err() }
+}
+
+/// Which of a list of requests a call completes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Choice {
+    All,
+    Any,
+    Some,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    Wait,
+    Test,
+    /// As `Test`, and the requests stay as they are.
+    Look,
+}
+
+/// Outcomes, each with its request's position in the list.
+pub type Completed = SmallVec<[(usize, Outcome); 1]>;
+
+/// Gives `None` if the requests are not ready. For `Any` and `Some`, an empty list means that none
+/// was active.
+pub fn complete(handles: &mut [i32], choice: Choice, manner: Manner) -> Result<Option<Completed>> {
+    let mut library = runtime::lock()?;
+    let mut active = SmallVec::<[(usize, RequestId); 8]>::new();
+    let requests = library.engine().requests;
+    for (position, &handle) in handles.iter().enumerate() {
+        active.extend(requests.active(handle)?.map(|id| (position, id)));
+    }
+
+    let (mut known_done, mut seen) = (0, None);
+    let mut ready = |requests: &Requests| {
+        if seen.replace(requests.finished) == Some(requests.finished) {
+            return false;
+        }
+        let done = |entry: &(usize, RequestId)| requests.is_done(entry.1);
+        if choice != Choice::All {
+            return active.is_empty() || active.iter().any(done);
+        }
+        known_done += active[known_done..].iter().take_while(|entry| done(entry)).count();
+        known_done == active.len()
+    };
+    if !ready(requests) {
+        if manner == Manner::Wait {
+            library.wait_until(|engine| ready(engine.requests).then_some(()));
+        } else {
+            library.poll();
+            if !ready(library.engine().requests) {
+                return Ok(None);
+            }
+        }
+    }
+
+    let requests = library.engine().requests;
+    let done = active.iter().filter(|entry| requests.is_done(entry.1)).map(|entry| entry.0);
+    let chosen: SmallVec<[usize; 8]> = match choice {
+        Choice::All => (0..handles.len()).collect(),
+        Choice::Any => done.take(1).collect(),
+        Choice::Some => done.collect(),
+    };
+    let conclude = |position: usize| {
+        Ok((position, library.conclude(&mut handles[position], manner == Manner::Look)?))
+    };
+    chosen.into_iter().map(conclude).collect::<Result<_>>().map(Some)
+}
+
+/// Posts a request for the program, and gives its handle.
+pub fn post(post: impl FnOnce(&mut Engine) -> Result<RequestId>) -> Result<i32> {
+    Ok(post(&mut runtime::lock()?.engine())?.handle())
+}
+
+/// Makes an inactive persistent request.
+pub fn persistent(
+    start: impl FnMut(&mut Engine) -> Result<RequestId> + Send + 'static,
+) -> Result<i32> {
+    let work = Work::Persistent(Box::new(Persistent { start: Some(Box::new(start)) }));
+    post(|engine| Ok(engine.requests.insert(work)))
+}
+
+pub fn start(handles: &[i32]) -> Result<()> {
+    let mut library = runtime::lock()?;
+    let mut engine = library.engine();
+    for &handle in handles {
+        let id = engine.requests.find(handle)?;
+        let request = &mut engine.requests.table[id.0];
+        let mut start = match &mut request.work {
+            Work::Persistent(persistent) if request.partner.is_none() => persistent.start.take(),
+            _ => None,
+        };
+        let Some(starter) = &mut start else {
+            return Err(error!(Request, "only an inactive persistent request can be started"));
+        };
+        let round = starter(&mut engine);
+        let request = &mut engine.requests.table[id.0];
+        if let Work::Persistent(persistent) = &mut request.work {
+            persistent.start = start;
+        }
+        request.partner = Some(round?);
+    }
+    Ok(())
+}
+
+pub fn free(handle: i32) -> Result<()> {
+    let mut library = runtime::lock()?;
+    let requests = library.engine().requests;
+    let id = requests.find(handle)?;
+    requests.detach(id);
+    reap_generalized(library, id)
+}
+
+/// Withdraws a receive that has not matched. A send always runs to its end, as MPI 4 allows.
+pub fn cancel(handle: i32) -> Result<()> {
+    let mut library = runtime::lock()?;
+    let mut engine = library.engine();
+    let mut id = engine.requests.find(handle)?;
+    if let Work::Persistent(_) = engine.requests.table[id.0].work {
+        let round = engine.requests.table[id.0].partner;
+        id = round.ok_or_else(|| error!(Request, "an inactive request cannot be cancelled"))?;
+    }
+    match &engine.requests.table[id.0].work {
+        Work::Receive { .. } => {
+            let completion = engine.endpoint.cancel(id.token(0));
+            engine.dispatch(completion);
+        }
+        Work::Generalized(generalized) => {
+            let (callbacks, complete) = (generalized.callbacks.clone(), generalized.complete);
+            drop(library);
+            Error::check_callback(callbacks.cancel(complete), "cancel function")?;
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+pub fn start_generalized(callbacks: Arc<dyn Callbacks>) -> Result<i32> {
+    let work = Work::Generalized(Box::new(Generalized { callbacks, complete: false }));
+    post(|engine| Ok(engine.requests.insert(work)))
+}
+
+pub fn generalized_callbacks(handle: i32) -> Result<Arc<dyn Callbacks>> {
+    Ok(runtime::lock()?.engine().requests.generalized(handle)?.callbacks.clone())
+}
+
+pub fn complete_generalized(handle: i32) -> Result<()> {
+    let mut library = runtime::lock()?;
+    let requests = library.engine().requests;
+    requests.generalized(handle)?.complete = true;
+    requests.finished += 1;
+    reap_generalized(library, RequestId((handle as u32 - FIRST_HANDLE) as usize))
+}
+
+/// Ends a generalized request once it has been both completed and freed.
+fn reap_generalized(mut library: Library, id: RequestId) -> Result<()> {
+    let table = &mut library.engine().requests.table;
+    let Some(request) = table.get(id.0).filter(|request| request.detached) else { return Ok(()) };
+    let Work::Generalized(generalized) = &request.work else { return Ok(()) };
+    if !generalized.complete {
+        return Ok(());
+    }
+    let callbacks = generalized.callbacks.clone();
+    table.remove(id.0);
+    drop(library);
+    Error::check_callback(callbacks.free(), "free function")
+}

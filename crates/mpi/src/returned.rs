@@ -1,0 +1,115 @@
+//! Errors that arrive when their request is gone: above all, messages that a leaver never received.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use causeway_endpoint::Returned;
+use causeway_history::rank as history;
+use causeway_wire::MemberId;
+
+use crate::communicator::{self, Context};
+use crate::engine::recorded;
+use crate::handle::locked;
+use crate::handler::Scope;
+use crate::{Class, Error, runtime};
+
+/// A returned message, for a program that collects them.
+pub struct Message {
+    /// The handle of the communicator that carried it, or the null handle if that has been freed.
+    pub communicator: i32,
+    pub tag: i32,
+    pub payload: Vec<u8>,
+}
+
+struct Late {
+    errors: VecDeque<Error>,
+    /// Present once the program has asked to collect messages.
+    messages: Option<VecDeque<Message>>,
+}
+
+static LATE: Mutex<Late> = Mutex::new(Late { errors: VecDeque::new(), messages: None });
+
+/// Whether there are errors, so that each call can check without a lock.
+static WAITING: AtomicBool = AtomicBool::new(false);
+
+/// Keeps the error of a request that was freed, for the next call to report.
+pub(crate) fn defer(mut error: Error) {
+    if error.class() == Class::Returned {
+        let scope = error.scope().cloned().unwrap_or(Scope::Fatal);
+        error = Error::new(Class::ReturnedEarlier, error.message()).on(scope);
+    }
+    locked(&LATE).errors.push_back(error);
+    WAITING.store(true, Ordering::Relaxed);
+}
+
+pub(crate) fn keep(message: Returned, this_member: MemberId) {
+    let Returned { from, to, label, payload } = message;
+    // The steps of a collective call come back too, and that call has failed by itself.
+    let Some(context) = Context::of_point_channel(label.context) else { return };
+    let what = format!("a message of {} bytes with tag {}", payload.len(), label.tag);
+    if from != this_member {
+        return runtime::report(&format!(
+            "members {from} and {to} both left, and {what} from the first to the second was never received"
+        ));
+    }
+    history::returned(recorded(to, label));
+    let carrier = communicator::carrier(context);
+    if let Some(messages) = &mut locked(&LATE).messages {
+        let communicator = carrier.as_ref().map_or(communicator::NULL, |carrier| carrier.handle());
+        return messages.push_back(Message { communicator, tag: label.tag, payload });
+    }
+    let error = error!(Returned, "member {to} left the job without receiving {what}");
+    defer(error.on(carrier.map_or_else(Scope::unattached, |carrier| carrier.scope())));
+}
+
+#[inline]
+pub fn are_waiting() -> bool {
+    WAITING.load(Ordering::Relaxed)
+}
+
+/// Reports late errors at the end of `call`, which has itself succeeded. Each goes to its handler.
+/// One whose handler is `MPI_ERRORS_RETURN` becomes this call's code, and the rest wait their turn.
+pub fn report_at(call: &str) -> i32 {
+    if crate::task::is_running() {
+        return 0;
+    }
+    // A handler's own MPI calls must not start on the next error.
+    WAITING.store(false, Ordering::Relaxed);
+    loop {
+        let Some(error) = locked(&LATE).errors.pop_front() else { return 0 };
+        let code = error.code(&format!("noticed in {call}, which itself succeeded"));
+        match error.scope().cloned().unwrap_or_else(Scope::unattached) {
+            Scope::Return => {
+                WAITING.store(true, Ordering::Relaxed);
+                return code;
+            }
+            scope => scope.invoke(code),
+        }
+    }
+}
+
+/// Puts what the program can no longer learn in the job's report.
+pub fn report_unclaimed() {
+    let mut late = locked(&LATE);
+    let member = runtime::member().unwrap_or_default();
+    for error in late.errors.drain(..) {
+        runtime::report(&format!("member {member}: {error}"));
+    }
+    for Message { tag, payload, .. } in late.messages.take().unwrap_or_default() {
+        let bytes = payload.len();
+        runtime::report(&format!(
+            "member {member} never collected a returned message of {bytes} bytes with tag {tag}"
+        ));
+    }
+}
+
+/// Shows the oldest returned message to `take`, and removes it if that says so. From the first call
+/// on, returned messages wait here and no longer go to error handlers.
+pub fn collect(take: impl FnOnce(Option<&Message>) -> bool) {
+    let mut late = locked(&LATE);
+    let messages = late.messages.get_or_insert_default();
+    if take(messages.front()) {
+        messages.pop_front();
+    }
+}

@@ -1,0 +1,188 @@
+//! The library's life: start, the state under its lock, progress, and the end.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, OnceLock};
+
+use causeway_endpoint::{Guard, Layer, Locked, Runtime};
+use causeway_history::rank as history;
+use causeway_wire::MemberId;
+use causeway_wire::local::Stage;
+
+use crate::elastic::Membership;
+use crate::engine::{Endpoint, Engine, Payload, Requests};
+use crate::handle::locked;
+use crate::{Result, returned, task};
+
+/// All that the library's one lock protects, besides the endpoint.
+pub struct State {
+    pub(crate) requests: Requests,
+    pub(crate) membership: Membership,
+}
+
+impl State {
+    fn advance(&mut self, endpoint: &mut Endpoint, background: bool) {
+        let mut engine = Engine { requests: &mut self.requests, endpoint, background };
+        while let Some(adopted) = engine.endpoint.next_epoch() {
+            history::adopted(&adopted.map);
+            self.membership.adopt(&mut engine, adopted);
+        }
+        engine.advance();
+        while let Some(message) = engine.endpoint.next_returned() {
+            returned::keep(message, engine.endpoint.member());
+        }
+    }
+}
+
+impl Layer for State {
+    type Buffer = Payload;
+
+    fn progress(&mut self, endpoint: &mut Endpoint, background: bool) {
+        self.advance(endpoint, background);
+    }
+
+    fn waits(&self) -> Option<String> {
+        self.membership.describe().or_else(|| self.requests.describe())
+    }
+}
+
+/// The library's lock, held by one of the program's threads.
+pub struct Library(Guard<'static, State>);
+
+impl Library {
+    pub fn engine(&mut self) -> Engine<'_> {
+        self.parts().1
+    }
+
+    pub(crate) fn parts(&mut self) -> (&mut Membership, Engine<'_>) {
+        let Locked { layer, endpoint } = &mut *self.0;
+        (
+            &mut layer.membership,
+            Engine { requests: &mut layer.requests, endpoint, background: false },
+        )
+    }
+
+    pub fn endpoint(&mut self) -> &mut Endpoint {
+        &mut self.0.endpoint
+    }
+
+    /// One round of progress.
+    pub fn poll(&mut self) {
+        self.0.poll();
+        self.engine().advance();
+    }
+
+    /// Drives progress until `ready` gives a value. Other threads get the lock meanwhile.
+    pub fn wait_until<T>(&mut self, mut ready: impl FnMut(&mut Engine) -> Option<T>) -> T {
+        self.wait_on_membership(|_, engine| ready(engine))
+    }
+
+    pub(crate) fn wait_on_membership<T>(
+        &mut self,
+        mut ready: impl FnMut(&mut Membership, &mut Engine) -> Option<T>,
+    ) -> T {
+        self.0.wait_until(|state, endpoint| {
+            state.advance(endpoint, false);
+            let mut engine = Engine { requests: &mut state.requests, endpoint, background: false };
+            ready(&mut state.membership, &mut engine)
+        })
+    }
+
+    /// Runs `call` without the lock.
+    pub fn unlocked<T>(&mut self, call: impl FnOnce() -> T) -> T {
+        self.0.unlocked(call)
+    }
+}
+
+static RUNTIME: OnceLock<(&Runtime<State>, MemberId)> = OnceLock::new();
+static ENDED: AtomicBool = AtomicBool::new(false);
+
+/// Joins the job, unless this process has already.
+pub fn start() -> Result<()> {
+    static STARTING: Mutex<()> = Mutex::new(());
+    let _alone = locked(&STARTING);
+    if RUNTIME.get().is_none() {
+        let runtime = Runtime::start(|endpoint| {
+            start_history(endpoint);
+            State { requests: Requests::default(), membership: Membership::new(endpoint) }
+        });
+        let runtime = runtime.map_err(|cause| error!(Other, "{cause}"))?;
+        let member = runtime.lock().endpoint.member();
+        RUNTIME.get_or_init(|| (runtime, member));
+    }
+    lock().map(drop)
+}
+
+fn start_history(endpoint: &Endpoint) {
+    let settings = &endpoint.welcome().settings;
+    let Some(directory) = &settings.history else { return };
+    if let Err(cause) = history::start(directory, endpoint.member(), settings.sends) {
+        report(&format!("member {} cannot record its history: {cause}", endpoint.member()));
+    }
+    endpoint.map().inspect(|map| history::adopted(map));
+}
+
+fn started() -> Result<&'static (&'static Runtime<State>, MemberId)> {
+    RUNTIME.get().ok_or_else(|| error!(Other, "MPI_Init has not been called"))
+}
+
+pub fn lock() -> Result<Library> {
+    ensure!(!has_ended(), Other, "MPI has been finalised");
+    ensure!(!task::is_running(), Other, "a reduction operation may not communicate");
+    Ok(Library(started()?.0.lock()))
+}
+
+/// This process's identity.
+pub fn member() -> Result<MemberId> {
+    Ok(started()?.1)
+}
+
+/// Whether this process has finalised, left or aborted.
+pub fn has_ended() -> bool {
+    ENDED.load(Ordering::Relaxed)
+}
+
+/// Returns once all that this process sent is confirmed or returned, and nobody needs it.
+pub fn finish() -> Result<()> {
+    let mut library = lock()?;
+    library.endpoint().finalize();
+    await_dismissal(library);
+    Ok(())
+}
+
+/// Hands back what this process never received, and exits.
+pub(crate) fn leave(mut library: Library) -> ! {
+    library.endpoint().leave();
+    await_dismissal(library);
+    returned::report_unclaimed();
+    std::process::exit(0)
+}
+
+fn await_dismissal(mut library: Library) {
+    library.wait_until(|engine| engine.endpoint.notice().dismissed.then_some(()));
+    ENDED.store(true, Ordering::Relaxed);
+    history::finished();
+}
+
+/// Ends the job with `status`.
+pub fn abort(status: i32, cause: &str) -> ! {
+    let mut library = lock();
+    ENDED.store(true, Ordering::Relaxed);
+    match &mut library {
+        Ok(library) => {
+            let (membership, engine) = library.parts();
+            let node = &engine.endpoint.welcome().node_name;
+            report(&format!("rank {} on {node}: {cause}", membership.world.rank));
+            history::flush();
+            engine.endpoint.set_stage(Stage::Aborted(status));
+        }
+        Err(_) => report(cause),
+    }
+    drop(library);
+    std::process::exit(status)
+}
+
+/// Writes one whole line to the job's error stream, which may be closed.
+pub fn report(line: &str) {
+    let _ = std::io::stderr().write_all(format!("causeway: {line}\n").as_bytes());
+}

@@ -1,0 +1,170 @@
+//! Requests that take many messages, such as collective calls, and services that never end.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+
+use causeway_endpoint::{Completion, Envelope, Failure, Label, Mode, Pattern};
+use causeway_wire::MemberId;
+
+use crate::engine::{Endpoint, Engine, Payload, RequestId, Work};
+use crate::{Buffer, Result, Status, runtime};
+
+/// A state machine that runs under the library's lock, on any thread.
+pub trait Task: Send {
+    /// Runs at the start, when a transfer has ended, when the epoch or the set of cut-off domains
+    /// has changed, and after [`Engine::wake`]. Once it gives a result, its unmatched receives are
+    /// withdrawn, and its request completes when the other transfers have ended.
+    ///
+    /// An error should name its handler with [`Error::on`](crate::Error::on).
+    fn advance(&mut self, io: &mut Io) -> Option<Result<Status>>;
+
+    /// What `causeway status` shows while this is open.
+    fn describe(&self) -> Option<String> {
+        None
+    }
+}
+
+/// A send or receive of a task that has ended.
+pub struct Transfer {
+    /// The number that the task gave it.
+    pub step: u32,
+    pub buffer: Buffer,
+    pub outcome: Result<Envelope, Failure>,
+}
+
+#[derive(Default)]
+struct Transfers {
+    open: usize,
+    ended: VecDeque<Transfer>,
+}
+
+pub(crate) struct Running {
+    task: Box<dyn Task>,
+    transfers: Transfers,
+    queued: bool,
+    result: Option<Result<Status>>,
+}
+
+impl Running {
+    pub fn complete(&mut self, step: u32, buffer: Buffer, outcome: Result<Envelope, Failure>) {
+        self.transfers.open -= 1;
+        self.transfers.ended.push_back(Transfer { step, buffer, outcome });
+    }
+
+    pub fn describe(&self) -> Option<String> {
+        self.task.describe()
+    }
+}
+
+/// A task's access to the network.
+pub struct Io<'a> {
+    pub endpoint: &'a mut Endpoint,
+    id: RequestId,
+    transfers: &'a mut Transfers,
+    background: bool,
+    deferred: bool,
+}
+
+impl Io<'_> {
+    pub fn send(&mut self, step: u32, to: MemberId, label: Label, buffer: Buffer, mode: Mode) {
+        let completion = self.endpoint.send(to, label, Payload(buffer), mode, self.id.token(step));
+        self.posted(step, completion);
+    }
+
+    pub fn receive(&mut self, step: u32, pattern: Pattern, buffer: Buffer) {
+        let completion = self.endpoint.receive(pattern, Payload(buffer), self.id.token(step));
+        self.posted(step, completion);
+    }
+
+    /// The next transfer that has ended, which may be one that was posted just now.
+    pub fn ended(&mut self) -> Option<Transfer> {
+        self.transfers.ended.pop_front()
+    }
+
+    /// Whether the program's own code may run now. If not, the task is advanced again as soon as
+    /// one of the program's threads drives progress.
+    pub fn on_program_thread(&mut self) -> bool {
+        self.deferred |= self.background;
+        !self.background
+    }
+
+    fn posted(&mut self, step: u32, completion: Option<Completion<Payload>>) {
+        match completion {
+            Some(Completion { buffer: Payload(buffer), outcome, .. }) => {
+                self.transfers.ended.push_back(Transfer { step, buffer, outcome });
+            }
+            None => self.transfers.open += 1,
+        }
+    }
+}
+
+thread_local!(static RUNNING: Cell<bool> = const { Cell::new(false) });
+
+/// Whether this thread is inside a task, and so holds the library's lock already.
+pub(crate) fn is_running() -> bool {
+    RUNNING.get()
+}
+
+impl Engine<'_> {
+    /// Opens a request for `task`, and runs it as far as it goes.
+    pub fn start(&mut self, task: impl Task + 'static) -> RequestId {
+        let (task, transfers) = (Box::new(task), Transfers::default());
+        let running = Running { task, transfers, queued: false, result: None };
+        let id = self.requests.insert(Work::Task(Box::new(running)));
+        self.run_task(id);
+        id
+    }
+
+    /// Advances a task whose shared state has changed, without waiting for the next progress.
+    pub fn nudge(&mut self, id: RequestId) {
+        self.wake(id);
+        self.advance();
+    }
+
+    /// Advances a task at the next progress. Any other request is left alone.
+    pub fn wake(&mut self, id: RequestId) {
+        let work = self.requests.table.get_mut(id.0).map(|request| &mut request.work);
+        if let Some(Work::Task(running)) = work
+            && !std::mem::replace(&mut running.queued, true)
+        {
+            self.requests.runnable.push(id);
+        }
+    }
+
+    pub(crate) fn wake_all(&mut self) {
+        let all: Vec<_> = self.requests.table.iter().map(|(index, _)| RequestId(index)).collect();
+        all.into_iter().for_each(|id| self.wake(id));
+    }
+
+    pub(crate) fn run_task(&mut self, id: RequestId) {
+        let Work::Task(running) = &mut self.requests.table[id.0].work else { return };
+        running.queued = false;
+        if running.result.is_none() {
+            let (transfers, background) = (&mut running.transfers, self.background);
+            let mut io = Io { endpoint: self.endpoint, id, transfers, background, deferred: false };
+            RUNNING.set(true);
+            running.result = running.task.advance(&mut io);
+            RUNNING.set(false);
+            if io.deferred && !self.requests.deferred.contains(&id) {
+                self.requests.deferred.push(id);
+            }
+            if running.result.is_none() {
+                return;
+            }
+            if running.transfers.open > 0 {
+                self.endpoint
+                    .fail_receives(Failure::Cancelled, |token, _| RequestId::of(token) == id);
+            }
+        }
+        if let Some(result) = running.result.take_if(|_| running.transfers.open == 0) {
+            self.requests.finish(id, result.into());
+        }
+    }
+}
+
+/// Runs a task to its end.
+pub fn run(task: impl Task + 'static) -> Result<Status> {
+    let mut library = runtime::lock()?;
+    let id = library.engine().start(task);
+    library.wait(id).into_result()
+}
