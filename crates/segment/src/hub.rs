@@ -1,0 +1,209 @@
+//! The agent's side of a segment.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use causeway_wire::MemberId;
+use rustc_hash::FxHashMap;
+
+use crate::bell::Bell;
+use crate::desk::{Desks, Sleeper};
+use crate::layout::{AGENT, File, PARTIES, RingId};
+use crate::parcel::Parcel;
+use crate::party::{Inlets, Outlets};
+
+/// The most ranks of one job on one node.
+pub const RANKS_MAX: usize = PARTIES - 1;
+
+/// What may wait in the agent for all full inboxes of a segment. One inbox gets half of what is free.
+const OVERFLOW_BYTES_MAX: usize = 32 << 20;
+const OVERFLOW_BLOCK_BYTES: usize = 64 << 10;
+
+/// The agent's loop is: `drain`, `deliver` what came in, `flush`, and when `rest` allows it, sleep
+/// until `doorbell` is readable or the network has news.
+pub struct Hub {
+    file: File,
+    desks: Desks,
+    bell: Bell,
+    outboxes: Inlets,
+    inboxes: Inboxes,
+    /// Who holds each slot. The first entry stands for the agent.
+    holders: Vec<Option<MemberId>>,
+}
+
+#[derive(Default)]
+struct Inboxes {
+    slots: FxHashMap<MemberId, usize>,
+    outlets: Outlets,
+    overflows: FxHashMap<usize, Overflow>,
+    overflow_blocks: usize,
+    dropped: u64,
+}
+
+/// Batches of parcels for a full inbox, and how much of the first has gone in.
+#[derive(Default)]
+struct Overflow {
+    blocks: VecDeque<Vec<u8>>,
+    taken: usize,
+}
+
+impl Hub {
+    pub fn create() -> io::Result<Self> {
+        let file = File::create()?;
+        Ok(Self {
+            desks: Desks::new(&file)?,
+            file,
+            bell: Bell::new()?,
+            outboxes: Inlets::new(AGENT),
+            inboxes: Inboxes::default(),
+            holders: vec![None],
+        })
+    }
+
+    /// The one descriptor that goes with each welcome.
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.file.descriptor()
+    }
+
+    /// Readable when a rank has rung. It does not block, and `rest` empties it.
+    pub fn doorbell(&self) -> BorrowedFd<'_> {
+        self.bell.as_fd()
+    }
+
+    /// Gives a member that said hello its slot.
+    pub fn attach(&mut self, member: MemberId) -> io::Result<u32> {
+        self.detach(member);
+        let is_free = |&slot: &usize| self.holders[slot].is_none() && !self.file.is_occupied(slot);
+        let slot = (AGENT + 1..self.holders.len()).find(is_free).unwrap_or(self.holders.len());
+        if slot > RANKS_MAX {
+            let cause = format!("a node takes at most {RANKS_MAX} ranks of a job; use more nodes");
+            return Err(io::Error::other(cause));
+        }
+        self.holders.resize(self.holders.len().max(slot + 1), None);
+        self.desks.set_parties_used(self.holders.len());
+        self.holders[slot] = Some(member);
+        self.inboxes.slots.insert(member, slot);
+        Ok(slot as u32)
+    }
+
+    /// Takes the slot back when the member's connection ends. Its outboxes are still drained.
+    pub fn detach(&mut self, member: MemberId) {
+        let Some(slot) = self.inboxes.slots.remove(&member) else { return };
+        self.holders[slot] = None;
+        if let Some(overflow) = self.inboxes.overflows.remove(&slot) {
+            self.inboxes.overflow_blocks -= overflow.blocks.len();
+        }
+    }
+
+    /// The attached members and their slots.
+    pub fn neighbours(&self) -> Vec<(MemberId, u32)> {
+        self.holders.iter().zip(0..).filter_map(|(holder, slot)| Some(((*holder)?, slot))).collect()
+    }
+
+    /// Offers `forward` a fair share of each outbox, small lanes first, and counts what it took. On `false`
+    /// the parcel stays, and holds back only its rank's parcels for the same domain and lane. Parcels
+    /// for attached members are delivered here and never offered.
+    pub fn drain(&mut self, mut forward: impl FnMut(Parcel<'_>) -> bool) -> usize {
+        let Self { file, desks, outboxes, inboxes, .. } = self;
+        desks.disarm(AGENT, Sleeper::Waiter);
+        let mut parcels = inboxes.refill(file);
+        outboxes.rotate();
+        for lane in 0..2 {
+            let take = |parcel: Parcel<'_>| inboxes.deliver(file, parcel) || forward(parcel);
+            parcels += outboxes.drain(file, desks, |number| number % 2 == lane, take);
+        }
+        parcels
+    }
+
+    /// Passes a parcel to its receiver. It never blocks: it is dropped if the receiver is not attached,
+    /// or is so far behind that its bounded overflow queue is full.
+    pub fn deliver(&mut self, parcel: Parcel<'_>) {
+        if !self.inboxes.deliver(&self.file, parcel) {
+            self.inboxes.dropped += 1;
+        }
+    }
+
+    /// How many parcels `deliver` has dropped. Their senders send them again.
+    pub fn dropped(&self) -> u64 {
+        self.inboxes.dropped
+    }
+
+    /// Wakes the receivers of what was delivered. Call it after each batch.
+    pub fn flush(&mut self) {
+        self.inboxes.outlets.flush(&mut self.desks);
+        self.inboxes.outlets.nudge(&mut self.desks);
+        while !self.inboxes.outlets.stall() {
+            self.inboxes.refill(&self.file);
+            self.inboxes.outlets.flush(&mut self.desks);
+            self.inboxes.outlets.nudge(&mut self.desks);
+        }
+    }
+
+    /// Asks the ranks to ring. Returns `false` if work came meanwhile, so that the caller must not sleep.
+    /// Parcels that `forward` refused do not count: call `drain` again when the network has room.
+    pub fn rest(&mut self) -> bool {
+        self.bell.clear(true);
+        self.desks.arm(AGENT, Sleeper::Waiter, &self.bell);
+        // An inbox that made room while the bell was not armed woke nobody.
+        self.inboxes.refill(&self.file);
+        self.flush();
+        self.outboxes.are_quiet(&self.file, &self.desks)
+    }
+}
+
+impl Inboxes {
+    /// Returns whether the parcel's receiver is attached.
+    fn deliver(&mut self, file: &File, parcel: Parcel<'_>) -> bool {
+        let Some(&slot) = self.slots.get(&parcel.address.to) else { return false };
+        if self.overflows.contains_key(&slot) || !push(&mut self.outlets, file, slot, parcel) {
+            self.hold(slot, parcel.bytes());
+        }
+        true
+    }
+
+    fn hold(&mut self, slot: usize, parcel: &[u8]) {
+        let blocks = &mut self.overflows.entry(slot).or_default().blocks;
+        let free = OVERFLOW_BYTES_MAX / OVERFLOW_BLOCK_BYTES - self.overflow_blocks;
+        let held = blocks.len();
+        match blocks.back_mut() {
+            Some(block) if block.len() + parcel.len() <= block.capacity() => {
+                block.extend_from_slice(parcel);
+            }
+            _ if held < free => {
+                let mut block = Vec::with_capacity(OVERFLOW_BLOCK_BYTES);
+                block.extend_from_slice(parcel);
+                blocks.push_back(block);
+                self.overflow_blocks += 1;
+            }
+            _ => self.dropped += 1,
+        }
+    }
+
+    /// Moves held parcels into inboxes that have room again.
+    fn refill(&mut self, file: &File) -> usize {
+        let mut parcels = 0;
+        self.overflows.retain(|&slot, overflow| {
+            while let Some(block) = overflow.blocks.front() {
+                for parcel in Parcel::split(&block[overflow.taken..]) {
+                    if !push(&mut self.outlets, file, slot, parcel) {
+                        return true;
+                    }
+                    overflow.taken += parcel.bytes().len();
+                    parcels += 1;
+                }
+                overflow.blocks.pop_front();
+                overflow.taken = 0;
+                self.overflow_blocks -= 1;
+            }
+            false
+        });
+        parcels
+    }
+}
+
+fn push(outlets: &mut Outlets, file: &File, slot: usize, parcel: Parcel<'_>) -> bool {
+    let (bytes, inbox) = (parcel.bytes(), RingId { reader: slot, number: AGENT });
+    let copy = |record: &mut [u8]| record.copy_from_slice(bytes);
+    outlets.push(file, (slot, inbox), parcel.address.urgent, bytes.len(), copy)
+}

@@ -1,0 +1,229 @@
+//! What the agent and a rank have in common: rings to read, rings to write, and a desk.
+
+use std::io;
+use std::sync::atomic::Ordering::{Acquire, SeqCst};
+use std::sync::atomic::fence;
+
+use crate::desk::Desks;
+use crate::layout::{AGENT, File, OUTBOXES, RingId, RingMemory};
+use crate::parcel::Parcel;
+use crate::ring::{Reader, Writer};
+
+/// What one ring may give in one round, so that a busy ring starves no other.
+const SHARE_BYTES: usize = 64 << 10;
+/// This many rings are cheap enough to poll however quiet they are.
+const WATCHED_FREELY: usize = 16;
+const IDLE_ROUNDS_MAX: u32 = 64;
+
+struct Inlet {
+    reader: Reader<RingMemory>,
+    idle_rounds: u32,
+    refused: bool,
+}
+
+/// The rings that a party reads. It polls those whose bit is set in its desk. Writers set bits, and
+/// the party clears those of quiet rings, so a poll costs as much as its busy peers and not as all.
+pub struct Inlets {
+    party: usize,
+    rings: Vec<Option<Box<Inlet>>>,
+    /// The bits that `watched` lists.
+    known: Vec<u64>,
+    watched: Vec<usize>,
+}
+
+impl Inlets {
+    pub fn new(party: usize) -> Self {
+        Self { party, rings: Vec::new(), known: Vec::new(), watched: Vec::new() }
+    }
+
+    /// Lets another ring go first.
+    pub fn rotate(&mut self) {
+        let by = self.watched.len().min(1);
+        self.watched.rotate_left(by);
+    }
+
+    /// Offers `take` a share of each ring that `chosen` picks by number, and counts what it took.
+    #[inline]
+    pub fn drain(
+        &mut self,
+        file: &File,
+        desks: &mut Desks,
+        chosen: impl Fn(usize) -> bool,
+        mut take: impl FnMut(Parcel<'_>) -> bool,
+    ) -> usize {
+        self.discover(file, desks);
+        let crowded = self.watched.len() > WATCHED_FREELY;
+        let (mut parcels, mut at) = (0, 0);
+        while let Some(&number) = self.watched.get(at) {
+            at += 1;
+            let Some(inlet) = self.rings[number].as_mut().filter(|_| chosen(number)) else {
+                continue;
+            };
+            if inlet.reader.is_empty() {
+                inlet.idle_rounds += u32::from(crowded);
+                if inlet.idle_rounds > IDLE_ROUNDS_MAX {
+                    at -= 1;
+                    self.unwatch(desks, at);
+                }
+                continue;
+            }
+            let drained = inlet
+                .reader
+                .drain(SHARE_BYTES, |record| Parcel::first(record).is_none_or(&mut take));
+            (inlet.idle_rounds, inlet.refused) = (0, drained.refused);
+            parcels += drained.records;
+            if drained.wake_writer {
+                desks.wake(RingId { reader: self.party, number }.writer(), true);
+            }
+        }
+        parcels
+    }
+
+    /// Whether no ring holds a parcel, other than one that was refused. This begins with the fence that
+    /// pairs with the one in [`Outlets::flush`]: either a writer sees the desk or this sees the parcel.
+    #[inline]
+    pub fn are_quiet(&mut self, file: &File, desks: &Desks) -> bool {
+        fence(SeqCst);
+        self.discover(file, desks);
+        let mut inlets = self.watched.iter().filter_map(|&number| self.rings[number].as_ref());
+        inlets.all(|inlet| inlet.refused || inlet.reader.is_empty())
+    }
+
+    #[inline]
+    fn discover(&mut self, file: &File, desks: &Desks) {
+        let rings = desks.parties_used() * if self.party == AGENT { OUTBOXES } else { 1 };
+        if self.known.len() * 64 < rings {
+            self.known.resize(rings.div_ceil(64), 0);
+            self.rings.resize_with(self.known.len() * 64, || None);
+        }
+        for index in 0..self.known.len() {
+            let mut fresh = desks.watched(self.party, index).load(Acquire) & !self.known[index];
+            while fresh != 0 {
+                // A ring that cannot be mapped now is tried again in the next round.
+                let _ = self.watch(file, index * 64 + fresh.trailing_zeros() as usize);
+                fresh &= fresh - 1;
+            }
+        }
+    }
+
+    #[cold]
+    fn watch(&mut self, file: &File, number: usize) -> io::Result<()> {
+        if self.rings[number].is_none() {
+            let reader = Reader::resume(file.ring(RingId { reader: self.party, number })?);
+            self.rings[number] = Some(Box::new(Inlet { reader, idle_rounds: 0, refused: false }));
+        }
+        self.known[number / 64] |= 1 << (number % 64);
+        self.watched.push(number);
+        Ok(())
+    }
+
+    #[cold]
+    fn unwatch(&mut self, desks: &Desks, at: usize) {
+        let number = self.watched.swap_remove(at);
+        let bit = 1 << (number % 64);
+        self.known[number / 64] &= !bit;
+        desks.watched(self.party, number / 64).fetch_and(!bit, SeqCst);
+        fence(SeqCst);
+        // A writer may have pushed, and seen the bit still set.
+        if let Some(inlet) = &mut self.rings[number] {
+            inlet.idle_rounds = 0;
+            if !inlet.reader.is_empty() {
+                desks.watch(RingId { reader: self.party, number });
+            }
+        }
+    }
+}
+
+struct Outlet {
+    writer: Writer<RingMemory>,
+    ring: RingId,
+    /// Which of the lists in [`Outlets`] hold this outlet.
+    listed: [bool; 3],
+}
+
+/// Outlets with parcels whose reader has not been told.
+const WRITTEN: usize = 0;
+/// Outlets with parcels that should wake a background thread.
+const URGENT: usize = 1;
+/// Outlets that refused a parcel.
+const FULL: usize = 2;
+
+/// The rings that a party writes, by keys of its own choice.
+#[derive(Default)]
+pub struct Outlets {
+    rings: Vec<Option<Box<Outlet>>>,
+    lists: [Vec<usize>; 3],
+}
+
+impl Outlets {
+    #[inline]
+    pub fn push(
+        &mut self,
+        file: &File,
+        (key, ring): (usize, RingId),
+        urgent: bool,
+        length: usize,
+        write: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        if self.rings.get(key).is_none_or(Option::is_none) {
+            self.open(file, key, ring);
+        }
+        let Some(outlet) = &mut self.rings[key] else { return false };
+        let pushed = outlet.writer.push(length, write);
+        for (list, belongs) in [(WRITTEN, pushed), (URGENT, urgent || !pushed), (FULL, !pushed)] {
+            if belongs && !outlet.listed[list] {
+                outlet.listed[list] = true;
+                self.lists[list].push(key);
+            }
+        }
+        pushed
+    }
+
+    #[cold]
+    fn open(&mut self, file: &File, key: usize, ring: RingId) {
+        self.rings.resize_with(self.rings.len().max(key + 1), || None);
+        let outlet = |memory| Outlet { writer: Writer::resume(memory), ring, listed: [false; 3] };
+        self.rings[key] = file.ring(ring).ok().map(outlet).map(Box::new);
+    }
+
+    /// Tells the readers of new parcels, and wakes those that sleep in a wait.
+    #[inline]
+    pub fn flush(&mut self, desks: &mut Desks) {
+        if !self.lists[WRITTEN].is_empty() {
+            fence(SeqCst);
+            self.take_list(WRITTEN, |outlet| {
+                desks.watch(outlet.ring);
+                desks.wake(outlet.ring.reader, false);
+            });
+        }
+    }
+
+    /// Wakes the readers, even those that compute, that have left an urgent parcel or a full ring unread.
+    pub fn nudge(&mut self, desks: &mut Desks) {
+        self.take_list(URGENT, |outlet| {
+            if !outlet.writer.is_empty() {
+                // The parcels may be those of a writer that died before it could say so.
+                desks.watch(outlet.ring);
+                desks.wake(outlet.ring.reader, true);
+            }
+        });
+    }
+
+    /// Asks the readers of full rings for a wake-up. Returns `false` if one has made room meanwhile.
+    #[inline]
+    pub fn stall(&mut self) -> bool {
+        let mut stalled = true;
+        self.take_list(FULL, |outlet| stalled &= outlet.writer.stall());
+        stalled
+    }
+
+    #[inline]
+    fn take_list(&mut self, list: usize, mut visit: impl FnMut(&mut Outlet)) {
+        while let Some(key) = self.lists[list].pop() {
+            if let Some(outlet) = &mut self.rings[key] {
+                outlet.listed[list] = false;
+                visit(outlet);
+            }
+        }
+    }
+}

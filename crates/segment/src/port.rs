@@ -1,0 +1,119 @@
+//! A rank's side of a segment.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use causeway_wire::{DomainId, Lane};
+
+use crate::bell::Bell;
+use crate::desk::{Desks, Sleeper};
+use crate::layout::{AGENT, File, OUTBOXES, PARTIES, RingId};
+use crate::parcel::{Address, HEADER_BYTES, Parcel};
+use crate::party::{Inlets, Outlets};
+
+/// The next hop of a parcel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hop {
+    /// Straight to the rank in this slot.
+    Neighbour(u32),
+    /// To the agent, for a node of this domain.
+    Agent(DomainId),
+}
+
+pub struct Port {
+    slot: usize,
+    desks: Desks,
+    inlets: Inlets,
+    outlets: Outlets,
+    /// Last, so that the slot is given up only when nothing is mapped.
+    file: File,
+}
+
+impl Port {
+    pub fn attach(descriptor: OwnedFd, slot: u32) -> io::Result<Self> {
+        let slot = slot as usize;
+        if !(AGENT + 1..PARTIES).contains(&slot) {
+            return Err(io::Error::other(format!("the segment has no slot {slot}")));
+        }
+        let file = File::open(descriptor)?;
+        file.occupy(slot)?;
+        let desks = Desks::new(&file)?;
+        desks.disarm(slot, Sleeper::Waiter);
+        desks.set_attended(slot, false);
+        Ok(Self { slot, desks, inlets: Inlets::new(slot), outlets: Outlets::default(), file })
+    }
+
+    /// Has `write` fill a frame of `length` bytes in place, unless the ring is full.
+    /// The reader hears of it at the next [`Port::flush`].
+    #[inline]
+    pub fn send(
+        &mut self,
+        hop: Hop,
+        address: Address,
+        length: usize,
+        write: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        let (outlet, urgent) = match hop {
+            Hop::Neighbour(slot) => {
+                let reader = slot as usize % PARTIES;
+                ((OUTBOXES + reader, RingId { reader, number: self.slot }), address.urgent)
+            }
+            Hop::Agent(domain) => {
+                let key = (2 * domain.index() + usize::from(address.lane == Lane::Bulk)) % OUTBOXES;
+                ((key, RingId { reader: AGENT, number: self.slot * OUTBOXES + key }), false)
+            }
+        };
+        let fill = |parcel: &mut [u8]| write(address.write(parcel));
+        self.outlets.push(&self.file, outlet, urgent, HEADER_BYTES + length, fill)
+    }
+
+    #[inline]
+    pub fn flush(&mut self) {
+        self.outlets.flush(&mut self.desks);
+    }
+
+    /// Passes a share of each ring to `take`, and counts the parcels. A slot's earlier holder may have
+    /// left some, so the caller checks each address.
+    #[inline]
+    pub fn receive(&mut self, mut take: impl FnMut(Parcel<'_>)) -> usize {
+        let take = |parcel: Parcel<'_>| {
+            take(parcel);
+            true
+        };
+        self.inlets.drain(&self.file, &mut self.desks, |_| true, take)
+    }
+
+    /// Says that a thread of the program polls, so that nobody wakes the background thread.
+    #[inline]
+    pub fn attend(&mut self) {
+        self.desks.set_attended(self.slot, true);
+    }
+
+    /// Hands over to the background thread. Returns `false` if parcels came first, which woke nobody.
+    #[inline]
+    pub fn depart(&mut self) -> bool {
+        self.desks.set_attended(self.slot, false);
+        self.inlets.are_quiet(&self.file, &self.desks)
+    }
+
+    /// Asks to be woken when a full ring has room. Returns `false` if one has room already.
+    #[inline]
+    pub fn stall(&mut self) -> bool {
+        self.outlets.stall()
+    }
+
+    /// Asks for `bell` to be rung. Returns `false` if work came meanwhile, so that the caller must not sleep.
+    ///
+    /// Neighbours that compute are woken only here, when this rank has nothing left to do but wait for
+    /// them. Busy ranks therefore make no system calls, and leave each other's background threads asleep.
+    pub fn rest(&mut self, sleeper: Sleeper, bell: &Bell) -> bool {
+        self.outlets.nudge(&mut self.desks);
+        self.desks.arm(self.slot, sleeper, bell);
+        self.outlets.stall() & self.inlets.are_quiet(&self.file, &self.desks)
+    }
+
+    /// Takes back the request that [`Port::rest`] made.
+    pub fn rise(&mut self, sleeper: Sleeper) {
+        self.desks.disarm(self.slot, sleeper);
+    }
+}

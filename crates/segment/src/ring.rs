@@ -1,0 +1,210 @@
+//! A queue of records from one writer to one reader, in cache lines.
+//!
+//! A record's first word, its stamp, names its position and length, and is written last. A reader
+//! therefore learns of a small record in one cache miss, and a writer that dies at any point leaves
+//! either a whole record or nothing. Either side can be replaced: the reader's position is in the
+//! ring, and the writer's follows from the stamps.
+
+use std::sync::atomic::Ordering::{self, Acquire, Relaxed, Release};
+
+pub const LINE_BYTES: usize = 64;
+pub const STAMP_BYTES: usize = 8;
+
+const LENGTH_BITS: u32 = 20;
+/// The length in a stamp that sends the reader to the start of the next lap.
+const SKIP: usize = (1 << LENGTH_BITS) - 1;
+
+/// An empty ring starts its next lap early after this many lines, so that a pair that exchanges only
+/// small messages touches four pages and not the whole ring.
+const EARLY_LAP_LINES: u64 = 256;
+const PAGE_LINES: u64 = 64;
+
+/// The words that a ring shares.
+#[derive(Clone, Copy)]
+pub enum Word {
+    /// The position of the first line that the reader still needs.
+    Head,
+    /// Set by a writer that wants to be woken when there is room.
+    Stalled,
+    /// The first word of a line.
+    Stamp(usize),
+}
+
+/// Where a ring lives: a shared mapping, or a model checker's cells.
+pub trait Memory {
+    /// A power of two.
+    fn lines(&self) -> u64;
+    fn load(&self, word: Word, order: Ordering) -> u64;
+    fn store(&self, word: Word, value: u64, order: Ordering);
+    /// A sequentially consistent fence.
+    fn fence(&self);
+    /// Lends the bytes after a line's stamp to the writer, which owns them until it stores the stamp.
+    fn fill(&mut self, line: usize, length: usize, write: impl FnOnce(&mut [u8]));
+    /// Lends the bytes after a line's stamp to the reader, which owns them until it moves the head.
+    fn view<T>(&self, line: usize, length: usize, read: impl FnOnce(&[u8]) -> T) -> T;
+}
+
+/// Positions count lines from the ring's creation. One is added so that fresh zeroes are no stamp.
+fn stamp(position: u64, length: usize) -> u64 {
+    position.wrapping_add(1) << LENGTH_BITS | length as u64
+}
+
+fn lines_for(length: usize) -> u64 {
+    (STAMP_BYTES + length).div_ceil(LINE_BYTES) as u64
+}
+
+fn line_of(memory: &impl Memory, position: u64) -> usize {
+    (position & (memory.lines() - 1)) as usize
+}
+
+/// The length of the record at `position` and the position after it, if it is committed.
+#[inline]
+fn committed(memory: &impl Memory, position: u64) -> Option<(usize, u64)> {
+    let line = line_of(memory, position);
+    let word = memory.load(Word::Stamp(line), Acquire);
+    let length = word as usize & SKIP;
+    let left = memory.lines() - line as u64;
+    let lines = if length == SKIP { left } else { lines_for(length) };
+    (word == stamp(position, length) && lines <= left)
+        .then(|| (length, position.wrapping_add(lines)))
+}
+
+pub struct Writer<M> {
+    memory: M,
+    tail: u64,
+    /// The head as last seen. It is read again only when the ring looks full.
+    head: u64,
+}
+
+impl<M: Memory> Writer<M> {
+    /// Takes over from whoever wrote before.
+    pub fn resume(memory: M) -> Self {
+        let head = memory.load(Word::Head, Acquire);
+        let mut tail = head;
+        while let Some((_, next)) = committed(&memory, tail) {
+            tail = next;
+        }
+        Self { memory, tail, head }
+    }
+
+    /// Appends a record of at most half the ring, unless the ring is full.
+    #[inline]
+    pub fn push(&mut self, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
+        let lines = lines_for(length);
+        let line = line_of(&self.memory, self.tail) as u64;
+        let left = self.memory.lines() - line;
+        let skipped = if lines > left || self.laps_early(line, lines) { left } else { 0 };
+        if !self.has_room(skipped + lines) {
+            return false;
+        }
+        if skipped > 0 {
+            self.commit(SKIP, skipped);
+        }
+        self.memory.fill(line_of(&self.memory, self.tail), length, write);
+        self.commit(length, lines);
+        true
+    }
+
+    /// Whether the reader has taken all that was written.
+    pub fn is_empty(&mut self) -> bool {
+        self.head = self.memory.load(Word::Head, Acquire);
+        self.head == self.tail
+    }
+
+    /// After a refused push, asks the reader for a wake-up. Returns `false` if it has made room meanwhile.
+    pub fn stall(&mut self) -> bool {
+        self.memory.store(Word::Stalled, 1, Relaxed);
+        self.memory.fence();
+        self.memory.load(Word::Head, Acquire) == self.head
+    }
+
+    /// Looks at the head only once a page, because that line is the reader's.
+    #[inline]
+    fn laps_early(&mut self, line: u64, lines: u64) -> bool {
+        line >= EARLY_LAP_LINES
+            && lines <= PAGE_LINES
+            && line % PAGE_LINES + lines >= PAGE_LINES
+            && self.is_empty()
+    }
+
+    #[inline]
+    fn has_room(&mut self, lines: u64) -> bool {
+        let end = self.tail.wrapping_add(lines);
+        if end.wrapping_sub(self.head) > self.memory.lines() {
+            self.head = self.memory.load(Word::Head, Acquire);
+        }
+        end.wrapping_sub(self.head) <= self.memory.lines()
+    }
+
+    #[inline]
+    fn commit(&mut self, length: usize, lines: u64) {
+        let next = self.tail.wrapping_add(lines);
+        // The next line may hold an old payload that happens to read as its stamp. Clearing it only
+        // then leaves that line shared with the reader, who polls it next.
+        if committed(&self.memory, next).is_some() {
+            self.memory.store(Word::Stamp(line_of(&self.memory, next)), 0, Relaxed);
+        }
+        let word = Word::Stamp(line_of(&self.memory, self.tail));
+        self.memory.store(word, stamp(self.tail, length), Release);
+        self.tail = next;
+    }
+}
+
+pub struct Reader<M> {
+    memory: M,
+    head: u64,
+}
+
+/// What one call of [`Reader::drain`] did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Drained {
+    pub records: usize,
+    /// A record was refused, and is still first.
+    pub refused: bool,
+    /// The writer waits for room, and must be woken.
+    pub wake_writer: bool,
+}
+
+impl<M: Memory> Reader<M> {
+    /// Takes over from whoever read before.
+    pub fn resume(memory: M) -> Self {
+        Self { head: memory.load(Word::Head, Acquire), memory }
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        committed(&self.memory, self.head).is_none()
+    }
+
+    /// Offers records to `take` until it refuses one, or has had about `bytes_max`.
+    #[inline]
+    pub fn drain(&mut self, bytes_max: usize, mut take: impl FnMut(&[u8]) -> bool) -> Drained {
+        let mut drained = Drained::default();
+        let (start, mut published, mut bytes) = (self.head, self.head, 0);
+        while bytes < bytes_max {
+            let Some((length, next)) = committed(&self.memory, self.head) else { break };
+            if length != SKIP {
+                if !self.memory.view(line_of(&self.memory, self.head), length, &mut take) {
+                    drained.refused = true;
+                    break;
+                }
+                drained.records += 1;
+                bytes += length.max(LINE_BYTES);
+            }
+            self.head = next;
+            if next.wrapping_sub(published) >= self.memory.lines() / 8 {
+                self.memory.store(Word::Head, next, Release);
+                published = next;
+            }
+        }
+        if self.head != start {
+            self.memory.store(Word::Head, self.head, Release);
+            self.memory.fence();
+            drained.wake_writer = self.memory.load(Word::Stalled, Relaxed) != 0;
+            if drained.wake_writer {
+                self.memory.store(Word::Stalled, 0, Relaxed);
+            }
+        }
+        drained
+    }
+}
