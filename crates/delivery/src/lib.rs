@@ -1,7 +1,30 @@
 //! Exactly-once, in-order messages between ranks, over a network that may drop, repeat and reorder.
+//!
+//! This crate does no I/O and reads no clock, and all its state is plain memory, which moves with the
+//! rank. Start at [`Delivery`]. A message goes through `sending`, `records` and `pair` at its sender,
+//! and through `receiving` and `matching` at its receiver.
 
+mod channel;
+mod common;
+mod credit;
+mod delivery;
+mod departure;
+mod frame;
+mod limits;
+mod matching;
 mod message;
+mod pair;
+mod planted;
+mod receiving;
+mod records;
+mod sending;
 
+pub use common::Counters;
+pub use delivery::{Delivery, Overrun};
+pub use limits::{Limits, TICK, WHOLE_BYTES_MAX};
 pub use message::{
     Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Token,
 };
+pub use pair::{Network, Route};
+#[cfg(feature = "planted-bugs")]
+pub use planted::{Bug, plant};

@@ -1,0 +1,115 @@
+//! What a rank's pairs share.
+
+use std::collections::VecDeque;
+
+use causeway_wire::{MemberId, RankSettings};
+use rustc_hash::FxHashMap;
+
+use crate::credit::{Pool, units};
+use crate::limits::Limits;
+use crate::matching::Matcher;
+use crate::message::{Completion, Envelope, Failure, Returned, Token};
+
+/// The most credit that a receiver keeps to itself until it has something else to say.
+const TELL_BYTES_MAX: usize = 128 << 10;
+
+/// What recovery has cost since the rank started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub resent: u64,
+    pub probes: u64,
+    pub repeats: u64,
+    pub malformed: u64,
+}
+
+/// Why a member takes no more messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closed {
+    /// Its ledger has come. It still confirms, and its last payloads may still be on their way.
+    Sealed,
+    Left,
+    Died,
+}
+
+pub struct Common<B> {
+    pub member: MemberId,
+    pub settings: RankSettings,
+    pub limits: Limits,
+    pub matcher: Matcher<B>,
+    pub pool: Pool,
+    /// The credit that each pair starts with, and how much freed credit is worth a frame.
+    pub base_units: u64,
+    pub tell_units: u64,
+    pub copies_bytes: usize,
+    /// This rank is a leaver, and has sealed.
+    pub sealed: bool,
+    pub closed: FxHashMap<MemberId, Closed>,
+    /// Pairs with something to send, pairs that the network pushed back, and pairs with a timer.
+    pub ready: VecDeque<MemberId>,
+    pub blocked: VecDeque<MemberId>,
+    pub ticking: Vec<MemberId>,
+    pub completions: VecDeque<Completion<B>>,
+    pub returned: VecDeque<Returned>,
+    pub counters: Counters,
+}
+
+impl<B> Common<B> {
+    pub fn new(member: MemberId, settings: RankSettings, limits: Limits) -> Self {
+        let mut common = Self {
+            member,
+            settings,
+            matcher: Matcher::default(),
+            pool: Pool::new(limits.pool_bytes),
+            limits,
+            base_units: 0,
+            tell_units: 0,
+            copies_bytes: 0,
+            sealed: false,
+            closed: FxHashMap::default(),
+            ready: VecDeque::new(),
+            blocked: VecDeque::new(),
+            ticking: Vec::new(),
+            completions: VecDeque::new(),
+            returned: VecDeque::new(),
+            counters: Counters::default(),
+        };
+        common.share_bases(usize::MAX);
+        common
+    }
+
+    pub fn share_bases(&mut self, members: usize) {
+        let bounds = &self.limits.base_bytes;
+        let bytes =
+            (self.limits.bases_bytes / members.max(1)).clamp(*bounds.start(), *bounds.end());
+        self.base_units = units(bytes);
+        self.tell_units = units((bytes / 4).min(TELL_BYTES_MAX)).max(1);
+    }
+
+    #[inline]
+    pub fn complete(&mut self, token: Token, buffer: B, outcome: Result<Envelope, Failure>) {
+        self.completions.push_back(Completion { token, buffer, outcome });
+    }
+
+    /// Why a send to `member` fails at once, if it does.
+    #[inline]
+    pub fn refuses_send(&self, member: MemberId) -> Option<Failure> {
+        match self.closed.get(&member) {
+            _ if self.sealed => Some(Failure::Sealed),
+            Some(Closed::Died) => Some(Failure::Unknown(member)),
+            closed => closed.map(|_| Failure::Returned(member)),
+        }
+    }
+
+    /// Why a receive that found no message will never find one, if so.
+    #[inline]
+    pub fn refuses_receive(&self, source: Option<MemberId>) -> Option<Failure> {
+        if self.sealed {
+            return Some(Failure::Sealed);
+        }
+        let member = source?;
+        self.closed.get(&member).map(|closed| match closed {
+            Closed::Died => Failure::Unknown(member),
+            Closed::Sealed | Closed::Left => Failure::Departed(member),
+        })
+    }
+}

@@ -1,0 +1,434 @@
+//! One rank's delivery: the calls that the layer above and the network make.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{Change, DomainId, Epoch, MemberId, RankMap, RankSettings};
+use rustc_hash::FxHashMap;
+
+use crate::common::{Closed, Common, Counters};
+use crate::credit::cost;
+use crate::departure::close;
+use crate::limits::Limits;
+use crate::matching::{Content, Unexpected};
+use crate::message::{
+    Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Token,
+};
+use crate::pair::{Network, Pair};
+use crate::planted::{Bug, planted};
+use crate::receiving::Matched;
+
+/// More messages wait for a receive than [`Limits::envelopes`] allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "more than {limit} messages have arrived that no receive has matched, the last from member \
+     {from}; receive them sooner, or make the senders wait"
+)]
+pub struct Overrun {
+    pub limit: usize,
+    pub from: MemberId,
+}
+
+/// Where the members are.
+#[derive(Default)]
+struct Places {
+    map: Option<Arc<RankMap>>,
+    domain: DomainId,
+    cut: Vec<DomainId>,
+    /// Members that have left the map and not drained yet: in which epoch, and from where.
+    leavers: BTreeMap<MemberId, (Epoch, DomainId)>,
+}
+
+impl Places {
+    fn locate<B>(&self, pair: &mut Pair<B>) {
+        let seat = self.map.as_ref().and_then(|map| map.seat(pair.peer));
+        let leaver = || self.leavers.get(&pair.peer).map(|&(_, domain)| domain);
+        let domain = seat.map(|seat| seat.node.domain()).or_else(leaver);
+        (pair.domain, pair.far) = (domain.unwrap_or(self.domain), domain != Some(self.domain));
+        pair.cut = pair.domain != self.domain && self.cut.contains(&pair.domain);
+    }
+}
+
+/// The driver passes each frame to `on_frame`, calls `transmit` after anything else, calls `unblock`
+/// when the network may have room again, and calls `tick` every [`TICK`](crate::TICK) while `needs_tick`.
+pub struct Delivery<B> {
+    pairs: FxHashMap<MemberId, Box<Pair<B>>>,
+    places: Places,
+    common: Common<B>,
+    leaving: bool,
+}
+
+impl<B: Buffer> Delivery<B> {
+    pub fn new(member: MemberId, settings: RankSettings, limits: Limits) -> Self {
+        let common = Common::new(member, settings, limits);
+        Self { pairs: FxHashMap::default(), places: Places::default(), common, leaving: false }
+    }
+
+    /// The pair with a member, which is made on first use, unless the member is gone.
+    #[inline]
+    fn pair(&mut self, peer: MemberId) -> Option<(&mut Pair<B>, &mut Common<B>)> {
+        let pair = match self.pairs.entry(peer) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(_) if self.common.closed.contains_key(&peer) => return None,
+            Entry::Vacant(entry) => entry.insert(open(peer, &self.places, &mut self.common)),
+        };
+        Some((pair, &mut self.common))
+    }
+
+    /// Starts a send. A completion that is not returned here comes from `next_completion`.
+    #[inline]
+    pub fn send(
+        &mut self,
+        network: &mut impl Network,
+        (to, label): (MemberId, Label),
+        buffer: B,
+        mode: Mode,
+        token: Token,
+    ) -> Option<Completion<B>> {
+        if let Some(failure) = self.common.refuses_send(to) {
+            return Some(Completion { token, buffer, outcome: Err(failure) });
+        }
+        let (pair, common) = self.pair(to).expect("a member that takes messages is not gone");
+        let completion = pair.send(label, buffer, mode, token, common);
+        pair.transmit(common, network);
+        completion
+    }
+
+    /// Sends borrowed bytes if that can complete at once. On `false` nothing happened.
+    #[inline]
+    pub fn try_send(
+        &mut self,
+        network: &mut impl Network,
+        (to, label): (MemberId, Label),
+        bytes: &[u8],
+        mode: Mode,
+    ) -> bool {
+        if self.common.refuses_send(to).is_some() {
+            return false;
+        }
+        let Some((pair, common)) = self.pair(to) else { return false };
+        let read = |into: &mut [u8]| into.copy_from_slice(bytes);
+        let sent = pair.buffers(mode, common)
+            && pair.push_whole(label, bytes.len(), false, common, read).is_some();
+        if sent {
+            pair.transmit(common, network);
+        }
+        sent
+    }
+
+    /// Posts a receive. A completion that is not returned here comes from `next_completion`.
+    #[inline]
+    pub fn receive(&mut self, pattern: Pattern, buffer: B, token: Token) -> Option<Completion<B>> {
+        match self.claim(pattern) {
+            Ok(Some(claim)) => self.receive_claimed(claim, buffer, token),
+            Ok(None) => {
+                self.common.matcher.post(pattern, buffer, token);
+                None
+            }
+            Err(failure) => Some(Completion { token, buffer, outcome: Err(failure) }),
+        }
+    }
+
+    /// The first waiting message that fits. Fails if none ever will.
+    pub fn probe(&self, pattern: Pattern) -> Result<Option<Envelope>, Failure> {
+        Ok(self.find(pattern)?.map(|key| self.common.matcher.envelope(key)))
+    }
+
+    /// As `probe`, and sets the message aside for `receive_claimed`.
+    #[inline]
+    pub fn claim(&mut self, pattern: Pattern) -> Result<Option<Claim>, Failure> {
+        let Some(key) = self.find(pattern)? else { return Ok(None) };
+        self.common.matcher.set_aside(key);
+        Ok(Some(Claim { envelope: self.common.matcher.envelope(key), key }))
+    }
+
+    #[inline]
+    fn find(&self, pattern: Pattern) -> Result<Option<usize>, Failure> {
+        match self.common.matcher.find(pattern) {
+            None => self.common.refuses_receive(pattern.source).map_or(Ok(None), Err),
+            found => Ok(found),
+        }
+    }
+
+    #[inline]
+    pub fn receive_claimed(
+        &mut self,
+        claim: Claim,
+        buffer: B,
+        token: Token,
+    ) -> Option<Completion<B>> {
+        let Some(Unexpected { envelope, number, content }) = self.common.matcher.remove(claim.key)
+        else {
+            return Some(Completion { token, buffer, outcome: Err(Failure::Sealed) });
+        };
+        let receive = Matched { token, buffer, envelope };
+        match (content, self.pairs.get_mut(&envelope.peer)) {
+            (Content::Whole(payload), pair) => {
+                if let Some(pair) = pair {
+                    pair.free(cost(payload.len()), &mut self.common);
+                }
+                let completion = receive.finish(&payload);
+                self.common.matcher.recycle(payload);
+                Some(completion)
+            }
+            (Content::Announced { payload, synchronous }, Some(pair)) => {
+                pair.fetch(number, payload, synchronous, receive, &mut self.common)
+            }
+            (Content::Announced { .. }, None) => {
+                let outcome = Err(Failure::Unknown(envelope.peer));
+                Some(Completion { token, buffer: receive.buffer, outcome })
+            }
+        }
+    }
+
+    /// Ends with `failure` each unmatched receive that `chosen` picks.
+    pub fn fail_receives(
+        &mut self,
+        failure: Failure,
+        mut chosen: impl FnMut(Token, &Pattern) -> bool,
+    ) {
+        for posted in self.common.matcher.withdraw(|posted| chosen(posted.token, &posted.pattern)) {
+            self.common.complete(posted.token, posted.buffer, Err(failure));
+        }
+    }
+
+    /// Withdraws a receive that has not matched yet.
+    pub fn cancel(&mut self, token: Token) -> Option<Completion<B>> {
+        let posted = self.common.matcher.withdraw(|posted| posted.token == token).pop()?;
+        Some(Completion { token, buffer: posted.buffer, outcome: Err(Failure::Cancelled) })
+    }
+
+    #[inline]
+    pub fn next_completion(&mut self) -> Option<Completion<B>> {
+        self.common.completions.pop_front()
+    }
+
+    #[inline]
+    pub fn next_returned(&mut self) -> Option<Returned> {
+        self.common.returned.pop_front()
+    }
+
+    /// How many completions and returned messages wait to be taken.
+    #[inline]
+    pub fn news(&self) -> usize {
+        self.common.completions.len() + self.common.returned.len()
+    }
+
+    /// Acts on a frame. Frames of a member that has left or died are dropped.
+    #[inline]
+    pub fn on_frame(&mut self, from: MemberId, frame: &[u8]) -> Result<(), Overrun> {
+        let Some((pair, common)) = self.pair(from) else { return Ok(()) };
+        if pair.on_frame(frame, common).is_none() {
+            common.counters.malformed += 1;
+        }
+        let limit = common.limits.envelopes;
+        if common.matcher.unexpected_count() > limit {
+            Err(Overrun { limit, from })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Sends what has become due. Returns whether any pair had something.
+    #[inline]
+    pub fn transmit(&mut self, network: &mut impl Network) -> bool {
+        let any = !self.common.ready.is_empty();
+        while let Some(peer) = self.common.ready.pop_front() {
+            if let Some(pair) = self.pairs.get_mut(&peer) {
+                pair.ready = false;
+                pair.transmit(&mut self.common, network);
+            }
+        }
+        any
+    }
+
+    /// Whether the network has pushed back something that is still to send.
+    #[inline]
+    pub fn is_blocked(&self) -> bool {
+        !self.common.blocked.is_empty()
+    }
+
+    /// Has the next `transmit` try the blocked pairs again, with a different one first each time.
+    #[inline]
+    pub fn unblock(&mut self) {
+        let by = self.common.blocked.len().min(1);
+        self.common.blocked.rotate_left(by);
+        while let Some(peer) = self.common.blocked.pop_front() {
+            if let Some(pair) = self.pairs.get_mut(&peer) {
+                pair.blocked = false;
+                pair.make_ready(&mut self.common);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn needs_tick(&self) -> bool {
+        !self.common.ticking.is_empty()
+    }
+
+    /// Sends delayed confirmations, probes silent channels and times sends out.
+    pub fn tick(&mut self, now: Duration) {
+        let mut ticking = std::mem::take(&mut self.common.ticking);
+        ticking.retain(|peer| {
+            let Some(pair) = self.pairs.get_mut(peer) else { return false };
+            pair.ticking = pair.tick(now, &mut self.common);
+            pair.ticking
+        });
+        self.common.ticking = ticking;
+        self.common.matcher.shrink();
+    }
+
+    /// This rank has a new agent, or `peer` has: frames between them were probably lost.
+    pub fn on_new_path(&mut self, now: Duration, peer: Option<MemberId>) {
+        match peer {
+            None => self.pairs.values_mut().for_each(|pair| pair.suspect(now, &mut self.common)),
+            Some(peer) => {
+                if let Some(pair) = self.pairs.get_mut(&peer) {
+                    pair.suspect(now, &mut self.common);
+                }
+            }
+        }
+    }
+
+    /// The domains that cannot be reached now.
+    pub fn set_cut(&mut self, now: Duration, cut: Vec<DomainId>) {
+        self.places.cut = cut;
+        for pair in self.pairs.values_mut() {
+            let was_cut = pair.cut;
+            self.places.locate(pair);
+            if pair.cut != was_cut {
+                pair.suspect(now, &mut self.common);
+            }
+        }
+    }
+
+    pub fn cut(&self) -> &[DomainId] {
+        &self.places.cut
+    }
+
+    pub fn map(&self) -> Option<&Arc<RankMap>> {
+        self.places.map.as_ref()
+    }
+
+    /// Takes the next epoch, with the change that led to it; or the first, with none.
+    pub fn adopt(&mut self, now: Duration, map: Arc<RankMap>, change: Option<&Change>) {
+        let old = self.places.map.replace(map.clone());
+        self.common.share_bases(map.seats().len());
+        if let Some(seat) = map.seat(self.common.member) {
+            self.places.domain = seat.node.domain();
+        }
+        let old_seat = |member| old.as_ref().and_then(|old| old.seat(member));
+        match change {
+            Some(Change::Leave(members)) => {
+                let seats = members.iter().filter_map(|&member| old_seat(member));
+                let leavers = seats.map(|seat| (seat.member, (map.epoch(), seat.node.domain())));
+                self.places.leavers.extend(leavers);
+            }
+            Some(Change::Failure(members)) => {
+                members.iter().for_each(|&member| self.end(member, Closed::Died));
+            }
+            _ => {}
+        }
+        let moved = |member| {
+            old_seat(member).map(|seat| seat.node) != map.seat(member).map(|seat| seat.node)
+        };
+        for pair in self.pairs.values_mut() {
+            let was_cut = pair.cut;
+            self.places.locate(pair);
+            if pair.cut != was_cut || moved(pair.peer) {
+                pair.suspect(now, &mut self.common);
+            }
+        }
+        self.seal_if_due();
+    }
+
+    /// Every leaver of the epochs up to this one has drained, unless a failure has named it.
+    pub fn on_drained(&mut self, epoch: Epoch) {
+        let member = self.common.member;
+        let drained =
+            |(&leaver, &(left_in, _))| (left_in <= epoch && leaver != member).then_some(leaver);
+        for leaver in self.places.leavers.iter().filter_map(drained).collect::<Vec<_>>() {
+            self.end(leaver, Closed::Left);
+        }
+        self.seal_if_due();
+    }
+
+    fn end(&mut self, member: MemberId, closed: Closed) {
+        self.places.leavers.remove(&member);
+        if let Some(pair) = self.pairs.remove(&member) {
+            pair.end(closed, &mut self.common);
+        }
+        close(member, closed, &mut self.common);
+    }
+
+    /// Seals once an epoch names this rank as a leaver, and the leavers of earlier epochs have drained.
+    /// By then each sender either stays until this rank has drained, or is known to be gone.
+    pub fn leave(&mut self) {
+        self.leaving = true;
+        self.seal_if_due();
+    }
+
+    fn seal_if_due(&mut self) {
+        let Self { pairs, places, common, leaving } = self;
+        let Some(&(left_in, _)) = places.leavers.get(&common.member) else { return };
+        if !*leaving || common.sealed || places.leavers.values().any(|&(epoch, _)| epoch < left_in)
+        {
+            return;
+        }
+        common.sealed = true;
+        for message in common.matcher.remove_all() {
+            let Envelope { peer: from, label, .. } = message.envelope;
+            match (pairs.get_mut(&from), message) {
+                _ if planted(Bug::ForgetUnmatched) => {}
+                (Some(pair), message) => pair.give_back(message),
+                (None, Unexpected { content: Content::Whole(payload), .. }) => {
+                    common.returned.push_back(Returned { from, to: common.member, label, payload });
+                }
+                // Its sender died with the payload.
+                (None, _) => {}
+            }
+        }
+        pairs.values_mut().for_each(|pair| pair.seal(common));
+        self.fail_receives(Failure::Sealed, |_, _| true);
+    }
+
+    /// Whether all that was sent is confirmed or returned, but for payloads that no receive has asked for.
+    pub fn is_flushed(&self) -> bool {
+        self.pairs.values().all(|pair| pair.is_flushed())
+    }
+
+    /// Whether this rank has sealed, and its ledgers and last messages are confirmed.
+    pub fn is_drained(&self) -> bool {
+        self.common.sealed && self.is_flushed()
+    }
+
+    /// The receives that wait for a message.
+    pub fn posted(&self) -> impl Iterator<Item = Pattern> {
+        self.common.matcher.posted().map(|posted| posted.pattern)
+    }
+
+    /// The sends that have not completed, each with whether its peer's domain is cut off.
+    pub fn open_sends(&self) -> impl Iterator<Item = (Envelope, bool)> {
+        self.pairs.values().flat_map(|pair| {
+            let small = pair.waiting.iter().map(|waiting| waiting.envelope);
+            let open = pair.outbound.values().filter(|sent| sent.is_open());
+            small.chain(open.map(|sent| sent.envelope)).map(|envelope| (envelope, pair.cut))
+        })
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.common.counters
+    }
+}
+
+#[cold]
+fn open<B: Buffer>(peer: MemberId, places: &Places, common: &mut Common<B>) -> Box<Pair<B>> {
+    let mut pair = Box::new(Pair::new(peer));
+    places.locate(&mut pair);
+    if common.sealed {
+        pair.seal(common);
+    }
+    pair
+}

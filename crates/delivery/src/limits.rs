@@ -1,0 +1,58 @@
+//! Every bound and timer of delivery.
+
+use std::time::Duration;
+
+/// How often [`Delivery::tick`](crate::Delivery::tick) is due while anything is unsettled.
+pub const TICK: Duration = Duration::from_millis(25);
+
+/// The largest payload that travels with its envelope.
+pub const WHOLE_BYTES_MAX: usize = 16 << 10;
+
+/// How long a channel goes without a confirmation before it probes. Both waits cover a delayed
+/// confirmation, and the second covers the longest round trip between domains as well.
+pub(crate) const PROBE_AFTER_NEAR: Duration = Duration::from_millis(75);
+pub(crate) const PROBE_AFTER_FAR: Duration = Duration::from_millis(225);
+/// Further probes are an eighth of the silence apart, within these bounds.
+pub(crate) const PROBE_GAP_MIN: Duration = Duration::from_millis(50);
+pub(crate) const PROBE_GAP_MAX: Duration = Duration::from_millis(500);
+
+/// The bounds on a rank's memory. Tests shrink them to reach the edges quickly.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Payload that a rank holds for receives not yet posted, granted to the senders that need it.
+    pub pool_bytes: usize,
+    /// What all senders together may send before any grant. Each gets an equal part, within `base_bytes`.
+    pub bases_bytes: usize,
+    pub base_bytes: std::ops::RangeInclusive<usize>,
+    /// Messages that may wait for a receive. One more ends the job.
+    pub envelopes: usize,
+    /// Payloads that a sender copies so that a send can complete although it has no credit.
+    pub copies_bytes: usize,
+    pub copies_a_pair: usize,
+    /// Inside a domain, a larger payload waits for its receive, and so is never copied twice.
+    pub unasked_near_bytes: usize,
+    pub chunk_bytes: usize,
+    /// What a pair may have sent and not confirmed.
+    pub window_records: u64,
+    pub window_near_bytes: usize,
+    pub window_far_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            pool_bytes: 64 << 20,
+            bases_bytes: 32 << 20,
+            // The lower bound lets a 64 KiB reduction cross at once in a job of any size.
+            base_bytes: 72 << 10..=4 << 20,
+            envelopes: 4 << 20,
+            copies_bytes: 16 << 20,
+            copies_a_pair: 1024,
+            unasked_near_bytes: 64 << 10,
+            chunk_bytes: causeway_wire::FRAME_BYTES_MAX - 128,
+            window_records: 1 << 16,
+            window_near_bytes: 4 << 20,
+            window_far_bytes: 128 << 20,
+        }
+    }
+}

@@ -1,0 +1,356 @@
+//! All that a rank keeps for one other rank, and how it becomes frames.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use causeway_wire::{DomainId, Lane, MemberId};
+use rustc_hash::FxHashMap;
+
+use crate::channel::{Incoming, Outgoing};
+use crate::common::Common;
+use crate::credit::{Allowance, Grant};
+use crate::frame::{CHUNK_PREFIX_BYTES, HEAD_BYTES, Head, PROMPT, Piece, Signal};
+use crate::limits::{PROBE_AFTER_FAR, PROBE_AFTER_NEAR};
+use crate::message::{Buffer, Returned};
+use crate::planted::{Bug, planted};
+use crate::receiving::Transfer;
+use crate::records::Records;
+use crate::sending::{Outbound, Waiting};
+
+/// A confirmation waits for other traffic, or for a tick, until it covers this many records.
+pub const CONFIRM_AFTER_RECORDS: u64 = 128;
+/// In a long payload, every so many chunks ask to be confirmed.
+const PROMPT_EVERY_CHUNKS: u64 = 16;
+
+/// Where a frame goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub to: MemberId,
+    /// The receiver's domain as far as the sender knows, which keeps slow paths apart from fast ones.
+    pub domain: DomainId,
+    pub lane: Lane,
+    /// The receiver should act on it even while its program computes.
+    pub urgent: bool,
+}
+
+/// Whatever lies between two ranks. It may drop, repeat and reorder frames, but not change them.
+pub trait Network {
+    /// Has `write` fill a frame of `length` bytes, or returns `false` to push back.
+    fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool;
+}
+
+/// A chunk that is not confirmed. Its bytes stay in the sender's buffer.
+#[derive(Clone, Copy)]
+pub struct Chunk {
+    pub message: u64,
+    pub offset: usize,
+    pub last: bool,
+}
+
+/// How soon the peer must hear what has been accepted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Owed {
+    Nothing,
+    /// On the next frame, whatever it is.
+    Now,
+    /// In a frame of its own, which also counts chunks and wakes the peer to send more.
+    Urgently,
+}
+
+pub struct Pair<B> {
+    pub peer: MemberId,
+    pub domain: DomainId,
+    /// The peer is in another domain, or in none that is known yet.
+    pub far: bool,
+    /// The peer's domain is cut off. Nothing is sent, so that a time-out can take it back.
+    pub cut: bool,
+    /// Whether `Common`'s lists of the same names hold this pair.
+    pub ready: bool,
+    pub blocked: bool,
+    pub ticking: bool,
+
+    pub records: Records,
+    pub allowance: Allowance,
+    /// Small sends that complete when their record is confirmed, oldest first.
+    pub waiting: VecDeque<Waiting<B>>,
+    /// Announced messages, by number.
+    pub outbound: BTreeMap<u64, Outbound<B>>,
+    /// Small ones among them that lack only credit.
+    pub short: VecDeque<u64>,
+    pub copies: usize,
+    /// Payloads to cut into chunks, and how far the first has been cut.
+    pub pushing: VecDeque<u64>,
+    pub pushed_bytes: usize,
+    pub chunks: Outgoing<Chunk>,
+
+    pub records_in: Incoming<Box<[u8]>>,
+    pub chunks_in: Incoming<()>,
+    pub grant: Grant,
+    /// Announced payloads that have started to arrive, or been matched.
+    pub transfers: FxHashMap<u64, Transfer<B>>,
+    /// A returned message whose parts are arriving, and its full length.
+    pub returning: Option<(Returned, u64)>,
+    pub records_told: u64,
+    pub chunks_told: u64,
+    pub owed: Owed,
+    /// The first tick since the last frame came.
+    pub silent_since: Option<Duration>,
+    /// The count of records in both directions at the last tick.
+    pub traffic_at_tick: u64,
+}
+
+impl<B: Buffer> Pair<B> {
+    pub fn new(peer: MemberId) -> Self {
+        Self {
+            peer,
+            domain: DomainId::HOME,
+            far: true,
+            cut: false,
+            ready: false,
+            blocked: false,
+            ticking: false,
+            records: Records::default(),
+            allowance: Allowance::default(),
+            waiting: VecDeque::new(),
+            outbound: BTreeMap::new(),
+            short: VecDeque::new(),
+            copies: 0,
+            pushing: VecDeque::new(),
+            pushed_bytes: 0,
+            chunks: Outgoing::default(),
+            records_in: Incoming::default(),
+            chunks_in: Incoming::default(),
+            grant: Grant::default(),
+            transfers: FxHashMap::default(),
+            returning: None,
+            records_told: 0,
+            chunks_told: 0,
+            owed: Owed::Nothing,
+            silent_since: None,
+            traffic_at_tick: 0,
+        }
+    }
+
+    /// Whether everything that the pair has to send is confirmed. A held payload does not count.
+    pub fn is_flushed(&self) -> bool {
+        self.records.channel.is_empty() && self.chunks.is_empty() && self.pushing.is_empty()
+    }
+
+    #[inline]
+    pub fn owe(&mut self, owed: Owed, common: &mut Common<B>) {
+        self.owed = self.owed.max(owed);
+        self.make_ready(common);
+    }
+
+    /// Has the next `transmit` visit this pair.
+    #[inline]
+    pub fn make_ready(&mut self, common: &mut Common<B>) {
+        if !std::mem::replace(&mut self.ready, true) {
+            common.ready.push_back(self.peer);
+        }
+    }
+
+    /// Has the next `tick` visit this pair.
+    #[inline]
+    pub fn make_ticking(&mut self, common: &mut Common<B>) {
+        if !std::mem::replace(&mut self.ticking, true) {
+            common.ticking.push(self.peer);
+        }
+    }
+
+    /// Sends what is due until the network pushes back. The lanes do not wait for each other.
+    #[inline]
+    pub fn transmit(&mut self, common: &mut Common<B>, network: &mut impl Network) {
+        self.make_ticking(common);
+        if self.cut {
+            return;
+        }
+        let mut done = self.transmit_records(common, network);
+        if !self.chunks.is_empty() || !self.pushing.is_empty() {
+            done &= self.transmit_chunks(common, network);
+        }
+        if self.owed != Owed::Nothing
+            || self.records_in.owes_status()
+            || self.chunks_in.owes_status()
+        {
+            done &= self.transmit_answers(common, network);
+        }
+        if !done && !std::mem::replace(&mut self.blocked, true) {
+            common.blocked.push_back(self.peer);
+        }
+    }
+
+    #[inline]
+    fn head(&self, number: u64) -> Head {
+        let confirmed = self.records_in.accepted() as u32;
+        Head { confirmed, credit: self.grant.given() as u32, number: number as u32 }
+    }
+
+    #[inline]
+    fn route(&self, lane: Lane, urgent: bool) -> Route {
+        Route { to: self.peer, domain: self.domain, lane, urgent }
+    }
+
+    /// A head has gone on the small lane. One on the bulk lane may be slow, and does not count.
+    #[inline]
+    fn told(&mut self) {
+        self.records_told = self.records_in.accepted();
+        self.grant.tell();
+        if self.owed == Owed::Now {
+            self.owed = Owed::Nothing;
+        }
+    }
+
+    #[inline]
+    fn transmit_records(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {
+        while let Some(number) = self.records.channel.due(common.limits.window_records) {
+            let (head, mut route) = (self.head(number), self.route(Lane::Small, false));
+            let body = self.records.body(number);
+            route.urgent = body[0] & PROMPT != 0;
+            let write = |frame: &mut [u8]| head.write(frame).copy_from_slice(body);
+            if !network.send(route, HEAD_BYTES + body.len(), write) {
+                return false;
+            }
+            common.counters.resent += u64::from(self.records.channel.advance());
+            self.told();
+        }
+        if let Some((round, before)) = self.records.channel.probe() {
+            if !self.signal(Signal::Probe { lane: Lane::Small, round, before }, common, network) {
+                return false;
+            }
+            self.records.channel.probed();
+        }
+        true
+    }
+
+    fn transmit_chunks(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {
+        let limits = &common.limits;
+        let chunk_bytes = limits.chunk_bytes;
+        let window = if self.far { limits.window_far_bytes } else { limits.window_near_bytes };
+        let window = (window / chunk_bytes) as u64;
+        while let Some(number) =
+            self.chunks.due(window).or_else(|| self.cut_chunk(chunk_bytes, window))
+        {
+            let Chunk { message, offset, last } = *self.chunks.get(number);
+            let prompt = last || number.is_multiple_of(PROMPT_EVERY_CHUNKS.min(window));
+            // A returned message leaves chunks behind, until the ledger that follows it drops them.
+            let Some(outbound) = self.outbound.get(&message) else { break };
+            let length = outbound.envelope.length;
+            let charged = outbound.charged;
+            let piece = Piece { message, offset: offset as u64, length: length as u64, charged };
+            let bytes = HEAD_BYTES + CHUNK_PREFIX_BYTES + chunk_bytes.min(length - offset);
+            let head = self.head(number);
+            let write =
+                |frame: &mut [u8]| outbound.read(offset, piece.write(head.write(frame), prompt));
+            if !network.send(self.route(Lane::Bulk, true), bytes, write) {
+                return false;
+            }
+            common.counters.resent += u64::from(self.chunks.advance());
+        }
+        if let Some((round, before)) = self.chunks.probe() {
+            if !self.signal(Signal::Probe { lane: Lane::Bulk, round, before }, common, network) {
+                return false;
+            }
+            self.chunks.probed();
+        }
+        true
+    }
+
+    /// Numbers the next chunk of the first payload, if the window has room for it.
+    fn cut_chunk(&mut self, chunk_bytes: usize, window: u64) -> Option<u64> {
+        let in_flight = self.chunks.unconfirmed();
+        let message = *self.pushing.front().filter(|_| in_flight.end - in_flight.start < window)?;
+        let offset = self.pushed_bytes;
+        let last = offset + chunk_bytes >= self.outbound.get(&message)?.envelope.length;
+        self.pushed_bytes = if last { 0 } else { offset + chunk_bytes };
+        if last {
+            self.pushing.pop_front();
+        }
+        Some(self.chunks.push(Chunk { message, offset, last }))
+    }
+
+    fn transmit_answers(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {
+        if let Some((round, missing)) = self.records_in.status() {
+            if !self.signal(Signal::Status { lane: Lane::Small, round, missing }, common, network) {
+                return false;
+            }
+            self.records_in.answered();
+        }
+        if let Some((round, missing)) = self.chunks_in.status() {
+            if !self.signal(Signal::Status { lane: Lane::Bulk, round, missing }, common, network) {
+                return false;
+            }
+            self.chunks_in.answered();
+        }
+        self.owed == Owed::Nothing || self.signal(Signal::Confirm, common, network)
+    }
+
+    fn signal(
+        &mut self,
+        signal: Signal,
+        common: &mut Common<B>,
+        network: &mut impl Network,
+    ) -> bool {
+        let route = match signal {
+            Signal::Confirm => self.route(Lane::Small, self.owed == Owed::Urgently),
+            Signal::Probe { lane, .. } => self.route(lane, true),
+            Signal::Status { .. } => self.route(Lane::Small, true),
+        };
+        let head = self.head(self.chunks_in.accepted());
+        let write = |frame: &mut [u8]| signal.write(head.write(frame));
+        let sent = network.send(route, HEAD_BYTES + signal.length(), write);
+        if sent && route.lane == Lane::Small {
+            self.told();
+            (self.chunks_told, self.owed) = (self.chunks_in.accepted(), Owed::Nothing);
+        }
+        common.counters.probes += u64::from(sent && matches!(signal, Signal::Probe { .. }));
+        sent
+    }
+
+    /// Runs the pair's timers, and returns whether it needs another tick.
+    pub fn tick(&mut self, now: Duration, common: &mut Common<B>) -> bool {
+        let silent_since = *self.silent_since.get_or_insert(now);
+        if !planted(Bug::NeverProbe) {
+            let probe_after = if self.far { PROBE_AFTER_FAR } else { PROBE_AFTER_NEAR };
+            self.records.channel.tick(now, probe_after);
+            self.chunks.tick(now, probe_after);
+        }
+        let gaps = self.records_in.tick() | self.chunks_in.tick();
+        let timing = common
+            .settings
+            .send_timeout
+            .is_some_and(|timeout| self.time_out(now, timeout, now - silent_since, common));
+        if self.records_told != self.records_in.accepted()
+            || self.chunks_told != self.chunks_in.accepted()
+            || self.grant.untold() >= common.tell_units
+        {
+            self.owed = self.owed.max(Owed::Now);
+        }
+        let due = self.owed != Owed::Nothing
+            || self.records.channel.probe().or(self.chunks.probe()).is_some()
+            || self.records_in.owes_status()
+            || self.chunks_in.owes_status();
+        if due && !self.cut {
+            self.make_ready(common);
+        }
+        let traffic = self.records.channel.unconfirmed().end + self.records_in.accepted();
+        let busy = std::mem::replace(&mut self.traffic_at_tick, traffic) != traffic;
+        let unsettled = gaps || timing || busy || !(self.is_flushed() || self.cut);
+        if !unsettled {
+            self.silent_since = None;
+            self.records.shrink();
+            self.chunks.shrink();
+            self.waiting.shrink_to(4);
+        }
+        unsettled
+    }
+
+    /// The way to the peer has changed.
+    pub fn suspect(&mut self, now: Duration, common: &mut Common<B>) {
+        self.records.channel.suspect(now);
+        self.chunks.suspect(now);
+        if !self.is_flushed() || self.owed != Owed::Nothing {
+            self.make_ready(common);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Bugs that the simulator switches on, one at a time, to show that its checks can fail.
+//!
+//! Without the `planted-bugs` feature, `planted` is the constant `false`.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A repeated record is accepted as the next.
+    NoDuplicateFilter,
+    /// An early record is accepted as the next.
+    NoReordering,
+    /// A leaver goes on confirming messages after its seal.
+    ConfirmAfterSeal,
+    /// A leaver drops the messages that it never matched.
+    ForgetUnmatched,
+    /// A send to another domain completes before it is confirmed.
+    CompleteUnconfirmed,
+    /// A silent channel never probes.
+    NeverProbe,
+}
+
+impl Bug {
+    #[cfg(feature = "planted-bugs")]
+    pub const ALL: [Bug; 6] = [
+        Bug::NoDuplicateFilter,
+        Bug::NoReordering,
+        Bug::ConfirmAfterSeal,
+        Bug::ForgetUnmatched,
+        Bug::CompleteUnconfirmed,
+        Bug::NeverProbe,
+    ];
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
+
+/// Chooses the bug for every `Delivery` on this thread.
+#[cfg(feature = "planted-bugs")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+#[cfg(feature = "planted-bugs")]
+pub(crate) fn planted(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+#[cfg(not(feature = "planted-bugs"))]
+#[inline(always)]
+pub(crate) fn planted(_: Bug) -> bool {
+    false
+}

@@ -1,0 +1,241 @@
+//! A message at its receiver: from frames, in order and once, into the buffer of a receive.
+
+use causeway_wire::Lane;
+
+use crate::channel::Arrival;
+use crate::common::Common;
+use crate::credit::cost;
+use crate::frame::{Body, Head, PROMPT, Payload, Piece, Record, Signal};
+use crate::matching::{Content, Unexpected};
+use crate::message::{Buffer, Completion, Envelope, Token};
+use crate::pair::{CONFIRM_AFTER_RECORDS, Owed, Pair};
+use crate::planted::{Bug, planted};
+
+/// A receive that has matched a message.
+pub struct Matched<B> {
+    pub token: Token,
+    pub buffer: B,
+    pub envelope: Envelope,
+}
+
+impl<B: Buffer> Matched<B> {
+    /// Writes as much of `bytes` as the buffer has room for.
+    #[inline]
+    fn write(&mut self, offset: usize, bytes: &[u8]) {
+        let fitting = bytes.len().min(self.buffer.length().saturating_sub(offset));
+        if fitting > 0 {
+            self.buffer.write(offset, &bytes[..fitting]);
+        }
+    }
+
+    #[inline]
+    pub fn finish(mut self, payload: &[u8]) -> Completion<B> {
+        self.write(0, payload);
+        Completion { token: self.token, buffer: self.buffer, outcome: Ok(self.envelope) }
+    }
+}
+
+/// An announced payload at its receiver.
+pub struct Transfer<B> {
+    pub receive: Option<Matched<B>>,
+    /// Holds the payload if its first bytes came before its receive. Otherwise it stays empty.
+    pub heap: Vec<u8>,
+    received: usize,
+    pub complete: bool,
+    charged: bool,
+}
+
+impl<B> Default for Transfer<B> {
+    fn default() -> Self {
+        Self { receive: None, heap: Vec::new(), received: 0, complete: false, charged: false }
+    }
+}
+
+impl<B: Buffer> Pair<B> {
+    /// Returns `None` for a frame that makes no sense.
+    #[inline]
+    pub fn on_frame(&mut self, frame: &[u8], common: &mut Common<B>) -> Option<()> {
+        let (head, bytes) = Head::read(frame)?;
+        let body = Body::read(bytes)?;
+        let prompt = bytes[0] & PROMPT != 0;
+        self.silent_since = None;
+        self.make_ticking(common);
+        self.on_head(head, common);
+        match body {
+            Body::Record(record) => {
+                self.on_record(head.number, record, bytes, common);
+                let untold = self.records_in.accepted() - self.records_told;
+                if prompt || untold >= CONFIRM_AFTER_RECORDS.min(common.limits.window_records / 2) {
+                    self.owe(Owed::Now, common);
+                }
+            }
+            Body::Chunk(piece, bytes) => {
+                self.on_chunk(head.number, piece, bytes, common)?;
+                if prompt {
+                    self.owe(Owed::Urgently, common);
+                }
+            }
+            Body::Signal(signal) => self.on_signal(head.number, signal, common),
+        }
+        Some(())
+    }
+
+    fn on_signal(&mut self, chunks_confirmed: u32, signal: Signal, common: &mut Common<B>) {
+        self.on_chunks_confirmed(chunks_confirmed, common);
+        match signal {
+            Signal::Confirm => return,
+            Signal::Probe { lane: Lane::Bulk, round, before } => {
+                self.chunks_in.on_probe(round, before)
+            }
+            Signal::Probe { round, before, .. } => self.records_in.on_probe(round, before),
+            Signal::Status { lane: Lane::Bulk, round, missing } => {
+                self.chunks.on_status(round, missing)
+            }
+            Signal::Status { round, missing, .. } => self.records.channel.on_status(round, missing),
+        }
+        self.make_ready(common);
+    }
+
+    #[inline]
+    fn on_record(&mut self, low: u32, record: Record<'_>, bytes: &[u8], common: &mut Common<B>) {
+        // After the seal a message counts as lost, so that every confirmation stays true.
+        if common.sealed && record.is_message() && !planted(Bug::ConfirmAfterSeal) {
+            return;
+        }
+        match self.records_in.classify(low, common.limits.window_records) {
+            Arrival::Next => self.accept(record, common),
+            Arrival::Early(number) => self.records_in.keep(number, bytes.into()),
+            Arrival::Repeat => common.counters.repeats += 1,
+        }
+        while let Some(bytes) = self.records_in.pop_early() {
+            if let Some(Body::Record(record)) = Body::read(&bytes) {
+                self.accept(record, common);
+            }
+            // The gap held back confirmations that the sender may be waiting for.
+            self.owe(Owed::Now, common);
+        }
+    }
+
+    #[inline]
+    fn accept(&mut self, record: Record<'_>, common: &mut Common<B>) {
+        let number = self.records_in.accept();
+        match record {
+            Record::Whole { label, payload } => {
+                let envelope = Envelope { peer: self.peer, label, length: payload.len() };
+                if let Some(posted) = common.matcher.take_posted(self.peer, label) {
+                    let receive = Matched { token: posted.token, buffer: posted.buffer, envelope };
+                    common.completions.push_back(receive.finish(payload));
+                    self.free(cost(payload.len()), common);
+                } else {
+                    let content = Content::Whole(common.matcher.copy(payload));
+                    common.matcher.add(Unexpected { envelope, number, content });
+                }
+            }
+            Record::Announce { label, length, payload, synchronous } => {
+                let envelope = Envelope { peer: self.peer, label, length: length as usize };
+                if payload == Payload::Short
+                    && self.grant.grow(cost(envelope.length), common.base_units, &mut common.pool)
+                {
+                    self.owe(Owed::Urgently, common);
+                }
+                if let Some(posted) = common.matcher.take_posted(self.peer, label) {
+                    let receive = Matched { token: posted.token, buffer: posted.buffer, envelope };
+                    let completion = self.fetch(number, payload, synchronous, receive, common);
+                    common.completions.extend(completion);
+                } else {
+                    let content = Content::Announced { payload, synchronous };
+                    common.matcher.add(Unexpected { envelope, number, content });
+                }
+            }
+            Record::Tombstone { credit } => self.free(credit.into(), common),
+            Record::Pull { message } => self.on_pull(message, common),
+            Record::Return { message, label, length } => {
+                self.on_return(message, label, length, common)
+            }
+            Record::ReturnPart(part) => self.on_return_part(part, common),
+            Record::Ledger => self.on_ledger(common),
+        }
+    }
+
+    #[inline]
+    pub fn free(&mut self, cost: u64, common: &mut Common<B>) {
+        self.grant.free(cost, &mut common.pool);
+        if self.grant.untold() >= common.tell_units {
+            self.owe(Owed::Now, common);
+        }
+    }
+
+    /// Joins a receive to the announced message that it matched.
+    pub fn fetch(
+        &mut self,
+        message: u64,
+        payload: Payload,
+        synchronous: bool,
+        receive: Matched<B>,
+        common: &mut Common<B>,
+    ) -> Option<Completion<B>> {
+        if synchronous || payload != Payload::Pushed && !self.transfers.contains_key(&message) {
+            self.records.push(Record::Pull { message }, true);
+            self.make_ready(common);
+        }
+        self.transfers.entry(message).or_default().receive = Some(receive);
+        self.finish_transfer(message, common)
+    }
+
+    fn finish_transfer(&mut self, message: u64, common: &mut Common<B>) -> Option<Completion<B>> {
+        self.transfers.get(&message).filter(|known| known.complete && known.receive.is_some())?;
+        let transfer = self.transfers.remove(&message)?;
+        if transfer.charged {
+            self.free(cost(transfer.received), common);
+        }
+        Some(transfer.receive?.finish(&transfer.heap))
+    }
+
+    fn on_chunk(
+        &mut self,
+        low: u32,
+        piece: Piece,
+        bytes: &[u8],
+        common: &mut Common<B>,
+    ) -> Option<()> {
+        if common.sealed && !planted(Bug::ConfirmAfterSeal) {
+            return Some(());
+        }
+        let window_bytes = common.limits.window_far_bytes;
+        let arrival =
+            self.chunks_in.classify(low, (window_bytes / common.limits.chunk_bytes) as u64);
+        if let Arrival::Repeat = arrival {
+            common.counters.repeats += 1;
+            return Some(());
+        }
+        let transfer = self.transfers.entry(piece.message).or_default();
+        let (offset, length) = (piece.offset as usize, piece.length as usize);
+        match &mut transfer.receive {
+            Some(receive) if transfer.heap.is_empty() => receive.write(offset, bytes),
+            _ if offset > transfer.received + window_bytes => return None,
+            _ => {
+                let (heap, end) = (&mut transfer.heap, offset + bytes.len());
+                heap.try_reserve_exact(length.saturating_sub(heap.len())).ok()?;
+                if heap.len() == offset {
+                    heap.extend_from_slice(bytes);
+                } else {
+                    heap.resize(heap.len().max(end), 0);
+                    heap[offset..end].copy_from_slice(bytes);
+                }
+            }
+        }
+        transfer.received += bytes.len();
+        (transfer.complete, transfer.charged) = (transfer.received == length, piece.charged);
+        match arrival {
+            Arrival::Early(number) => self.chunks_in.keep(number, ()),
+            _ => _ = self.chunks_in.accept(),
+        }
+        while self.chunks_in.pop_early().is_some() {
+            self.chunks_in.accept();
+            self.owe(Owed::Urgently, common);
+        }
+        let completion = self.finish_transfer(piece.message, common);
+        common.completions.extend(completion);
+        Some(())
+    }
+}

@@ -1,0 +1,97 @@
+//! The kept copies of a pair's records, end to end in one reused allocation.
+
+use crate::channel::Outgoing;
+use crate::frame::{Body, PROMPT, Record};
+
+/// An idle pair keeps this much room.
+const IDLE_BYTES: usize = 512;
+
+#[derive(Clone, Copy)]
+pub struct Kept {
+    /// Counts all the bytes that the pair has ever kept.
+    position: u64,
+    length: u32,
+    /// The room that it took, which a tombstone in its place does not change.
+    room: u32,
+}
+
+#[derive(Default)]
+pub struct Records {
+    pub channel: Outgoing<Kept>,
+    bytes: Vec<u8>,
+    /// The position of `bytes[0]`, and those between which the bytes are still needed.
+    origin: u64,
+    start: u64,
+    end: u64,
+}
+
+impl Records {
+    /// Numbers a record that `write` fills in.
+    #[inline]
+    pub fn push_with(&mut self, length: usize, prompt: bool, write: impl FnOnce(&mut [u8])) -> u64 {
+        if (self.end - self.origin) as usize + length > self.bytes.len() {
+            self.make_room(length);
+        }
+        let body = &mut self.bytes[(self.end - self.origin) as usize..][..length];
+        write(body);
+        body[0] |= if prompt { PROMPT } else { 0 };
+        let kept = Kept { position: self.end, length: length as u32, room: length as u32 };
+        self.end += length as u64;
+        self.channel.push(kept)
+    }
+
+    pub fn push(&mut self, record: Record<'_>, prompt: bool) -> u64 {
+        self.push_with(record.length(), prompt, |body| record.write(body))
+    }
+
+    #[inline]
+    pub fn body(&mut self, number: u64) -> &mut [u8] {
+        let kept = *self.channel.get(number);
+        &mut self.bytes[(kept.position - self.origin) as usize..][..kept.length as usize]
+    }
+
+    pub fn record(&mut self, number: u64) -> Option<Record<'_>> {
+        match Body::read(self.body(number))? {
+            Body::Record(record) => Some(record),
+            _ => None,
+        }
+    }
+
+    /// Puts a tombstone in the place of an unconfirmed message.
+    pub fn bury(&mut self, number: u64, credit: u32) {
+        let tombstone = Record::Tombstone { credit };
+        self.channel.get(number).length = tombstone.length() as u32;
+        tombstone.write(self.body(number));
+    }
+
+    /// Drops the oldest record if the count whose low half is `low` confirms it, and gives its number.
+    #[inline]
+    pub fn pop_confirmed(&mut self, low: u32) -> Option<u64> {
+        let (number, kept) = self.channel.pop_confirmed(low)?;
+        self.start += u64::from(kept.room);
+        if self.start == self.end {
+            self.origin = self.end;
+        }
+        Some(number)
+    }
+
+    /// Gives back the memory of a burst, once all is confirmed.
+    pub fn shrink(&mut self) {
+        if self.channel.is_empty() && self.bytes.len() > IDLE_BYTES {
+            self.bytes = Vec::new();
+            self.channel.shrink();
+        }
+    }
+
+    /// Leaves at least half of the allocation free, so that each byte is moved once on average.
+    #[cold]
+    fn make_room(&mut self, length: usize) {
+        let live = (self.start - self.origin) as usize..(self.end - self.origin) as usize;
+        let needed = 2 * (live.len() + length);
+        self.bytes.copy_within(live, 0);
+        self.origin = self.start;
+        if self.bytes.len() < needed {
+            self.bytes.resize(needed.next_power_of_two(), 0);
+        }
+    }
+}

@@ -1,0 +1,342 @@
+//! A message at its sender: how it travels, when its send completes, and what a time-out does to it.
+
+use std::time::Duration;
+
+use causeway_wire::SendMode;
+
+use crate::common::Common;
+use crate::credit::cost;
+use crate::frame::{Head, Payload, Record, WHOLE_PREFIX_BYTES, write_whole};
+use crate::limits::WHOLE_BYTES_MAX;
+use crate::message::{Buffer, Completion, Envelope, Failure, Label, Mode, Token};
+use crate::pair::Pair;
+use crate::planted::{Bug, planted};
+
+/// A send that has not completed.
+pub struct Open<B> {
+    pub token: Token,
+    pub buffer: B,
+    clock: Clock,
+}
+
+#[derive(Clone, Copy)]
+enum Clock {
+    Off,
+    /// It starts at the next tick, so that a send need not read the time.
+    Unread,
+    Since(Duration),
+}
+
+impl<B> Open<B> {
+    fn has_waited(&mut self, now: Duration, timeout: Duration) -> bool {
+        if let Clock::Unread = self.clock {
+            self.clock = Clock::Since(now);
+        }
+        matches!(self.clock, Clock::Since(since) if now - since >= timeout)
+    }
+}
+
+/// A small message whose send completes when its record is confirmed.
+pub struct Waiting<B> {
+    pub number: u64,
+    pub envelope: Envelope,
+    pub send: Open<B>,
+}
+
+pub enum Source<B> {
+    Open(Open<B>),
+    /// The send has completed, or timed out.
+    Copy(Vec<u8>),
+}
+
+/// An announced message.
+pub struct Outbound<B> {
+    pub envelope: Envelope,
+    pub source: Source<B>,
+    pub charged: bool,
+    /// The send is synchronous, and no receive has matched it.
+    pub unmatched: bool,
+    pushed: bool,
+    /// All its chunks are confirmed.
+    arrived: bool,
+}
+
+impl<B: Buffer> Outbound<B> {
+    pub fn is_open(&self) -> bool {
+        matches!(self.source, Source::Open(_))
+    }
+
+    pub fn read(&self, offset: usize, into: &mut [u8]) {
+        match &self.source {
+            Source::Open(send) => send.buffer.read(offset, into),
+            Source::Copy(copy) => copy.read(offset, into),
+        }
+    }
+}
+
+fn copy_of(buffer: &impl Buffer) -> Vec<u8> {
+    let mut copy = vec![0; buffer.length()];
+    buffer.read(0, &mut copy);
+    copy
+}
+
+impl<B: Buffer> Pair<B> {
+    /// Whether a small send may complete before it is confirmed.
+    #[inline]
+    pub fn buffers(&self, mode: Mode, common: &Common<B>) -> bool {
+        match mode {
+            Mode::Synchronous => false,
+            _ if !self.far || planted(Bug::CompleteUnconfirmed) => true,
+            Mode::Standard => !self.cut && common.settings.sends == SendMode::Buffered,
+            Mode::Collective => !self.cut,
+        }
+    }
+
+    /// Keeps a small message as one record, and gives its number, if there is credit for it.
+    #[inline]
+    pub fn push_whole(
+        &mut self,
+        label: Label,
+        length: usize,
+        prompt: bool,
+        common: &Common<B>,
+        read: impl FnOnce(&mut [u8]),
+    ) -> Option<u64> {
+        let fits =
+            length <= WHOLE_BYTES_MAX && self.allowance.spend(cost(length), common.base_units);
+        let write = |body: &mut [u8]| read(write_whole(body, label));
+        fits.then(|| self.records.push_with(WHOLE_PREFIX_BYTES + length, prompt, write))
+    }
+
+    #[inline]
+    pub fn send(
+        &mut self,
+        label: Label,
+        buffer: B,
+        mode: Mode,
+        token: Token,
+        common: &mut Common<B>,
+    ) -> Option<Completion<B>> {
+        let envelope = Envelope { peer: self.peer, label, length: buffer.length() };
+        let buffers = self.buffers(mode, common);
+        let read = |into: &mut [u8]| buffer.read(0, into);
+        let whole = match mode {
+            Mode::Synchronous => None,
+            _ => self.push_whole(label, envelope.length, !buffers, common, read),
+        };
+        let clock = if mode == Mode::Collective { Clock::Off } else { Clock::Unread };
+        let send = Open { token, buffer, clock };
+        let Open { token, buffer, .. } = match whole {
+            Some(_) if buffers => send,
+            Some(number) => {
+                self.waiting.push_back(Waiting { number, envelope, send });
+                return None;
+            }
+            None => self.announce(envelope, send, mode, common)?,
+        };
+        Some(Completion { token, buffer, outcome: Ok(envelope) })
+    }
+
+    /// Sends the envelope alone. Gives the send back if its payload was copied, so that it is complete.
+    fn announce(
+        &mut self,
+        envelope: Envelope,
+        send: Open<B>,
+        mode: Mode,
+        common: &mut Common<B>,
+    ) -> Option<Open<B>> {
+        let Envelope { label, length, .. } = envelope;
+        let payload = if !self.far && length > common.limits.unasked_near_bytes {
+            Payload::Held
+        } else if self.allowance.spend(cost(length), common.base_units) {
+            Payload::Pushed
+        } else {
+            Payload::Short
+        };
+        let (small, synchronous) = (length <= WHOLE_BYTES_MAX, mode == Mode::Synchronous);
+        let record = Record::Announce { label, length: length as u64, payload, synchronous };
+        let number = self.records.push(record, true);
+        let copied = self.buffers(mode, common)
+            && (small || self.far && mode == Mode::Collective)
+            && (payload == Payload::Pushed
+                || self.copies < common.limits.copies_a_pair
+                    && common.copies_bytes + length <= common.limits.copies_bytes);
+        let (source, complete) = match copied {
+            true => (self.count_copy(copy_of(&send.buffer), common), Some(send)),
+            false => (Source::Open(send), None),
+        };
+        let charged = payload == Payload::Pushed;
+        let outbound = Outbound {
+            envelope,
+            source,
+            charged,
+            unmatched: synchronous,
+            pushed: false,
+            arrived: false,
+        };
+        self.outbound.insert(number, outbound);
+        match payload {
+            Payload::Pushed => self.push_payload(number),
+            Payload::Short if small => self.short.push_back(number),
+            Payload::Short | Payload::Held => {}
+        }
+        complete
+    }
+
+    fn count_copy(&mut self, copy: Vec<u8>, common: &mut Common<B>) -> Source<B> {
+        self.copies += 1;
+        common.copies_bytes += copy.len();
+        Source::Copy(copy)
+    }
+
+    /// Starts a payload on its way, unless it has gone already.
+    pub fn push_payload(&mut self, message: u64) {
+        if let Some(outbound) = self.outbound.get_mut(&message)
+            && !std::mem::replace(&mut outbound.pushed, true)
+        {
+            self.pushing.push_back(message);
+        }
+    }
+
+    /// Acts on what any frame says of the messages that this rank sent.
+    #[inline]
+    pub fn on_head(&mut self, head: Head, common: &mut Common<B>) {
+        let in_flight = self.records.channel.unconfirmed();
+        while let Some(number) = self.records.pop_confirmed(head.confirmed) {
+            if let Some(Waiting { envelope, send, .. }) =
+                self.waiting.pop_front_if(|waiting| waiting.number == number)
+            {
+                common.complete(send.token, send.buffer, Ok(envelope));
+            } else if !self.outbound.is_empty() {
+                self.settle(number, common);
+            }
+        }
+        if in_flight.end - in_flight.start > common.limits.window_records {
+            self.make_ready(common);
+        }
+        self.allowance.on_credit(head.credit);
+        if !self.short.is_empty() {
+            self.push_short(common);
+        }
+    }
+
+    /// Spends new credit on the oldest payloads that lacked it.
+    fn push_short(&mut self, common: &mut Common<B>) {
+        while let Some(&message) = self.short.front() {
+            if let Some(outbound) = self.outbound.get_mut(&message).filter(|held| !held.pushed) {
+                if !self.allowance.spend(cost(outbound.envelope.length), common.base_units) {
+                    break;
+                }
+                outbound.charged = true;
+                self.push_payload(message);
+                self.make_ready(common);
+            }
+            self.short.pop_front();
+        }
+        // Payloads that were pulled from behind a stuck one must not pile up here.
+        if self.short.len() > 2 * self.outbound.len() + 64 {
+            self.short.retain(|message| self.outbound.contains_key(message));
+        }
+    }
+
+    pub fn on_chunks_confirmed(&mut self, low: u32, common: &mut Common<B>) {
+        while let Some((_, chunk)) = self.chunks.pop_confirmed(low) {
+            if let Some(outbound) = self.outbound.get_mut(&chunk.message).filter(|_| chunk.last) {
+                outbound.arrived = true;
+                self.settle(chunk.message, common);
+            }
+            if !self.pushing.is_empty() {
+                self.make_ready(common);
+            }
+        }
+    }
+
+    pub fn on_pull(&mut self, message: u64, common: &mut Common<B>) {
+        let Some(outbound) = self.outbound.get_mut(&message) else { return };
+        outbound.unmatched = false;
+        self.push_payload(message);
+        self.settle(message, common);
+        self.make_ready(common);
+    }
+
+    /// Ends an announced message once the receiver has its envelope and all of its payload.
+    pub fn settle(&mut self, message: u64, common: &mut Common<B>) {
+        if message < self.records.channel.unconfirmed().start
+            && self.outbound.get(&message).is_some_and(|sent| sent.arrived && !sent.unmatched)
+            && let Some((envelope, Source::Open(send))) = self.take_outbound(message, common)
+        {
+            common.complete(send.token, send.buffer, Ok(envelope));
+        }
+    }
+
+    pub fn take_outbound(
+        &mut self,
+        message: u64,
+        common: &mut Common<B>,
+    ) -> Option<(Envelope, Source<B>)> {
+        let Outbound { envelope, source, .. } = self.outbound.remove(&message)?;
+        if let Source::Copy(copy) = &source {
+            self.copies -= 1;
+            common.copies_bytes -= copy.len();
+        }
+        Some((envelope, source))
+    }
+
+    /// Fails the sends that have waited too long for a peer in another domain that is cut off or silent.
+    /// A send that only waits for its receive is left alone. Returns whether any clock still runs.
+    pub fn time_out(
+        &mut self,
+        now: Duration,
+        timeout: Duration,
+        silence: Duration,
+        common: &mut Common<B>,
+    ) -> bool {
+        if !self.far {
+            return false;
+        }
+        let unheard = self.cut || silence >= timeout && !self.is_flushed();
+        let failure = Err(Failure::TimedOut(self.peer));
+        for mut waiting in std::mem::take(&mut self.waiting) {
+            if waiting.send.has_waited(now, timeout) && unheard {
+                // If the message is on its way, it or the tombstone wins, and the other is a repeat.
+                self.records.bury(waiting.number, cost(waiting.envelope.length) as u32);
+                common.complete(waiting.send.token, waiting.send.buffer, failure);
+            } else {
+                self.waiting.push_back(waiting);
+            }
+        }
+        let mut running = !self.waiting.is_empty();
+        let mut late = Vec::new();
+        for (&message, outbound) in &mut self.outbound {
+            if let Source::Open(send) = &mut outbound.source {
+                running = true;
+                late.extend((send.has_waited(now, timeout) && unheard).then_some(message));
+            }
+        }
+        for message in late {
+            if let Some(send) = self.abandon(message, common) {
+                common.complete(send.token, send.buffer, failure);
+            }
+        }
+        running
+    }
+
+    /// Frees the buffer of an announced message. If any of it may have arrived, the receiver may be
+    /// waiting for the rest, so a copy goes on in its place.
+    fn abandon(&mut self, message: u64, common: &mut Common<B>) -> Option<Open<B>> {
+        let mut outbound = self.outbound.remove(&message)?;
+        let Source::Open(send) = outbound.source else { return None };
+        let queued = self.pushing.iter().position(|&queued| queued == message);
+        let untouched =
+            !outbound.pushed || queued.is_some_and(|at| at > 0 || self.pushed_bytes == 0);
+        if untouched && !self.records.channel.was_sent(message) {
+            queued.map(|at| self.pushing.remove(at));
+            let spent = if outbound.charged { cost(outbound.envelope.length) } else { 0 };
+            self.records.bury(message, spent as u32);
+        } else {
+            outbound.source = self.count_copy(copy_of(&send.buffer), common);
+            self.outbound.insert(message, outbound);
+        }
+        Some(send)
+    }
+}
