@@ -2,23 +2,46 @@
 //!
 //! The registrars keep a log of [`Event`]s, and a [`Job`] is what that log adds up to. Each node
 //! compares its copy of the job with its own processes ([`review`]), does what is missing and says
-//! how things stand in a [`Report`]. Relays fold a domain's reports into one, and the leading
-//! registrar reads them and logs the next event. A report holds for exactly one version of a job,
-//! so nothing is ever decided on a fact from another time.
+//! how things stand in a [`Report`]. A relay's [`Herald`] folds its domain's reports into one, and
+//! the leading registrar's [`Coordinator`] reads them and logs the next event. A report holds for
+//! exactly one version of a job, so nothing is ever decided on a fact from another time.
+//!
+//! ```text
+//! Coordinator ── Feed ──▶ Herald ── Feed ──▶ Follower ──▶ review ──▶ Action
+//!      ▲  ◀── Report ──          ◀── Report ──        ◀── Report ──
+//!   Requester (a command)
+//! ```
 
 mod attempt;
+mod coordinator;
 mod ending;
 mod event;
+mod fold;
+mod follower;
+mod herald;
 mod job;
+pub mod messages;
 mod node;
 mod notice;
+mod overview;
 mod participant;
+mod registry;
+mod replica;
 mod report;
+mod requester;
+pub mod timing;
 
 pub use attempt::{Attempt, Outcome, Phase, Resize, Spawn, Token, Verdict};
+pub use coordinator::{Coordinator, Order, Settings};
 pub use ending::{Cause, Death, Ending, Exit};
 pub use event::{Event, Misfit};
+pub use follower::Follower;
+pub use herald::{Herald, HeraldOutput};
 pub use job::{Job, Leaver, Life, MEMBERS_MAX, Mark};
 pub use node::{Incarnation, NodeEntry, NodeInfo};
+pub use overview::{DomainView, EndedJob, JobView, Overview};
 pub use participant::{Action, CopyId, Facts, MoveStep, Mover, Process, Review, Transfer, review};
+pub use registry::{Position, Record, Registry};
+pub use replica::{Bookmark, Feed, Item, Jobs, Rejection};
 pub use report::{Finding, Report};
+pub use requester::{Requester, RequesterOutput, Unanswered};

@@ -1,0 +1,195 @@
+//! How a command talks to the registrars.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{anyhow, bail};
+use causeway_membership::messages::{Reply, Request};
+use causeway_membership::timing::{LEADER_WAIT, TICK};
+use causeway_membership::{
+    DomainView, Job, Outcome, Overview, Requester, Resize, Token, Unanswered,
+};
+use causeway_mesh::{Cluster, Mesh};
+use causeway_wire::{DomainId, JobId, JobSpec, Seat};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{COMMAND_SERVICE, Clock, Links};
+
+type Answer = Result<Reply, Unanswered>;
+
+enum Call {
+    Request(Request, oneshot::Sender<Answer>),
+    Watch(watch::Sender<Arc<Job>>),
+}
+
+/// No registrar leads, or none can be reached. A resize that meets this while it plans is refused.
+#[derive(Clone, Copy, Debug)]
+pub struct NoLeader;
+
+impl std::fmt::Display for NoLeader {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "no leading registrar answered for {} s; check that the registrars run. After a \
+             restart, one waits for a leader or for all the others",
+            LEADER_WAIT.as_secs()
+        )
+    }
+}
+
+impl std::error::Error for NoLeader {}
+
+/// A cheap handle. Requests survive a change of leader, and take effect at most once.
+///
+/// A job lives only while a client on the mesh of its `console` does. Make one client a mesh.
+#[derive(Clone)]
+pub struct Client {
+    mesh: Mesh,
+    calls: mpsc::UnboundedSender<Call>,
+}
+
+impl Client {
+    /// `mesh` is an operator's.
+    pub fn new(mesh: &Mesh) -> Self {
+        let (calls, queue) = mpsc::unbounded_channel();
+        tokio::spawn(serve(mesh.clone(), queue));
+        Self { mesh: mesh.clone(), calls }
+    }
+
+    /// Joins the mesh as an operator.
+    pub async fn connect(cluster: &Cluster) -> anyhow::Result<Self> {
+        Ok(Self::new(&Mesh::operator(cluster).await?))
+    }
+
+    pub fn mesh(&self) -> &Mesh {
+        &self.mesh
+    }
+
+    pub async fn overview(&self) -> anyhow::Result<Overview> {
+        match self.ask(Request::Overview).await? {
+            Reply::Overview(overview) => Ok(overview),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Every domain and its nodes. If one of `wanted` is cut off, it gets a few seconds to return.
+    pub async fn domains(&self, wanted: &[DomainId]) -> anyhow::Result<Vec<DomainView>> {
+        match self.ask(Request::Domains { wanted: wanted.to_vec() }).await? {
+            Reply::Domains(domains) => Ok(domains),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The newest job with this name, ended or not, or the job with this id.
+    pub async fn job(&self, name: &str) -> anyhow::Result<Arc<Job>> {
+        self.ask_for_job(Request::Find(name.to_owned())).await
+    }
+
+    /// Logs a job, which starts its ranks. Agents may call its console before this returns.
+    pub async fn create(&self, spec: JobSpec, seats: Vec<Seat>) -> anyhow::Result<Arc<Job>> {
+        self.ask_for_job(Request::Create { spec, seats }).await
+    }
+
+    /// Follows a job from the version given, through any fault, until it is closed.
+    pub fn watch(&self, job: Arc<Job>) -> watch::Receiver<Arc<Job>> {
+        let (sender, receiver) = watch::channel(job);
+        self.calls.send(Call::Watch(sender)).ok();
+        receiver
+    }
+
+    /// Submits a change and waits for its outcome, which comes in bounded time.
+    pub async fn resize(&self, job: JobId, resize: Resize) -> Outcome {
+        match self.call(Request::Resize(job, resize)).await {
+            Ok(Reply::Outcome(outcome)) => outcome,
+            Err(Unanswered { was_sent: false }) => Outcome::Refused(NoLeader.to_string()),
+            Err(_) => Outcome::Pending { epoch: None, reason: NoLeader.to_string() },
+            Ok(other) => Outcome::Pending { epoch: None, reason: unexpected(other).to_string() },
+        }
+    }
+
+    /// Returns once the job's end is logged. Watch it to learn when its processes are gone.
+    pub async fn cancel(&self, job: JobId) -> anyhow::Result<()> {
+        self.ask(Request::Cancel(job)).await.map(drop)
+    }
+
+    /// Sends a signal to every rank, once.
+    pub async fn signal(&self, job: JobId, signal: i32) -> anyhow::Result<()> {
+        self.ask(Request::Signal(job, signal)).await.map(drop)
+    }
+
+    async fn ask_for_job(&self, request: Request) -> anyhow::Result<Arc<Job>> {
+        match self.ask(request).await? {
+            Reply::Job(job) => Ok(job),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    async fn ask(&self, request: Request) -> anyhow::Result<Reply> {
+        match self.call(request).await {
+            Ok(Reply::Error(reason)) => bail!(reason),
+            Ok(reply) => Ok(reply),
+            Err(_) => bail!(NoLeader),
+        }
+    }
+
+    async fn call(&self, request: Request) -> Answer {
+        let (sender, answer) = oneshot::channel();
+        self.calls.send(Call::Request(request, sender)).ok();
+        answer.await.unwrap_or(Err(Unanswered { was_sent: true }))
+    }
+}
+
+fn unexpected(reply: Reply) -> anyhow::Error {
+    match reply {
+        Reply::Error(reason) => anyhow!(reason),
+        _ => anyhow!("the registrar's reply does not fit the request"),
+    }
+}
+
+/// Runs until the last handle and the last watcher are gone.
+async fn serve(mesh: Mesh, mut calls: mpsc::UnboundedReceiver<Call>) {
+    let mut clock = Clock::new(TICK);
+    let mut requester = Requester::new(clock.now());
+    let mut registrars = Links::new(&mesh, COMMAND_SERVICE);
+    let mut waiting = BTreeMap::new();
+    let mut watchers: BTreeMap<JobId, Vec<watch::Sender<Arc<Job>>>> = BTreeMap::new();
+    while !(calls.is_closed() && calls.is_empty() && watchers.is_empty()) {
+        tokio::select! {
+            (registrar, link) = registrars.next() => requester.handle(registrar, link, clock.now()),
+            Some(call) = calls.recv() => match call {
+                Call::Request(request, answer) => {
+                    let token = Token(rand::random());
+                    waiting.insert(token, answer);
+                    requester.request(token, request, clock.now());
+                }
+                Call::Watch(watcher) => {
+                    let job = watcher.borrow().id();
+                    watchers.entry(job).or_default().push(watcher);
+                    requester.watch(job);
+                }
+            },
+            now = clock.tick() => {
+                registrars.dial(mesh.cluster().registrar_ids());
+                requester.tick(now);
+                watchers.retain(|&job, each| {
+                    each.retain(|watcher| !watcher.is_closed());
+                    if each.is_empty() {
+                        requester.unwatch(job);
+                    }
+                    !each.is_empty()
+                });
+            }
+        }
+        let output = requester.poll();
+        registrars.post(output.posts);
+        for job in output.jobs {
+            let behind = watchers.get(&job.id()).into_iter().flatten();
+            for watcher in behind.filter(|watcher| watcher.borrow().version() < job.version()) {
+                watcher.send_replace(job.clone());
+            }
+        }
+        for (token, answer) in output.replies {
+            waiting.remove(&token).map(|sender| sender.send(answer));
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The follower that each agent runs.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::Context;
+use causeway_membership::timing::BEAT;
+use causeway_membership::{self as membership, Bookmark, Incarnation, Jobs, NodeInfo, Report};
+use causeway_mesh::Mesh;
+use causeway_wire::{JobId, NodeId, codec};
+use tokio::sync::{mpsc, watch};
+
+use crate::{Clock, FEED_SERVICE, Links};
+
+const BOOKMARK_FILE: &str = "bookmark";
+
+/// What a node has to offer.
+#[derive(Clone, Debug)]
+pub struct Capacity {
+    pub cores: u32,
+    pub memory_bytes: u64,
+    /// In the encoding of the crate that moves processes.
+    pub cpu_features: Vec<u8>,
+}
+
+/// A cheap handle on the task that keeps a node in the cluster. It ends with its last handle.
+#[derive(Clone)]
+pub struct Follower {
+    node: NodeId,
+    incarnation: Incarnation,
+    jobs: watch::Receiver<Option<Jobs>>,
+    reports: mpsc::UnboundedSender<(JobId, Report)>,
+}
+
+impl Follower {
+    /// Announces the node under the mesh's name. `state` is the agent's own directory.
+    pub fn start(mesh: &Mesh, capacity: Capacity, state: &Path) -> anyhow::Result<Self> {
+        let path = state.join(BOOKMARK_FILE);
+        let mut file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&path)
+            .with_context(|| format!("cannot open {}", path.display()))?;
+        // It is never synced, so only a power loss can damage it, and that ends the ranks too.
+        let (former, bookmark): (Incarnation, Bookmark) =
+            codec::read(&mut file).unwrap_or_default();
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let incarnation = Incarnation(wall.max(former.0.saturating_add(1)));
+        store(&file, incarnation, &bookmark)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        let Capacity { cores, memory_bytes, cpu_features } = capacity;
+        let (id, name) = (NodeId(mesh.id()), mesh.name().to_owned());
+        let info = NodeInfo { id, name, incarnation, cores, memory_bytes, cpu_features };
+        let (publisher, jobs) = watch::channel(None);
+        let (reports, queue) = mpsc::unbounded_channel();
+        let core = membership::Follower::new(info, bookmark);
+        tokio::spawn(follow(mesh.clone(), core, (file, incarnation), publisher, queue));
+        Ok(Self { node: id, incarnation, jobs, reports })
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    /// The jobs of which this node is a host. They never go back, not even across a restart.
+    ///
+    /// It holds nothing until a relay has answered: leave every process alone until then. After
+    /// that, kill and forget all processes of any job that it does not hold.
+    pub fn jobs(&self) -> watch::Receiver<Option<Jobs>> {
+        self.jobs.clone()
+    }
+
+    /// Says how a job stands here. Call it after every review: repeats go no further.
+    pub fn report(&self, job: JobId, report: Report) {
+        self.reports.send((job, report)).ok();
+    }
+}
+
+/// Overwrites in place, which needs no free block and cannot be torn by the death of the process.
+fn store(file: &File, incarnation: Incarnation, bookmark: &Bookmark) -> io::Result<()> {
+    file.write_all_at(&codec::frame(&(incarnation, bookmark)), 0)
+}
+
+async fn follow(
+    mesh: Mesh,
+    mut core: membership::Follower,
+    (file, incarnation): (File, Incarnation),
+    publisher: watch::Sender<Option<Jobs>>,
+    mut reports: mpsc::UnboundedReceiver<(JobId, Report)>,
+) {
+    let mut clock = Clock::new(BEAT);
+    let mut heralds = Links::new(&mesh, FEED_SERVICE);
+    loop {
+        tokio::select! {
+            (herald, link) = heralds.next() => match core.handle(herald, link) {
+                Ok(false) => {}
+                Ok(true) => {
+                    if let Err(error) = store(&file, incarnation, &core.bookmark()) {
+                        tracing::warn!("{} cannot write its {BOOKMARK_FILE}: {error}", mesh.name());
+                    }
+                    publisher.send_replace(core.jobs().cloned());
+                }
+                Err(rejection) => {
+                    let cluster = mesh.cluster();
+                    let name = cluster.host_name(herald).unwrap_or("a relay");
+                    tracing::warn!("{} does not follow {name}: {rejection}", mesh.name());
+                }
+            },
+            report = reports.recv() => match report {
+                Some((job, report)) => core.report(job, report),
+                None => return,
+            },
+            now = clock.tick() => {
+                let cluster = mesh.cluster();
+                heralds.dial(cluster.domain(mesh.id().domain()).iter().flat_map(|at| at.relay_ids()));
+                core.tick(now);
+            }
+        }
+        heralds.post(core.poll());
+    }
+}

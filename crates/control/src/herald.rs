@@ -1,0 +1,54 @@
+//! The herald that each relay runs.
+
+use std::collections::BTreeSet;
+
+use causeway_membership::Herald;
+use causeway_membership::timing::TICK;
+use causeway_mesh::Mesh;
+use causeway_wire::{HostId, NodeId, Role};
+
+use crate::{Clock, FEED_SERVICE, HERALD_SERVICE, Links};
+
+/// The most messages that are handled before any is answered.
+const BATCH_MAX: usize = 1024;
+
+/// Carries epoch traffic between the registrars and this relay's domain. It never returns.
+pub async fn run_herald(mesh: Mesh) {
+    let mut clock = Clock::new(TICK);
+    let mut herald = Herald::new(mesh.id().domain(), clock.now());
+    let admits =
+        |own: HostId, peer: HostId| peer.role() == Role::Agent && peer.domain() == own.domain();
+    let mut agents = Links::listen(&mesh, FEED_SERVICE, admits);
+    let mut registrars = Links::new(&mesh, HERALD_SERVICE);
+    let mut neighbours = BTreeSet::new();
+    let reach = mesh.reach();
+    loop {
+        tokio::select! {
+            first = agents.next() => {
+                let rest = std::iter::from_fn(|| agents.try_next()).take(BATCH_MAX);
+                for (agent, link) in std::iter::once(first).chain(rest) {
+                    herald.handle_agent(NodeId(agent), link, clock.now());
+                }
+            }
+            (registrar, link) = registrars.next() => {
+                if let Err(rejection) = herald.handle_registrar(registrar, link, clock.now()) {
+                    let cluster = mesh.cluster();
+                    let name = cluster.host_name(registrar).unwrap_or("a registrar");
+                    tracing::warn!("{} does not follow {name}: {rejection}", mesh.name());
+                }
+            }
+            now = clock.tick() => {
+                registrars.dial(mesh.cluster().registrar_ids());
+                herald.set_unreachable(reach.borrow().unreachable.clone());
+                // A stream outlives its socket, but a node whose socket closed should get no ranks.
+                let connected: BTreeSet<_> = mesh.neighbours().iter().map(|host| host.id).collect();
+                neighbours.difference(&connected).for_each(|&host| agents.fail(host));
+                neighbours = connected;
+                herald.tick(now);
+            }
+        }
+        let output = herald.poll();
+        agents.post(output.to_agents);
+        registrars.post(output.to_registrars);
+    }
+}

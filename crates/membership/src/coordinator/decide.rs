@@ -1,0 +1,205 @@
+//! The next event of a job's log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use causeway_wire::{AttemptId, Change, DomainId};
+
+use super::Coordinator;
+use super::ballot::Ballot;
+use super::domains::Cut;
+use crate::{Attempt, Cause, Ending, Event, Finding, Job, Life, Phase};
+
+/// What the leader times for one job.
+#[derive(Debug)]
+pub(super) struct Timers {
+    pub console_heard: Duration,
+    pub attempt: Option<AttemptTimers>,
+}
+
+#[derive(Debug)]
+pub(super) struct AttemptTimers {
+    id: AttemptId,
+    pub since: Duration,
+    /// When each domain said that its ranks stood still, and that they ran again. Both words take
+    /// the same path, so its delay cancels.
+    stalls: BTreeMap<DomainId, (Duration, Option<Duration>)>,
+}
+
+impl Timers {
+    pub fn new(now: Duration) -> Self {
+        Self { console_heard: now, attempt: None }
+    }
+
+    fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
+        self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id));
+        let Some(attempt) = attempt else { return };
+        let fresh = AttemptTimers { id: attempt.id, since: now, stalls: BTreeMap::new() };
+        let stalls = &mut self.attempt.get_or_insert(fresh).stalls;
+        for (domain, _) in ballot.findings().filter(|(_, finding)| **finding == Finding::Stalled) {
+            stalls.entry(domain).or_insert((now, None));
+        }
+        if attempt.is_decided() {
+            let behind: BTreeSet<_> = ballot.holdouts(|at| *at == Finding::Adopting).collect();
+            for (_, (_, end)) in stalls.iter_mut().filter(|(domain, _)| !behind.contains(domain)) {
+                end.get_or_insert(now);
+            }
+        }
+    }
+
+    fn stall(&self) -> Option<Duration> {
+        let stalls = self.attempt.as_ref()?.stalls.values();
+        stalls.filter_map(|&(start, end)| Some(end?.saturating_sub(start))).max()
+    }
+}
+
+impl Coordinator {
+    pub(super) fn decide(&mut self, job: &Job) -> Option<Event> {
+        let now = self.vigil.now();
+        let mut timers = self.timers.remove(&job.id())?;
+        let domains = job.domains();
+        let cut = self.domains.cut(&domains, &self.vigil);
+        let ballot = self.ballot(job, &domains);
+        timers.observe(job.attempt(), &ballot, now);
+        // A command reaches the leader through home's relays, so without them its silence says nothing.
+        if !self.domains.is_live(DomainId::HOME, now) {
+            timers.console_heard = now;
+        }
+        // A spawn's error ends most programs, so it waits a cut out, as a send does.
+        if let Some(attempt) = &mut timers.attempt
+            && cut.is_some()
+            && job.attempt().is_some_and(|attempt| attempt.spawn.is_some())
+        {
+            attempt.since = now;
+        }
+        let event = self.after_faults(job, &ballot, &timers).or_else(|| {
+            let step = job.attempt().and_then(|at| self.step(job, at, &ballot, &timers, cut));
+            step.or_else(|| next_of_life(job, &ballot)).or_else(|| self.next_spawn(job, &ballot))
+        });
+        self.timers.insert(job.id(), timers);
+        event
+    }
+
+    pub(super) fn ballot(&self, job: &Job, domains: &BTreeSet<DomainId>) -> Ballot<'_> {
+        let reports = |&domain| (domain, self.domains.reports(domain, job.id()).collect());
+        Ballot(domains.iter().map(reports).collect())
+    }
+
+    pub(super) fn describe_cut(&self, cut: Cut) -> String {
+        let name = |domain| self.settings.domain_name(domain);
+        match cut {
+            Cut::FromHome(domain) => {
+                format!("domain {} is cut off: no relay of it answers", name(domain))
+            }
+            Cut::Between(from, to) => format!("domain {} cannot reach {}", name(from), name(to)),
+        }
+    }
+
+    fn after_faults(&self, job: &Job, ballot: &Ballot, timers: &Timers) -> Option<Event> {
+        let lost: Vec<_> =
+            self.domains.lost(&self.vigil).filter(|at| job.hosts().contains(at)).collect();
+        let console_lost = self.vigil.watched(timers.console_heard) > self.settings.console_timeout;
+        deaths(job, ballot)
+            .or((!lost.is_empty()).then_some(Event::Lost(lost)))
+            .or((console_lost && !job.is_doomed()).then_some(Event::End(Ending::ConsoleLost)))
+    }
+
+    fn step(
+        &self,
+        job: &Job,
+        attempt: &Attempt,
+        ballot: &Ballot,
+        timers: &Timers,
+        cut: Option<Cut>,
+    ) -> Option<Event> {
+        if let Some(cut) = cut.filter(|_| !attempt.is_decided()) {
+            return attempt.spawn.is_none().then(|| Event::Abort(self.describe_cut(cut)));
+        }
+        let deadline = attempt.resize.deadline;
+        let is_late =
+            timers.attempt.as_ref().is_some_and(|at| self.vigil.watched(at.since) > deadline);
+        next_of_attempt(job, ballot, timers.stall()).or_else(|| {
+            (is_late && !attempt.is_decided()).then(|| {
+                let (seconds, waits) = (deadline.as_secs_f64(), self.waits(job).join("; "));
+                Event::Abort(format!("its deadline of {seconds:.1} s passed: {waits}"))
+            })
+        })
+    }
+}
+
+/// Logs the deaths that have been reported. A domain is believed about its own members only.
+pub(crate) fn deaths(job: &Job, ballot: &Ballot) -> Option<Event> {
+    let uses_mpi = ballot.findings().any(|(_, finding)| *finding == Finding::UsesMpi);
+    let reported = ballot.findings().filter_map(|(domain, finding)| {
+        let (member, cause) = match finding {
+            Finding::Death(member, cause) => (*member, cause.clone()),
+            Finding::SkippedInit(member) if uses_mpi => (*member, Cause::SkippedInit),
+            _ => return None,
+        };
+        (job.seat(member)?.node.domain() == domain).then_some((member, cause))
+    });
+    let mut deaths: BTreeMap<_, _> = reported.collect();
+    deaths.retain(|&member, _| job.deaths().iter().all(|death| death.member != member));
+    (!deaths.is_empty() && !job.is_doomed()).then(|| Event::Died(deaths.into_iter().collect()))
+}
+
+/// Whether a finding keeps the attempt from its next phase.
+pub(super) fn blocks(attempt: &Attempt, finding: &Finding) -> bool {
+    match (attempt.phase, finding) {
+        (Phase::Adopting(epoch), Finding::Departing(left)) => epoch == *left,
+        (Phase::Adopting(_), _) => matches!(finding, Finding::Adopting | Finding::Residue),
+        _ => *finding == Finding::Unready,
+    }
+}
+
+/// The step that the votes call for.
+pub(crate) fn next_of_attempt(
+    job: &Job,
+    ballot: &Ballot,
+    stall: Option<Duration>,
+) -> Option<Event> {
+    let attempt = job.attempt()?;
+    let mut sites = BTreeSet::new();
+    for (_, finding) in ballot.findings().filter(|_| !attempt.is_decided()) {
+        match finding {
+            Finding::Refusal(reason) => return Some(Event::Abort(reason.clone())),
+            Finding::Site(site) => drop(sites.insert(*site)),
+            _ => {}
+        }
+    }
+    if !ballot.is_clear(|finding| blocks(attempt, finding)) {
+        return None;
+    }
+    let is_empty = matches!(&attempt.resize.change, Change::Move(moves) if moves.is_empty());
+    Some(match attempt.phase {
+        Phase::Staging if attempt.spawn.is_some() || is_empty => Event::Commit,
+        Phase::Staging if sites.len() > 1 => {
+            Event::Abort("the new ranks wait in different calls of MPI_Barrier".into())
+        }
+        Phase::Staging => Event::Prepare(sites.pop_first()),
+        Phase::Preparing(_) => Event::Commit,
+        Phase::Adopting(epoch) if epoch > job.drained => return None,
+        Phase::Adopting(_) if is_empty => Event::Settle { stall: Some(Duration::ZERO) },
+        Phase::Adopting(_) => Event::Settle { stall },
+    })
+}
+
+/// What follows when leavers and whole worlds are finished.
+pub(crate) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
+    let is_clear = |blocker: Finding| ballot.is_clear(|finding| *finding == blocker);
+    if job.life() != Life::Running {
+        return is_clear(Finding::Occupied).then_some(Event::Close);
+    } else if job.drained < job.epoch() {
+        return is_clear(Finding::Draining).then_some(Event::Drained);
+    } else if ballot.is_clear(|finding| matches!(finding, Finding::Active(_))) {
+        return Some(Event::End(Ending::Finished));
+    } else if job.attempt().is_some() || job.greetings.is_empty() {
+        return None;
+    }
+    let epochs: BTreeSet<_> = job.leavers().map(|leaver| leaver.epoch).collect();
+    let departed = epochs.into_iter().find(|&epoch| is_clear(Finding::Departing(epoch)));
+    let worlds: BTreeSet<_> = job.map().seats().iter().map(|seat| seat.world).collect();
+    let finished =
+        worlds.iter().find(|&&world| worlds.len() > 1 && is_clear(Finding::Active(world)));
+    departed.map(Event::Departed).or(finished.map(|&world| Event::Retire(world)))
+}

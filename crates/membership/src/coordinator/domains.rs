@@ -1,0 +1,183 @@
+//! What the relays have told the leader, and what follows for their domains and nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use causeway_wire::{DomainId, HostId, JobId, NodeId};
+
+use crate::job::span;
+use crate::messages::FromHerald;
+use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, TICK, Vigil};
+use crate::{NodeInfo, Report};
+
+/// The most nodes in one domain.
+const NODES_MAX: usize = 1 << 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Domains {
+    heralds: BTreeMap<HostId, HeraldView>,
+    /// The newest ping that each domain has answered. It outlives the link that it came by.
+    answered: BTreeMap<DomainId, Duration>,
+    /// Since when every live relay of its domain has called each node silent.
+    silent_since: BTreeMap<NodeId, Duration>,
+}
+
+#[derive(Debug, Default)]
+struct HeraldView {
+    /// When the newest ping that it has answered was sent.
+    answered: Option<Duration>,
+    last_ping: Option<Duration>,
+    pings_open: u32,
+    unreachable: BTreeSet<DomainId>,
+    nodes: BTreeMap<NodeId, NodeInfo>,
+    silent: BTreeSet<NodeId>,
+    /// Only reports on each job's current version.
+    reports: BTreeMap<JobId, Report>,
+}
+
+/// Why a set of domains cannot agree on anything now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cut {
+    FromHome(DomainId),
+    Between(DomainId, DomainId),
+}
+
+impl Domains {
+    pub fn connect(&mut self, herald: HostId) {
+        self.heralds.insert(herald, HeraldView::default());
+    }
+
+    pub fn disconnect(&mut self, herald: HostId) {
+        self.heralds.remove(&herald);
+    }
+
+    pub fn heralds(&self) -> impl Iterator<Item = HostId> {
+        self.heralds.keys().copied()
+    }
+
+    /// A relay speaks for its own domain only.
+    pub fn handle(&mut self, herald: HostId, message: FromHerald, now: Duration) {
+        let Some(view) = self.heralds.get_mut(&herald) else { return };
+        let own = span(herald.domain());
+        match message {
+            FromHerald::Nodes { up, down } => {
+                down.iter().for_each(|node| drop(view.nodes.remove(node)));
+                let room = NODES_MAX.saturating_sub(view.nodes.len());
+                let up = up.into_iter().filter(|node| own.contains(&node.id)).take(room);
+                view.nodes.extend(up.map(|node| (node.id, node)));
+            }
+            FromHerald::Silent(nodes) => view.silent = nodes.range(own).copied().collect(),
+            FromHerald::Pong { stamp, unreachable } => {
+                let stamp = stamp.min(now);
+                (view.answered, view.unreachable) = (Some(stamp), unreachable);
+                view.pings_open = view.pings_open.saturating_sub(1);
+                let newest = self.answered.entry(herald.domain()).or_default();
+                *newest = stamp.max(*newest);
+            }
+            FromHerald::Hello | FromHerald::Report(..) => {}
+        }
+    }
+
+    /// The relays to ping now. Pings do not pile up behind a cut.
+    pub fn take_due_pings(&mut self, now: Duration) -> Vec<HostId> {
+        let open_max = DOMAIN_SILENCE.div_duration_f32(TICK) as u32;
+        let due = self.heralds.iter_mut().filter(|(_, view)| {
+            view.pings_open < open_max && view.last_ping.is_none_or(|last| now >= last + TICK / 2)
+        });
+        due.map(|(&herald, view)| {
+            (view.last_ping, view.pings_open) = (Some(now), view.pings_open + 1);
+            herald
+        })
+        .collect()
+    }
+
+    pub fn set_report(&mut self, herald: HostId, job: JobId, report: Report) {
+        self.heralds.entry(herald).and_modify(|view| drop(view.reports.insert(job, report)));
+    }
+
+    pub fn clear_reports(&mut self, job: JobId) {
+        self.heralds.values_mut().for_each(|view| drop(view.reports.remove(&job)));
+    }
+
+    /// What each relay of a domain says of a job's current version.
+    pub fn reports(&self, domain: DomainId, job: JobId) -> impl Iterator<Item = &Report> {
+        self.of(domain).filter_map(move |(_, view)| view.reports.get(&job))
+    }
+
+    pub fn tick(&mut self, vigil: &Vigil) {
+        let now = vigil.now();
+        let suspects = self.heralds.values().flat_map(|view| &view.silent).filter(|node| {
+            let mut witnesses = self.live(node.domain(), now).peekable();
+            witnesses.peek().is_some() && witnesses.all(|(_, view)| view.silent.contains(node))
+        });
+        let since = |node| self.silent_since.get(node).copied().unwrap_or(now);
+        self.silent_since = suspects.map(|node| (*node, since(node))).collect();
+    }
+
+    /// The nodes that no live relay has heard for the node time-out. A relay must have answered
+    /// after they all agreed, so nobody is evicted on the last word of a domain that is cut off.
+    pub fn lost(&self, vigil: &Vigil) -> impl Iterator<Item = NodeId> {
+        let confirmed = |node: &NodeId, since: Duration| {
+            let answered = self.answered.get(&node.domain());
+            vigil.watched(since) >= LOSS_GRACE
+                && answered.is_some_and(|&at| at >= since + LOSS_GRACE)
+        };
+        self.silent_since
+            .iter()
+            .filter(move |&(node, &at)| confirmed(node, at))
+            .map(|(&node, _)| node)
+    }
+
+    pub fn live_heralds(&self, domain: DomainId, now: Duration) -> impl Iterator<Item = HostId> {
+        self.live(domain, now).map(|(herald, _)| herald)
+    }
+
+    pub fn is_live(&self, domain: DomainId, now: Duration) -> bool {
+        self.live(domain, now).next().is_some()
+    }
+
+    /// A domain is neither live nor cut off while a new leader has not had time to hear it.
+    pub fn is_cut_off(&self, domain: DomainId, vigil: &Vigil) -> bool {
+        vigil.watched(self.answered.get(&domain).copied().unwrap_or_default()) > DOMAIN_SILENCE
+    }
+
+    pub fn cut(&self, domains: &BTreeSet<DomainId>, vigil: &Vigil) -> Option<Cut> {
+        if let Some(&domain) = domains.iter().find(|&&domain| self.is_cut_off(domain, vigil)) {
+            return Some(Cut::FromHome(domain));
+        }
+        let clouds = domains.iter().copied().filter(|&domain| domain != DomainId::HOME);
+        let pairs = clouds.clone().flat_map(|from| clouds.clone().map(move |to| (from, to)));
+        let mut cuts = pairs.filter(|&(from, to)| {
+            let mut relays = self.live(from, vigil.now()).peekable();
+            relays.peek().is_some() && relays.all(|(_, view)| view.unreachable.contains(&to))
+        });
+        cuts.next().map(|(from, to)| Cut::Between(from, to))
+    }
+
+    /// A node that can take ranks, in its newest life.
+    pub fn node(&self, node: NodeId, now: Duration) -> Option<&NodeInfo> {
+        let listings = self.live(node.domain(), now).filter_map(|(_, view)| view.nodes.get(&node));
+        listings.max_by_key(|info| info.incarnation)
+    }
+
+    /// A domain's nodes that can take ranks, with `east-2` before `east-10`.
+    pub fn nodes(&self, domain: DomainId, now: Duration) -> Vec<&NodeInfo> {
+        let ids: BTreeSet<_> = self.live(domain, now).flat_map(|(_, at)| at.nodes.keys()).collect();
+        let mut nodes: Vec<_> = ids.into_iter().filter_map(|&id| self.node(id, now)).collect();
+        nodes.sort_by_key(|node| {
+            let stem = node.name.trim_end_matches(|last: char| last.is_ascii_digit());
+            (stem, node.name.len(), &node.name)
+        });
+        nodes
+    }
+
+    fn of(&self, domain: DomainId) -> impl Iterator<Item = (HostId, &HeraldView)> {
+        let span = span(domain);
+        self.heralds.range(span.start().0..=span.end().0).map(|(&herald, view)| (herald, view))
+    }
+
+    fn live(&self, domain: DomainId, now: Duration) -> impl Iterator<Item = (HostId, &HeraldView)> {
+        let is_fresh = move |stamp| now.saturating_sub(stamp) <= DOMAIN_SILENCE;
+        self.of(domain).filter(move |(_, view)| view.answered.is_some_and(is_fresh))
+    }
+}

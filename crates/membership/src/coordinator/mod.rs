@@ -1,0 +1,250 @@
+//! The leading registrar's part: turn reports, requests and time into the log's next records.
+//!
+//! A coordinator lives for one term. All that it knows beyond the log is restated to the next one.
+
+mod ballot;
+mod decide;
+mod domains;
+mod requests;
+mod spawn;
+mod views;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{DomainId, HostId, JobId};
+
+use self::decide::Timers;
+use self::domains::Domains;
+use self::requests::Held;
+use crate::messages::{FromCommand, FromHerald, Link, ToCommand, ToHerald};
+use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, Vigil};
+use crate::{Event, Item, Job, Record, Registry};
+
+/// The most jobs that a cluster holds at once, ended ones apart.
+pub(crate) const JOBS_MAX: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    pub domain_names: BTreeMap<DomainId, String>,
+    pub node_timeout: Duration,
+    pub console_timeout: Duration,
+}
+
+impl Settings {
+    pub fn new(domain_names: BTreeMap<DomainId, String>) -> Self {
+        Self { domain_names, node_timeout: NODE_TIMEOUT, console_timeout: CONSOLE_TIMEOUT }
+    }
+
+    fn domain_name(&self, domain: DomainId) -> String {
+        self.domain_names.get(&domain).cloned().unwrap_or_else(|| domain.to_string())
+    }
+}
+
+/// What a coordinator asks of its registrar.
+#[derive(Clone, Debug)]
+pub enum Order {
+    /// Append this to the log. It must come back through [`Coordinator::commit`], or the term must end.
+    Propose(Record),
+    ToHerald(HostId, ToHerald),
+    ToCommand(HostId, ToCommand),
+}
+
+#[derive(Debug)]
+pub struct Coordinator {
+    own: HostId,
+    term: u64,
+    settings: Settings,
+    registry: Registry,
+    vigil: Vigil,
+    domains: Domains,
+    registrars: Vec<(HostId, bool)>,
+    /// Each connected command, and the jobs that it watches.
+    commands: BTreeMap<HostId, BTreeSet<JobId>>,
+    held: Vec<Held>,
+    timers: BTreeMap<JobId, Timers>,
+    /// Jobs with a record on its way into the log. One at a time, so each is decided on the last.
+    appending: BTreeSet<JobId>,
+    is_creating: bool,
+    /// Jobs whose next event may have become due.
+    stale: BTreeSet<JobId>,
+    orders: Vec<Order>,
+}
+
+impl Coordinator {
+    /// `registry` must be founded, and hold every record of earlier terms.
+    pub fn new(
+        own: HostId,
+        term: u64,
+        settings: Settings,
+        registry: Registry,
+        now: Duration,
+    ) -> Self {
+        Self {
+            own,
+            term,
+            settings,
+            timers: registry.live().keys().map(|&id| (id, Timers::new(now))).collect(),
+            registry,
+            vigil: Vigil::new(now),
+            domains: Domains::default(),
+            registrars: Vec::new(),
+            commands: BTreeMap::new(),
+            held: Vec::new(),
+            appending: BTreeSet::new(),
+            is_creating: false,
+            stale: BTreeSet::new(),
+            orders: Vec::new(),
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn set_domain_names(&mut self, names: BTreeMap<DomainId, String>) {
+        self.settings.domain_names = names;
+    }
+
+    /// Sets what an overview says of the registrars.
+    pub fn set_registrars(&mut self, registrars: Vec<(HostId, bool)>) {
+        self.registrars = registrars;
+    }
+
+    pub fn handle_herald(&mut self, herald: HostId, link: Link<FromHerald>, now: Duration) {
+        self.vigil.observe(now);
+        match link {
+            Link::Up => {
+                let concerned = |job: &&Arc<Job>| job.domains().contains(&herald.domain());
+                let lead = ToHerald::Lead {
+                    term: self.term,
+                    node_timeout: self.settings.node_timeout,
+                    position: self.registry.position(),
+                    jobs: self.registry.live().values().filter(concerned).cloned().collect(),
+                };
+                self.orders.push(Order::ToHerald(herald, lead));
+                self.domains.connect(herald);
+                self.ping();
+            }
+            Link::Down => self.domains.disconnect(herald),
+            Link::Message(FromHerald::Report(job, report)) => {
+                if self.registry.live().get(&job).is_some_and(|at| at.version() == report.version) {
+                    self.domains.set_report(herald, job, report);
+                    self.stale.insert(job);
+                }
+            }
+            Link::Message(message) => self.domains.handle(herald, message, now),
+        }
+    }
+
+    pub fn handle_command(&mut self, command: HostId, link: Link<FromCommand>, now: Duration) {
+        self.vigil.observe(now);
+        let message = match link {
+            Link::Message(message) => message,
+            Link::Up | Link::Down => {
+                self.held.retain(|held| held.command != command);
+                self.commands.remove(&command);
+                if matches!(link, Link::Up) {
+                    self.commands.insert(command, BTreeSet::new());
+                    self.orders
+                        .push(Order::ToCommand(command, ToCommand::Lead { term: self.term }));
+                }
+                return;
+            }
+        };
+        let Some(watched) = self.commands.get_mut(&command) else { return };
+        match message {
+            FromCommand::Beat => {
+                let own = self.registry.live().values().filter(|job| job.spec().console == command);
+                for job in own {
+                    self.timers.entry(job.id()).and_modify(|timers| timers.console_heard = now);
+                }
+                self.orders.push(Order::ToCommand(command, ToCommand::Beat));
+            }
+            FromCommand::Request { token, repeated, request } => {
+                self.hold(Held { command, token, repeated, request, since: now });
+            }
+            FromCommand::Watch(id) => {
+                if let Some(job) = self.registry.job(id) {
+                    watched.insert(id);
+                    let whole = ToCommand::Watched(Item::Whole(job.clone()));
+                    self.orders.push(Order::ToCommand(command, whole));
+                }
+            }
+            FromCommand::Unwatch(id) => drop(watched.remove(&id)),
+        }
+    }
+
+    /// Takes each committed record, in order, and tells those whom it concerns.
+    pub fn commit(&mut self, record: &Record, now: Duration) {
+        self.vigil.observe(now);
+        let mut before = BTreeSet::new();
+        match record {
+            Record::Append { job, .. } => {
+                self.appending.remove(job);
+                before = self.registry.job(*job).map(|job| job.domains()).unwrap_or_default();
+            }
+            Record::Create { .. } => self.is_creating = false,
+            Record::Found { .. } => {}
+        }
+        let Some(job) = self.registry.apply(record) else { return };
+        let item = match record.clone() {
+            Record::Append { job, version, event } => Item::Event { job, version, event },
+            _ => Item::Whole(job.clone()),
+        };
+        let after = job.domains();
+        for herald in self.domains.heralds() {
+            let concerned = Some(&job).filter(|_| after.contains(&herald.domain()));
+            if let Some(item) = item.narrow(before.contains(&herald.domain()), concerned) {
+                let next = ToHerald::Next(self.registry.position(), item);
+                self.orders.push(Order::ToHerald(herald, next));
+            }
+        }
+        for (&command, _) in self.commands.iter().filter(|(_, jobs)| jobs.contains(&job.id())) {
+            self.orders.push(Order::ToCommand(command, ToCommand::Watched(item.clone())));
+        }
+        self.domains.clear_reports(job.id());
+        self.stale.insert(job.id());
+        if job.is_closed() {
+            self.timers.remove(&job.id());
+        } else {
+            self.timers.entry(job.id()).or_insert(Timers::new(now));
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.vigil.observe(now);
+        self.domains.tick(&self.vigil);
+        self.ping();
+        self.stale.extend(self.registry.live().keys());
+    }
+
+    /// Decides what has become due, and returns all that there is to do.
+    pub fn poll(&mut self) -> Vec<Order> {
+        for id in std::mem::take(&mut self.stale) {
+            if let Some(job) = self.registry.live().get(&id).cloned()
+                && !self.appending.contains(&id)
+                && let Some(event) = self.decide(&job)
+            {
+                self.append(&job, event);
+            }
+        }
+        self.serve();
+        std::mem::take(&mut self.orders)
+    }
+
+    /// Does nothing while another record is on its way: the caller is asked again after that one.
+    fn append(&mut self, job: &Job, event: Event) {
+        if self.appending.insert(job.id()) {
+            let (job, version, event) = (job.id(), job.version(), Arc::new(event));
+            self.orders.push(Order::Propose(Record::Append { job, version, event }));
+        }
+    }
+
+    fn ping(&mut self) {
+        let (stamp, position) = (self.vigil.now(), self.registry.position());
+        let due = self.domains.take_due_pings(stamp).into_iter();
+        self.orders.extend(due.map(|to| Order::ToHerald(to, ToHerald::Ping { stamp, position })));
+    }
+}

@@ -1,0 +1,271 @@
+//! Commands' requests. Each is held, and looked at again after every input, until the log or the
+//! clock answers it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{Change, DomainId, HostId, JobId, JobSpec, MemberId, NodeId, Seat, codec};
+
+use super::{Coordinator, JOBS_MAX, Order};
+use crate::messages::{Reply, Request, ToCommand};
+use crate::timing::{ADOPTION_GRACE, REQUEST_HOLD};
+use crate::{
+    Ending, Event, Job, Misfit, NodeEntry, Outcome, Phase, Record, Resize, Token, Verdict,
+};
+
+const HELD_MAX: usize = 4096;
+const NAME_BYTES_MAX: usize = 128;
+const SPEC_BYTES_MAX: usize = 4 << 20;
+const SIGNALS_MAX: usize = 10_000;
+
+#[derive(Debug)]
+pub(super) struct Held {
+    pub command: HostId,
+    pub token: Token,
+    pub repeated: bool,
+    pub request: Request,
+    pub since: Duration,
+}
+
+/// Why a request cannot go into the log now.
+enum Obstacle {
+    /// The leader will soon know more.
+    Unsure,
+    /// It may pass, so it is waited on for [`REQUEST_HOLD`].
+    Passing(String),
+    Lasting(String),
+}
+
+impl Coordinator {
+    pub(super) fn hold(&mut self, held: Held) {
+        if self.held.len() < HELD_MAX {
+            return self.held.push(held);
+        }
+        let reply =
+            Reply::Error(format!("the registrar holds {HELD_MAX} requests; try again later"));
+        self.orders.push(Order::ToCommand(held.command, ToCommand::Reply(held.token, reply)));
+    }
+
+    pub(super) fn serve(&mut self) {
+        for held in std::mem::take(&mut self.held) {
+            match self.answer(&held) {
+                Some(reply) => {
+                    let reply = ToCommand::Reply(held.token, reply);
+                    self.orders.push(Order::ToCommand(held.command, reply));
+                }
+                None => self.held.push(held),
+            }
+        }
+    }
+
+    fn answer(&mut self, held: &Held) -> Option<Reply> {
+        match &held.request {
+            Request::Overview => self.knows_all_domains().then(|| Reply::Overview(self.overview())),
+            Request::Domains { wanted } => {
+                let is_live = |&domain| self.domains.is_live(domain, self.vigil.now());
+                let is_ready = wanted.iter().all(is_live) || self.is_overdue(held);
+                (is_ready && self.knows_all_domains()).then(|| Reply::Domains(self.domain_views()))
+            }
+            Request::Find(name) => Some(match self.registry.find(name) {
+                Some(job) => Reply::Job(job.clone()),
+                None => {
+                    Reply::Error(format!("no job is named {name:?}; `causeway status` lists them"))
+                }
+            }),
+            Request::Create { spec, seats } => self.create(held, spec, seats),
+            Request::Resize(id, resize) => {
+                self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
+            }
+            Request::Cancel(id) => self.with_job(*id, |this, job| {
+                this.log_unless(job.is_doomed(), job, Event::End(Ending::Cancelled))
+            }),
+            Request::Signal(id, signal) => self.with_job(*id, |this, job| {
+                let is_logged = job.signals.contains(&(held.token, *signal));
+                if !is_logged && job.signals.len() >= SIGNALS_MAX {
+                    return Some(Reply::Error(format!(
+                        "a job takes at most {SIGNALS_MAX} signals"
+                    )));
+                }
+                this.log_unless(
+                    is_logged || job.is_doomed(),
+                    job,
+                    Event::Signal(held.token, *signal),
+                )
+            }),
+        }
+    }
+
+    fn with_job(
+        &mut self,
+        id: JobId,
+        answer: impl FnOnce(&mut Self, &Job) -> Option<Reply>,
+    ) -> Option<Reply> {
+        match self.registry.job(id).cloned() {
+            Some(job) => answer(self, &job),
+            None => Some(Reply::Error(format!("the registrars know no job {id}"))),
+        }
+    }
+
+    fn log_unless(&mut self, is_done: bool, job: &Job, event: Event) -> Option<Reply> {
+        if !is_done {
+            self.append(job, event);
+        }
+        is_done.then_some(Reply::Logged)
+    }
+
+    fn knows_all_domains(&self) -> bool {
+        self.settings.domain_names.keys().all(|&domain| {
+            self.domains.is_live(domain, self.vigil.now())
+                || self.domains.is_cut_off(domain, &self.vigil)
+        })
+    }
+
+    fn is_overdue(&self, held: &Held) -> bool {
+        self.vigil.watched(held.since) > REQUEST_HOLD
+    }
+
+    /// The reason to refuse, once it is time to.
+    fn give_up(&self, held: &Held, obstacle: Obstacle) -> Option<String> {
+        match obstacle {
+            Obstacle::Unsure => None,
+            Obstacle::Passing(reason) => self.is_overdue(held).then_some(reason),
+            Obstacle::Lasting(reason) => Some(reason),
+        }
+    }
+
+    fn create(&mut self, held: &Held, spec: &JobSpec, seats: &[Seat]) -> Option<Reply> {
+        if let Some(job) = self.registry.created_by(held.token) {
+            return Some(Reply::Job(job.clone()));
+        } else if self.is_creating {
+            return None;
+        }
+        match self.creation(held.token, spec, seats) {
+            Ok(record) => {
+                self.is_creating = true;
+                self.orders.push(Order::Propose(record));
+                None
+            }
+            Err(obstacle) => self.give_up(held, obstacle).map(Reply::Error),
+        }
+    }
+
+    fn creation(&self, token: Token, spec: &JobSpec, seats: &[Seat]) -> Result<Record, Obstacle> {
+        let name = &spec.name;
+        let problem = if !(1..=NAME_BYTES_MAX).contains(&name.len())
+            || name.contains(char::is_control)
+        {
+            Some(format!("a job's name has 1 to {NAME_BYTES_MAX} bytes and no control character"))
+        } else if self.registry.running(name).is_some() {
+            Some(format!("a job named {name:?} is running; cancel it, or give another --name"))
+        } else if self.registry.live().len() >= JOBS_MAX {
+            Some(format!("the cluster holds its limit of {JOBS_MAX} jobs"))
+        } else if codec::encode(spec).len() > SPEC_BYTES_MAX {
+            Some(format!("a job's command line has at most {SPEC_BYTES_MAX} bytes"))
+        } else {
+            None
+        };
+        problem.map_or(Ok(()), |problem| Err(Obstacle::Lasting(problem)))?;
+        let nodes =
+            self.enlist(BTreeSet::new(), seats.iter().map(|seat| seat.node).collect(), None)?;
+        Job::new(JobId::default(), token, spec.clone(), seats.to_vec(), &nodes)
+            .map_err(|misfit| Obstacle::Lasting(misfit.to_string()))?;
+        Ok(Record::Create { token, spec: spec.clone(), seats: seats.to_vec(), nodes })
+    }
+
+    /// Describes `nodes` for the log, if they all answer, and so do their domains and `domains`.
+    fn enlist(
+        &self,
+        mut domains: BTreeSet<DomainId>,
+        nodes: BTreeSet<NodeId>,
+        job: Option<&Job>,
+    ) -> Result<Vec<NodeEntry>, Obstacle> {
+        domains.extend(nodes.iter().map(|node| node.domain()));
+        if let Some(cut) = self.domains.cut(&domains, &self.vigil) {
+            return Err(Obstacle::Passing(self.describe_cut(cut)));
+        } else if !domains.iter().all(|&domain| self.domains.is_live(domain, self.vigil.now())) {
+            return Err(Obstacle::Unsure);
+        }
+        let entry = |node: NodeId| {
+            self.domains.node(node, self.vigil.now()).map(NodeEntry::from).ok_or_else(|| {
+                let name =
+                    job.and_then(|job| job.names.get(&node)).map_or("a node", String::as_str);
+                let domain = self.settings.domain_name(node.domain());
+                Obstacle::Passing(format!("{name} in domain {domain} does not answer"))
+            })
+        };
+        nodes.into_iter().map(entry).collect()
+    }
+
+    fn resize(&mut self, held: &Held, job: &Job, resize: &Resize) -> Option<Outcome> {
+        if job.knows(held.token) {
+            return self.outcome(held, job);
+        } else if self.appending.contains(&job.id()) {
+            return None;
+        }
+        let event = match self.beginning(held.token, job, resize) {
+            Ok(event) => event,
+            Err(obstacle) => {
+                let reason = self.give_up(held, obstacle)?;
+                if !held.repeated || job.is_closed() {
+                    return Some(Outcome::Refused(reason));
+                }
+                Event::Refuse(held.token, reason)
+            }
+        };
+        self.append(job, event);
+        None
+    }
+
+    fn beginning(&self, token: Token, job: &Job, resize: &Resize) -> Result<Event, Obstacle> {
+        let mut resize = resize.clone();
+        let mut nodes: BTreeSet<_> = resize.offer.iter().copied().collect();
+        match &mut resize.change {
+            Change::Join(seats) => {
+                for (seat, number) in seats.iter_mut().zip(job.next_member().0..) {
+                    seat.member = MemberId(number);
+                    nodes.insert(seat.node);
+                }
+            }
+            Change::Move(moves) => {
+                let source = |member| job.map().seat(member).map(|seat| seat.node);
+                moves.retain(|&(member, target)| source(member) != Some(target));
+                nodes.extend(
+                    moves.iter().flat_map(|&(member, to)| source(member).into_iter().chain([to])),
+                );
+            }
+            Change::Leave(_) | Change::Failure(_) => {}
+        }
+        job.check(&resize, None).map_err(|misfit| match misfit {
+            Misfit::Busy if resize.base == job.epoch() => Obstacle::Passing(misfit.to_string()),
+            _ => Obstacle::Lasting(misfit.to_string()),
+        })?;
+        let nodes = self.enlist(job.domains(), nodes, Some(job))?;
+        Ok(Event::Begin { token, resize: Arc::new(resize), spawn: None, nodes })
+    }
+
+    /// The outcome of a request that is in the log, once there is one to give.
+    fn outcome(&self, held: &Held, job: &Job) -> Option<Outcome> {
+        if let Some(verdict) = job.verdict(held.token) {
+            return Some(match verdict.clone() {
+                Verdict::Done { epoch, stall } => Outcome::Done { epoch, stall },
+                Verdict::Refused(reason) => Outcome::Refused(reason),
+                Verdict::Overtaken(epoch) => {
+                    let failure = job.failure().unwrap_or_default();
+                    Outcome::JobEnded(format!(
+                        "epoch {epoch} was decided, but the job ended: {failure}"
+                    ))
+                }
+            });
+        }
+        let attempt = job.attempt()?;
+        let Phase::Adopting(epoch) = attempt.phase else { return None };
+        let patience = attempt.resize.deadline.saturating_add(ADOPTION_GRACE);
+        let reason = match self.domains.cut(&job.domains(), &self.vigil) {
+            Some(cut) => self.describe_cut(cut),
+            None if self.vigil.watched(held.since) > patience => self.waits(job).join("; "),
+            None => return None,
+        };
+        Some(Outcome::Pending { epoch: Some(epoch), reason })
+    }
+}

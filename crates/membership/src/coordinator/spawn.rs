@@ -1,0 +1,93 @@
+//! Turns a rank's spawn request into a join of a new world.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use causeway_wire::local::SpawnRequest;
+use causeway_wire::{Change, DomainId, MemberId, NodeId, ProgramId, Seat, codec};
+
+use super::Coordinator;
+use super::ballot::Ballot;
+use crate::timing::SPAWN_DEADLINE;
+use crate::{Event, Finding, Job, Life, MEMBERS_MAX, Misfit, NodeEntry, Resize, Spawn, Token};
+
+impl Coordinator {
+    /// Requests wait their turn in the reports, also through a cut.
+    pub(super) fn next_spawn(&self, job: &Job, ballot: &Ballot) -> Option<Event> {
+        let (parent, home, request) = ballot.findings().find_map(|(domain, finding)| {
+            let Finding::Spawn(parent, bytes) = finding else { return None };
+            let request: SpawnRequest = codec::decode(bytes).ok()?;
+            let is_own = job.map().seat(*parent)?.node.domain() == domain;
+            (is_own && job.spawned(*parent, request.serial).is_none())
+                .then_some((*parent, domain, request))
+        })?;
+        if job.attempt().is_some() || job.life() != Life::Running {
+            return None;
+        }
+        let serial = request.serial;
+        self.begin_spawn(job, parent, home, request)
+            .unwrap_or_else(|reason| Some(Event::RefuseSpawn { parent, serial, reason }))
+    }
+
+    fn begin_spawn(
+        &self,
+        job: &Job,
+        parent: MemberId,
+        home: DomainId,
+        request: SpawnRequest,
+    ) -> Result<Option<Event>, String> {
+        let count: usize = request.parts.iter().map(|part| part.count as usize).sum();
+        if !(1..=MEMBERS_MAX).contains(&count) {
+            return Err(Misfit::Size.to_string());
+        }
+        let mut loads: BTreeMap<NodeId, u64> = BTreeMap::new();
+        for seat in self.registry.live().values().flat_map(|job| job.map().seats()) {
+            *loads.entry(seat.node).or_default() += 1;
+        }
+        let (mut seats, mut nodes) = (Vec::new(), BTreeMap::new());
+        for (part, program) in request.parts.iter().zip(job.program_count() as u32..) {
+            let domain = part.domain.as_deref().map_or(Ok(home), |name| self.domain_named(name))?;
+            let candidates = self.domains.nodes(domain, self.vigil.now());
+            if !self.domains.is_live(domain, self.vigil.now()) {
+                let cut = self.domains.cut(&[domain].into(), &self.vigil);
+                let hopeless = cut.filter(|_| !job.domains().contains(&domain));
+                return hopeless.map_or(Ok(None), |cut| Err(self.describe_cut(cut)));
+            }
+            for _ in 0..part.count {
+                let load = |id| loads.get(&id).copied().unwrap_or(0);
+                let idlest = candidates
+                    .iter()
+                    .min_by_key(|at| load(at.id) * 1024 / u64::from(at.cores.max(1)));
+                let name = || self.settings.domain_name(domain);
+                let node = idlest.ok_or_else(|| format!("domain {} has no node", name()))?;
+                *loads.entry(node.id).or_default() += 1;
+                nodes.entry(node.id).or_insert_with(|| NodeEntry::from(*node));
+                let member = MemberId(job.next_member().0 + seats.len() as u32);
+                let (world, program) = (job.next_world(), ProgramId(program));
+                seats.push(Seat { member, node: node.id, world, program });
+            }
+        }
+        let programs = request.parts.into_iter().map(|part| part.program).collect();
+        let spawn = Spawn { parent, serial: request.serial, programs, greeting: request.greeting };
+        let resize = Resize {
+            base: job.epoch(),
+            change: Change::Join(seats),
+            offer: Vec::new(),
+            release: Vec::new(),
+            deadline: SPAWN_DEADLINE,
+        };
+        job.check(&resize, Some(&spawn)).map_err(|misfit| misfit.to_string())?;
+        Ok(Some(Event::Begin {
+            token: Token::default(),
+            resize: Arc::new(resize),
+            spawn: Some(Arc::new(spawn)),
+            nodes: nodes.into_values().collect(),
+        }))
+    }
+
+    fn domain_named(&self, name: &str) -> Result<DomainId, String> {
+        let mut domains = self.settings.domain_names.iter();
+        let domain = domains.find(|(_, known)| *known == name).map(|(&id, _)| id);
+        domain.ok_or_else(|| format!("no domain is named {name:?}"))
+    }
+}

@@ -1,0 +1,90 @@
+//! What the leader tells people about the cluster.
+
+use causeway_wire::{Change, DomainId};
+
+use super::Coordinator;
+use super::decide::blocks;
+use crate::{Attempt, DomainView, EndedJob, Finding, Job, JobView, Life, Overview, Phase};
+
+impl Coordinator {
+    pub(super) fn overview(&self) -> Overview {
+        let jobs = self.registry.live().values().map(|job| {
+            let timers = self.timers.get(&job.id()).and_then(|timers| timers.attempt.as_ref());
+            let attempt_age = timers.map(|timers| self.vigil.now().saturating_sub(timers.since));
+            JobView { job: job.clone(), attempt_age, waits: self.waits(job) }
+        });
+        let ended = self.registry.ended().map(|job| EndedJob {
+            id: job.id(),
+            name: job.spec().name.clone(),
+            exit_code: job.exit_code(),
+            failure: job.failure(),
+        });
+        Overview {
+            leader: self.own,
+            registrars: self.registrars.clone(),
+            domains: self.domain_views(),
+            jobs: jobs.collect(),
+            ended: ended.collect(),
+        }
+    }
+
+    pub(super) fn domain_views(&self) -> Vec<DomainView> {
+        let now = self.vigil.now();
+        let view = |(&id, name): (&DomainId, &String)| DomainView {
+            id,
+            name: name.clone(),
+            relays: self.domains.live_heralds(id, now).collect(),
+            nodes: self.domains.nodes(id, now).into_iter().cloned().collect(),
+        };
+        self.settings.domain_names.iter().map(view).collect()
+    }
+
+    /// What a job's attempt, or else its ending, waits for in each domain.
+    pub(super) fn waits(&self, job: &Job) -> Vec<String> {
+        let ballot = self.ballot(job, &job.domains());
+        let (holdouts, step): (Vec<_>, _) = match job.attempt() {
+            Some(attempt) => {
+                (ballot.holdouts(|at| blocks(attempt, at)).collect(), awaited(attempt))
+            }
+            None if job.life() == Life::Running => return Vec::new(),
+            None => {
+                (ballot.holdouts(|at| *at == Finding::Occupied).collect(), "ranks have not exited")
+            }
+        };
+        let unheard: Vec<_> = ballot.holdouts(|_| false).collect();
+        let sentence = |domain| {
+            let name = self.settings.domain_name(domain);
+            let hosts = job.hosts().range(crate::job::span(domain));
+            let mut quiet =
+                hosts.filter(|&&node| self.domains.node(node, self.vigil.now()).is_none());
+            match quiet.next() {
+                _ if !self.domains.is_live(domain, self.vigil.now()) => {
+                    format!("{name} is cut off")
+                }
+                Some(&node) => format!("in {name}, {} does not answer", job.node_name(node)),
+                None if unheard.contains(&domain) => format!("in {name}, a node has not reported"),
+                None => format!("in {name}, {step}"),
+            }
+        };
+        holdouts.into_iter().map(sentence).collect()
+    }
+}
+
+fn awaited(attempt: &Attempt) -> &'static str {
+    match (attempt.phase, &attempt.resize.change) {
+        (Phase::Staging, Change::Move(_)) => "ranks and targets are still being checked",
+        (Phase::Staging, _) if attempt.spawn.is_some() => "new ranks have not called MPI_Init",
+        (Phase::Staging, _) => "new ranks have not reached their first MPI_Barrier",
+        (Phase::Preparing(_), Change::Move(_)) => "ranks are still being copied",
+        (Phase::Preparing(None), _) => {
+            "ranks have not gathered in an MPI_Barrier on MPI_COMM_WORLD"
+        }
+        (Phase::Preparing(Some(_)), _) => {
+            "ranks have not gathered in the MPI_Barrier where the new ones wait"
+        }
+        (Phase::Adopting(_), Change::Leave(_)) => {
+            "ranks have not adopted the epoch, or leavers have not exited"
+        }
+        (Phase::Adopting(_), _) => "ranks have not adopted the epoch",
+    }
+}

@@ -1,0 +1,312 @@
+//! A relay's part: fan the log out to its domain's nodes, fold their reports, and watch that they live.
+//!
+//! All of it is rebuilt from the leader and the agents, so a crash loses nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{DomainId, HostId, JobId, NodeId};
+
+use crate::fold::Fold;
+use crate::job::span;
+use crate::messages::{FromAgent, FromHerald, Link, Post, ToAgent, ToHerald};
+use crate::replica::Replica;
+use crate::timing::{NODE_SUSPECT, NODE_TIMEOUT, Vigil};
+use crate::{Feed, Item, Job, NodeInfo, Position, Rejection, Report};
+
+/// The most jobs on which one node may have a report.
+const REPORTS_MAX: usize = 2 * crate::coordinator::JOBS_MAX;
+
+#[derive(Debug, Default)]
+pub struct HeraldOutput {
+    pub to_agents: Vec<Post<ToAgent>>,
+    pub to_registrars: Vec<Post<FromHerald>>,
+}
+
+#[derive(Debug)]
+pub struct Herald {
+    domain: DomainId,
+    vigil: Vigil,
+    node_timeout: Duration,
+    /// The registrar that it follows, and that one's term.
+    leader: Option<(HostId, u64)>,
+    replica: Replica,
+    agents: BTreeMap<NodeId, Agent>,
+    /// Agents that have said hello and wait for a feed, with what each has seen.
+    waiting: BTreeMap<NodeId, Option<Position>>,
+    folds: BTreeMap<JobId, Fold>,
+    silent: BTreeSet<NodeId>,
+    unreachable: BTreeSet<DomainId>,
+    stale_folds: BTreeSet<JobId>,
+    stale_listings: BTreeSet<NodeId>,
+    output: HeraldOutput,
+}
+
+/// A node that is connected, or that a job counts on.
+#[derive(Debug, Default)]
+struct Agent {
+    heard: Duration,
+    /// Present from its hello until its link ends.
+    info: Option<NodeInfo>,
+    is_listed: bool,
+    is_fed: bool,
+    /// These may be ahead of this relay, which another can overtake.
+    reports: BTreeMap<JobId, Report>,
+}
+
+impl Herald {
+    pub fn new(domain: DomainId, now: Duration) -> Self {
+        Self {
+            domain,
+            vigil: Vigil::new(now),
+            node_timeout: NODE_TIMEOUT,
+            leader: None,
+            replica: Replica::default(),
+            agents: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            folds: BTreeMap::new(),
+            silent: BTreeSet::new(),
+            unreachable: BTreeSet::new(),
+            stale_folds: BTreeSet::new(),
+            stale_listings: BTreeSet::new(),
+            output: HeraldOutput::default(),
+        }
+    }
+
+    /// Sets the domains to which this relay has no path.
+    pub fn set_unreachable(&mut self, domains: BTreeSet<DomainId>) {
+        self.unreachable = domains;
+    }
+
+    pub fn handle_agent(&mut self, node: NodeId, link: Link<FromAgent>, now: Duration) {
+        let Link::Message(message) = link else { return self.disconnect(node) };
+        let agent = self.agents.entry(node).or_default();
+        agent.heard = now;
+        match message {
+            FromAgent::Hello { node: info, seen } if info.id == node && agent.info.is_none() => {
+                agent.info = Some(info);
+                for job in agent.reports.keys().copied().collect::<Vec<_>>() {
+                    self.set_report(node, job, None);
+                }
+                self.output.to_agents.push(Post::Send(node.0, ToAgent::Welcome));
+                self.waiting.insert(node, seen);
+            }
+            FromAgent::Beat => {}
+            FromAgent::Report(job, report) if agent.reports.len() < REPORTS_MAX => {
+                self.set_report(node, job, Some(report));
+            }
+            FromAgent::Withdraw(job) => self.set_report(node, job, None),
+            FromAgent::Hello { .. } | FromAgent::Report(..) => {
+                self.output.to_agents.push(Post::Close(node.0));
+                self.disconnect(node);
+            }
+        }
+        self.list(node, true);
+    }
+
+    /// After an error the link is closed, and nothing has changed.
+    pub fn handle_registrar(
+        &mut self,
+        registrar: HostId,
+        link: Link<ToHerald>,
+        now: Duration,
+    ) -> Result<(), Rejection> {
+        let leads = self.leader.is_some_and(|(leader, _)| leader == registrar);
+        let result = match link {
+            Link::Up | Link::Down => {
+                self.leader.take_if(|_| leads);
+                if matches!(link, Link::Up) {
+                    self.output.to_registrars.push(Post::Send(registrar, FromHerald::Hello));
+                }
+                Ok(())
+            }
+            Link::Message(ToHerald::Lead { term, .. })
+                if self.leader.is_some_and(|(_, current)| term < current) =>
+            {
+                self.output.to_registrars.push(Post::Close(registrar));
+                Ok(())
+            }
+            Link::Message(ToHerald::Lead { term, node_timeout, position, jobs }) => {
+                self.node_timeout = node_timeout;
+                self.replica.replace(position, jobs).map(|()| self.follow(registrar, term, now))
+            }
+            Link::Message(_) if !leads => Ok(()),
+            Link::Message(ToHerald::Next(position, item)) => self.pass_on(position, &item, now),
+            Link::Message(ToHerald::Ping { stamp, position }) => {
+                // A pong vouches for all that is known here, so that goes first.
+                self.flush();
+                self.tell_leader(FromHerald::Pong { stamp, unreachable: self.unreachable.clone() });
+                self.replica.advance(position, None).map(drop)
+            }
+        };
+        if result.is_err() {
+            self.leader.take_if(|_| leads);
+            self.output.to_registrars.push(Post::Close(registrar));
+        }
+        result
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.vigil.observe(now);
+        let jobs = self.replica.jobs();
+        let is_host =
+            |node| jobs.is_some_and(|all| all.values().any(|at| at.hosts().contains(node)));
+        let (mut suspect, mut silent, mut gone) = (Vec::new(), BTreeSet::new(), Vec::new());
+        for (node, agent) in &self.agents {
+            let silence = self.vigil.watched(agent.heard);
+            if silence > NODE_SUSPECT {
+                suspect.push(*node);
+            }
+            if silence > self.node_timeout && is_host(node) {
+                silent.insert(*node);
+            } else if silence > self.node_timeout.max(NODE_SUSPECT) {
+                gone.push(*node);
+            }
+        }
+        suspect.into_iter().for_each(|node| self.list(node, false));
+        for node in gone {
+            self.disconnect(node);
+            self.agents.remove(&node);
+            self.output.to_agents.push(Post::Close(node.0));
+        }
+        if silent != self.silent {
+            self.silent = silent;
+            self.tell_leader(FromHerald::Silent(self.silent.clone()));
+        }
+    }
+
+    /// What to send. Calling it after a run of inputs, not after each, merges their reports.
+    pub fn poll(&mut self) -> HeraldOutput {
+        self.open_feeds();
+        self.flush();
+        std::mem::take(&mut self.output)
+    }
+
+    fn follow(&mut self, registrar: HostId, term: u64, now: Duration) {
+        if let Some((old, _)) =
+            self.leader.replace((registrar, term)).filter(|at| at.0 != registrar)
+        {
+            self.output.to_registrars.push(Post::Close(old));
+        }
+        for (&node, agent) in &mut self.agents {
+            self.stale_listings.insert(node);
+            if std::mem::take(&mut agent.is_fed) {
+                self.waiting.insert(node, None);
+            }
+        }
+        self.folds.clear();
+        for job in self.replica.jobs().cloned().unwrap_or_default().values() {
+            self.refold(job, now);
+        }
+        self.tell_leader(FromHerald::Silent(self.silent.clone()));
+    }
+
+    /// Opens the feed of each waiting agent that has not seen more than this relay.
+    fn open_feeds(&mut self) {
+        let (Some(position), Some(jobs)) = (self.replica.position(), self.replica.jobs()) else {
+            return;
+        };
+        self.waiting.retain(|node, seen| {
+            if seen.is_some_and(|at| at.lineage == position.lineage && at.index > position.index) {
+                return true;
+            }
+            let own = jobs.values().filter(|job| job.hosts().contains(node)).cloned().collect();
+            self.output.to_agents.push(Post::Send(node.0, ToAgent::Feed(Feed::All(position, own))));
+            self.agents.entry(*node).or_default().is_fed = true;
+            false
+        });
+    }
+
+    fn pass_on(&mut self, position: Position, item: &Item, now: Duration) -> Result<(), Rejection> {
+        let before = self.replica.job(item.job()).map(|job| job.hosts.clone()).unwrap_or_default();
+        if !self.replica.advance(position, Some(item))? {
+            return Ok(());
+        }
+        let job = self.replica.job(item.job()).cloned();
+        let after = job.as_ref().map(|job| job.hosts.clone()).unwrap_or_default();
+        let dropped = before.range(span(self.domain)).filter(|node| !after.contains(node));
+        for node in after.range(span(self.domain)).chain(dropped) {
+            let hosted = job.as_ref().filter(|_| after.contains(node));
+            if self.agents.get(node).is_some_and(|agent| agent.is_fed)
+                && let Some(item) = item.narrow(before.contains(node), hosted)
+            {
+                let feed = ToAgent::Feed(Feed::Next(position, item));
+                self.output.to_agents.push(Post::Send(node.0, feed));
+            }
+        }
+        match job {
+            Some(job) => self.refold(&job, now),
+            None => drop(self.folds.remove(&item.job())),
+        }
+        Ok(())
+    }
+
+    fn refold(&mut self, job: &Arc<Job>, now: Duration) {
+        let hosts = job.hosts().range(span(self.domain));
+        let mut fold = Fold::new(job.version(), hosts.clone().count());
+        for &node in hosts {
+            let agent = self.agents.entry(node).or_insert(Agent { heard: now, ..Agent::default() });
+            agent.reports.get(&job.id()).into_iter().for_each(|report| fold.add(report));
+        }
+        self.folds.insert(job.id(), fold);
+        self.stale_folds.insert(job.id());
+    }
+
+    fn set_report(&mut self, node: NodeId, job: JobId, report: Option<Report>) {
+        let reports = &mut self.agents.entry(node).or_default().reports;
+        let old = reports.remove(&job);
+        if self.replica.job(job).is_some_and(|job| job.hosts().contains(&node))
+            && let Some(fold) = self.folds.get_mut(&job)
+        {
+            old.iter().for_each(|old| fold.remove(old));
+            report.iter().for_each(|new| fold.add(new));
+            self.stale_folds.insert(job);
+        }
+        reports.extend(report.map(|report| (job, report)));
+    }
+
+    /// Its reports stay: they were true of their versions. So does the time when it was heard.
+    fn disconnect(&mut self, node: NodeId) {
+        self.list(node, false);
+        self.waiting.remove(&node);
+        if let Some(agent) = self.agents.get_mut(&node) {
+            (agent.info, agent.is_fed) = (None, false);
+        }
+    }
+
+    fn list(&mut self, node: NodeId, is_alive: bool) {
+        let Some(agent) = self.agents.get_mut(&node) else { return };
+        let is_listed = is_alive && agent.info.is_some();
+        if std::mem::replace(&mut agent.is_listed, is_listed) != is_listed {
+            self.stale_listings.insert(node);
+        }
+        if is_alive && self.silent.remove(&node) {
+            self.tell_leader(FromHerald::Silent(self.silent.clone()));
+        }
+    }
+
+    fn flush(&mut self) {
+        let (mut up, mut down) = (Vec::new(), Vec::new());
+        for node in std::mem::take(&mut self.stale_listings) {
+            match self.agents.get(&node).filter(|at| at.is_listed).and_then(|at| at.info.clone()) {
+                Some(info) => up.push(info),
+                None => down.push(node),
+            }
+        }
+        if !up.is_empty() || !down.is_empty() {
+            self.tell_leader(FromHerald::Nodes { up, down });
+        }
+        for job in std::mem::take(&mut self.stale_folds) {
+            if let Some(report) = self.folds.get_mut(&job).and_then(Fold::news) {
+                self.tell_leader(FromHerald::Report(job, report));
+            }
+        }
+    }
+
+    fn tell_leader(&mut self, message: FromHerald) {
+        if let Some((leader, _)) = self.leader {
+            self.output.to_registrars.push(Post::Send(leader, message));
+        }
+    }
+}

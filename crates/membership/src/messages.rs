@@ -1,0 +1,142 @@
+//! What agents, relays, commands and the leading registrar say to each other.
+//!
+//! Each conversation runs on a reliable, ordered link. Either side may close it, and the side that
+//! dialled then dials again and both restate how things stand.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{DomainId, HostId, JobId, JobSpec, NodeId, Seat};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DomainView, Feed, Item, Job, NodeInfo, Outcome, Overview, Position, Report, Resize, Token,
+};
+
+/// What happened on the link to a host.
+#[derive(Clone, Debug)]
+pub enum Link<T> {
+    /// A new link, which replaces any earlier one.
+    Up,
+    Message(T),
+    Down,
+}
+
+/// What to do with the link to a host.
+#[derive(Clone, Debug)]
+pub enum Post<T> {
+    Send(HostId, T),
+    /// No [`Link::Down`] follows.
+    Close(HostId),
+}
+
+/// From an agent to each relay of its domain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromAgent {
+    /// `seen` is the newest point in the log that this node has acted on.
+    Hello {
+        node: NodeInfo,
+        seen: Option<Position>,
+    },
+    Beat,
+    Report(JobId, Report),
+    /// The node holds this job no longer.
+    Withdraw(JobId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToAgent {
+    Welcome,
+    Feed(Feed),
+}
+
+/// From a relay to the leading registrar.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromHerald {
+    /// Opens the link, to every registrar. Only the one that leads answers.
+    Hello,
+    /// Changes to the list of nodes that can take ranks.
+    Nodes {
+        up: Vec<NodeInfo>,
+        down: Vec<NodeId>,
+    },
+    /// The nodes that this relay has not heard for the node time-out.
+    Silent(BTreeSet<NodeId>),
+    Report(JobId, Report),
+    /// Echoes a ping. Its age bounds the age of all that came before it, and proves both directions.
+    Pong {
+        stamp: Duration,
+        unreachable: BTreeSet<DomainId>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToHerald {
+    /// The sender leads, and these are the domain's jobs. It closes the link when it stops leading.
+    Lead {
+        term: u64,
+        node_timeout: Duration,
+        position: Position,
+        jobs: Vec<Arc<Job>>,
+    },
+    Next(Position, Item),
+    Ping {
+        stamp: Duration,
+        position: Position,
+    },
+}
+
+/// From a command to the leading registrar.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromCommand {
+    /// Opens the link, and then says that the command is alive.
+    Beat,
+    /// `repeated` says that an earlier copy may have reached a registrar, or may yet.
+    Request {
+        token: Token,
+        repeated: bool,
+        request: Request,
+    },
+    Watch(JobId),
+    Unwatch(JobId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToCommand {
+    /// The sender leads. It closes the link when it stops, so no request outlives its term.
+    Lead {
+        term: u64,
+    },
+    Beat,
+    Reply(Token, Reply),
+    Watched(Item),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Overview,
+    /// Every domain and its nodes, after a short wait for any of `wanted` that is cut off.
+    Domains {
+        wanted: Vec<DomainId>,
+    },
+    /// The newest job with this name, or the job with this id.
+    Find(String),
+    Create {
+        spec: JobSpec,
+        seats: Vec<Seat>,
+    },
+    Resize(JobId, Resize),
+    Cancel(JobId),
+    Signal(JobId, i32),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Overview(Overview),
+    Domains(Vec<DomainView>),
+    Job(Arc<Job>),
+    Outcome(Outcome),
+    Logged,
+    Error(String),
+}

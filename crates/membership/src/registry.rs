@@ -1,0 +1,146 @@
+//! What the registrars' whole log adds up to: every live job, and those that ended last.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use causeway_wire::{Change, JobId, JobSpec, Seat};
+use serde::{Deserialize, Serialize};
+
+use crate::{Event, Job, Jobs, Life, NodeEntry, Token};
+
+const ENDED_JOBS_MAX: usize = 256;
+
+/// The most seats, summed over the first epochs and the changes of the ended jobs that are kept.
+const ENDED_SEATS_MAX: usize = 500_000;
+
+/// A point in the registrars' log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// Random, and chosen when the log began. Points of two lineages have no order.
+    pub lineage: u64,
+    pub index: u64,
+}
+
+/// One entry of the registrars' log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// Begins the log.
+    Found {
+        lineage: u64,
+    },
+    Create {
+        token: Token,
+        spec: JobSpec,
+        seats: Vec<Seat>,
+        nodes: Vec<NodeEntry>,
+    },
+    /// It takes effect only on the version that it was decided for, so the first decision wins.
+    Append {
+        job: JobId,
+        version: u64,
+        event: Arc<Event>,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registry {
+    position: Position,
+    last_job: JobId,
+    live: Jobs,
+    ended: VecDeque<Arc<Job>>,
+}
+
+impl Registry {
+    /// Applies a committed record, and returns the job that it changed. One that does not fit is skipped.
+    pub fn apply(&mut self, record: &Record) -> Option<Arc<Job>> {
+        let job = match record {
+            Record::Found { lineage } => {
+                if !self.is_founded() {
+                    self.position = Position { lineage: *lineage, index: 1 };
+                }
+                return None;
+            }
+            Record::Create { token, spec, seats, nodes } => {
+                if self.running(&spec.name).is_some() || self.created_by(*token).is_some() {
+                    return None;
+                }
+                let id = self.last_job.next();
+                let job = Job::new(id, *token, spec.clone(), seats.clone(), nodes).ok()?;
+                self.last_job = id;
+                job
+            }
+            Record::Append { job, version, event } => {
+                let mut job =
+                    Job::clone(self.live.get(job).filter(|job| job.version() == *version)?);
+                job.apply(event).ok()?;
+                job
+            }
+        };
+        let job = Arc::new(job);
+        self.position.index += 1;
+        if job.is_closed() {
+            self.live.remove(&job.id());
+            self.archive(job.clone());
+        } else {
+            self.live.insert(job.id(), job.clone());
+        }
+        Some(job)
+    }
+
+    fn archive(&mut self, job: Arc<Job>) {
+        self.ended.push_back(job);
+        let mut seats: usize = self.ended.iter().map(|job| weight(job)).sum();
+        while self.ended.len() > ENDED_JOBS_MAX || seats > ENDED_SEATS_MAX && self.ended.len() > 1 {
+            seats -= self.ended.pop_front().map_or(0, |job| weight(&job));
+        }
+    }
+
+    pub fn is_founded(&self) -> bool {
+        self.position.index > 0
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The jobs that are not closed.
+    pub fn live(&self) -> &Jobs {
+        &self.live
+    }
+
+    pub fn ended(&self) -> impl Iterator<Item = &Arc<Job>> {
+        self.ended.iter()
+    }
+
+    pub fn job(&self, id: JobId) -> Option<&Arc<Job>> {
+        self.live.get(&id).or_else(|| self.ended().find(|job| job.id() == id))
+    }
+
+    /// The newest job with this name, or else the job with this id.
+    pub fn find(&self, name: &str) -> Option<&Arc<Job>> {
+        let named = self.all().filter(|job| job.spec().name == name).max_by_key(|job| job.id());
+        named.or_else(|| self.all().find(|job| job.id().to_string() == name))
+    }
+
+    /// A name is free again as soon as its job is ending, which a cut can prolong.
+    pub(crate) fn running(&self, name: &str) -> Option<&Arc<Job>> {
+        self.live.values().find(|job| job.life() == Life::Running && job.spec().name == name)
+    }
+
+    pub(crate) fn created_by(&self, token: Token) -> Option<&Arc<Job>> {
+        self.all().find(|job| job.token == token)
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Arc<Job>> {
+        self.live.values().chain(&self.ended)
+    }
+}
+
+fn weight(job: &Job) -> usize {
+    let changes = job.changes.iter().map(|change| match &**change {
+        Change::Move(moves) => moves.len(),
+        Change::Join(seats) => seats.len(),
+        Change::Leave(members) | Change::Failure(members) => members.len(),
+    });
+    job.first.seats().len() + changes.sum::<usize>()
+}

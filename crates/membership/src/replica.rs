@@ -1,0 +1,164 @@
+//! A relay's or a node's copy of the jobs that concern it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use causeway_wire::JobId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Event, Job, Mark, Position};
+
+pub type Jobs = BTreeMap<JobId, Arc<Job>>;
+
+/// A feed opens with `All`, and then has a `Next` for every record that concerns its reader. So a
+/// reader can take each record from whichever of several feeds brings it first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Feed {
+    All(Position, Vec<Arc<Job>>),
+    Next(Position, Item),
+}
+
+/// What one record means for one reader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Item {
+    /// The job concerns the reader from now on.
+    Whole(Arc<Job>),
+    Event {
+        job: JobId,
+        version: u64,
+        event: Arc<Event>,
+    },
+    /// The job concerns the reader no longer.
+    Drop(JobId),
+}
+
+impl Item {
+    pub fn job(&self) -> JobId {
+        match self {
+            Self::Whole(job) => job.id(),
+            Self::Event { job, .. } | Self::Drop(job) => *job,
+        }
+    }
+
+    /// Passes this on to a reader. `after` is the job now, if it concerns that reader.
+    pub(crate) fn narrow(&self, was_concerned: bool, after: Option<&Arc<Job>>) -> Option<Self> {
+        match (was_concerned, after) {
+            (true, Some(_)) => Some(self.clone()),
+            (false, Some(job)) => Some(Self::Whole(job.clone())),
+            (true, None) => Some(Self::Drop(self.job())),
+            (false, None) => None,
+        }
+    }
+
+    pub(crate) fn apply(&self, jobs: &mut Jobs) -> Result<(), Rejection> {
+        match self {
+            Self::Whole(job) => {
+                if jobs.get(&job.id()).is_some_and(|known| !job.extends(known.mark())) {
+                    return Err(Rejection::Forked(job.id()));
+                }
+                jobs.insert(job.id(), job.clone());
+            }
+            Self::Event { job: id, version, event } => {
+                let job = jobs.get_mut(id).filter(|job| job.version() == *version);
+                let applied = job.and_then(|job| Arc::make_mut(job).apply(event).ok());
+                applied.ok_or(Rejection::Forked(*id))?;
+            }
+            Self::Drop(id) => drop(jobs.remove(id)),
+        }
+        Ok(())
+    }
+}
+
+/// Why a feed is not believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("its log of job {0} lacks a decision that this host has seen")]
+    Forked(JobId),
+    #[error("its log began anew, while this host holds jobs of the old one")]
+    Lineage,
+    #[error("its log is older than what this host has seen")]
+    Behind,
+}
+
+/// What an agent keeps on disk, so that its next life believes nothing older than this one did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    position: Option<Position>,
+    marks: Vec<(JobId, Mark)>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Replica {
+    /// Nothing until the first feed opens.
+    jobs: Option<Jobs>,
+    position: Option<Position>,
+    /// From the life before. It stands in for `jobs` until they come.
+    inherited: Vec<(JobId, Mark)>,
+}
+
+impl Replica {
+    pub fn resume(bookmark: Bookmark) -> Self {
+        Self { jobs: None, position: bookmark.position, inherited: bookmark.marks }
+    }
+
+    /// A node with no job has nothing to protect, and so can follow a restored or a new log.
+    pub fn bookmark(&self) -> Bookmark {
+        let marks = self.marks();
+        Bookmark { position: self.position.filter(|_| !marks.is_empty()), marks }
+    }
+
+    fn marks(&self) -> Vec<(JobId, Mark)> {
+        match &self.jobs {
+            Some(jobs) => jobs.iter().map(|(&id, job)| (id, job.mark())).collect(),
+            None => self.inherited.clone(),
+        }
+    }
+
+    pub fn jobs(&self) -> Option<&Jobs> {
+        self.jobs.as_ref()
+    }
+
+    pub fn job(&self, id: JobId) -> Option<&Arc<Job>> {
+        self.jobs()?.get(&id)
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        self.position
+    }
+
+    /// Takes the opening of a feed.
+    pub fn replace(&mut self, position: Position, jobs: Vec<Arc<Job>>) -> Result<(), Rejection> {
+        let jobs: Jobs = jobs.into_iter().map(|job| (job.id(), job)).collect();
+        let marks = self.marks();
+        if let Some(own) = self.position {
+            if own.lineage != position.lineage && !marks.is_empty() {
+                return Err(Rejection::Lineage);
+            } else if own.lineage == position.lineage && position.index < own.index {
+                return Err(Rejection::Behind);
+            }
+        }
+        let forked =
+            |(id, mark): &(JobId, Mark)| jobs.get(id).is_some_and(|job| !job.extends(*mark));
+        if let Some((id, _)) = marks.into_iter().find(forked) {
+            return Err(Rejection::Forked(id));
+        }
+        *self = Self { jobs: Some(jobs), position: Some(position), inherited: Vec::new() };
+        Ok(())
+    }
+
+    /// Takes the next record of a feed, or with no item, word that there is none up to `position`.
+    /// False if another feed brought it first.
+    pub fn advance(&mut self, position: Position, item: Option<&Item>) -> Result<bool, Rejection> {
+        let (Some(own), Some(jobs)) = (&mut self.position, &mut self.jobs) else {
+            return Err(Rejection::Behind);
+        };
+        if own.lineage != position.lineage {
+            return Err(Rejection::Lineage);
+        } else if position.index <= own.index {
+            return Ok(false);
+        }
+        item.map_or(Ok(()), |item| item.apply(jobs))?;
+        *own = position;
+        Ok(true)
+    }
+}

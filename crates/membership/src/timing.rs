@@ -1,0 +1,71 @@
+//! Every period and time-out of the protocol.
+
+use std::time::Duration;
+
+/// How often a driver calls `tick`. Nothing but time-outs and heartbeats waits for it.
+pub const TICK: Duration = Duration::from_millis(250);
+
+/// A longer gap between ticks means that the observer itself stood still.
+pub const PAUSE: Duration = Duration::from_millis(1500);
+
+/// How often an agent speaks to each relay, and a command to the leading registrar.
+pub const BEAT: Duration = Duration::from_secs(1);
+
+/// A node that is silent for this long gets no new ranks.
+pub const NODE_SUSPECT: Duration = Duration::from_secs(4);
+
+/// By default, a node that no live relay of its domain has heard for this long is lost.
+pub const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The relays must agree for this long that a node is silent, so that a late one can object.
+pub const LOSS_GRACE: Duration = Duration::from_secs(1);
+
+/// A domain none of whose relays has answered a ping this recent is cut off.
+pub const DOMAIN_SILENCE: Duration = Duration::from_secs(4);
+
+/// How long a request waits for a cut to heal or another resize to finish, before it is refused.
+pub const REQUEST_HOLD: Duration = Duration::from_secs(3);
+
+/// How long past its deadline a committed resize is waited for, before it is called pending.
+pub const ADOPTION_GRACE: Duration = Duration::from_secs(15);
+
+/// How long a command waits while no registrar leads.
+pub const LEADER_WAIT: Duration = Duration::from_secs(6);
+
+/// By default, a job whose `run` command is silent for this long is ended.
+pub const CONSOLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long spawned ranks have to reach `MPI_Init`, not counting cuts.
+pub const SPAWN_DEADLINE: Duration = Duration::from_secs(120);
+
+/// Notices when the process that calls it was paused: what it did not hear then proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Vigil {
+    last_tick: Duration,
+    since: Duration,
+}
+
+impl Vigil {
+    pub fn new(now: Duration) -> Self {
+        Self { last_tick: now, since: now }
+    }
+
+    /// Call this before judging any silence, and at least every [`TICK`]. True after a pause.
+    pub fn observe(&mut self, now: Duration) -> bool {
+        let paused = now.saturating_sub(self.last_tick) > PAUSE;
+        if paused {
+            self.since = now;
+        }
+        self.last_tick = now;
+        paused
+    }
+
+    /// How long the observer has watched since `then`, without a break.
+    pub fn watched(&self, then: Duration) -> Duration {
+        self.last_tick.saturating_sub(then.max(self.since))
+    }
+
+    pub fn now(&self) -> Duration {
+        self.last_tick
+    }
+}
