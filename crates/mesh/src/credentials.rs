@@ -68,7 +68,6 @@ pub struct Credentials {
     pub key: PrivateKeyDer<'static>,
     pub certificate: CertificateDer<'static>,
     pub authority: CertificateDer<'static>,
-    pub grant: Grant,
 }
 
 impl Credentials {
@@ -94,7 +93,7 @@ impl Credentials {
                 grant.generation >= domain.generation,
                 "they were revoked; copy the new ones from where `causeway revoke` ran"
             );
-            Ok(Credentials { key, certificate, authority, grant })
+            Ok(Credentials { key, certificate, authority })
         };
         load().with_context(|| format!("cannot use the credentials in {}", path.display()))
     }

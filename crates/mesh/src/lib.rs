@@ -2,16 +2,33 @@
 //!
 //! Hosts of one domain connect to each other on first use. All else goes through relays. Datagrams
 //! may be lost when a relay dies; streams keep their state at their two ends, and so outlive it.
+//!
+//! A packet starts in `host`, where `routes` picks a `hop`. A `carrier` takes it from the hop's
+//! outbox to the next host, whose `inbound` checks its source and delivers or forwards it.
 
+mod carrier;
 mod cluster;
+mod connect;
 mod credentials;
+mod handshake;
+mod hop;
+mod host;
+mod inbound;
 mod init;
 mod loopback;
 mod mesh;
 mod messages;
+mod packet;
+mod roster;
+mod routes;
+mod statistics;
+mod stream;
 
 pub use cluster::{Cluster, Domain, Registrar, Relay};
 pub use init::{CLUSTER_FILE, DomainPlan, add_domain, init, revoke};
 pub use loopback::Loopback;
-pub use mesh::*;
+pub use mesh::{Counters, Full, Mesh, Neighbour, Reach, Receiver};
 pub use messages::{MessageReader, MessageWriter, messages};
+pub use packet::DATAGRAM_BYTES_MAX;
+pub use statistics::{Carrier, LinkStatistics};
+pub use stream::{Listener, Stream};

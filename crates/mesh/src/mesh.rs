@@ -1,22 +1,28 @@
 //! A host's handle on the mesh.
-#![allow(unused)]
 
 use std::collections::BTreeSet;
-use std::io;
-use std::pin::Pin;
+use std::io::ErrorKind;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anyhow::{Context, bail};
 use causeway_wire::{DomainId, HostId, Lane, Role};
-use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 
-use crate::{Cluster, MessageReader, MessageWriter};
+use crate::cluster::{Cluster, Domain, check_name};
+use crate::credentials::{Credentials, role_name};
+use crate::handshake::{Greeting, Purpose, Tls};
+use crate::hop::{Hop, Relation};
+use crate::host::Host;
+use crate::packet::{DATAGRAM_BYTES_MAX, Header, Kind, payload_bytes};
+use crate::statistics::{self, LinkStatistics};
+use crate::stream::{Listener, Stream};
+use crate::{connect, roster};
 
-/// The most bytes in one datagram.
-pub const DATAGRAM_BYTES_MAX: usize = 65_000;
+/// How long a command tries to reach a home relay, once each has failed it.
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The path to the destination has no room now. Keep the datagram, and wait for [`Mesh::room`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,38 +60,23 @@ pub struct Neighbour {
     pub silence: Duration,
 }
 
-/// How a relay's link to a relay of another domain is doing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LinkStatistics {
-    pub from: HostId,
-    pub to: HostId,
-    /// Whether the other relay answers. The byte counts outlive a connection.
-    pub up: bool,
-    pub carrier: Carrier,
-    pub round_trip: Duration,
-    /// The share of packets lost lately on the way out, from 0 to 1.
-    pub loss: f64,
-    /// What it sent over about the last second.
-    pub bytes_per_second: u64,
-    /// The highest such rate since the relay started: a lower bound on the link's capacity.
-    pub bytes_per_second_peak: u64,
-    pub queue_bytes: u64,
-    /// How long the oldest queued packet has waited.
-    pub queue_delay: Duration,
-    /// Wide-area bytes since the relay started, parity and repairs included.
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Carrier {
-    Tcp,
-    Quic,
+/// What a host holds and has dropped.
+#[derive(Clone, Copy, Debug)]
+pub struct Counters {
+    pub connections: usize,
+    pub streams: usize,
+    pub queued_bytes: usize,
+    /// Packets that a relay dropped because it had no way to their destination.
+    pub unroutable_packets: u64,
+    /// Packets that a relay dropped because their queue was at its limit.
+    pub overflowed_packets: u64,
 }
 
 /// A cheap handle. The host runs on the runtime that joined, until [`Mesh::close`].
 #[derive(Clone)]
-pub struct Mesh {}
+pub struct Mesh {
+    pub(crate) host: Arc<Host>,
+}
 
 impl Mesh {
     /// Loads the role's credentials, listens, and connects in the background: it does not wait for
@@ -96,150 +87,196 @@ impl Mesh {
         domain: DomainId,
         name: &str,
     ) -> anyhow::Result<Mesh> {
-        todo!()
+        check_name(name)?;
+        let entry =
+            cluster.domain(domain).with_context(|| format!("there is no domain {domain}"))?;
+        let id = HostId::new(domain, role, name);
+        let listeners = listen(entry, id, name).await?;
+        let tls = Tls::new(Credentials::load(cluster, entry, role)?)?;
+        let port = listeners.first().map(TcpListener::local_addr).transpose()?;
+        let greeting = Greeting {
+            name: name.to_owned(),
+            incarnation: rand::random(),
+            port: port.map_or(0, |address| address.port()),
+            session: 0,
+            purpose: Purpose::Hop,
+        };
+        let host = Host::new(id, greeting, tls, cluster);
+        connect::loop_back(&host);
+        if host.is_relay() {
+            roster::spread(&host);
+            host.spawn(statistics::sample(host.clone()));
+            host.spawn(statistics::serve(host.clone(), host.streams.listen(statistics::SERVICE)));
+        }
+        for listener in listeners {
+            host.spawn(connect::accept_all(host.clone(), listener));
+        }
+        host.spawn(connect::dial_relays(host.clone()));
+        Ok(Mesh { host })
     }
 
     /// Joins as a command, under a fresh name, and waits for a home relay. The error says why
     /// each could not be reached.
     pub async fn operator(cluster: &Cluster) -> anyhow::Result<Mesh> {
-        todo!()
+        let name = format!("command-{:016x}", rand::random::<u64>());
+        let mesh = Mesh::join(cluster, Role::Operator, DomainId::HOME, &name).await?;
+        let (mut reach, mut failures) = (mesh.reach(), mesh.host.failures.subscribe());
+        let hopeless = async {
+            let _ =
+                failures.wait_for(|failures| failures.len() >= cluster.home().relays.len()).await;
+            tokio::time::sleep(OPERATOR_PATIENCE).await;
+        };
+        // A relay's advert follows its cluster file, so both are known when this returns.
+        let advised = |hop: &Arc<Hop>| hop.advert.lock().version > 0;
+        let connected = async {
+            let _ = reach.wait_for(|reach| !reach.relays.is_empty()).await;
+            while !mesh.host.routes().hops.values().any(advised) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            () = connected => Ok(mesh),
+            () = hopeless => {
+                mesh.close().await;
+                let causes: Vec<_> = mesh.host.failures.borrow().values().cloned().collect();
+                bail!("no relay of {} answers:\n  {}", cluster.home().name, causes.join("\n  "))
+            }
+        }
     }
 
     pub fn id(&self) -> HostId {
-        todo!()
+        self.host.id
     }
 
     pub fn name(&self) -> &str {
-        todo!()
+        &self.host.greeting.name
     }
 
     /// The cluster as it is now: home's relays spread changes to their file to every host.
     pub fn cluster(&self) -> Arc<Cluster> {
-        todo!()
+        self.host.cluster()
     }
 
     /// Sets who takes datagrams, once. Until then they are dropped.
     pub fn set_receiver(&self, receiver: impl Receiver) {
-        todo!()
+        assert!(self.host.receiver.set(Box::new(receiver)).is_ok(), "a host has one receiver");
     }
 
     /// Queues one datagram, the concatenation of `parts`, from any thread. Datagrams queued before
     /// the caller next yields travel as one batch. One for an unreachable host is dropped, and
     /// counts as sent. Room is kept apart for each lane and each other domain or nearby host.
     pub fn try_send(&self, to: HostId, lane: Lane, parts: &[&[u8]]) -> Result<(), Full> {
-        todo!()
+        assert!(payload_bytes(parts) <= DATAGRAM_BYTES_MAX, "a datagram passes the limit");
+        self.host.send(Header::new(Kind::Datagram, lane, self.host.id, to), parts)
     }
 
     /// Returns when a path that was [`Full`] may have room, also if that came before this call.
     /// For one task: the one that sends datagrams. Safe to cancel.
     pub async fn room(&self) {
-        todo!()
+        self.host.common.datagram_room.notified().await;
     }
 
     /// Opens a stream to a host's service (a name of at most 64 bytes), at once: what is written
     /// goes in the first flight. If the host is not there the stream keeps trying, so put a
     /// time-out on the first read. If it has no such service, reads fail with `ConnectionRefused`.
     pub fn connect(&self, to: HostId, service: &str, lane: Lane) -> Stream {
-        todo!()
+        Stream::open(&self.host, to, service, lane)
     }
 
     /// Accepts streams for a service, in place of any earlier listener. Every host of the cluster
     /// can connect: check [`Stream::peer`]'s role and domain.
     pub fn listen(&self, service: &str) -> Listener {
-        todo!()
+        self.host.streams.listen(service)
     }
 
     pub fn reach(&self) -> watch::Receiver<Reach> {
-        todo!()
+        self.host.reach.subscribe()
     }
 
     /// On a relay, the agents, registrars and commands that are connected to it.
     pub fn neighbours(&self) -> Vec<Neighbour> {
-        todo!()
+        let routes = self.host.routes();
+        let members = routes.hops.values().filter(|hop| hop.relation == Relation::Member);
+        let describe = |hop: &Arc<Hop>| {
+            let name = hop.peer.get()?.greeting.name.clone();
+            Some(Neighbour { id: hop.id, name, silence: hop.silence() })
+        };
+        members.filter_map(describe).collect()
     }
 
     /// On a relay, its links to the relays of other domains.
     pub fn links(&self) -> Vec<LinkStatistics> {
-        todo!()
+        if self.host.is_relay() { statistics::links(&self.host) } else { Vec::new() }
     }
 
     /// From any host, the links of every relay that answers within `wait`. One round trip.
     pub async fn all_links(&self, wait: Duration) -> Vec<LinkStatistics> {
-        todo!()
+        let (cluster, reach) = (self.cluster(), self.reach().borrow().clone());
+        let domains =
+            cluster.domains.iter().filter(|domain| !reach.unreachable.contains(&domain.id));
+        let asked = domains
+            .flat_map(Domain::relay_ids)
+            .map(|relay| statistics::ask(&self.host, relay, wait));
+        futures::future::join_all(asked).await.concat()
+    }
+
+    pub fn counters(&self) -> Counters {
+        Counters {
+            // One hop leads back to the host itself.
+            connections: self.host.routes().hops.len().saturating_sub(1),
+            streams: self.host.streams.count(),
+            queued_bytes: self.host.common.queued_bytes.load(Relaxed),
+            unroutable_packets: self.host.unroutable.load(Relaxed),
+            overflowed_packets: self.host.overflowed.load(Relaxed),
+        }
     }
 
     /// Stops at once, as a crash would: sockets close, and this host's streams fail.
     pub async fn close(&self) {
-        todo!()
+        self.host.close().await;
     }
 }
 
-pub struct Listener {}
-
-impl Listener {
-    /// Safe to cancel. Never returns once the mesh is closed.
-    pub async fn accept(&mut self) -> Stream {
-        todo!()
+async fn listen(domain: &Domain, id: HostId, name: &str) -> anyhow::Result<Vec<TcpListener>> {
+    let unlisted = || {
+        format!(
+            "the cluster file has no {} {name:?} in domain {}",
+            role_name(id.role()),
+            domain.name
+        )
+    };
+    let (address, public) = match id.role() {
+        Role::Operator => return Ok(Vec::new()),
+        Role::Agent => {
+            (connect::any_port(connect::resolve(&domain.relays[0].address).await?), None)
+        }
+        Role::Relay => {
+            let relay = domain.relay(id).with_context(unlisted)?;
+            (connect::resolve(&relay.address).await?, relay.public.as_ref())
+        }
+        Role::Registrar => {
+            let registrar =
+                domain.registrars.iter().find(|each| each.id() == id).with_context(unlisted)?;
+            (connect::resolve(&registrar.address).await?, None)
+        }
+    };
+    let listener = connect::listen(address).map_err(|error| {
+        let advice = match error.kind() {
+            ErrorKind::AddrNotAvailable => {
+                "; `address` must be on one of this machine's interfaces"
+            }
+            ErrorKind::AddrInUse => "; is it running already?",
+            _ => "",
+        };
+        anyhow::anyhow!("{name} cannot listen at {address}: {error}{advice}")
+    })?;
+    let mut listeners = vec![listener];
+    // A public address is usually translated to the private one, and then cannot be bound.
+    if let Some(public) = public
+        && let Ok(public) = connect::resolve(public).await
+        && public != address
+    {
+        listeners.extend(connect::listen(public));
     }
-}
-
-/// A reliable, ordered byte stream that outlives relay deaths and cuts.
-///
-/// It fails with `ConnectionReset` if the peer restarted, and with `TimedOut` once the peer has
-/// been silent for its patience. `flush` does nothing. `shutdown` ends this direction, and returns
-/// when the peer's host has every byte: call it before the process exits. Clones share the stream,
-/// for one reader and one writer. When the last is dropped, what was written is still delivered.
-#[derive(Clone)]
-pub struct Stream {}
-
-impl Stream {
-    /// The authenticated host at the other end.
-    pub fn peer(&self) -> HostId {
-        todo!()
-    }
-
-    /// How long the peer's host has been silent. A healthy idle stream stays under 3 s.
-    pub fn silence(&self) -> Duration {
-        todo!()
-    }
-
-    /// Sets how long the peer may be silent while its domain is reachable: ten minutes at first.
-    pub fn set_patience(&self, patience: Duration) {
-        todo!()
-    }
-
-    /// Ends both directions at once, and drops what is undelivered. The peer sees `ConnectionReset`.
-    pub fn abort(&self) {
-        todo!()
-    }
-
-    pub fn messages<In, Out>(self) -> (MessageReader<In>, MessageWriter<Out>) {
-        (MessageReader::new(self.clone()), MessageWriter::new(self))
-    }
-}
-
-impl AsyncRead for Stream {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        todo!()
-    }
-}
-
-impl AsyncWrite for Stream {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        todo!()
-    }
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        todo!()
-    }
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        todo!()
-    }
+    Ok(listeners)
 }

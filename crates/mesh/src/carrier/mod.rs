@@ -1,0 +1,30 @@
+//! Carriers take a hop's packets to its other end, reliably and in order within each lane.
+//!
+//! A carrier needs two things from the rest: [`Hop::take`] on one side and
+//! [`Inbound`](crate::inbound::Inbound) on the other.
+
+pub mod stripes;
+mod tcp;
+
+use std::sync::Arc;
+
+use crate::handshake::Connection;
+use crate::hop::{Hop, Relation};
+use crate::host::Host;
+
+/// The state of the carriers that a wide-area hop has beside its first connection.
+#[derive(Default)]
+pub struct Extras {
+    pub stripes: stripes::Stripes,
+}
+
+/// Carries the hop until it fails.
+pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>, connection: Connection) -> anyhow::Error {
+    let (reader, writer) = tokio::io::split(connection);
+    let Err(error) = tokio::select! {
+        result = tcp::read(host, hop, reader) => result,
+        result = tcp::write(hop, writer) => result,
+        result = stripes::open(host, hop), if hop.relation == Relation::Wide && hop.dialled => result,
+    };
+    error
+}

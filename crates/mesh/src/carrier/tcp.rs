@@ -1,0 +1,92 @@
+//! A hop's first connection: packets back to back over TLS.
+
+use std::convert::Infallible;
+use std::io::IoSlice;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::ensure;
+use causeway_wire::Lane;
+use futures::FutureExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+
+use crate::handshake::Connection;
+use crate::hop::liveness::TICK;
+use crate::hop::{Hop, Relation};
+use crate::host::Host;
+use crate::inbound::{Inbound, RELAY_BYTES_MAX};
+use crate::packet::PACKET_BYTES_MAX;
+
+const BATCH_BYTES: usize = 2 * PACKET_BYTES_MAX;
+const BATCH_CHUNKS: usize = 256;
+/// One TLS record.
+const READ_BYTES: usize = 16 << 10;
+
+pub async fn read(
+    host: &Arc<Host>,
+    hop: &Arc<Hop>,
+    mut reader: ReadHalf<Connection>,
+) -> anyhow::Result<Infallible> {
+    let mut inbound = Inbound::new(host, hop);
+    let mut buffer = Vec::new();
+    loop {
+        let before = buffer.len();
+        buffer.reserve(READ_BYTES);
+        ensure!(reader.read_buf(&mut buffer).await? > 0, "the other host closed it");
+        // An end or an error here shows again at the next read, after this batch is handled.
+        while buffer.len() < BATCH_BYTES {
+            buffer.reserve(READ_BYTES);
+            let Some(Ok(1..)) = reader.read_buf(&mut buffer).now_or_never() else { break };
+        }
+        let read = buffer.len() - before;
+        hop.gauges.received_bytes.fetch_add(read as u64, Relaxed);
+        inbound.drain(&mut buffer)?;
+        if read < READ_BYTES / 16 {
+            buffer.shrink_to(2 * READ_BYTES);
+        } else if read >= BATCH_BYTES / 2 {
+            tokio::task::yield_now().await;
+        }
+        while hop.relation == Relation::Member
+            && host.common.queued_bytes.load(Relaxed) > RELAY_BYTES_MAX + RELAY_BYTES_MAX / 8
+        {
+            tokio::time::sleep(TICK).await;
+        }
+    }
+}
+
+pub async fn write(hop: &Hop, mut writer: WriteHalf<Connection>) -> anyhow::Result<Infallible> {
+    let mut batch = Vec::new();
+    loop {
+        let mut bytes = 0;
+        for lane in Lane::ALL {
+            if lane == Lane::Bulk && hop.carriers.stripes.take_over(hop) {
+                break;
+            }
+            while bytes < BATCH_BYTES && batch.len() < BATCH_CHUNKS && hop.queued_bytes(lane) > 0 {
+                let Some(packets) = hop.take(lane) else { break };
+                bytes += packets.len();
+                batch.push(packets);
+            }
+        }
+        if batch.is_empty() {
+            hop.ready.notified().await;
+            continue;
+        }
+        write_all(&mut writer, batch.iter().map(|packets| IoSlice::new(packets)).collect()).await?;
+        hop.gauges.sent_bytes.fetch_add(bytes as u64, Relaxed);
+        batch.clear();
+    }
+}
+
+pub async fn write_all(
+    writer: &mut WriteHalf<Connection>,
+    mut slices: Vec<IoSlice<'_>>,
+) -> anyhow::Result<()> {
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        let written = writer.write_vectored(rest).await?;
+        ensure!(written > 0, "the connection takes no more");
+        IoSlice::advance_slices(&mut rest, written);
+    }
+    Ok(writer.flush().await?)
+}

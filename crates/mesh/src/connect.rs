@@ -1,0 +1,328 @@
+//! Making hops and keeping them: listening, dialling, and watching the other end.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use causeway_wire::{HostId, Lane, Role};
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::handshake::{Connection, Greeting, Peer, Purpose, check_grant};
+use crate::hop::liveness::TICK;
+use crate::hop::{Hop, Relation};
+use crate::host::Host;
+use crate::inbound::Inbound;
+use crate::packet::Signal;
+use crate::{Cluster, carrier, roster};
+
+/// Short, so that a fresh SYN follows soon after a cut heals.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const REDIAL_DELAY_MIN: Duration = Duration::from_millis(20);
+const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
+/// Connections that have yet to prove who they are. More are closed at once.
+pub const HANDSHAKES_MAX: usize = 1024;
+const HOPS_MAX: usize = 8192;
+/// Hosts start in any order, so a relay's absence is worth a warning only after this long.
+const QUIET_START: Duration = Duration::from_secs(5);
+
+pub async fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
+    let found = lookup_host(address).await.with_context(|| format!("cannot look up {address}"))?;
+    found.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address} has no address"))
+}
+
+pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+/// Any port on every interface; or on loopback alone, if that is where `like` is.
+pub fn any_port(like: SocketAddr) -> SocketAddr {
+    match (like.is_ipv4(), like.ip().is_loopback()) {
+        (true, true) => (Ipv4Addr::LOCALHOST, 0).into(),
+        (true, false) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        (false, true) => (Ipv6Addr::LOCALHOST, 0).into(),
+        (false, false) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+    }
+}
+
+pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+    let mut warned_at = None;
+    loop {
+        let (socket, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                if warned_at.is_none_or(|at| host.now() > at + QUIET_START) {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    warned_at = Some(host.now());
+                }
+                sleep(TICK).await;
+                continue;
+            }
+        };
+        let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
+        let host = host.clone();
+        host.clone().spawn(async move {
+            let accepted = timeout(HANDSHAKE_TIMEOUT, accept(&host, socket)).await;
+            drop(permit);
+            match accepted.unwrap_or_else(|_| Err(anyhow!("it did not finish its handshake"))) {
+                Ok((connection, peer)) => serve(&host, connection, peer, false).await,
+                Err(error) => tracing::info!("refused a connection from {from}: {error:#}"),
+            }
+        });
+    }
+}
+
+async fn accept(host: &Host, socket: TcpStream) -> anyhow::Result<(Connection, Peer)> {
+    socket.set_nodelay(true)?;
+    let admit = |peer: &Peer| {
+        ensure!(
+            Relation::between(host.id, peer.id)
+                .is_some_and(|relation| relation != Relation::Uplink),
+            "{} does not take connections from that role and domain",
+            host.greeting.name
+        );
+        let hops = host.routes().hops.len();
+        ensure!(hops < HOPS_MAX, "{} has its limit of {HOPS_MAX} connections", host.greeting.name);
+        Ok(())
+    };
+    host.tls.accept(socket, &host.greeting, &host.cluster(), admit).await
+}
+
+pub async fn dial(
+    host: &Host,
+    id: HostId,
+    address: &str,
+    purpose: Purpose,
+    session: u64,
+) -> anyhow::Result<(Connection, Peer)> {
+    let connect = async {
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
+            .await
+            .map_err(|_| anyhow!("no answer; is the port open in the firewall?"))??;
+        socket.set_nodelay(true)?;
+        let greeting = Greeting { purpose, session, ..host.greeting.clone() };
+        timeout(HANDSHAKE_TIMEOUT, host.tls.connect(socket, &greeting, id, &host.cluster()))
+            .await
+            .map_err(|_| anyhow!("it took the connection, but did not finish the handshake"))?
+    };
+    connect.await.with_context(|| format!("cannot reach {} at {address}", host.describe(id)))
+}
+
+/// The addresses at which `own` may try a relay, best first.
+fn relay_addresses(own: HostId, relay: HostId, cluster: &Cluster) -> Vec<String> {
+    let Some(entry) = cluster.domain(relay.domain()).and_then(|domain| domain.relay(relay)) else {
+        return Vec::new();
+    };
+    let (private, public) = (Some(entry.address.clone()), entry.public.clone());
+    let addresses = match Relation::between(own, relay) {
+        Some(Relation::Wide) => [public, None],
+        // A command may run outside home's network.
+        Some(_) if own.role() == Role::Operator => {
+            [private, public.filter(|at| *at != entry.address)]
+        }
+        Some(_) => [private, None],
+        None => [None, None],
+    };
+    addresses.into_iter().flatten().collect()
+}
+
+/// Keeps a connection to each relay that this host may dial, as the cluster changes.
+pub async fn dial_relays(host: Arc<Host>) {
+    let mut clusters = host.cluster.subscribe();
+    let mut known = BTreeSet::new();
+    loop {
+        let cluster = clusters.borrow_and_update().clone();
+        for relay in cluster.domains.iter().flat_map(|domain| domain.relay_ids()) {
+            if !relay_addresses(host.id, relay, &cluster).is_empty() && known.insert(relay) {
+                host.spawn(keep_dialling(host.clone(), relay));
+            }
+        }
+        let _ = clusters.changed().await;
+    }
+}
+
+async fn keep_dialling(host: Arc<Host>, relay: HostId) {
+    let (mut delay, mut warned) = (REDIAL_DELAY_MIN, String::new());
+    loop {
+        if let Some(hop) = host.hop(relay) {
+            host.failures.send_if_modified(|failures| failures.remove(&relay).is_some());
+            let since = host.now();
+            hop.stop.cancelled().await;
+            if host.now() > since + REDIAL_DELAY_MAX {
+                delay = REDIAL_DELAY_MIN;
+            }
+        } else if let Err(cause) = dial_relay(&host, relay).await {
+            if host.now() > QUIET_START && host.id.role() != Role::Operator && cause != warned {
+                tracing::warn!("{cause}");
+                warned.clone_from(&cause);
+            }
+            host.failures.send_modify(|failures| drop(failures.insert(relay, cause)));
+        }
+        sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+        delay = (delay * 2).min(REDIAL_DELAY_MAX);
+    }
+}
+
+/// Starts the hop in a task of its own, at the first address that works.
+async fn dial_relay(host: &Arc<Host>, relay: HostId) -> Result<(), String> {
+    let mut causes = Vec::new();
+    for address in relay_addresses(host.id, relay, &host.cluster()) {
+        match dial(host, relay, &address, Purpose::Hop, rand::random()).await {
+            Ok((connection, peer)) => {
+                if let Some(hop) = admit(host, peer, true) {
+                    host.spawn(run(host.clone(), hop, connection));
+                }
+                return Ok(());
+            }
+            Err(error) => causes.push(format!("{error:#}")),
+        }
+    }
+    if causes.is_empty() { Ok(()) } else { Err(causes.join("; ")) }
+}
+
+/// Begins a connection to a neighbour whose address is known. Packets wait for it, so that they
+/// stay in order; but where the last try failed they go through a relay until this one works.
+pub fn dial_direct(host: &Arc<Host>, id: HostId) {
+    let Some((address, failed_before)) = host.directory.begin_dial(id, host) else { return };
+    let hop = host.new_hop(id, Relation::Direct, true);
+    if !failed_before && !host.add(&hop) {
+        return host.directory.end_dial(id, None);
+    }
+    let host = host.clone();
+    host.clone().spawn(async move {
+        let dialled = tokio::select! {
+            dialled = dial(&host, id, &address, Purpose::Hop, 0) => dialled,
+            error = watch(&host, &hop) => Err(error),
+        };
+        host.directory.end_dial(id, dialled.is_err().then(|| host.now()));
+        match dialled {
+            Ok((connection, peer)) => {
+                let _ = hop.peer.set(peer);
+                if failed_before {
+                    host.add(&hop);
+                }
+                run(host, hop, connection).await;
+            }
+            Err(error) => {
+                tracing::info!("{error:#}");
+                host.remove(&hop);
+            }
+        }
+    });
+}
+
+async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer, dialled: bool) {
+    if peer.greeting.purpose == Purpose::Stripe {
+        let same = |hop: &Arc<Hop>| {
+            hop.relation == Relation::Wide
+                && hop.peer.get().is_some_and(|own| own.greeting.session == peer.greeting.session)
+        };
+        if let Some(hop) = host.hop(peer.id).filter(same) {
+            tune(&connection, hop.relation);
+            carrier::stripes::carry(host.clone(), hop, connection).await;
+        }
+    } else if let Some(hop) = admit(host, peer, dialled) {
+        run(host.clone(), hop, connection).await;
+    }
+}
+
+/// The hop for a new connection, or `None` if the connection is not needed.
+fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
+    let relation = Relation::between(host.id, peer.id)?;
+    let (hop, grant) = (host.new_hop(peer.id, relation, dialled), peer.grant);
+    let _ = hop.peer.set(peer);
+    // The other host sends on a direct connection even if this one does not.
+    if !host.add(&hop) && relation != Relation::Direct {
+        return None;
+    }
+    // A revocation during the handshake found no hop to close.
+    if check_grant(grant, &host.cluster()).is_err() {
+        host.remove(&hop);
+        return None;
+    }
+    if host.is_relay() {
+        roster::welcome(host, &hop);
+    }
+    Some(hop)
+}
+
+async fn run(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
+    tune(&connection, hop.relation);
+    let error = tokio::select! {
+        error = carrier::carry(&host, &hop, connection) => error,
+        error = watch(&host, &hop) => error,
+        () = hop.stop.cancelled() => anyhow!("it was replaced or refused"),
+    };
+    host.remove(&hop);
+    tracing::info!("the connection to {} ended: {error:#}", host.describe(hop.id));
+}
+
+/// Each of these is a preference: the system may refuse it.
+pub fn tune(connection: &Connection, relation: Relation) {
+    let socket = SockRef::from(connection.get_ref().0.get_ref());
+    // Packets wait in the outbox, where lanes can pass each other, and not in the kernel.
+    let _ = socket.set_tcp_notsent_lowat(128 << 10);
+    // Cubic collapses under random loss, and BBR's pacing only delays a local burst.
+    let wide = relation == Relation::Wide;
+    let _ = socket.set_tcp_congestion(if wide { b"bbr" } else { b"cubic" });
+    if wide {
+        // Keeps an idle connection in the tables of address translators.
+        let _ = socket
+            .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(30)));
+    }
+}
+
+/// Pings the other end, and returns when it has been silent for too long.
+async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
+    loop {
+        if !hop.used.swap(false, Relaxed) {
+            let _ = timeout(hop.relation.idle_ping(), hop.activity.notified()).await;
+            hop.used.store(false, Relaxed);
+        }
+        if hop.liveness.lock().ask(host.now()) {
+            hop.signal(&Signal::Ping);
+        }
+        loop {
+            sleep(TICK).await;
+            let mut liveness = hop.liveness.lock();
+            if !liveness.is_waiting() {
+                break;
+            }
+            liveness.look(host.now());
+            let waited = liveness.waited();
+            drop(liveness);
+            if waited >= hop.relation.close_after() {
+                return anyhow!("it did not answer for {waited:.1?}");
+            }
+            host.judge(hop);
+        }
+    }
+}
+
+/// Carries what a host sends to itself, so that no receiver runs inside a send.
+pub fn loop_back(host: &Arc<Host>) {
+    let hop = host.new_hop(host.id, Relation::Direct, true);
+    host.add(&hop);
+    let mut inbound = Inbound::new(host, &hop);
+    host.spawn(async move {
+        loop {
+            match Lane::ALL.into_iter().find_map(|lane| hop.take(lane)) {
+                Some(packets) => {
+                    inbound.feed(&packets).expect("a host's own packets are valid");
+                    tokio::task::consume_budget().await;
+                }
+                None => hop.ready.notified().await,
+            }
+        }
+    });
+}

@@ -1,0 +1,204 @@
+//! Mutual TLS, then one greeting each way. Who a host is comes from its certificate alone; the
+//! greeting only adds its name within the role and domain that the certificate grants.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use causeway_wire::{DomainId, HostId, PROTOCOL_VERSION, Role, codec};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::cluster::{Cluster, check_name};
+use crate::credentials::{Credentials, Grant, SERVER_NAME, role_name};
+
+const GREETING_BYTES_MAX: usize = 1024;
+/// TLS reads one record at a time, so a buffer below it saves most system calls.
+const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+
+pub type Connection = TlsStream<BufReader<TcpStream>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub name: String,
+    /// Random for each start of a host.
+    pub incarnation: u64,
+    /// Where it listens, or zero.
+    pub port: u16,
+    /// Random for each hop, chosen by the host that dials.
+    pub session: u64,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Hop,
+    /// One more connection for the bulk data of the hop with this session.
+    Stripe,
+}
+
+/// An authenticated host at the other end of a connection.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    pub id: HostId,
+    pub grant: Grant,
+    pub address: SocketAddr,
+    pub greeting: Greeting,
+}
+
+pub struct Tls {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub fn new(credentials: Credentials) -> anyhow::Result<Tls> {
+        let Credentials { key, certificate, authority } = credentials;
+        #[allow(
+            deprecated,
+            reason = "it lacks post-quantum key exchange, as docs/security.md says"
+        )]
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The fastest suite on processors with AES instructions comes first.
+        provider
+            .cipher_suites
+            .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let provider = Arc::new(provider);
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+        server.send_tls13_tickets = 0;
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate], key)?;
+        client.resumption = rustls::client::Resumption::disabled();
+        Ok(Tls { client: Arc::new(client), server: Arc::new(server) })
+    }
+
+    pub async fn connect(
+        &self,
+        socket: TcpStream,
+        own: &Greeting,
+        expected: HostId,
+        cluster: &Cluster,
+    ) -> anyhow::Result<(Connection, Peer)> {
+        let address = socket.peer_addr()?;
+        let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
+        let connector = TlsConnector::from(self.client.clone());
+        let connected = connector.connect(ServerName::try_from(SERVER_NAME)?, socket).await;
+        let mut connection = TlsStream::from(connected.context(TLS_FAILED)?);
+        write(&mut connection, PROTOCOL_VERSION, own).await?;
+        let answer: Result<Greeting, String> = read(&mut connection).await?;
+        let mut greeting = answer.map_err(|cause| anyhow!("it refused this host: {cause:?}"))?;
+        greeting.session = own.session;
+        let peer = identify(&connection, greeting, address, cluster)?;
+        ensure!(
+            peer.id == expected,
+            "the host there is {} {} of domain {}; check the cluster file",
+            role_name(peer.grant.role),
+            peer.greeting.name,
+            cluster.domain_name(peer.grant.domain)
+        );
+        Ok((connection, peer))
+    }
+
+    /// A host that has credentials, but that `admit` or the cluster file refuses, is told why.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        own: &Greeting,
+        cluster: &Cluster,
+        admit: impl FnOnce(&Peer) -> anyhow::Result<()>,
+    ) -> anyhow::Result<(Connection, Peer)> {
+        let address = socket.peer_addr()?;
+        let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
+        let accepted = TlsAcceptor::from(self.server.clone()).accept(socket).await;
+        let mut connection = TlsStream::from(accepted.context(TLS_FAILED)?);
+        let peer = read(&mut connection).await.and_then(|greeting| {
+            let peer = identify(&connection, greeting, address, cluster)?;
+            admit(&peer).map(|()| peer)
+        });
+        let answer = peer.as_ref().map(|_| own).map_err(|error| format!("{error:#}"));
+        let written = write(&mut connection, PROTOCOL_VERSION, &answer).await;
+        let peer = peer?;
+        written.map(|()| (connection, peer))
+    }
+}
+
+const TLS_FAILED: &str = "TLS failed; both hosts need credentials from the same `causeway init`";
+
+fn identify(
+    connection: &Connection,
+    greeting: Greeting,
+    address: SocketAddr,
+    cluster: &Cluster,
+) -> anyhow::Result<Peer> {
+    let grant = grant_of(connection.get_ref().1.peer_certificates())?;
+    check_grant(grant, cluster)?;
+    check_name(&greeting.name)?;
+    let id = HostId::new(grant.domain, grant.role, &greeting.name);
+    let address = SocketAddr::new(address.ip().to_canonical(), address.port());
+    Ok(Peer { id, grant, address, greeting })
+}
+
+pub fn grant_of(certificates: Option<&[CertificateDer]>) -> anyhow::Result<Grant> {
+    Grant::of(certificates.and_then(<[_]>::first).context("it showed no certificate")?)
+}
+
+pub fn check_grant(grant: Grant, cluster: &Cluster) -> anyhow::Result<()> {
+    let Some(domain) = cluster.domain(grant.domain) else {
+        bail!(
+            "domain {} is not in the cluster file; copy the new file to home's relays",
+            grant.domain.0
+        )
+    };
+    ensure!(
+        grant.generation >= domain.generation,
+        "these credentials of domain {} were revoked",
+        domain.name
+    );
+    ensure!(
+        grant.domain == DomainId::HOME || matches!(grant.role, Role::Agent | Role::Relay),
+        "only home has a {}",
+        role_name(grant.role)
+    );
+    Ok(())
+}
+
+/// The version comes first and in a fixed form, so that any two releases can tell that they differ.
+pub async fn write(
+    connection: &mut Connection,
+    version: u32,
+    message: &impl Serialize,
+) -> anyhow::Result<()> {
+    connection.write_all(&[&version.to_le_bytes()[..], &codec::frame(message)].concat()).await?;
+    Ok(connection.flush().await?)
+}
+
+async fn read<T: DeserializeOwned>(connection: &mut Connection) -> anyhow::Result<T> {
+    let version =
+        connection.read_u32_le().await.context("the connection ended before a greeting")?;
+    ensure!(
+        version == PROTOCOL_VERSION,
+        "protocol versions {version} and {PROTOCOL_VERSION} do not mix; install the same release \
+         of Causeway on every host"
+    );
+    let length = connection.read_u32_le().await? as usize;
+    ensure!(length <= GREETING_BYTES_MAX, "a greeting of {length} bytes passes the limit");
+    let mut body = vec![0; length];
+    connection.read_exact(&mut body).await?;
+    Ok(codec::decode(&body)?)
+}

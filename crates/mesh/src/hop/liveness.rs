@@ -1,0 +1,121 @@
+//! Whether the host at the other end of a hop answers.
+//!
+//! Only an answer to a ping counts, so a cut in either direction shows at both ends. Pings follow
+//! traffic closely and are rare otherwise, so an idle cluster costs little.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The time between pings on a busy hop, and between looks at an unanswered one.
+pub const TICK: Duration = Duration::from_millis(40);
+/// A wrong suspicion costs only some repeated packets, so it may come this early.
+const SUSPECT_AFTER: Duration = Duration::from_millis(180);
+
+/// The worth of a hop or of a path, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    Down,
+    /// Late. Used only where there is nothing better.
+    Suspect,
+    /// A path between two clouds that passes through home.
+    Indirect,
+    Good,
+}
+
+#[derive(Debug)]
+pub struct Liveness {
+    down_after: Duration,
+    asked_at: Option<Duration>,
+    looked_at: Duration,
+    /// How long this host has been awake since the unanswered ping.
+    waited: Duration,
+    round_trip: Duration,
+}
+
+impl Liveness {
+    pub fn new(down_after: Duration, round_trip: Duration) -> Self {
+        let zero = Duration::ZERO;
+        Self { down_after, asked_at: None, looked_at: zero, waited: zero, round_trip }
+    }
+
+    /// Whether to send a ping: hops are reliable, so one at a time is enough.
+    pub fn ask(&mut self, now: Duration) -> bool {
+        let idle = self.asked_at.is_none();
+        if idle {
+            (self.asked_at, self.looked_at) = (Some(now), now);
+        }
+        idle
+    }
+
+    pub fn answered(&mut self, now: Duration) {
+        if let Some(asked_at) = self.asked_at.take() {
+            // Quick to fall and slow to rise, so that one pause does not blunt the next suspicion.
+            let sample = now.saturating_sub(asked_at);
+            self.round_trip = sample.min(self.round_trip * 9 / 8 + Duration::from_millis(1));
+        }
+        self.waited = Duration::ZERO;
+    }
+
+    /// To be called every [`TICK`] while a ping is unanswered. A longer gap means that this host
+    /// stood still, which is not held against the other.
+    pub fn look(&mut self, now: Duration) {
+        if self.asked_at.is_some() {
+            self.waited += now.saturating_sub(self.looked_at).min(TICK * 2);
+            self.looked_at = now;
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.asked_at.is_some()
+    }
+
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn health(&self) -> Health {
+        match self.waited {
+            waited if waited >= self.down_after => Health::Down,
+            waited if waited >= SUSPECT_AFTER + self.round_trip => Health::Suspect,
+            _ => Health::Good,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn asked() -> Liveness {
+        let mut liveness = Liveness::new(Duration::from_secs(3), Duration::ZERO);
+        assert!(liveness.ask(Duration::ZERO));
+        liveness
+    }
+
+    #[test]
+    fn silence_is_suspect_then_down_and_an_answer_ends_it() {
+        let mut liveness = asked();
+        let mut seen = Vec::new();
+        for tick in 1..=75 {
+            liveness.look(TICK * tick);
+            seen.push(liveness.health());
+        }
+        assert_eq!(seen[3..5], [Health::Good, Health::Suspect]);
+        assert_eq!(seen[73..], [Health::Suspect, Health::Down]);
+        liveness.answered(TICK * 76);
+        assert_eq!(liveness.health(), Health::Good);
+        assert!(liveness.round_trip() < TICK);
+    }
+
+    #[test]
+    fn an_observer_that_stood_still_blames_nobody() {
+        let mut liveness = asked();
+        liveness.look(Duration::from_secs(3600));
+        assert_eq!(liveness.health(), Health::Good);
+    }
+}

@@ -1,0 +1,349 @@
+//! One connection to a neighbouring host: its queues, its credit and its health.
+
+pub mod credit;
+pub mod liveness;
+mod outbox;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use causeway_wire::{DomainId, HostId, Lane, Role, codec};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use self::credit::{Allowance, Ledger, Share};
+use self::liveness::{Health, Liveness};
+use self::outbox::Outbox;
+pub use self::outbox::{CHUNK_BYTES, Chunk};
+use crate::Full;
+use crate::handshake::Peer;
+use crate::packet::{HEADER_BYTES, Header, Kind, Signal, payload_bytes};
+use crate::routes::Advert;
+use crate::statistics::Gauges;
+
+/// What a host queues of its own on one lane of a hop that has no credit.
+const OWN_QUEUE_BYTES_MAX: usize = 1 << 20;
+
+/// What the other end is to this host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// A relay of the domain, seen from an agent, registrar or command.
+    Uplink,
+    /// An agent, registrar or command, seen from a relay of its domain.
+    Member,
+    /// Two agents, or two registrars, of one domain; or a host and itself.
+    Direct,
+    /// Two relays of one domain.
+    Sibling,
+    /// Two relays of different domains.
+    Wide,
+}
+
+impl Relation {
+    /// `None` for two hosts that must not be connected.
+    pub fn between(own: HostId, peer: HostId) -> Option<Relation> {
+        match (own.role(), peer.role(), own.domain() == peer.domain()) {
+            _ if own == peer => None,
+            (Role::Relay, Role::Relay, false) => Some(Relation::Wide),
+            (_, _, false) => None,
+            (Role::Relay, Role::Relay, _) => Some(Relation::Sibling),
+            (Role::Relay, _, _) => Some(Relation::Member),
+            (_, Role::Relay, _) => Some(Relation::Uplink),
+            (Role::Agent, Role::Agent, _) | (Role::Registrar, Role::Registrar, _) => {
+                Some(Relation::Direct)
+            }
+            _ => None,
+        }
+    }
+
+    /// With `idle_ping`, this keeps the time to notice a cut under 5 s.
+    fn down_after(self) -> Duration {
+        Duration::from_millis(if self == Relation::Wide { 3500 } else { 3000 })
+    }
+
+    pub fn idle_ping(self) -> Duration {
+        match self {
+            Relation::Wide => Duration::from_millis(500),
+            Relation::Uplink | Relation::Sibling => Duration::from_millis(1500),
+            Relation::Member | Relation::Direct => Duration::from_secs(20),
+        }
+    }
+
+    /// After a cut, a fresh wide-area connection works long before TCP's back-off would let the old
+    /// one. Inside a domain silence is usually a pause, and closing would only lose packets.
+    pub fn close_after(self) -> Duration {
+        if self == Relation::Wide { self.down_after() } else { Duration::from_secs(30) }
+    }
+}
+
+/// What all hops of a host share.
+pub struct Common {
+    pub id: HostId,
+    started: Instant,
+    /// The bytes in all outboxes.
+    pub queued_bytes: AtomicUsize,
+    pub datagram_room: Notify,
+    pub stream_room: Notify,
+    shares: Mutex<FxHashMap<(DomainId, Lane), Share>>,
+}
+
+impl Common {
+    pub fn new(id: HostId) -> Self {
+        Common {
+            id,
+            started: Instant::now(),
+            queued_bytes: AtomicUsize::new(0),
+            datagram_room: Notify::new(),
+            stream_room: Notify::new(),
+            shares: Mutex::default(),
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn announce_room(&self) {
+        self.datagram_room.notify_one();
+        self.stream_room.notify_waiters();
+    }
+}
+
+#[derive(Default)]
+struct Sending {
+    outbox: Outbox,
+    allowances: FxHashMap<(DomainId, Lane), Allowance>,
+    /// A sender was told [`Full`], and waits to hear of room.
+    starved: bool,
+    closed: bool,
+}
+
+pub struct Hop {
+    pub id: HostId,
+    pub relation: Relation,
+    pub dialled: bool,
+    /// Empty while a direct connection is still being made.
+    pub peer: OnceLock<Peer>,
+    pub stop: CancellationToken,
+    /// Wakes the carrier.
+    pub ready: Notify,
+    /// Wakes whoever carries bulk data beside the main connection.
+    pub bulk_ready: Notify,
+    /// Wakes the watchdog, when `used` is set.
+    pub activity: Notify,
+    pub used: AtomicBool,
+    /// Datagrams were dropped here while the other host was late.
+    pub dropped: AtomicBool,
+    pub liveness: Mutex<Liveness>,
+    pub advert: Mutex<Advert>,
+    pub gauges: Arc<Gauges>,
+    pub carriers: crate::carrier::Extras,
+    common: Arc<Common>,
+    sending: Mutex<Sending>,
+    ledgers: Mutex<FxHashMap<(DomainId, Lane), Ledger>>,
+    /// Copies that the forwarding path reads without a lock.
+    queued: [AtomicUsize; 3],
+    health: AtomicU8,
+    heard_micros: AtomicU64,
+}
+
+impl Hop {
+    pub fn new(
+        common: &Arc<Common>,
+        id: HostId,
+        relation: Relation,
+        dialled: bool,
+        gauges: Arc<Gauges>,
+    ) -> Arc<Hop> {
+        let round_trip = Duration::from_millis(if relation == Relation::Wide { 200 } else { 0 });
+        Arc::new(Hop {
+            id,
+            relation,
+            dialled,
+            peer: OnceLock::new(),
+            stop: CancellationToken::new(),
+            ready: Notify::new(),
+            bulk_ready: Notify::new(),
+            activity: Notify::new(),
+            used: AtomicBool::new(false),
+            dropped: AtomicBool::new(false),
+            liveness: Mutex::new(Liveness::new(relation.down_after(), round_trip)),
+            advert: Mutex::default(),
+            gauges,
+            carriers: Default::default(),
+            common: common.clone(),
+            sending: Mutex::default(),
+            ledgers: Mutex::default(),
+            queued: Default::default(),
+            health: AtomicU8::new(Health::Good as u8),
+            heard_micros: AtomicU64::new(common.now().as_micros() as u64),
+        })
+    }
+
+    pub fn health(&self) -> Health {
+        [Health::Down, Health::Suspect, Health::Indirect, Health::Good]
+            [usize::from(self.health.load(Relaxed))]
+    }
+
+    /// Returns whether it changed.
+    pub fn set_health(&self, health: Health) -> bool {
+        self.health.swap(health as u8, Relaxed) != health as u8
+    }
+
+    pub fn hear(&self, now: Duration) {
+        self.heard_micros.store(now.as_micros() as u64, Relaxed);
+    }
+
+    pub fn silence(&self) -> Duration {
+        self.common.now().saturating_sub(Duration::from_micros(self.heard_micros.load(Relaxed)))
+    }
+
+    pub fn queued_bytes(&self, lane: Lane) -> usize {
+        self.queued[lane as usize].load(Relaxed)
+    }
+
+    pub fn queue_delay(&self) -> Duration {
+        let oldest = self.sending.lock().outbox.oldest();
+        oldest.map_or(Duration::ZERO, |oldest| self.common.now().saturating_sub(oldest))
+    }
+
+    /// How much more this hop would take for `domain`; used to spread bulk streams.
+    pub fn room(&self, domain: DomainId, lane: Lane) -> i64 {
+        match self.relation {
+            Relation::Uplink => {
+                self.sending.lock().allowances.entry((domain, lane)).or_default().room() as i64
+            }
+            _ => -(self.queued_bytes(lane) as i64),
+        }
+    }
+
+    /// Queues a packet that this host made.
+    pub fn try_send(&self, header: &Header, parts: &[&[u8]]) -> Result<(), Full> {
+        let bytes = HEADER_BYTES + payload_bytes(parts);
+        let mut sending = self.sending.lock();
+        let has_room = if self.relation == Relation::Uplink {
+            let key = (header.destination.domain(), header.lane);
+            let allowance = sending.allowances.entry(key).or_default();
+            let has_room = allowance.room() > 0;
+            allowance.spend(if has_room { bytes } else { 0 });
+            has_room
+        } else {
+            sending.outbox.bytes(header.lane) < OWN_QUEUE_BYTES_MAX
+        };
+        self.mark_used();
+        if !has_room {
+            sending.starved = true;
+            return Err(Full);
+        }
+        self.append(&mut sending, header, parts);
+        Ok(())
+    }
+
+    pub fn signal(&self, signal: &Signal) {
+        let header = Header::new(Kind::Signal, Lane::Control, self.common.id, self.id);
+        self.append(&mut self.sending.lock(), &header, &[&codec::encode(signal)]);
+    }
+
+    fn append(&self, sending: &mut Sending, header: &Header, parts: &[&[u8]]) {
+        if !sending.closed {
+            let bytes = HEADER_BYTES + payload_bytes(parts);
+            let now = || self.common.now();
+            sending.outbox.append(header.lane, bytes, now, |out| header.write(parts, out));
+            self.grew(sending, header.lane, bytes);
+        }
+    }
+
+    /// Queues packets that other hosts made. The caller bounds the queue.
+    pub fn forward(&self, lane: Lane, chunk: Chunk) {
+        let mut sending = self.sending.lock();
+        if !sending.closed {
+            let bytes = chunk.bytes.len();
+            sending.outbox.push(lane, chunk);
+            self.grew(&sending, lane, bytes);
+            self.mark_used();
+        }
+    }
+
+    fn grew(&self, sending: &Sending, lane: Lane, bytes: usize) {
+        let queued = sending.outbox.bytes(lane);
+        self.queued[lane as usize].store(queued, Relaxed);
+        self.common.queued_bytes.fetch_add(bytes, Relaxed);
+        if queued == bytes {
+            self.ready.notify_one();
+        }
+        if lane == Lane::Bulk && self.relation == Relation::Wide {
+            self.bulk_ready.notify_waiters();
+        }
+    }
+
+    /// A relay has no other way to a member, so it gains nothing from watching one closely.
+    fn mark_used(&self) {
+        if self.relation != Relation::Member && !self.used.load(Relaxed) {
+            self.used.store(true, Relaxed);
+            self.activity.notify_one();
+        }
+    }
+
+    /// The next whole packets of a lane, for a carrier.
+    pub fn take(&self, lane: Lane) -> Option<Vec<u8>> {
+        let mut sending = self.sending.lock();
+        let chunk = sending.outbox.pop(lane)?;
+        let queued = sending.outbox.bytes(lane);
+        self.queued[lane as usize].store(queued, Relaxed);
+        self.common.queued_bytes.fetch_sub(chunk.bytes.len(), Relaxed);
+        let relieved = self.relation != Relation::Uplink
+            && (queued..queued + chunk.bytes.len()).contains(&(OWN_QUEUE_BYTES_MAX / 2))
+            && sending.starved;
+        drop(sending);
+        if relieved {
+            self.common.announce_room();
+        }
+        Some(chunk.bytes)
+    }
+
+    pub fn grant(&self, domain: DomainId, lane: Lane, released: u64, window: u64) {
+        let mut sending = self.sending.lock();
+        sending.allowances.entry((domain, lane)).or_default().grant(released, window);
+        if std::mem::take(&mut sending.starved) {
+            self.common.announce_room();
+        }
+    }
+
+    /// Drops all that is queued, and takes nothing more.
+    pub fn close(&self) {
+        self.stop.cancel();
+        let closed = Sending { closed: true, ..Sending::default() };
+        let before = std::mem::replace(&mut *self.sending.lock(), closed);
+        self.common.queued_bytes.fetch_sub(before.outbox.total_bytes(), Relaxed);
+    }
+}
+
+/// A member's bytes in a relay. Dropping it returns their credit.
+pub struct Receipt {
+    pub member: Arc<Hop>,
+    pub domain: DomainId,
+    pub lane: Lane,
+    pub bytes: usize,
+    /// When they joined a wide-area queue, if they did.
+    pub queued_at: Option<Duration>,
+}
+
+impl Drop for Receipt {
+    fn drop(&mut self) {
+        let Receipt { domain, lane, bytes, .. } = *self;
+        let common = &self.member.common;
+        let now = common.now();
+        let waited = self.queued_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
+        let share = common.shares.lock().entry((domain, lane)).or_default().observe(waited, now);
+        // The lock is held over the signal, so that grants arrive in the order of their counts.
+        let mut ledgers = self.member.ledgers.lock();
+        let grant = ledgers.entry((domain, lane)).or_default().release(bytes, share, now);
+        if let Some((released, window)) = grant {
+            self.member.signal(&Signal::Credit { domain, lane, released, window });
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! What a host does with the packets that a hop brings: check, then deliver or forward.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use causeway_wire::{DomainId, HostId, Lane, Role, codec};
+use rustc_hash::FxHashMap;
+
+use crate::hop::{CHUNK_BYTES, Chunk, Hop, Receipt, Relation};
+use crate::host::Host;
+use crate::packet::{self, HEADER_BYTES, Header, Kind, Signal};
+
+/// Past this, a relay marks the streams in a queue that it cannot push back on.
+const CONGESTED_BYTES: usize = 4 << 20;
+/// Past this it drops: one slow host must not hold up a link that all others share.
+const LANE_BYTES_MAX: usize = 32 << 20;
+/// Past this in all its queues, a relay drops all but control traffic from other relays, and stops
+/// reading from members.
+pub const RELAY_BYTES_MAX: usize = 160 << 20;
+
+/// Whether `peer`, at the other end of a hop, may hand `own` a packet with these addresses.
+fn may_carry(own: HostId, peer: HostId, relation: Relation, header: &Header) -> bool {
+    let Header { source, destination, .. } = *header;
+    let stays = destination.domain() == own.domain();
+    match relation {
+        Relation::Direct => source == peer && destination == own,
+        Relation::Member => source == peer,
+        Relation::Uplink => destination == own,
+        Relation::Sibling => stays,
+        // Home holds the operator and the registrars, and may pass traffic between two clouds.
+        Relation::Wide if peer.domain() == DomainId::HOME => {
+            stays && source.domain() != own.domain()
+        }
+        Relation::Wide => {
+            source.domain() == peer.domain()
+                && matches!(source.role(), Role::Agent | Role::Relay)
+                && (stays
+                    || own.domain() == DomainId::HOME && destination.domain() != peer.domain())
+        }
+    }
+}
+
+/// Packets of one batch that go the same way, so that a hop is locked and woken once for them.
+struct Staged {
+    hop: Arc<Hop>,
+    bytes: Vec<u8>,
+}
+
+pub struct Inbound {
+    host: Arc<Host>,
+    hop: Arc<Hop>,
+    staged: FxHashMap<(HostId, DomainId, Lane), Staged>,
+    /// A member's bytes that joined no wide-area queue, whose credit is returned at once.
+    settled: FxHashMap<(DomainId, Lane), usize>,
+}
+
+impl Inbound {
+    pub fn new(host: &Arc<Host>, hop: &Arc<Hop>) -> Self {
+        let (staged, settled) = Default::default();
+        Self { host: host.clone(), hop: hop.clone(), staged, settled }
+    }
+
+    /// Handles the whole packets at the start of `bytes`, and returns their size. An error means
+    /// that the other host broke the rules, and ends the hop.
+    pub fn feed(&mut self, bytes: &[u8]) -> anyhow::Result<usize> {
+        let (host, now) = (self.host.clone(), self.host.now());
+        let routes = host.routes();
+        self.hop.hear(now);
+        let (mut rest, mut delivered) = (bytes, false);
+        while let Some((mut header, payload)) = packet::take(&mut rest)? {
+            if header.kind == Kind::Signal {
+                self.obey(codec::decode(payload)?, now)?;
+                continue;
+            }
+            let Header { source, destination, lane, .. } = header;
+            ensure!(
+                may_carry(host.id, self.hop.id, self.hop.relation, &header),
+                "it may not carry a packet from {source:?} to {destination:?}"
+            );
+            let mut queued = false;
+            if destination != host.id {
+                let next = routes.next(host.id, &mut header);
+                queued = next.is_some_and(|next| self.stage(next, header, payload, now));
+                host.count_forwarded(next.is_some());
+            } else if header.kind == Kind::Segment {
+                host.streams.receive(&host, &header, payload, now);
+            } else if let Some(receiver) = host.receiver.get() {
+                receiver.receive(source, lane, payload);
+                delivered = true;
+            }
+            if self.hop.relation == Relation::Member && !queued {
+                *self.settled.entry((destination.domain(), lane)).or_default() +=
+                    HEADER_BYTES + payload.len();
+            }
+        }
+        self.flush(now);
+        if let Some(receiver) = host.receiver.get().filter(|_| delivered) {
+            receiver.end_of_batch();
+        }
+        Ok(bytes.len() - rest.len())
+    }
+
+    /// As [`Self::feed`], and leaves in `buffer` only the start of an unfinished packet.
+    pub fn drain(&mut self, buffer: &mut Vec<u8>) -> anyhow::Result<()> {
+        let used = self.feed(buffer)?;
+        buffer.drain(..used);
+        Ok(())
+    }
+
+    /// Returns whether the packet holds on to its sender's credit.
+    fn stage(
+        &mut self,
+        next: &Arc<Hop>,
+        mut header: Header,
+        payload: &[u8],
+        now: Duration,
+    ) -> bool {
+        let lane = header.lane;
+        let credited = is_credited(&self.hop, next);
+        if !credited {
+            let queued = next.queued_bytes(lane);
+            let relay_full = self.host.common.queued_bytes.load(Relaxed) > RELAY_BYTES_MAX;
+            if queued > LANE_BYTES_MAX
+                || relay_full && (lane != Lane::Control || queued > CHUNK_BYTES)
+            {
+                self.host.overflowed.fetch_add(1, Relaxed);
+                return false;
+            }
+            header.congested |= queued > CONGESTED_BYTES;
+        }
+        let key = (next.id, header.destination.domain(), lane);
+        let fresh = || Staged { hop: next.clone(), bytes: Vec::new() };
+        let staged = self.staged.entry(key).or_insert_with(fresh);
+        header.write(&[payload], &mut staged.bytes);
+        if staged.bytes.len() >= CHUNK_BYTES {
+            let full = std::mem::replace(staged, fresh());
+            full.queue(&self.hop, key.1, lane, now);
+        }
+        credited
+    }
+
+    fn flush(&mut self, now: Duration) {
+        for ((_, domain, lane), staged) in self.staged.drain() {
+            staged.queue(&self.hop, domain, lane, now);
+        }
+        for ((domain, lane), bytes) in self.settled.drain() {
+            drop(Receipt { member: self.hop.clone(), domain, lane, bytes, queued_at: None });
+        }
+    }
+
+    fn obey(&self, signal: Signal, now: Duration) -> anyhow::Result<()> {
+        let (host, hop) = (&self.host, &self.hop);
+        let from_home = hop.relation == Relation::Wide && hop.id.domain() == DomainId::HOME;
+        let from_above = hop.relation == Relation::Uplink || from_home;
+        match signal {
+            Signal::Ping => {
+                // A host that pings and never reads must not grow this queue.
+                ensure!(hop.queued_bytes(Lane::Control) <= 2 * LANE_BYTES_MAX, "it does not read");
+                hop.signal(&Signal::Pong);
+            }
+            Signal::Pong => {
+                hop.liveness.lock().answered(now);
+                host.judge(hop);
+            }
+            Signal::Credit { domain, lane, released, window }
+                if hop.relation == Relation::Uplink =>
+            {
+                hop.grant(domain, lane, released, window);
+            }
+            Signal::Advert(advert) if from_above => host.hear_advert(hop, advert),
+            Signal::Addresses(addresses) if hop.relation == Relation::Uplink => {
+                host.directory.learn(addresses);
+            }
+            Signal::Domain(domain) if from_above || hop.relation == Relation::Sibling => {
+                host.learn_domains(vec![domain], from_above);
+            }
+            Signal::Widen if hop.relation == Relation::Wide => {
+                hop.carriers.stripes.wanted.notify_one()
+            }
+            _ => bail!("it sent a signal that is not its to send"),
+        }
+        Ok(())
+    }
+}
+
+/// Only wide-area queues push back. If a member's queue did, one stalled member would stop its
+/// senders from reaching all the others.
+fn is_credited(from: &Hop, to: &Hop) -> bool {
+    from.relation == Relation::Member && to.relation == Relation::Wide
+}
+
+impl Staged {
+    fn queue(self, from: &Arc<Hop>, domain: DomainId, lane: Lane, now: Duration) {
+        let bytes = self.bytes.len();
+        if bytes > 0 {
+            let receipt = is_credited(from, &self.hop).then(|| Receipt {
+                member: from.clone(),
+                domain,
+                lane,
+                bytes,
+                queued_at: Some(now),
+            });
+            self.hop.forward(lane, Chunk { bytes: self.bytes, queued_at: now, receipt });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn host(domain: u8, role: Role) -> HostId {
+        HostId::new(DomainId(domain), role, "host")
+    }
+
+    fn carries(own: HostId, peer: HostId, source: HostId, destination: HostId) -> bool {
+        let header = Header::new(Kind::Datagram, Lane::Small, source, destination);
+        Relation::between(own, peer).is_some_and(|relation| may_carry(own, peer, relation, &header))
+    }
+
+    #[test]
+    fn a_cloud_speaks_only_for_its_own_agents_and_relays() {
+        let (own, cloud, to) = (host(0, Role::Relay), host(1, Role::Relay), host(0, Role::Agent));
+        assert!(carries(own, cloud, host(1, Role::Agent), to));
+        assert!(carries(own, cloud, host(1, Role::Agent), host(2, Role::Agent)));
+        for source in [
+            host(0, Role::Operator),
+            host(0, Role::Registrar),
+            host(0, Role::Agent),
+            host(2, Role::Agent),
+            host(1, Role::Operator),
+            host(1, Role::Registrar),
+        ] {
+            assert!(!carries(own, cloud, source, to), "{source:?}");
+        }
+    }
+
+    #[test]
+    fn an_agent_speaks_only_for_itself_and_only_inside_its_domain() {
+        let (relay, agent) = (host(0, Role::Relay), host(0, Role::Agent));
+        let other = HostId::new(DomainId(0), Role::Agent, "other");
+        assert!(carries(relay, agent, agent, other));
+        assert!(!carries(relay, agent, host(0, Role::Operator), other));
+        assert!(!carries(other, agent, host(0, Role::Operator), other));
+        assert!(!carries(host(1, Role::Relay), agent, agent, host(1, Role::Agent)));
+    }
+
+    #[test]
+    fn only_home_passes_traffic_between_domains() {
+        let (own, to) = (host(1, Role::Relay), host(1, Role::Agent));
+        assert!(carries(own, host(0, Role::Relay), host(2, Role::Agent), to));
+        assert!(!carries(own, host(2, Role::Relay), host(2, Role::Agent), host(0, Role::Agent)));
+    }
+}

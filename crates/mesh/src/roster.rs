@@ -1,0 +1,234 @@
+//! Who is in the cluster and where: what relays tell the hosts around them, and what those keep.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{DomainId, HostId, Role};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::cluster::{self, Cluster, Domain};
+use crate::handshake::check_grant;
+use crate::hop::{Hop, Relation};
+use crate::host::Host;
+use crate::packet::Signal;
+
+/// News is gathered for this long, since each piece goes to every member.
+const ADVERT_INTERVAL: Duration = Duration::from_millis(20);
+const ADDRESS_INTERVAL: Duration = Duration::from_millis(200);
+const FILE_INTERVAL: Duration = Duration::from_secs(1);
+const ADDRESSES_A_SIGNAL: usize = 1000;
+const ADDRESSES_MAX: usize = 1 << 16;
+/// After a direct connection fails, the relays carry the traffic for this long before another try.
+const REDIAL_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Entry {
+    address: Option<SocketAddr>,
+    dialling: bool,
+    failed_at: Option<Duration>,
+}
+
+/// Where the other agents of the domain listen. An address outlives the relay that gave it.
+#[derive(Default)]
+pub struct Directory {
+    entries: Mutex<FxHashMap<HostId, Entry>>,
+    /// On a relay, the agents that the others have yet to hear of.
+    arrivals: Mutex<Vec<(HostId, SocketAddr)>>,
+    arrived: Notify,
+}
+
+impl Directory {
+    pub fn learn(&self, addresses: Vec<(HostId, SocketAddr)>) {
+        let mut entries = self.entries.lock();
+        for (id, address) in addresses {
+            if entries.len() < ADDRESSES_MAX || entries.contains_key(&id) {
+                let entry = entries.entry(id).or_default();
+                if entry.address.replace(address) != Some(address) {
+                    entry.failed_at = None;
+                }
+            }
+        }
+    }
+
+    /// Claims the one dial to `id`, if it is time. Returns the address, and whether the last try
+    /// failed. A registrar's address is in the cluster file.
+    pub fn begin_dial(&self, id: HostId, host: &Host) -> Option<(String, bool)> {
+        let mut entries = self.entries.lock();
+        let is_registrar = id.role() == Role::Registrar;
+        let entry =
+            if is_registrar { entries.entry(id).or_default() } else { entries.get_mut(&id)? };
+        if entry.dialling || entry.failed_at.is_some_and(|at| host.now() < at + REDIAL_AFTER) {
+            return None;
+        }
+        let address = match entry.address {
+            Some(address) => address.to_string(),
+            None => host
+                .cluster()
+                .home()
+                .registrars
+                .iter()
+                .find(|each| each.id() == id)?
+                .address
+                .clone(),
+        };
+        entry.dialling = true;
+        Some((address, entry.failed_at.is_some()))
+    }
+
+    pub fn end_dial(&self, id: HostId, failed_at: Option<Duration>) {
+        if let Some(entry) = self.entries.lock().get_mut(&id) {
+            (entry.dialling, entry.failed_at) = (false, failed_at);
+        }
+    }
+}
+
+/// An agent listens where its relay saw it come from. It never has to choose among its own
+/// interfaces, some of which lead nowhere.
+fn listening_address(hop: &Hop) -> Option<(HostId, SocketAddr)> {
+    let peer = hop.peer.get().filter(|peer| peer.id.role() == Role::Agent)?;
+    Some((peer.id, SocketAddr::new(peer.address.ip(), peer.greeting.port)))
+}
+
+fn tell_addresses(hop: &Hop, addresses: &[(HostId, SocketAddr)]) {
+    for some in addresses.chunks(ADDRESSES_A_SIGNAL) {
+        hop.signal(&Signal::Addresses(some.to_vec()));
+    }
+}
+
+fn is_below(host: &Host, hop: &Hop) -> bool {
+    hop.relation == Relation::Member
+        || hop.relation == Relation::Wide && host.id.domain() == DomainId::HOME
+}
+
+fn tell_domains(host: &Host, hop: &Hop) {
+    if is_below(host, hop) || hop.relation == Relation::Sibling {
+        host.cluster()
+            .domains
+            .iter()
+            .for_each(|domain| hop.signal(&Signal::Domain(domain.clone())));
+    }
+}
+
+/// Brings a host that has just connected to this relay up to date.
+pub fn welcome(host: &Host, hop: &Hop) {
+    tell_domains(host, hop);
+    if is_below(host, hop) {
+        let advert = host.advert.borrow().clone();
+        hop.signal(&Signal::Advert(advert));
+    }
+    if let Some(arrival) = listening_address(hop) {
+        let known: Vec<_> =
+            host.routes().hops.values().filter_map(|hop| listening_address(hop)).collect();
+        tell_addresses(hop, &known);
+        host.directory.arrivals.lock().push(arrival);
+        host.directory.arrived.notify_one();
+    }
+}
+
+/// Starts a relay's tasks that spread news.
+pub fn spread(host: &Arc<Host>) {
+    host.spawn(spread_adverts(host.clone()));
+    host.spawn(spread_addresses(host.clone()));
+    host.spawn(spread_domains(host.clone()));
+    host.spawn(follow_file(host.clone()));
+}
+
+async fn spread_adverts(host: Arc<Host>) {
+    let mut adverts = host.advert.subscribe();
+    loop {
+        let signal = Signal::Advert(adverts.borrow_and_update().clone());
+        host.routes()
+            .hops
+            .values()
+            .filter(|hop| is_below(&host, hop))
+            .for_each(|hop| hop.signal(&signal));
+        sleep(ADVERT_INTERVAL).await;
+        let _ = adverts.changed().await;
+    }
+}
+
+async fn spread_addresses(host: Arc<Host>) {
+    loop {
+        host.directory.arrived.notified().await;
+        let arrivals = std::mem::take(&mut *host.directory.arrivals.lock());
+        for hop in host.routes().hops.values().filter(|hop| hop.id.role() == Role::Agent) {
+            tell_addresses(hop, &arrivals);
+        }
+        sleep(ADDRESS_INTERVAL).await;
+    }
+}
+
+async fn spread_domains(host: Arc<Host>) {
+    let mut clusters = host.cluster.subscribe();
+    loop {
+        host.routes().hops.values().for_each(|hop| tell_domains(&host, hop));
+        let _ = clusters.changed().await;
+    }
+}
+
+/// Reads the cluster file again whenever it changes. A bad one changes nothing.
+async fn follow_file(host: Arc<Host>) {
+    let mut last = Ok(Cluster::clone(&host.cluster()));
+    let file = host.cluster().file.clone();
+    loop {
+        sleep(FILE_INTERVAL).await;
+        let file = file.clone();
+        let Ok(loaded) = tokio::task::spawn_blocking(move || Cluster::load(&file)).await else {
+            return;
+        };
+        let loaded = loaded.map_err(|error| format!("{error:#}"));
+        if loaded != last {
+            match &loaded {
+                Ok(cluster) => host.learn_domains(cluster.domains.clone(), true),
+                Err(cause) => tracing::warn!("keeping the cluster as it was: {cause}"),
+            }
+            last = loaded;
+        }
+    }
+}
+
+/// No domain is forgotten and no generation goes back, so an old file cannot undo a revocation.
+/// Addresses change only on the word of a file or of a relay nearer to home.
+fn merge(domains: &mut Vec<Domain>, news: Domain, authoritative: bool) {
+    let Some(known) = domains.iter_mut().find(|domain| domain.id == news.id) else {
+        return domains.push(news);
+    };
+    let generation = known.generation.max(news.generation);
+    if authoritative {
+        *known = news;
+    }
+    known.generation = generation;
+}
+
+impl Host {
+    pub fn learn_domains(&self, news: Vec<Domain>, authoritative: bool) {
+        let changed = self.cluster.send_if_modified(|cluster| {
+            let mut domains = cluster.domains.clone();
+            news.into_iter().for_each(|news| merge(&mut domains, news, authoritative));
+            if domains == cluster.domains {
+                return false;
+            }
+            if let Err(error) = cluster::check(&domains) {
+                tracing::warn!(
+                    "keeping the cluster as it was, since the change is wrong: {error:#}"
+                );
+                return false;
+            }
+            *cluster = Arc::new(Cluster { file: cluster.file.clone(), domains });
+            true
+        });
+        if changed {
+            let cluster = self.cluster();
+            for hop in self.routes().hops.values() {
+                if hop.peer.get().is_some_and(|peer| check_grant(peer.grant, &cluster).is_err()) {
+                    self.remove(hop);
+                }
+            }
+            self.replan(false);
+        }
+    }
+}

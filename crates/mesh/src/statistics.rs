@@ -1,0 +1,129 @@
+//! What relays measure of their wide-area links, and how other hosts ask for it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use causeway_wire::{HostId, Lane};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::hop::liveness::Health;
+use crate::host::Host;
+use crate::stream::{Listener, Stream};
+
+pub const SERVICE: &str = "mesh.links";
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How a relay's link to a relay of another domain is doing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkStatistics {
+    pub from: HostId,
+    pub to: HostId,
+    /// Whether the other relay answers. The byte counts outlive a connection.
+    pub up: bool,
+    pub carrier: Carrier,
+    pub round_trip: Duration,
+    /// The share of packets lost lately on the way out, from 0 to 1.
+    pub loss: f64,
+    /// What it sent over about the last second.
+    pub bytes_per_second: u64,
+    /// The highest such rate since the relay started: a lower bound on the link's capacity.
+    pub bytes_per_second_peak: u64,
+    pub queue_bytes: u64,
+    /// How long the oldest queued packet has waited.
+    pub queue_delay: Duration,
+    /// Wide-area bytes since the relay started, parity and repairs included.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Carrier {
+    Tcp,
+    Quic,
+}
+
+/// The counts of one link, which outlive its connections.
+#[derive(Default)]
+pub struct Gauges {
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+    rate: Mutex<Rate>,
+}
+
+#[derive(Default)]
+struct Rate {
+    sent_bytes: u64,
+    recent: u64,
+    peak: u64,
+}
+
+pub fn links(host: &Host) -> Vec<LinkStatistics> {
+    let cluster = host.cluster();
+    let mut all = host.gauges.lock().clone();
+    for domain in cluster.domains.iter().filter(|domain| domain.id != host.id.domain()) {
+        for relay in domain.relay_ids() {
+            all.entry(relay).or_default();
+        }
+    }
+    let describe = |(to, gauges): (HostId, Arc<Gauges>)| {
+        let rate = gauges.rate.lock();
+        let mut link = LinkStatistics {
+            from: host.id,
+            to,
+            up: false,
+            carrier: Carrier::Tcp,
+            round_trip: Duration::ZERO,
+            loss: 0.0,
+            bytes_per_second: rate.recent,
+            bytes_per_second_peak: rate.peak,
+            queue_bytes: 0,
+            queue_delay: Duration::ZERO,
+            sent_bytes: gauges.sent_bytes.load(Relaxed),
+            received_bytes: gauges.received_bytes.load(Relaxed),
+        };
+        if let Some(hop) = host.hop(to) {
+            link.up = hop.health() == Health::Good;
+            link.round_trip = hop.liveness.lock().round_trip();
+            link.queue_bytes = Lane::ALL.iter().map(|lane| hop.queued_bytes(*lane) as u64).sum();
+            link.queue_delay = hop.queue_delay();
+        }
+        link
+    };
+    all.into_iter().map(describe).collect()
+}
+
+/// Turns a relay's byte counts into rates.
+pub async fn sample(host: Arc<Host>) {
+    let mut before = host.now();
+    loop {
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        let now = host.now();
+        for gauges in host.gauges.lock().values() {
+            let (mut rate, sent) = (gauges.rate.lock(), gauges.sent_bytes.load(Relaxed));
+            rate.recent = ((sent - rate.sent_bytes) as f64 / (now - before).as_secs_f64()) as u64;
+            (rate.sent_bytes, rate.peak) = (sent, rate.peak.max(rate.recent));
+        }
+        before = now;
+    }
+}
+
+pub async fn serve(host: Arc<Host>, mut listener: Listener) {
+    loop {
+        let (_, mut writer) = listener.accept().await.messages::<(), _>();
+        // One message is always within a stream's buffer, so this does not wait.
+        let _ = writer.send(&links(&host)).await;
+    }
+}
+
+pub async fn ask(host: &Arc<Host>, relay: HostId, wait: Duration) -> Vec<LinkStatistics> {
+    let stream = Stream::open(host, relay, SERVICE, Lane::Control);
+    let (mut reader, _writer) = stream.clone().messages::<Vec<LinkStatistics>, ()>();
+    let answer = tokio::time::timeout(wait, reader.expect()).await;
+    stream.abort();
+    let mut links = answer.ok().and_then(Result::ok).unwrap_or_default();
+    links.retain(|link| link.from == relay);
+    links
+}

@@ -1,0 +1,170 @@
+//! Whole clusters in one process, on real sockets.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use causeway_mesh::{Loopback, Mesh, Reach, Receiver};
+use causeway_wire::{DomainId, HostId, Lane, Role};
+use rand::prelude::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+
+async fn soon<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(100), future).await.expect("it never happened")
+}
+
+async fn until(mesh: &Mesh, condition: impl FnMut(&Reach) -> bool) {
+    soon(mesh.reach().wait_for(condition)).await.unwrap();
+}
+
+async fn agent(cluster: &Loopback, domain: &str, name: &str) -> Mesh {
+    let mesh = cluster.join(Role::Agent, domain, name).await;
+    until(&mesh, |reach| reach.unreachable.is_empty() && !reach.relays.is_empty()).await;
+    mesh
+}
+
+fn serve_echo(mesh: &Mesh) {
+    let mut listener = mesh.listen("echo");
+    tokio::spawn(async move {
+        loop {
+            let mut stream = listener.accept().await;
+            tokio::spawn(async move { tokio::io::copy(&mut stream.clone(), &mut stream).await });
+        }
+    });
+}
+
+/// Sends `bytes` random bytes to an echo, with `midway` after half of them, and checks the answer.
+async fn check_echo(from: &Mesh, to: HostId, bytes: usize, midway: impl Future) {
+    let mut text = vec![0; bytes];
+    StdRng::seed_from_u64(1).fill(&mut text[..]);
+    let mut writer = from.connect(to, "echo", Lane::Bulk);
+    let (mut reader, mut answer) = (writer.clone(), Vec::new());
+    let write = async {
+        writer.write_all(&text[..bytes / 2]).await?;
+        midway.await;
+        writer.write_all(&text[bytes / 2..]).await?;
+        writer.shutdown().await
+    };
+    soon(async { tokio::try_join!(write, reader.read_to_end(&mut answer)) }).await.unwrap();
+    assert!(answer == text);
+}
+
+struct Collector(mpsc::UnboundedSender<(HostId, Vec<u8>)>);
+
+impl Receiver for Collector {
+    fn receive(&self, source: HostId, _: Lane, payload: &[u8]) {
+        let _ = self.0.send((source, payload.to_vec()));
+    }
+}
+
+#[tokio::test]
+async fn datagrams_cross_in_order_under_back_pressure() {
+    let cluster = Loopback::new(&["home", "east"], 1, 1);
+    cluster.start_relays().await;
+    let (near, far) = (agent(&cluster, "home", "a").await, agent(&cluster, "east", "b").await);
+    let (sender, mut arrivals) = mpsc::unbounded_channel();
+    far.set_receiver(Collector(sender));
+    serve_echo(&far);
+    check_echo(&near, far.id(), 10, async {}).await;
+    let mut refusals = 0;
+    for number in 0..100_000u32 {
+        while near.try_send(far.id(), Lane::Small, &[&number.to_le_bytes(), &[0; 100]]).is_err() {
+            refusals += 1;
+            soon(near.room()).await;
+        }
+    }
+    for number in 0..100_000u32 {
+        let (source, payload) = soon(arrivals.recv()).await.unwrap();
+        assert_eq!((source, &payload[..4]), (near.id(), &number.to_le_bytes()[..]));
+    }
+    assert!(refusals > 0);
+}
+
+#[tokio::test]
+async fn every_role_reaches_every_other_and_itself() {
+    let cluster = Loopback::new(&["home", "east"], 2, 2);
+    let mut hosts = cluster.start_relays().await;
+    hosts.push(cluster.join(Role::Registrar, "home", "home-registrar-0").await);
+    hosts.push(cluster.join(Role::Registrar, "home", "home-registrar-1").await);
+    hosts.push(Mesh::operator(&cluster.cluster).await.unwrap());
+    for (domain, name) in [("home", "a"), ("home", "b"), ("east", "a")] {
+        hosts.push(cluster.join(Role::Agent, domain, name).await);
+    }
+    hosts.iter().for_each(serve_echo);
+    for from in &hosts {
+        for to in &hosts {
+            check_echo(from, to.id(), 100_000, async {}).await;
+        }
+    }
+    let links = hosts[6].all_links(Duration::from_secs(60)).await;
+    assert_eq!(links.len(), 8);
+    assert!(links.iter().map(|link| link.sent_bytes).sum::<u64>() > 4_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_stream_outlives_all_the_relays_of_a_domain() {
+    let cluster = Loopback::new(&["home", "east"], 2, 1);
+    let relays = cluster.start_relays().await;
+    let (near, far) = (agent(&cluster, "home", "a").await, agent(&cluster, "east", "b").await);
+    serve_echo(&far);
+    check_echo(&near, far.id(), 30_000_000, relays[0].close()).await;
+    check_echo(&near, far.id(), 30_000_000, async {
+        relays[2].close().await;
+        relays[3].close().await;
+        until(&near, |reach| reach.unreachable.contains(&DomainId(1))).await;
+        cluster.join(Role::Relay, "east", "east-relay-1").await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_domain_works_on_with_its_relays_dead() {
+    let cluster = Loopback::new(&["home"], 1, 1);
+    let relays = cluster.start_relays().await;
+    let first = agent(&cluster, "home", "a").await;
+    serve_echo(&first);
+    check_echo(&relays[0], first.id(), 10, async {}).await;
+    let second = agent(&cluster, "home", "b").await;
+    serve_echo(&second);
+    check_echo(&relays[0], second.id(), 10, async {}).await;
+    relays[0].close().await;
+    until(&second, |reach| reach.relays.is_empty()).await;
+    check_echo(&second, first.id(), 1_000_000, async {}).await;
+}
+
+#[tokio::test]
+async fn a_stream_fails_when_its_peer_restarts_or_lacks_the_service() {
+    let cluster = Loopback::new(&["home", "east"], 1, 1);
+    cluster.start_relays().await;
+    let (near, far) = (agent(&cluster, "home", "a").await, agent(&cluster, "east", "b").await);
+    serve_echo(&far);
+    let (mut reader, mut writer) = near.connect(far.id(), "echo", Lane::Control).messages();
+    writer.send(&"hello".to_owned()).await.unwrap();
+    let answer: String = soon(reader.expect()).await.unwrap();
+    assert_eq!(answer, "hello");
+    far.close().await;
+    let far = agent(&cluster, "east", "b").await;
+    assert_eq!(soon(reader.expect()).await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+    let refused = soon(near.connect(far.id(), "echo", Lane::Control).read_u8()).await;
+    assert_eq!(refused.unwrap_err().kind(), ErrorKind::ConnectionRefused);
+}
+
+#[tokio::test]
+async fn dropped_streams_deliver_and_leave_nothing_behind() {
+    let cluster = Loopback::new(&["home"], 1, 1);
+    cluster.start_relays().await;
+    let (near, far) = (agent(&cluster, "home", "a").await, agent(&cluster, "home", "b").await);
+    let mut listener = far.listen("sink");
+    for _ in 0..100 {
+        near.connect(far.id(), "sink", Lane::Small).write_all(b"farewell").await.unwrap();
+        let mut text = Vec::new();
+        soon(async { listener.accept().await.read_to_end(&mut text).await }).await.unwrap();
+        assert_eq!(text, b"farewell");
+    }
+    soon(async {
+        while near.counters().streams + far.counters().streams > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
