@@ -1,12 +1,186 @@
-//! The resize commands.
+//! The resize commands. Each looks at the job, makes a plan, asks for one epoch and reports the outcome.
+
+mod plan;
+mod progress;
+mod report;
+mod scene;
 
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
+use anyhow::Context;
+use causeway_control::NoLeader;
+use causeway_history::ResizeOutcome;
+use causeway_membership::{Outcome, Resize};
+use causeway_mesh::{Cluster, Mesh};
+use causeway_placement::{Leaver, Relocation, Share};
+
+use self::plan::Plan;
+use self::report::Report;
+use self::scene::Scene;
 use crate::Globals;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Offer nodes to a job, and move ranks there as far as that helps
+    Grow {
+        #[command(flatten)]
+        options: Options,
+        /// All of a domain's nodes, or that many more of them
+        #[arg(required = true, value_name = "DOMAIN[:NODES]")]
+        nodes: Vec<Share>,
+        /// Spread the ranks evenly over all the nodes, whether or not that helps
+        #[arg(long)]
+        spread: bool,
+    },
+    /// Move a job's ranks off nodes, and release those nodes
+    Shrink {
+        #[command(flatten)]
+        options: Options,
+        /// All of a domain's nodes, or that many of those in use
+        #[arg(required = true, value_name = "DOMAIN[:NODES]")]
+        nodes: Vec<Share>,
+    },
+    /// Move exactly these ranks
+    Move {
+        #[command(flatten)]
+        options: Options,
+        /// Such as 8-15:east, or 0,2:east-1 for one node
+        #[arg(required = true, value_name = "RANKS:DOMAIN")]
+        moves: Vec<Relocation>,
+    },
+    /// Add ranks to an elastic job
+    Join {
+        #[command(flatten)]
+        options: Options,
+        #[arg(required = true, value_name = "DOMAIN:RANKS")]
+        ranks: Vec<Share>,
+    },
+    /// Remove ranks from an elastic job
+    Leave {
+        #[command(flatten)]
+        options: Options,
+        /// A domain's ranks (east), its last few (east:4), or these ranks (8-15)
+        #[arg(required = true, value_name = "DOMAIN|RANKS")]
+        leavers: Vec<Leaver>,
+    },
+}
 
-pub fn execute(command: Command, _globals: &Globals) -> anyhow::Result<ExitCode> {
-    match command {}
+#[derive(clap::Args)]
+pub struct Options {
+    job: String,
+    /// Show the plan, its stall and its gain, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Give up if the resize is not decided this long after the command began [default: scales with
+    /// the bytes to move]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    deadline: Option<Duration>,
+    /// Watch the job for this long before planning [default: until it repeats itself, at most 8]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    watch: Option<Duration>,
+    /// Plan for links of this rate [default: the highest seen, or 1000 if that is more]
+    #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
+    link_mbit: Option<u32>,
+}
+
+impl Command {
+    fn options(&self) -> &Options {
+        let (Self::Grow { options, .. }
+        | Self::Shrink { options, .. }
+        | Self::Move { options, .. }
+        | Self::Join { options, .. }
+        | Self::Leave { options, .. }) = self;
+        options
+    }
+
+    /// The names of the places that are to take ranks.
+    fn targets(&self) -> Vec<&str> {
+        match self {
+            Self::Grow { nodes: shares, .. } | Self::Join { ranks: shares, .. } => {
+                shares.iter().map(|share| share.domain.as_str()).collect()
+            }
+            Self::Move { moves, .. } => moves.iter().map(|each| each.target.as_str()).collect(),
+            Self::Shrink { .. } | Self::Leave { .. } => Vec::new(),
+        }
+    }
+}
+
+fn seconds(text: &str) -> Result<Duration, String> {
+    match text.parse() {
+        Ok(seconds @ 0.001..=1e6) => Ok(Duration::from_secs_f64(seconds)),
+        _ => Err("expected a number of seconds from 0.001 to 1000000".into()),
+    }
+}
+
+/// A reason not to ask the registrars at all. Unlike other errors it may pass, and it exits with 3.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Refusal(String);
+
+fn refuse<T>(reason: impl Into<String>) -> anyhow::Result<T> {
+    Err(Refusal(reason.into()).into())
+}
+
+pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    let began = Instant::now();
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let mesh = Mesh::operator(&cluster).await?;
+        let mut report = Report::new(globals.json, began);
+        let outcome = match resize(&command, &mesh, began, &mut report).await {
+            Ok(outcome) => outcome,
+            Err(error) if error.is::<Refusal>() || error.is::<NoLeader>() => {
+                Some(Outcome::Refused(error.to_string()))
+            }
+            Err(error) => return Err(error),
+        };
+        let status = report.finish(outcome);
+        mesh.close().await;
+        status
+    })
+}
+
+/// There is no outcome in a dry run.
+async fn resize(
+    command: &Command,
+    mesh: &Mesh,
+    began: Instant,
+    report: &mut Report,
+) -> anyhow::Result<Option<Outcome>> {
+    let options = command.options();
+    let scene = Scene::look(mesh, options, &command.targets()).await?;
+    let plan = Plan::make(command, &scene).await?;
+    report.plan(&plan, &scene);
+    let deadline = plan.time_allowed(options.deadline, began.elapsed(), &scene)?;
+    if options.dry_run {
+        return Ok(None);
+    }
+
+    let map = scene.job.map();
+    let history = scene.job.spec().settings.history.as_ref().map(|directory| {
+        causeway_history::command::Resize::asked(directory, map, &plan.map)
+            .with_context(|| format!("cannot add to the job's history in {}", directory.display()))
+    });
+    let history = history.transpose()?;
+    let Plan { change, offer, release, .. } = plan;
+    let request = Resize { base: map.epoch(), change, offer, release, deadline };
+    let outcome = tokio::select! {
+        outcome = scene.client.resize(scene.job.id(), request) => outcome,
+        never = progress::show(mesh, &scene.links, plan.transfer.wide_area_bytes) => match never {},
+    };
+    report.ended();
+    let recorded = history.map(|history| {
+        history.ended(match outcome {
+            Outcome::Done { epoch, .. } => ResizeOutcome::Done(epoch),
+            Outcome::Refused(_) => ResizeOutcome::Refused,
+            Outcome::Pending { .. } | Outcome::JobEnded(_) => ResizeOutcome::Pending,
+        })
+    });
+    if let Some(Err(error)) = recorded {
+        eprintln!("causeway: the outcome is missing from the job's history: {error}");
+    }
+    report.wide_area_bytes = progress::bytes_since(mesh, &scene.links).await;
+    Ok(Some(outcome))
 }

@@ -11,9 +11,6 @@ use crate::{Node, Situation, Workload};
 const TOLERANCE: f64 = 1.06;
 const BISECTIONS: usize = 10;
 
-/// The share of a node's free memory that arriving ranks may fill.
-const MEMORY_SHARE: f64 = 0.9;
-
 pub(crate) struct Packer<'a> {
     situation: &'a Situation<'a>,
     workload: &'a Workload,
@@ -116,11 +113,13 @@ impl<'a> Packer<'a> {
     fn rooms(&self, limit: f64) -> Vec<Room> {
         let room = |node: &&Node| Room {
             core_seconds: limit * f64::from(node.cores.max(1)),
-            bytes: node.memory_free_bytes as f64 * MEMORY_SHARE,
+            bytes: node.room_bytes(),
         };
         let mut rooms: Vec<Room> = self.nodes.iter().map(room).collect();
         for (rank, old) in self.old_nodes.iter().enumerate() {
-            if let (Some(at), false) = (*old, self.situation.cargo[rank].movable) {
+            let Some(at) = *old else { continue };
+            rooms[at].bytes -= self.situation.cargo[rank].bytes as f64;
+            if !self.situation.cargo[rank].movable {
                 rooms[at].core_seconds -= self.work(rank);
             }
         }

@@ -1,5 +1,7 @@
 //! Chooses who moves where: packs the ranks at each degree of clustering, and keeps the fastest.
 
+use std::collections::BTreeMap;
+
 use causeway_wire::{MemberId, NodeId, RankMap};
 
 use crate::clusters::partitions;
@@ -73,6 +75,21 @@ impl Situation<'_> {
             (self.map.seats()[rank].node, to, self.cargo[rank].bytes)
         };
         Transfer::of(moves.iter().map(journey), self.links)
+    }
+
+    /// Whether each target has the memory and the processor for the ranks that it would take.
+    pub fn has_room(&self, moves: &[(MemberId, NodeId)]) -> bool {
+        let mut held = BTreeMap::new();
+        for (seat, cargo) in self.map.seats().iter().zip(self.cargo) {
+            *held.entry(seat.node).or_insert(0.0) += cargo.bytes as f64;
+        }
+        moves.iter().all(|&(member, node)| {
+            let rank = self.position(member);
+            let bytes = held.entry(node).or_insert(0.0);
+            *bytes += self.cargo[rank].bytes as f64;
+            (self.runs_on)(rank, node)
+                && self.pool.node(node).is_some_and(|node| *bytes <= node.room_bytes())
+        })
     }
 
     /// The part of each second that neither compute nor links account for, such as latency within a

@@ -14,8 +14,14 @@ pub struct Node {
     pub id: NodeId,
     pub name: String,
     pub cores: u32,
-    /// The memory that more ranks could use.
-    pub memory_free_bytes: u64,
+    pub memory_bytes: u64,
+}
+
+impl Node {
+    /// How much of its memory the job's ranks may fill.
+    pub(crate) fn room_bytes(&self) -> f64 {
+        self.memory_bytes as f64 * 0.9
+    }
 }
 
 /// A cluster's domains and live nodes.

@@ -117,6 +117,9 @@ impl Pool {
     /// The nodes that `grow` offers. A count asks for that many that the job does not use yet.
     pub fn offered(&self, map: &RankMap, shares: &[Share]) -> Result<Vec<NodeId>, PlacementError> {
         let used = loads(map.seats().iter().map(|seat| seat.node));
+        for share in shares {
+            self.nodes_of(self.domain(&share.domain)?)?;
+        }
         self.pick(shares, |nodes| nodes.retain(|node| !used.contains_key(&node.id)))
     }
 
@@ -192,7 +195,7 @@ impl Pool {
     ) -> Result<Vec<NodeId>, PlacementError> {
         let mut picked = BTreeSet::new();
         for Share { domain, count } in shares {
-            let mut nodes = self.nodes_of(self.domain(domain)?)?;
+            let mut nodes = self.nodes_of(self.domain(domain)?).unwrap_or_default();
             if let &Some(asked) = count {
                 eligible(&mut nodes);
                 nodes.retain(|node| !picked.contains(&node.id));

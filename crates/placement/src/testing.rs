@@ -15,7 +15,7 @@ pub fn pool(nodes: &[u32], cores: u32) -> Pool {
     let nodes = domains().zip(nodes).flat_map(|((domain, name), &count)| {
         (0..count).map(move |at| {
             let name = format!("{name}-{at}");
-            Node { id: NodeId::new(domain, &name), name, cores, memory_free_bytes: 1 << 34 }
+            Node { id: NodeId::new(domain, &name), name, cores, memory_bytes: 1 << 34 }
         })
     });
     Pool::new(domains(), nodes)

@@ -1,0 +1,221 @@
+//! What a resize command prints, as text or as one JSON value, and its exit status.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use causeway_membership::Outcome;
+use causeway_placement::Ranks;
+use causeway_wire::{Change, NodeId, Seat};
+use serde::Serialize;
+
+use super::plan::Plan;
+use super::scene::Scene;
+
+const REFUSED: u8 = 3;
+const PENDING: u8 = 4;
+
+/// Lists in text are cut here. JSON has them whole.
+const LIST_CHARACTERS_MAX: usize = 60;
+
+#[derive(Serialize)]
+pub struct Report {
+    #[serde(skip)]
+    json: bool,
+    #[serde(skip)]
+    began: Instant,
+    outcome: &'static str,
+    epoch: Option<u32>,
+    seconds: Option<f64>,
+    stall_seconds: Option<f64>,
+    pub wide_area_bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+    plan: Option<Summary>,
+}
+
+/// The plan, and the forecasts for it.
+#[derive(Serialize)]
+struct Summary {
+    domains: Vec<DomainSummary>,
+    /// How many ranks move, join or leave.
+    ranks: usize,
+    bytes: u64,
+    stall_seconds: f64,
+    gain: Option<f64>,
+    break_even_seconds: Option<f64>,
+    wide_area_bytes_per_hour: Option<f64>,
+    unused_nodes: Vec<String>,
+    released_nodes: Vec<String>,
+}
+
+/// What a domain holds afterwards.
+#[derive(Serialize)]
+struct DomainSummary {
+    domain: String,
+    ranks: String,
+    rank_count: usize,
+    nodes: usize,
+}
+
+impl Report {
+    pub fn new(json: bool, began: Instant) -> Self {
+        let (epoch, seconds, stall_seconds, reason, plan) = Default::default();
+        Self {
+            json,
+            began,
+            outcome: "planned",
+            epoch,
+            seconds,
+            stall_seconds,
+            wide_area_bytes: 0,
+            reason,
+            plan,
+        }
+    }
+
+    pub fn plan(&mut self, plan: &Plan, scene: &Scene) {
+        let mut domains: BTreeMap<_, Vec<(u32, &Seat)>> = BTreeMap::new();
+        for (rank, seat) in (0..).zip(plan.map.seats()) {
+            domains.entry(seat.node.domain()).or_default().push((rank, seat));
+        }
+        let domains = domains.into_iter().map(|(domain, seats)| DomainSummary {
+            domain: scene.pool.domain_name(domain),
+            ranks: seats.iter().map(|&(rank, _)| rank).collect::<Ranks>().to_string(),
+            rank_count: seats.len(),
+            nodes: seats
+                .iter()
+                .map(|(_, seat)| seat.node)
+                .collect::<std::collections::BTreeSet<_>>()
+                .len(),
+        });
+        let names = |nodes: &[NodeId]| {
+            let mut names: Vec<_> =
+                nodes.iter().map(|&node| scene.node_name(node).to_owned()).collect();
+            names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+            names
+        };
+        let (verb, ranks) = match &plan.change {
+            Change::Move(moves) => ("move", moves.len()),
+            Change::Join(seats) => ("add", seats.len()),
+            Change::Leave(members) | Change::Failure(members) => ("remove", members.len()),
+        };
+        let break_even =
+            plan.forecast.and_then(|forecast| forecast.break_even(plan.transfer.stall));
+        let summary = Summary {
+            domains: domains.collect(),
+            ranks,
+            bytes: plan.transfer.bytes,
+            stall_seconds: plan.transfer.stall.as_secs_f64(),
+            gain: plan.forecast.map(|forecast| forecast.gain),
+            break_even_seconds: break_even.as_ref().map(Duration::as_secs_f64),
+            wide_area_bytes_per_hour: plan
+                .forecast
+                .map(|forecast| forecast.wide_area_bytes_per_hour),
+            unused_nodes: names(&plan.unused),
+            released_nodes: names(&plan.release),
+        };
+        if !self.json {
+            summary.print(verb);
+        }
+        self.plan = Some(summary);
+    }
+
+    /// Stops the clock.
+    pub fn ended(&mut self) {
+        self.seconds.get_or_insert(self.began.elapsed().as_secs_f64());
+    }
+
+    pub fn finish(mut self, outcome: Option<Outcome>) -> anyhow::Result<ExitCode> {
+        self.ended();
+        let mut status = 0;
+        match outcome {
+            None => {}
+            Some(Outcome::Done { epoch, stall }) => {
+                (self.outcome, self.epoch) = ("done", Some(epoch.0));
+                self.stall_seconds = stall.as_ref().map(Duration::as_secs_f64);
+            }
+            Some(Outcome::Refused(reason)) => {
+                (self.outcome, self.reason, status) = ("refused", Some(reason), REFUSED)
+            }
+            Some(Outcome::Pending { epoch, reason }) => {
+                (self.outcome, self.epoch, status) =
+                    ("pending", epoch.map(|epoch| epoch.0), PENDING);
+                self.reason = Some(format!(
+                    "{reason}. It will settle by itself, and `causeway status` tells how"
+                ));
+            }
+            Some(Outcome::JobEnded(cause)) => {
+                bail!("the job ended before the resize was done: {cause}")
+            }
+        }
+        if let Some(reason) = &self.reason {
+            eprintln!("causeway: {}: {reason}", self.outcome);
+        }
+        if self.json {
+            println!("{}", serde_json::to_string(&self)?);
+        } else if let (0, Some(epoch), Some(seconds)) = (status, self.epoch, self.seconds) {
+            let stall = self
+                .stall_seconds
+                .map(|stall| format!(", of which the job stood still for {stall:.2} s"));
+            let bytes = size(self.wide_area_bytes as f64);
+            println!(
+                "done: epoch {epoch} in {seconds:.2} s{}; {bytes} crossed the wide area",
+                stall.unwrap_or_default()
+            );
+        }
+        Ok(ExitCode::from(status))
+    }
+}
+
+impl Summary {
+    fn print(&self, verb: &str) {
+        match self.bytes {
+            0 => println!("plan: {verb} {} ranks", self.ranks),
+            bytes => println!(
+                "plan: {verb} {} ranks, {}, with a stall of about {:.1} s",
+                self.ranks,
+                size(bytes as f64),
+                self.stall_seconds
+            ),
+        }
+        for DomainSummary { domain, ranks, rank_count, nodes } in &self.domains {
+            println!("  {domain}: {rank_count} ranks on {nodes} nodes ({})", shortened(ranks));
+        }
+        if let (Some(gain), Some(bytes)) = (self.gain, self.wide_area_bytes_per_hour) {
+            let even = self
+                .break_even_seconds
+                .map(|seconds| format!(", breaking even after {seconds:.1} s"));
+            println!(
+                "forecast: {gain:.2} times as fast{}; {} an hour over the wide area",
+                even.unwrap_or_default(),
+                size(bytes)
+            );
+        }
+        if !self.unused_nodes.is_empty() {
+            println!(
+                "of no use to the job, and free to switch off: {}",
+                self.unused_nodes.join(" ")
+            );
+        }
+        if !self.released_nodes.is_empty() {
+            println!(
+                "releases {} nodes ({})",
+                self.released_nodes.len(),
+                shortened(&self.released_nodes.join(","))
+            );
+        }
+    }
+}
+
+fn shortened(list: &str) -> String {
+    match list.match_indices(',').find(|&(at, _)| at > LIST_CHARACTERS_MAX) {
+        Some((at, _)) => format!("{},...", &list[..at]),
+        None => list.to_owned(),
+    }
+}
+
+fn size(bytes: f64) -> String {
+    indicatif::DecimalBytes(bytes as u64).to_string()
+}

@@ -1,0 +1,194 @@
+//! What a resize is planned from: the job, the cluster's nodes and links, and the ranks' own answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use causeway_control::Client;
+use causeway_membership::{Job, NodeInfo};
+use causeway_mesh::{LinkStatistics, Mesh};
+use causeway_placement::{Link, Links, Node, Observation, Pool, Profile, Workload};
+use causeway_snapshot::{Cpu, Survey};
+use causeway_wire::inquiry::{self, Answers, Inquiry};
+use causeway_wire::local::Question;
+use causeway_wire::{DomainId, Lane, NodeId, SendMode, codec};
+use futures::future::try_join_all;
+use serde::de::DeserializeOwned;
+
+use super::progress::LINKS_WAIT;
+use super::{Options, Refusal, refuse};
+
+/// An agent waits 3 s for its ranks, and a cut shows within 5 s.
+const INQUIRY_WAIT: Duration = Duration::from_secs(10);
+
+/// A command that has just started may not yet have heard of every path.
+const REACH_WAIT: Duration = Duration::from_secs(2);
+
+const WATCH_FIRST: Duration = Duration::from_secs(1);
+const WATCH_MAX: Duration = Duration::from_secs(8);
+
+/// What a link is taken to be until the relays know better.
+const LINK_ASSUMED: Link =
+    Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 / 8.0 };
+
+pub struct Scene<'a> {
+    mesh: &'a Mesh,
+    pub options: &'a Options,
+    pub client: Client,
+    pub job: Arc<Job>,
+    pub pool: Pool,
+    pub links: Vec<LinkStatistics>,
+    processors: BTreeMap<NodeId, Cpu>,
+}
+
+impl<'a> Scene<'a> {
+    /// Refuses if one of the job's domains, or one of those `named`, is cut off.
+    pub async fn look(
+        mesh: &'a Mesh,
+        options: &'a Options,
+        named: &[&str],
+    ) -> anyhow::Result<Self> {
+        let (client, cluster) = (Client::new(mesh), mesh.cluster());
+        let job = client.job(&options.job).await?;
+        anyhow::ensure!(!job.is_closed(), "job {:?} has ended", options.job);
+        let named = named.iter().filter_map(|name| cluster.domain_named(name).ok());
+        let wanted = job.domains().into_iter().chain(named.map(|domain| domain.id));
+        let wanted = Vec::from_iter(wanted.collect::<BTreeSet<_>>());
+        let (domains, links) = tokio::join!(client.domains(&wanted), mesh.all_links(LINKS_WAIT));
+        let domains = domains?;
+
+        let nodes = || domains.iter().flat_map(|domain| &domain.nodes);
+        let processors = nodes()
+            .filter_map(|node| Some((node.id, codec::decode(&node.cpu_features).ok()?)))
+            .collect();
+        let nodes = nodes().cloned().map(|NodeInfo { id, name, cores, memory_bytes, .. }| Node {
+            id,
+            name,
+            cores,
+            memory_bytes,
+        });
+        let pool = Pool::new(domains.iter().map(|domain| (domain.id, domain.name.clone())), nodes);
+        let scene = Self { mesh, options, client, job, pool, links, processors };
+        match domains.iter().find(|domain| wanted.contains(&domain.id) && !domain.is_reachable()) {
+            Some(domain) => refuse(scene.cut_off(domain.id)),
+            None => Ok(scene),
+        }
+    }
+
+    fn cut_off(&self, domain: DomainId) -> String {
+        format!(
+            "domain {} is cut off; try again when its link is back",
+            self.pool.domain_name(domain)
+        )
+    }
+
+    pub fn node_name(&self, node: NodeId) -> &str {
+        self.pool.node(node).map_or_else(|| self.job.node_name(node), |node| &node.name)
+    }
+
+    /// Whether a node's processor has all that a rank may use. The target checks again before a move.
+    pub fn can_run(&self, node: NodeId, survey: &Survey) -> bool {
+        self.processors.get(&node).is_none_or(|cpu| cpu.lacks(survey.cpu).is_none())
+    }
+
+    /// Each pair of domains' shortest round trip, and the rate that its relays have reached together.
+    pub fn link_model(&self) -> Links {
+        let given = self.options.link_mbit.map(|mbit| f64::from(mbit) * 1e6 / 8.0);
+        let mut seen: BTreeMap<_, Link> = BTreeMap::new();
+        for link in self.links.iter().filter(|link| link.up) {
+            let total = seen.entry((link.from.domain(), link.to.domain()));
+            let total =
+                total.or_insert(Link { round_trip: link.round_trip, bytes_per_second: 0.0 });
+            total.round_trip = total.round_trip.min(link.round_trip);
+            total.bytes_per_second += link.bytes_per_second_peak as f64;
+        }
+        let assumed = given.unwrap_or(LINK_ASSUMED.bytes_per_second);
+        let mut links = Links::new(Link { bytes_per_second: assumed, ..LINK_ASSUMED });
+        for (&(from, to), link) in &seen {
+            let back = seen.get(&(to, from)).map_or(0.0, |back| back.bytes_per_second);
+            let bytes_per_second = given.unwrap_or(link.bytes_per_second.max(back).max(assumed));
+            links.insert(from, to, Link { bytes_per_second, ..*link });
+        }
+        links
+    }
+
+    /// What each seat's move would carry. A rank that gave no answer is left for the move itself to judge.
+    pub async fn survey(&self, nodes: &BTreeSet<NodeId>) -> anyhow::Result<Vec<Survey>> {
+        Ok(self
+            .ask(Question::Survey, nodes)
+            .await?
+            .into_iter()
+            .map(Option::unwrap_or_default)
+            .collect())
+    }
+
+    /// Watches the job until it repeats itself. `None` means that a rank gave no profile.
+    pub async fn watch(&self) -> anyhow::Result<Option<Workload>> {
+        let limit =
+            self.options.deadline.map_or(WATCH_MAX, |deadline| WATCH_MAX.min(deadline / 10));
+        let mut period = self.options.watch.unwrap_or(WATCH_FIRST.min(limit));
+        let began = Instant::now();
+        let Some(before) = self.profiles().await? else { return Ok(None) };
+        loop {
+            tokio::time::sleep_until((began + period).into()).await;
+            let Some(after) = self.profiles().await? else { return Ok(None) };
+            let observations: Vec<_> = (before.iter().cloned().zip(after))
+                .map(|(before, after)| Observation { before, after })
+                .collect();
+            let confirmed = self.job.spec().settings.sends == SendMode::Confirmed;
+            let workload = Workload::new(self.job.map(), &observations, confirmed);
+            period += WATCH_FIRST;
+            if workload.is_steady() || period > limit || self.options.watch.is_some() {
+                return Ok(Some(workload));
+            }
+        }
+    }
+
+    pub fn nodes_in_use(&self) -> BTreeSet<NodeId> {
+        self.job.map().seats().iter().map(|seat| seat.node).collect()
+    }
+
+    async fn profiles(&self) -> anyhow::Result<Option<Vec<Profile>>> {
+        Ok(self.ask(Question::Profile, &self.nodes_in_use()).await?.into_iter().collect())
+    }
+
+    /// An answer for each seat, from the ranks on `nodes`.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        question: Question,
+        nodes: &BTreeSet<NodeId>,
+    ) -> anyhow::Result<Vec<Option<T>>> {
+        let answers = try_join_all(nodes.iter().map(|&node| self.ask_node(node, question))).await?;
+        let answers: BTreeMap<_, _> = answers.into_iter().flatten().collect();
+        let seats = self.job.map().seats().iter();
+        Ok(seats.map(|seat| codec::decode(answers.get(&seat.member)?).ok()).collect())
+    }
+
+    async fn ask_node(&self, node: NodeId, question: Question) -> anyhow::Result<Answers> {
+        let (mut reader, mut writer) =
+            self.mesh.connect(node.0, inquiry::SERVICE, Lane::Control).messages();
+        let exchange = async {
+            writer.send(&Inquiry { job: self.job.id(), question }).await?;
+            reader.expect().await
+        };
+        let cut = async {
+            tokio::time::sleep(REACH_WAIT).await;
+            self.mesh
+                .reach()
+                .wait_for(|reach| reach.unreachable.contains(&node.domain()))
+                .await
+                .is_ok()
+        };
+        let silent = || {
+            Refusal(format!("node {} does not answer; see `causeway status`", self.node_name(node)))
+        };
+        tokio::select! {
+            answers = exchange => answers.ok().with_context(silent),
+            () = tokio::time::sleep(INQUIRY_WAIT) => Err(silent().into()),
+            true = cut => {
+                refuse(self.cut_off(node.domain()))
+            }
+        }
+    }
+}
