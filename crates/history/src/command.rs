@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::{fs, io, process};
+use std::{fs, io};
 
 use causeway_wire::RankMap;
 
 use crate::record::EXTENSION;
-use crate::{Event, Fingerprint, Record, Recorder, ResizeOutcome};
+use crate::{Event, Fingerprint, Recorder, ResizeOutcome};
 
 /// The record that `run` keeps.
 pub struct Run(Recorder);
@@ -41,14 +41,12 @@ impl Resize {
     pub fn asked(directory: &Path, base: &RankMap, planned: &RankMap) -> io::Result<Self> {
         let seats = base.seats().iter().chain(planned.seats());
         let domains: BTreeSet<_> = seats.map(|seat| seat.node.domain()).collect();
-        let Record { unix_ns, event } = Record::now(Event::ResizeAsked {
+        let mut recorder = Recorder::create(directory, "resize")?;
+        recorder.record_now(Event::ResizeAsked {
             base: base.epoch(),
             seats: Fingerprint::of_seats(planned),
             domains: domains.into_iter().collect(),
-        });
-        let mut recorder =
-            Recorder::create(directory, &format!("resize-{unix_ns}-{}", process::id()))?;
-        recorder.record_now(event)?;
+        })?;
         Ok(Self(recorder))
     }
 

@@ -156,11 +156,4 @@ pub enum Event {
         status: i32,
         elastic: bool,
     },
-    /// No packet from one domain reached another between these wall-clock times, by any path.
-    Cut {
-        from: DomainId,
-        to: DomainId,
-        start_unix_ns: u64,
-        end_unix_ns: u64,
-    },
 }

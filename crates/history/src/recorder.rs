@@ -3,6 +3,7 @@
 use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use crate::record::{EXTENSION, HEADER};
 use crate::{Event, Record};
@@ -21,9 +22,10 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Fails if the file exists, since two writers' records would be mixed.
+    /// Makes a file of this writer's own, whose name starts with `name`.
     pub fn create(directory: &Path, name: &str) -> io::Result<Self> {
-        let path = std::path::absolute(directory.join(format!("{name}.{EXTENSION}")))?;
+        let unix_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let path = std::path::absolute(directory.join(format!("{name}-{unix_ns}.{EXTENSION}")))?;
         let created = OpenOptions::new().write(true).create_new(true).open(&path);
         created
             .and_then(|mut file| file.write_all(HEADER))

@@ -100,6 +100,8 @@ pub fn in_new_network<T: Send>(
 
 /// Keeps this process's mounts to its own namespace, and makes `/proc` show its own processes.
 pub fn mount_own_proc() -> anyhow::Result<()> {
+    // Anywhere else, the mounts and signals that follow would strike the whole machine.
+    anyhow::ensure!(std::process::id() == 1, "only `causeway lab up` may start this command");
     mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
     mount(
         "proc",

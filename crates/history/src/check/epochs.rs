@@ -1,0 +1,97 @@
+//! Promises 2 and 7: one sequence of epochs, and commands that tell the truth about it.
+
+use std::collections::BTreeMap;
+
+use causeway_wire::{Epoch, MemberId};
+
+use super::{Promise, Report};
+use crate::read::{Adoption, Resize};
+use crate::{History, ResizeOutcome};
+
+/// Each epoch as the first member to name it saw it.
+type Epochs<'a> = BTreeMap<Epoch, (MemberId, &'a Adoption)>;
+
+pub fn check(history: &History, report: &mut Report) {
+    let mut epochs = Epochs::new();
+    let mut seated: BTreeMap<Epoch, u32> = BTreeMap::new();
+    for (&id, member) in &history.members {
+        for pair in member.adoptions.windows(2) {
+            let (before, after) = (pair[0].epoch, pair[1].epoch);
+            if before.0.checked_add(1) != Some(after.0) {
+                report.broken(
+                    Promise::SameEpochs,
+                    format_args!("{id} went from epoch {before} to {after}"),
+                );
+            }
+        }
+        for adoption in &member.adoptions {
+            let epoch = adoption.epoch;
+            let (other, first) = *epochs.entry(epoch).or_insert((id, adoption));
+            if (first.seats, first.size) != (adoption.seats, adoption.size) {
+                let how = format_args!("{other} and {id} saw different rank maps in epoch {epoch}");
+                report.broken(Promise::SameEpochs, how);
+            }
+            *seated.entry(epoch).or_default() += u32::from(adoption.node.is_some());
+        }
+    }
+    for id in &history.doubles {
+        report.broken(Promise::SameEpochs, format_args!("two processes acted as {id}"));
+    }
+
+    let cut_short: Vec<_> = history.members.iter().filter(|(_, member)| !member.finished).collect();
+    if history.fixed_job_succeeded {
+        for (id, _) in &cut_short {
+            let how = format_args!("the job was reported to succeed, but {id} never finished");
+            report.broken(Promise::NoFalseSuccess, how);
+        }
+        let first = Epoch(0);
+        if epochs.get(&first).is_some_and(|(_, adoption)| seated[&first] < adoption.size) {
+            let how = format_args!("the job was reported to succeed, but a rank never started");
+            report.broken(Promise::NoFalseSuccess, how);
+        }
+    }
+    for resize in &history.resizes {
+        check_resize(history, resize, &epochs, !cut_short.is_empty(), report);
+    }
+    report.counts.members = history.members.len() as u64;
+    report.counts.members_cut_short = cut_short.len() as u64;
+    report.counts.epochs = epochs.len() as u64;
+    report.counts.resizes = history.resizes.len() as u64;
+}
+
+fn check_resize(
+    history: &History,
+    resize: &Resize,
+    epochs: &Epochs,
+    deaths: bool,
+    report: &mut Report,
+) {
+    let seen = |epoch| epochs.get(&epoch).map(|&(_, adoption)| adoption);
+    match resize.outcome {
+        ResizeOutcome::Done(epoch) => match seen(epoch) {
+            Some(adoption) if adoption.seats != resize.seats => report.broken(
+                Promise::NoFalseSuccess,
+                format_args!("a resize was reported done in epoch {epoch}, which has other seats than it asked for"),
+            ),
+            None if !deaths => report.broken(
+                Promise::NoFalseSuccess,
+                format_args!("a resize was reported done in epoch {epoch}, which no rank adopted"),
+            ),
+            _ => {}
+        },
+        ResizeOutcome::Refused => {
+            let epoch = Epoch(resize.base.0.saturating_add(1));
+            let Some(next) = seen(epoch).filter(|next| next.seats == resize.seats) else { return };
+            let asked_again = history.resizes.iter().any(|other| {
+                (other.base, other.seats) == (resize.base, resize.seats) && other.outcome != ResizeOutcome::Refused
+            });
+            // Leavers that die make the very epoch that was asked for, as a failure.
+            let failure = deaths && seen(resize.base).is_some_and(|base| next.size < base.size);
+            if !asked_again && !failure {
+                let how = format_args!("a resize was reported refused, but made epoch {epoch}");
+                report.broken(Promise::NoFalseSuccess, how);
+            }
+        }
+        ResizeOutcome::Pending => {}
+    }
+}
