@@ -1,12 +1,68 @@
-//! The site commands.
+//! The commands that set up a site and run its relays.
 
+mod init;
+mod metrics;
+
+use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
+use causeway_mesh::Cluster;
+use causeway_relay::Relay;
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use self::metrics::MetricsOption;
 use crate::Globals;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Write a cluster file and each domain's credentials
+    Init(init::Init),
+    /// Add a domain to the cluster file, and write its credentials
+    AddDomain(init::Relays),
+    /// End a domain's credentials, and write new ones for its next use
+    Revoke { domain: String },
+    /// Run a relay, which joins its domain to the others
+    Relay(RelayArguments),
+}
 
-pub fn execute(command: Command, _globals: &Globals) -> anyhow::Result<ExitCode> {
-    match command {}
+#[derive(clap::Args)]
+pub struct RelayArguments {
+    /// The relay's domain
+    #[arg(long)]
+    domain: String,
+    /// The relay's name in the cluster file
+    #[arg(long)]
+    name: String,
+    /// A directory of its own. Nothing in it has to last
+    #[arg(long, value_name = "DIR")]
+    state: PathBuf,
+    #[command(flatten)]
+    metrics: MetricsOption,
+}
+
+pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Init(arguments) => init::init(arguments, globals)?,
+        Command::AddDomain(relays) => init::add_domain(relays, globals)?,
+        Command::Revoke { domain } => init::revoke(&domain, globals)?,
+        Command::Relay(arguments) => relay(arguments, globals)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn relay(arguments: RelayArguments, globals: &Globals) -> anyhow::Result<()> {
+    let RelayArguments { domain, name, state, metrics } = arguments;
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let domain = cluster.domain_named(&domain)?.id;
+    std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
+    causeway_relay::runtime()?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let relay = Relay::start(&cluster, domain, &name).await?;
+        metrics.serve(relay.mesh(), &state, |_| ()).await?;
+        tokio::select! {
+            error = relay.serve() => Err(error),
+            _ = terminate.recv() => Ok(()),
+        }
+    })
 }

@@ -139,6 +139,13 @@ pub(crate) fn check(domains: &[Domain]) -> anyhow::Result<()> {
         ensure!(names.insert(&domain.name), "two domains are named {:?}", domain.name);
         ensure!(ids.insert(domain.id), "two domains have id {}", domain.id.0);
         check_domain(domain).with_context(|| format!("in domain {:?}", domain.name))?;
+        let is_open = |domain: &Domain| domain.relays.iter().any(|relay| relay.public.is_some());
+        ensure!(
+            domain.id == DomainId::HOME || is_open(domain) || is_open(home),
+            "{} and {} cannot reach each other; give the relays of one a public address",
+            home.name,
+            domain.name
+        );
     }
     Ok(())
 }

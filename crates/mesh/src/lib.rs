@@ -18,6 +18,7 @@ mod init;
 mod loopback;
 mod mesh;
 mod messages;
+pub mod metrics;
 mod packet;
 mod roster;
 mod routes;

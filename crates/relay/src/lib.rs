@@ -1,1 +1,46 @@
-//! The relay crate.
+//! The relay daemon. The mesh forwards; beside it run the domain's herald and its file cache.
+//! A relay keeps nothing on disk, and nothing in memory that is not also somewhere else.
+
+use anyhow::anyhow;
+use causeway_mesh::{Cluster, Mesh};
+use causeway_wire::{DomainId, Role};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+
+/// More than this gains nothing at 10 Gbit/s.
+const THREADS_MAX: usize = 8;
+
+/// A runtime that forwards on each core that the process may use.
+pub fn runtime() -> std::io::Result<Runtime> {
+    // A relay holds a socket for every node of its domain.
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let threads = std::thread::available_parallelism()?.get().min(THREADS_MAX);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
+}
+
+pub struct Relay {
+    mesh: Mesh,
+}
+
+impl Relay {
+    /// Listens and starts to forward.
+    pub async fn start(cluster: &Cluster, domain: DomainId, name: &str) -> anyhow::Result<Relay> {
+        Ok(Relay { mesh: Mesh::join(cluster, Role::Relay, domain, name).await? })
+    }
+
+    pub fn mesh(&self) -> &Mesh {
+        &self.mesh
+    }
+
+    /// Runs the domain's services, and returns only if one fails. A relay that forwarded without
+    /// them would look healthy and not be.
+    pub async fn serve(self) -> anyhow::Error {
+        let herald = tokio::spawn(causeway_control::run_herald(self.mesh.clone()));
+        let cache = tokio::spawn(causeway_files::serve_domain(self.mesh.clone()));
+        tokio::select! {
+            ended = herald => anyhow!("the herald stopped: {ended:?}"),
+            ended = cache => anyhow!("the file cache stopped: {ended:?}"),
+        }
+    }
+}
