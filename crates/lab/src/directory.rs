@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use crate::Plan;
 
 const PLAN: &str = "lab.json";
-const FOLDERS: [&str; 3] = ["cluster", "hosts", "logs"];
+const FOLDERS: [&str; 4] = ["cluster", "hosts", "library", "logs"];
 
 /// Takes the arguments that MPI launchers give to `ssh`.
 const REMOTE_SHELL: &str = r#"#!/bin/sh
@@ -57,6 +57,11 @@ impl Directory {
 
     pub fn logs(&self) -> PathBuf {
         self.0.join("logs")
+    }
+
+    /// Where every agent unpacks the MPI library.
+    pub(crate) fn library(&self) -> PathBuf {
+        self.0.join("library")
     }
 
     /// A daemon's disk.

@@ -226,6 +226,9 @@ impl Init {
         let mut command = Command::new(&self.program);
         command.args([role, "--domain", &self.domain, "--name", &self.name]);
         command.arg("--cluster").arg(self.directory.cluster_file()).arg("--state").arg(state);
+        if self.kind == HostKind::Node {
+            command.arg("--library").arg(self.directory.library());
+        }
         command.env_clear().envs(environment);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         self.daemon = Some(self.spawn(command)?);
