@@ -78,6 +78,8 @@ pub struct Plan {
     /// The first step of each strand.
     starts: Vec<usize>,
     pub(crate) scratch_bytes: usize,
+    /// Copies, from and into, that are made before any step.
+    pub(crate) saved: Vec<(Span, Span)>,
 }
 
 impl Plan {
@@ -115,6 +117,13 @@ impl Plan {
         // A program's own reduction gets pointers into this memory.
         self.scratch_bytes += length.next_multiple_of(16);
         Span { area: Area::Scratch, start, length }
+    }
+
+    /// What `span` holds when a run starts, for a call that overwrites its own input.
+    pub fn save(&mut self, span: Span) -> Span {
+        let copy = self.scratch(span.length);
+        self.saved.push((span, copy));
+        copy
     }
 
     pub(crate) fn strands(&self) -> impl Iterator<Item = Range<usize>> {

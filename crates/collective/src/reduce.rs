@@ -4,6 +4,7 @@
 //! largest subtrees that its group holds, and whoever has both halves of a larger one joins them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::hierarchy::{Group, Hierarchy, Link, Role, Turn};
 use crate::plan::{self, Plan, Span, Step};
@@ -30,7 +31,7 @@ pub struct Operands {
 
 impl Operands {
     /// Each strand's turn, and its bytes of the vector.
-    fn slices(self, hierarchy: &Hierarchy) -> impl Iterator<Item = (Turn, std::ops::Range<usize>)> {
+    fn slices(self, hierarchy: &Hierarchy) -> impl Iterator<Item = (Turn, Range<usize>)> {
         let items = self.input.length.checked_div(self.item_bytes).unwrap_or(0);
         Turn::all(hierarchy.slices(self.input.length).min(items)).map(move |turn| {
             let share = turn.share(&(0..items));
@@ -42,13 +43,34 @@ impl Operands {
 impl Plan {
     /// Leaves the reduction in every member's `output`.
     pub fn allreduce(&mut self, hierarchy: &Hierarchy, operands: Operands, output: Span) {
+        self.allreduce_part(hierarchy, operands, 0..operands.input.length, output);
+    }
+
+    /// As [`Plan::allreduce`], but this member's `output` gets only the bytes `kept`.
+    pub fn allreduce_part(
+        &mut self,
+        hierarchy: &Hierarchy,
+        operands: Operands,
+        kept: Range<usize>,
+        output: Span,
+    ) {
         for (turn, bytes) in operands.slices(hierarchy) {
             let role = hierarchy.role(hierarchy.summit(turn), turn);
             let mut strand = Strand::begin(self, hierarchy);
             let total = strand.reduce(&role, operands.input.part(bytes.clone()), operands.order);
-            let output = output.part(bytes);
-            self.pass_down(&role, total.unwrap_or(output));
-            self.copy(total.unwrap_or(output), output);
+            let wanted = bytes.start.max(kept.start)..bytes.end.min(kept.end);
+            let within = |start| wanted.start - start..wanted.end - start;
+            let total = total.unwrap_or_else(|| {
+                if wanted == bytes {
+                    output.part(within(kept.start))
+                } else {
+                    self.scratch(bytes.len())
+                }
+            });
+            self.pass_down(&role, total);
+            if !wanted.is_empty() {
+                self.copy(total.part(within(bytes.start)), output.part(within(kept.start)));
+            }
         }
     }
 

@@ -70,7 +70,7 @@ pub struct Run<E> {
 
 impl<E> Run<E> {
     pub fn new(plan: Arc<Plan>, given: impl IntoIterator<Item = Buffer>) -> Self {
-        Run {
+        let run = Run {
             given: given.into_iter().collect(),
             scratch: Buffer::zeroed(plan.scratch_bytes),
             strands: plan.strands().collect(),
@@ -79,7 +79,12 @@ impl<E> Run<E> {
             posted: false,
             fault: None,
             plan,
-        }
+        };
+        run.plan
+            .saved
+            .iter()
+            .for_each(|&(from, into)| run.buffer(into).copy_from(&run.buffer(from)));
+        run
     }
 
     /// Takes every step that can be taken. Gives the outcome once nothing is left in the transport.

@@ -14,4 +14,7 @@ mod table;
 
 mod absent;
 mod argument;
+mod collective;
+mod datatype;
+mod op;
 mod point;

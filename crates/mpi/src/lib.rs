@@ -16,6 +16,7 @@ pub mod group;
 pub mod handle;
 pub mod handler;
 pub mod info;
+pub mod op;
 pub mod point;
 pub mod request;
 pub mod returned;

@@ -1,53 +1,150 @@
 //! Collective calls.
-#![allow(unused_variables)]
+//!
+//! The binding describes a [`Call`]. `prepare` turns it into a plan, from the epoch that the
+//! communicator has agreed on, and `execute` runs any plan as a task.
+
+mod call;
+mod execute;
+mod prepare;
+mod state;
 
 use std::sync::Arc;
 
-use causeway_wire::{Epoch, RankMap};
+use causeway_datatype::Reduction;
 
+pub use self::call::{Call, Reach, Root};
+use self::execute::Execution;
+use self::prepare::{Manner, Prepared};
+pub use self::state::State;
+use crate::communicator::Context;
 use crate::engine::{Engine, RequestId};
-use crate::{Buffer, Communicator, Result};
+use crate::op::Reducer;
+use crate::{Buffer, Communicator, Group, Result, request, runtime};
 
-/// What a communicator's collective calls have agreed on.
-pub struct State(Arc<RankMap>);
-
-impl State {
-    pub fn new(map: Arc<RankMap>) -> Self {
-        Self(map)
+/// Makes a blocking call.
+pub fn run(communicator: &Arc<Communicator>, call: Call) -> Result<()> {
+    if communicator.collective.is_due_to_agree(&call) {
+        barrier(communicator)?;
     }
+    let prepared = Prepared::new(communicator, call, Manner::Blocking)?;
+    let mut library = runtime::lock()?;
+    let id = Execution::start(&mut library.engine(), communicator.clone(), prepared);
+    library.wait(id).into_result().map(drop)
+}
 
-    pub fn inherit(parent: &State) -> Self {
-        Self(parent.0.clone())
-    }
+/// Starts a non-blocking call.
+pub fn start(
+    engine: &mut Engine,
+    communicator: &Arc<Communicator>,
+    call: Call,
+) -> Result<RequestId> {
+    let prepared = Prepared::new(communicator, call, Manner::Immediate)?;
+    Ok(Execution::start(engine, communicator.clone(), prepared))
+}
 
-    pub fn epoch(&self) -> Epoch {
-        self.0.epoch()
-    }
+/// Makes a persistent request, and gives its handle.
+pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
+    let prepared = Prepared::new(&communicator, call, Manner::Persistent)?;
+    request::persistent(move |engine| {
+        Ok(Execution::start(engine, communicator.clone(), prepared.clone()))
+    })
 }
 
 pub fn barrier(communicator: &Arc<Communicator>) -> Result<()> {
-    todo!()
+    run(communicator, Call::Barrier)
 }
 
+/// The ranks of [`broadcast`], [`allgather`] and [`alltoall`], for which the two sides of an
+/// intercommunicator are one group.
+pub fn members(communicator: &Communicator) -> Group {
+    state::everyone(communicator).collect()
+}
+
+fn as_one_group(communicator: &Arc<Communicator>) -> Result<Arc<Communicator>> {
+    if communicator.remote.is_none() {
+        return Ok(communicator.clone());
+    }
+    if let Some(joined) = &communicator.collective.lock().joined {
+        return Ok(joined.clone());
+    }
+    let context = Context::of(&(communicator.context, "joined"));
+    let joined = communicator.child(context, members(communicator)).open()?;
+    Ok(communicator.collective.lock().joined.insert(joined).clone())
+}
+
+/// Gives everyone the root's bytes, however many they are.
 pub fn broadcast(communicator: &Arc<Communicator>, root: usize, bytes: &mut Vec<u8>) -> Result<()> {
-    todo!()
+    let communicator = &as_one_group(communicator)?;
+    let root = Root::new(communicator, root as i32)?;
+    let length = words(&[bytes.len() as u64]);
+    run(communicator, Call::Broadcast { root, data: length.clone() })?;
+    bytes.resize(first_word(&length) as usize, 0);
+    let data = Buffer::from_vec(std::mem::take(bytes));
+    run(communicator, Call::Broadcast { root, data: data.clone() })?;
+    *bytes = data.to_vec();
+    Ok(())
 }
 
 /// Every member's `bytes`, which are equally many, in rank order.
 pub fn allgather(communicator: &Arc<Communicator>, bytes: &[u8]) -> Result<Vec<u8>> {
-    todo!()
+    let communicator = &as_one_group(communicator)?;
+    let ranks = communicator.size();
+    let all = Buffer::zeroed(ranks * bytes.len());
+    let blocks = (0..ranks).map(|rank| rank * bytes.len()..(rank + 1) * bytes.len()).collect();
+    let input = Some(Buffer::from_vec(bytes.to_vec()));
+    run(communicator, Call::Allgather { input, all: all.clone(), blocks })?;
+    Ok(all.to_vec())
 }
 
 /// Sends each rank its list, and gives the list from each.
 pub fn alltoall(communicator: &Arc<Communicator>, lists: Vec<Vec<u8>>) -> Result<Vec<Vec<u8>>> {
-    todo!()
+    let communicator = &as_one_group(communicator)?;
+    let exchange = |sends: Vec<Buffer>, receives: &[Buffer]| {
+        let (sends, receives) =
+            ((0..).zip(sends).collect(), (0..).zip(receives.iter().cloned()).collect());
+        run(communicator, Call::Exchange { name: "alltoall", sends, receives, in_place: false })
+    };
+    let lengths: Vec<Buffer> = lists.iter().map(|_| words(&[0])).collect();
+    exchange(lists.iter().map(|list| words(&[list.len() as u64])).collect(), &lengths)?;
+    let received: Vec<Buffer> =
+        lengths.iter().map(|length| Buffer::zeroed(first_word(length) as usize)).collect();
+    exchange(lists.into_iter().map(Buffer::from_vec).collect(), &received)?;
+    Ok(received.iter().map(Buffer::to_vec).collect())
 }
 
-/// Starts an allreduce, in place, of the maximum of native `u64`s.
+/// The largest of all members' values.
+pub fn maximum(communicator: &Arc<Communicator>, value: u64) -> Result<u64> {
+    let value = words(&[value]);
+    run(communicator, maximum_call(value.clone()))?;
+    Ok(first_word(&value))
+}
+
+/// Starts an allreduce, in place, of the maximum of native `u64`s. It carries a ballot as a
+/// blocking call does, so no member may make another call on `communicator` until it has ended.
 pub fn start_maximum(
     engine: &mut Engine,
     communicator: &Arc<Communicator>,
     words: Buffer,
 ) -> Result<RequestId> {
-    todo!()
+    let prepared = Prepared::new(communicator, maximum_call(words), Manner::Blocking)?;
+    Ok(Execution::start(engine, communicator.clone(), prepared))
+}
+
+fn maximum_call(output: Buffer) -> Call {
+    Call::Reduce {
+        reach: Reach::All,
+        input: None,
+        output,
+        reducer: Reducer::of_words(Reduction::Max),
+    }
+}
+
+fn words(words: &[u64]) -> Buffer {
+    Buffer::from_vec(words.iter().flat_map(|word| word.to_ne_bytes()).collect())
+}
+
+fn first_word(buffer: &Buffer) -> u64 {
+    let mut bytes = [0; 8];
+    buffer.read(0, &mut bytes);
+    u64::from_ne_bytes(bytes)
 }

@@ -1,0 +1,273 @@
+//! From a call to its plan.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use causeway_collective::{Operands, Order, Plan, STRAND_BITS, Span, UNSLICED_BYTES_MAX};
+use causeway_endpoint::Label;
+use causeway_history::rank as history;
+use causeway_wire::{Epoch, MemberId};
+use smallvec::{SmallVec, smallvec};
+
+use super::call::{Call, Reach, Root, Summary};
+use super::state::{Agreed, Shape, hierarchy_of};
+use crate::communicator::Channel;
+use crate::op::Reducer;
+use crate::{Buffer, Communicator, PROC_NULL, Result};
+
+/// A ballot is one word after each value of a reduction: an epoch, for as long as all agree.
+pub(super) const BALLOT_BYTES: usize = 8;
+
+const INPUT: usize = 0;
+const OUTPUT: usize = 1;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Manner {
+    Blocking,
+    Immediate,
+    Persistent,
+}
+
+/// A call that is ready to run, as often as wanted.
+#[derive(Clone)]
+pub(super) struct Prepared {
+    pub plan: Arc<Plan>,
+    pub buffers: SmallVec<[Buffer; 2]>,
+    pub reducer: Option<Reducer>,
+    /// Whether the plan works on copies of the input and output that end in a ballot.
+    pub balloted: bool,
+    pub manner: Manner,
+    /// The tag's low bits are left for the strand.
+    pub label: Label,
+    pub epoch: Epoch,
+    pub summary: Summary,
+}
+
+impl Prepared {
+    pub fn new(communicator: &Communicator, call: Call, manner: Manner) -> Result<Prepared> {
+        communicator.check_whole()?;
+        let inter = communicator.remote.is_some();
+        let summary = call.summary(history::recording() && !inter);
+        let mut agreed = communicator.collective.lock();
+        let (mut balloted, mut combining) = (false, None);
+        let (plan, buffers) = match call {
+            Call::Barrier => {
+                balloted = true;
+                (shaped(&mut agreed, communicator, Shape::Barrier), smallvec![Buffer::default(); 2])
+            }
+            Call::Broadcast { root, data } => (
+                shaped(&mut agreed, communicator, Shape::Broadcast { root, bytes: data.len() }),
+                smallvec![data],
+            ),
+            Call::Allgather { input, all, blocks } => {
+                let plan = allgather(&mut agreed, communicator, input.as_ref(), &all, &blocks)?;
+                (Arc::new(plan), smallvec![input.unwrap_or_default(), all])
+            }
+            Call::Reduce { reach, input, output, reducer } => {
+                ensure!(
+                    !inter || input.is_some(),
+                    Buffer,
+                    "an intercommunicator takes no MPI_IN_PLACE"
+                );
+                let (mut in_place, mut item_bytes) = (input.is_none(), reducer.item_bytes);
+                let input = input.unwrap_or_else(|| output.clone());
+                let mut bytes = if inter && reach == Reach::One(Root::Here) {
+                    output.len()
+                } else {
+                    input.len()
+                };
+                balloted = manner == Manner::Blocking
+                    && !inter
+                    && reach == Reach::All
+                    && bytes < UNSLICED_BYTES_MAX;
+                if balloted {
+                    bytes += BALLOT_BYTES;
+                    (in_place, item_bytes) = (false, bytes);
+                }
+                let shape =
+                    Shape::Reduce { reach, bytes, item_bytes, order: reducer.order, in_place };
+                combining = Some(reducer);
+                (shaped(&mut agreed, communicator, shape), smallvec![input, output])
+            }
+            Call::Exchange { sends, receives, in_place, .. } => {
+                let plan = exchange(communicator, &sends, &receives, in_place)?;
+                (
+                    Arc::new(plan),
+                    sends.into_iter().chain(receives).map(|(_, buffer)| buffer).collect(),
+                )
+            }
+        };
+        if balloted && manner == Manner::Blocking {
+            agreed.calls_without_ballot = 0;
+        }
+        // A persistent request keeps its tag for ever, so others must not wrap around to it.
+        let channel = usize::from(manner == Manner::Persistent);
+        let sequence = &mut agreed.sequences[channel];
+        *sequence = sequence.wrapping_add(1);
+        let label = Label {
+            context: communicator.context.channel(Channel::Collective) + channel as u64,
+            tag: (*sequence << STRAND_BITS) as i32 & i32::MAX,
+        };
+        let epoch = agreed.map.epoch();
+        Ok(Prepared { plan, buffers, reducer: combining, balloted, manner, label, epoch, summary })
+    }
+}
+
+fn shaped(agreed: &mut Agreed, communicator: &Communicator, shape: Shape) -> Arc<Plan> {
+    agreed.plan(&shape, |agreed| {
+        let mut plan = Plan::default();
+        let (me, local) = (communicator.member(), &communicator.local);
+        match (&shape, &communicator.remote) {
+            (Shape::Barrier, _) => {
+                let input = Span::given(INPUT, BALLOT_BYTES);
+                let operands = Operands { input, item_bytes: BALLOT_BYTES, order: Order::Any };
+                plan.allreduce(
+                    agreed.hierarchy(communicator),
+                    operands,
+                    Span::given(OUTPUT, BALLOT_BYTES),
+                );
+            }
+            (&Shape::Broadcast { root, bytes }, None) => {
+                plan.broadcast(
+                    agreed.hierarchy(communicator),
+                    rank_of(root, communicator),
+                    Span::given(0, bytes),
+                );
+            }
+            (&Shape::Broadcast { root, bytes }, Some(_)) => {
+                if let Some((others, root)) = rooted(communicator, root) {
+                    let hierarchy =
+                        hierarchy_of(&agreed.map, others.iter().copied().chain([root]), me);
+                    plan.broadcast(&hierarchy, others.len(), Span::given(0, bytes));
+                }
+            }
+            (&Shape::Reduce { ref reach, bytes, item_bytes, order, in_place }, remote) => {
+                let (input, output) = (Span::given(INPUT, bytes), Span::given(OUTPUT, bytes));
+                let input = if in_place { plan.save(input) } else { input };
+                let operands = Operands { input, item_bytes, order };
+                match (reach, remote) {
+                    (Reach::All, None) => {
+                        plan.allreduce(agreed.hierarchy(communicator), operands, output)
+                    }
+                    (&Reach::One(root), None) => {
+                        plan.reduce(
+                            agreed.hierarchy(communicator),
+                            rank_of(root, communicator),
+                            operands,
+                            output,
+                        );
+                    }
+                    (Reach::Scatter(lengths), None) => {
+                        let output = output.part(0..lengths[communicator.rank]);
+                        plan.reduce_scatter(
+                            agreed.hierarchy(communicator),
+                            operands,
+                            lengths,
+                            output,
+                        );
+                    }
+                    (&Reach::Scan { inclusive }, _) => {
+                        plan.scan(agreed.hierarchy(communicator), operands, inclusive, output);
+                    }
+                    (&Reach::One(root), Some(_)) => {
+                        if let Some((others, root)) = rooted(communicator, root) {
+                            let hierarchy =
+                                hierarchy_of(&agreed.map, others.iter().copied().chain([root]), me);
+                            plan.reduce(
+                                &hierarchy.with_contributors(others.len()),
+                                others.len(),
+                                operands,
+                                output,
+                            );
+                        }
+                    }
+                    // Each side's reduction reaches both sides, and is kept by the other.
+                    (Reach::All | Reach::Scatter(_), Some(remote)) => {
+                        let kept = match reach {
+                            Reach::Scatter(lengths) => {
+                                let start = lengths[..communicator.rank].iter().sum();
+                                start..start + lengths[communicator.rank]
+                            }
+                            _ => 0..bytes,
+                        };
+                        let mut turns = [(local, remote, 0..0), (remote, local, kept)];
+                        turns.sort_by_key(|(givers, ..)| givers.members()[0]);
+                        for (givers, takers, kept) in turns {
+                            let hierarchy =
+                                hierarchy_of(&agreed.map, givers.iter().chain(takers.iter()), me);
+                            plan.allreduce_part(
+                                &hierarchy.with_contributors(givers.size()),
+                                operands,
+                                kept,
+                                output,
+                            );
+                        }
+                    }
+                }
+            }
+        }
+        plan
+    })
+}
+
+fn rank_of(root: Root, communicator: &Communicator) -> usize {
+    if let Root::There(rank) = root { rank } else { communicator.rank }
+}
+
+/// Those who take part in a rooted call on an intercommunicator: one whole side, and the root.
+fn rooted(communicator: &Communicator, root: Root) -> Option<(&[MemberId], MemberId)> {
+    match root {
+        Root::Here => Some((communicator.peers().members(), communicator.member())),
+        Root::There(rank) => {
+            Some((communicator.local.members(), communicator.peers().members()[rank]))
+        }
+        Root::Beside => None,
+    }
+}
+
+fn allgather(
+    agreed: &mut Agreed,
+    communicator: &Communicator,
+    input: Option<&Buffer>,
+    all: &Buffer,
+    blocks: &[Range<usize>],
+) -> Result<Plan> {
+    let mut plan = Plan::default();
+    let blocks: Vec<Span> =
+        blocks.iter().map(|block| Span::given(OUTPUT, all.len()).part(block.clone())).collect();
+    let input = input.map(|input| Span::given(INPUT, input.len()));
+    let Some(remote) = &communicator.remote else {
+        let input = input.unwrap_or(blocks[communicator.rank]);
+        plan.allgather(agreed.hierarchy(communicator), input, &blocks);
+        return Ok(plan);
+    };
+    // A side does not know its own members' lengths, so it cannot gather them.
+    let input =
+        input.ok_or_else(|| error!(Buffer, "an intercommunicator takes no MPI_IN_PLACE"))?;
+    let sends: Vec<_> = remote.iter().map(|member| (member, input)).collect();
+    plan.direct(communicator.member(), &sends, &remote.iter().zip(blocks).collect::<Vec<_>>());
+    Ok(plan)
+}
+
+fn exchange(
+    communicator: &Communicator,
+    sends: &[(i32, Buffer)],
+    receives: &[(i32, Buffer)],
+    in_place: bool,
+) -> Result<Plan> {
+    let spans = |pieces: &[(i32, Buffer)], first: usize| {
+        let pieces = (first..).zip(pieces).filter(|(_, (rank, _))| *rank != PROC_NULL);
+        pieces
+            .map(|(index, (rank, buffer))| {
+                Ok((communicator.peers().member(*rank)?, Span::given(index, buffer.len())))
+            })
+            .collect::<Result<Vec<_>>>()
+    };
+    let mut plan = Plan::default();
+    let (receives, mut sends) = (spans(receives, sends.len())?, spans(sends, 0)?);
+    if in_place {
+        sends.iter_mut().for_each(|(_, span)| *span = plan.save(*span));
+    }
+    plan.direct(communicator.member(), &sends, &receives);
+    Ok(plan)
+}

@@ -1,0 +1,137 @@
+//! What a communicator remembers from one collective call to the next.
+//!
+//! All members make the same calls in the same order, so this changes in step on all of them.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use causeway_collective::{Hierarchy, Order, Plan};
+use causeway_wire::{Epoch, HostId, MemberId, NodeId, RankMap};
+use rustc_hash::FxHashMap;
+
+use super::{Call, Reach, Root};
+use crate::Communicator;
+use crate::handle::locked;
+
+/// After so many blocking calls with no ballot, one is held in a barrier of its own. That bounds
+/// how long a plan outlives a move, and how far a sender can run ahead of a receiver.
+const CALLS_WITHOUT_BALLOT_MAX: u32 = 256;
+/// A full cache starts afresh.
+const PLANS_MAX: usize = 128;
+
+pub struct State(Mutex<Agreed>);
+
+pub(super) struct Agreed {
+    pub map: Arc<RankMap>,
+    /// The calls made so far, and apart from them the persistent requests.
+    pub sequences: [u32; 2],
+    pub calls_without_ballot: u32,
+    /// For an intercommunicator, both its sides as one intracommunicator.
+    pub joined: Option<Arc<Communicator>>,
+    hierarchy: Option<Hierarchy>,
+    plans: FxHashMap<Shape, Arc<Plan>>,
+}
+
+/// All that a plan depends on, besides the members and the epoch.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum Shape {
+    Barrier,
+    Broadcast { root: Root, bytes: usize },
+    Reduce { reach: Reach, bytes: usize, item_bytes: usize, order: Order, in_place: bool },
+}
+
+impl State {
+    pub fn new(map: Arc<RankMap>) -> Self {
+        let plans = FxHashMap::default();
+        Self(Mutex::new(Agreed {
+            map,
+            sequences: [0; 2],
+            calls_without_ballot: 0,
+            joined: None,
+            hierarchy: None,
+            plans,
+        }))
+    }
+
+    pub fn inherit(parent: &State) -> Self {
+        Self::new(parent.lock().map.clone())
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.lock().map.epoch()
+    }
+
+    /// Plans from `map` from now on. Every member must do so at the same call.
+    pub(super) fn adopt(&self, map: &Arc<RankMap>) {
+        let mut agreed = self.lock();
+        if map.epoch() > agreed.map.epoch() {
+            agreed.map = map.clone();
+            agreed.hierarchy = None;
+            agreed.plans.clear();
+        }
+    }
+
+    /// Counts a blocking call, and says whether a barrier must come before it.
+    pub(super) fn is_due_to_agree(&self, call: &Call) -> bool {
+        // Neighbourhood calls plan nothing from the epoch, and are meant to wait for neighbours alone.
+        if matches!(call, Call::Barrier | Call::Exchange { name: "neighbour", .. }) {
+            return false;
+        }
+        let mut agreed = self.lock();
+        agreed.calls_without_ballot += 1;
+        agreed.calls_without_ballot > CALLS_WITHOUT_BALLOT_MAX
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, Agreed> {
+        locked(&self.0)
+    }
+}
+
+impl Agreed {
+    pub fn plan(&mut self, shape: &Shape, build: impl FnOnce(&mut Self) -> Plan) -> Arc<Plan> {
+        if let Some(plan) = self.plans.get(shape) {
+            return plan.clone();
+        }
+        if self.plans.len() == PLANS_MAX {
+            self.plans.clear();
+        }
+        let plan = Arc::new(build(self));
+        // The key of a reduce-scatter is as long as the communicator.
+        if !matches!(shape, Shape::Reduce { reach: Reach::Scatter(lengths), .. } if lengths.len() > PLANS_MAX)
+        {
+            self.plans.insert(shape.clone(), plan.clone());
+        }
+        plan
+    }
+
+    /// The hierarchy of [`everyone`].
+    pub fn hierarchy(&mut self, communicator: &Communicator) -> &Hierarchy {
+        let map = &self.map;
+        self.hierarchy
+            .get_or_insert_with(|| hierarchy_of(map, everyone(communicator), communicator.member()))
+    }
+}
+
+/// The members in rank order; on an intercommunicator, both sides in an order that both know.
+pub(super) fn everyone(communicator: &Communicator) -> impl Iterator<Item = MemberId> {
+    let mut sides = [
+        communicator.local.members(),
+        communicator.remote.as_ref().map_or(&[], |side| side.members()),
+    ];
+    sides.sort_by_key(|side| side.first());
+    sides.into_iter().flatten().copied()
+}
+
+pub(super) fn hierarchy_of(
+    map: &RankMap,
+    members: impl Iterator<Item = MemberId>,
+    me: MemberId,
+) -> Hierarchy {
+    // A member with no seat has gone. The plan fails where it needs that member, wherever it is put.
+    let node = |member| map.seat(member).map_or(NodeId(HostId(0)), |seat| seat.node);
+    let ranks: Vec<_> = members.map(|member| (member, node(member))).collect();
+    let me = ranks
+        .iter()
+        .position(|&(member, _)| member == me)
+        .expect("a rank plans only its own calls");
+    Hierarchy::new(&ranks, me)
+}
