@@ -59,6 +59,8 @@ pub struct Profile {
     pub worked: Duration,
     /// The process's processor time. It starts again from zero after a move.
     pub processor: Duration,
+    /// The time for which its main thread was ready to run and had no core.
+    pub queued: Duration,
     pub peers: Vec<(MemberId, Peer)>,
     /// By a key that is the same on all members of the communicator, and on no other.
     pub groups: Vec<(u64, Group)>,
@@ -142,14 +144,16 @@ impl Profiler {
         self.peers.remove(&member);
     }
 
-    /// `processor` is the reading of `CLOCK_PROCESS_CPUTIME_ID`.
-    pub fn profile(&self, now: Duration, processor: Duration) -> Profile {
+    /// `processor` is the reading of `CLOCK_PROCESS_CPUTIME_ID`, and `queued` is the second field of
+    /// `/proc/self/schedstat`, or zero if the kernel has none.
+    pub fn profile(&self, now: Duration, processor: Duration, queued: Duration) -> Profile {
         let peers = self.peers.iter().map(|(&member, &(peer, _))| (member, peer));
         let groups = self.groups.iter().map(|(&key, &group)| (key, group));
         Profile {
             now,
             worked: self.worked(now),
             processor,
+            queued,
             peers: busiest(peers, PEERS_MAX, |peer| peer.sent.count + peer.received.count),
             groups: busiest(groups, GROUPS_MAX, |group| group.calls),
         }

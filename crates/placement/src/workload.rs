@@ -3,10 +3,11 @@
 //! All amounts are for one *unit* of progress: what the job now gets done in a second.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use causeway_wire::{MemberId, RankMap};
 
-use crate::{Peer, Profile, Tally};
+use crate::{Peer, Pool, Profile, Tally};
 
 /// A rank's profile at the start and at the end of the time for which it was watched.
 #[derive(Clone, Debug, Default)]
@@ -80,16 +81,20 @@ impl Observation {
         self.after.now.saturating_sub(self.before.now).as_secs_f64().max(1e-3)
     }
 
-    fn work(&self) -> Work {
-        let (before, after, seconds) = (&self.before, &self.after, self.seconds());
-        let worked = after.worked.saturating_sub(before.worked).as_secs_f64() / seconds;
-        let processor = after.processor.saturating_sub(before.processor).as_secs_f64() / seconds;
+    /// How fast one of the profile's clocks ran.
+    fn share(&self, clock: fn(&Profile) -> Duration) -> f64 {
+        clock(&self.after).saturating_sub(clock(&self.before)).as_secs_f64() / self.seconds()
+    }
+
+    fn work(&self, contention: f64) -> Work {
+        let worked = self.share(|profile| profile.worked);
+        let processor = self.share(|profile| profile.processor);
         if processor > 1.2 {
             // Several threads compute, and at most one spun while the rank waited.
             return Work { core_seconds: processor - (1.0 - worked), seconds_min: worked };
         }
         // On a crowded core the work clock also runs for others; on a free one, waits spin.
-        let core_seconds = processor.min(worked);
+        let core_seconds = (processor * contention).min(worked);
         Work { core_seconds, seconds_min: core_seconds }
     }
 
@@ -122,12 +127,32 @@ impl Observation {
     }
 }
 
+/// How much longer work takes than its processor time, because others use the cores too: daemons, the
+/// kernel, other jobs. A rank that is always ready to run shows that its node has no time to spare.
+/// Nodes that are yet to be used are taken to be like the job's present ones.
+fn contention(pool: &Pool, map: &RankMap, observations: &[Observation]) -> f64 {
+    let mut nodes: BTreeMap<_, (f64, f64, f64)> = BTreeMap::new();
+    for (seat, observation) in map.seats().iter().zip(observations) {
+        let (all, busiest, ready) = nodes.entry(seat.node).or_default();
+        let processor = observation.share(|profile| profile.processor);
+        let cores = pool.node(seat.node).map_or(1, |node| node.cores.max(1));
+        *all += processor / f64::from(cores);
+        *busiest = busiest.max(processor.min(1.0));
+        *ready = ready.max((processor + observation.share(|profile| profile.queued)).min(1.0));
+    }
+    let used: f64 = nodes.values().map(|&(all, busiest, _)| all.max(busiest)).sum();
+    let ready: f64 = nodes.values().map(|&(_, _, ready)| ready).sum();
+    // In an idle job both are noise.
+    if ready > 0.5 * nodes.len() as f64 { (ready / used.max(1e-3)).max(1.0) } else { 1.0 }
+}
+
 impl Workload {
     /// `observations` has one entry for each seat of `map`. With `confirmed`, a send to another domain
     /// takes a round trip to complete.
-    pub fn new(map: &RankMap, observations: &[Observation], confirmed: bool) -> Self {
+    pub fn new(pool: &Pool, map: &RankMap, observations: &[Observation], confirmed: bool) -> Self {
+        let contention = contention(pool, map, observations);
         let mut workload = Self {
-            work: observations.iter().map(Observation::work).collect(),
+            work: observations.iter().map(|observation| observation.work(contention)).collect(),
             bonds: Vec::new(),
             events_min: None,
         };

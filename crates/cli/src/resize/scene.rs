@@ -137,7 +137,7 @@ impl<'a> Scene<'a> {
                 .map(|(before, after)| Observation { before, after })
                 .collect();
             let confirmed = self.job.spec().settings.sends == SendMode::Confirmed;
-            let workload = Workload::new(self.job.map(), &observations, confirmed);
+            let workload = Workload::new(&self.pool, self.job.map(), &observations, confirmed);
             period += WATCH_FIRST;
             if workload.is_steady() || period > limit || self.options.watch.is_some() {
                 return Ok(Some(workload));

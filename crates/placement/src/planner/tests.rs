@@ -37,17 +37,22 @@ impl Actor {
 }
 
 /// Watches eight steps, after two that are not watched.
-fn watch(map: &RankMap, crowding: u32, step: impl Fn(usize, &mut Actor)) -> Workload {
+fn watch(case: &Case, crowding: u32, step: impl Fn(usize, &mut Actor)) -> Workload {
     let observe = |rank| {
         let (now, processor) = Default::default();
         let mut actor = Actor { profiler: Profiler::default(), now, processor, crowding };
         let [before, after] = [2, 8].map(|steps| {
             (0..steps).for_each(|_| step(rank, &mut actor));
-            actor.profiler.profile(actor.now, actor.processor)
+            actor.profiler.profile(actor.now, actor.processor, actor.now - actor.processor)
         });
         Observation { before, after }
     };
-    Workload::new(map, &(0..map.seats().len()).map(observe).collect::<Vec<_>>(), true)
+    Workload::new(
+        &case.pool,
+        &case.map,
+        &(0..case.map.seats().len()).map(observe).collect::<Vec<_>>(),
+        true,
+    )
 }
 
 /// Two components, even and odd ranks, that reduce often and are coupled with or without a step's lag.
@@ -98,14 +103,21 @@ fn domains(map: &RankMap) -> String {
 #[test]
 fn interleaved_components_each_get_a_domain() {
     let case = Case::new(&[2, 4, 4], "home", 8);
-    let (map, gain) = case.resize(&watch(&case.map, 4, coupled(true)), "east west", "").unwrap();
+    let (map, gain) = case.resize(&watch(&case, 4, coupled(true)), "east west", "").unwrap();
+    assert_eq!((domains(&map).as_str(), gain), ("ewewewew", 4.0));
+}
+
+#[test]
+fn strangers_on_the_cores_do_not_hide_the_gain() {
+    let case = Case::new(&[2, 4, 4], "home", 8);
+    let (map, gain) = case.resize(&watch(&case, 12, coupled(true)), "east west", "").unwrap();
     assert_eq!((domains(&map).as_str(), gain), ("ewewewew", 4.0));
 }
 
 #[test]
 fn coupling_without_lag_costs_a_round_trip_a_step() {
     let case = Case::new(&[2, 4, 4], "home", 8);
-    let (map, gain) = case.resize(&watch(&case.map, 4, coupled(false)), "east west", "").unwrap();
+    let (map, gain) = case.resize(&watch(&case, 4, coupled(false)), "east west", "").unwrap();
     assert_eq!((domains(&map).as_str(), gain), ("ewewewew", 400.0 / 160.0));
 }
 
@@ -116,7 +128,7 @@ fn one_tight_group_stays_put_unless_a_larger_domain_takes_it_whole() {
         actor.reduce(0, 40);
     };
     let case = Case::new(&[2, 2, 4], "home", 8);
-    let workload = watch(&case.map, 4, stencil);
+    let workload = watch(&case, 4, stencil);
     let (map, gain) = case.resize(&workload, "east", "").unwrap();
     assert_eq!((map.seats(), gain), (case.map.seats(), 1.0));
     let (map, gain) = case.resize(&workload, "east west", "").unwrap();
@@ -130,7 +142,7 @@ fn a_group_that_fits_at_home_stays_and_spare_nodes_go_unused() {
         actor.compute(100);
         actor.reduce(rank / 2, 20);
     };
-    let (map, gain) = case.resize(&watch(&case.map, 3, ensemble), "east west", "").unwrap();
+    let (map, gain) = case.resize(&watch(&case, 3, ensemble), "east west", "").unwrap();
     let expected = "home-0 0, home-1 1, east-0 2, east-1 3, east-2 4, east-3 5";
     assert_eq!((layout(&case.pool, &map).as_str(), gain), (expected, 3.0));
 }
@@ -139,7 +151,7 @@ fn a_group_that_fits_at_home_stays_and_spare_nodes_go_unused() {
 fn a_rank_that_cannot_move_keeps_its_group_with_it() {
     let mut case = Case::new(&[4, 4], "home", 8);
     case.cargo[7].movable = false;
-    let (map, gain) = case.resize(&watch(&case.map, 2, coupled(true)), "east", "").unwrap();
+    let (map, gain) = case.resize(&watch(&case, 2, coupled(true)), "east", "").unwrap();
     assert_eq!((domains(&map).as_str(), gain), ("eheheheh", 2.0));
     assert_eq!(map.seats()[7], case.map.seats()[7]);
 }
@@ -151,7 +163,7 @@ fn a_release_brings_a_whole_group_back_if_memory_allows() {
         actor.compute(100);
         actor.reduce(rank / 4, 20);
     };
-    let workload = watch(&case.map, 1, blocks);
+    let workload = watch(&case, 1, blocks);
     let (map, gain) = case.resize(&workload, "", "west").unwrap();
     assert_eq!((domains(&map).as_str(), gain), ("eeeehhhh", 0.5));
     case.cargo.iter_mut().for_each(|cargo| cargo.bytes = 1 << 33);
@@ -177,7 +189,7 @@ fn blocking_sends_in_one_direction_tie_a_pair() {
             }
         }
     };
-    let grown = |blocking| case.resize(&watch(&case.map, 2, stream(blocking)), "east", "").unwrap();
+    let grown = |blocking| case.resize(&watch(&case, 2, stream(blocking)), "east", "").unwrap();
     assert_eq!((grown(true).1, grown(false).1), (1.0, 2.0));
 }
 
@@ -193,7 +205,7 @@ fn ten_thousand_ranks_with_halos_are_planned() {
         actor.compute(rank as u64 * 7 % 5);
     };
     let began = std::time::Instant::now();
-    let workload = watch(&case.map, 20, model);
+    let workload = watch(&case, 20, model);
     let (map, gain) = case.resize(&workload, "east west", "").unwrap();
     println!("played and planned in {:?}", began.elapsed());
     let domain = |rank: usize| map.seats()[rank].node.domain();
