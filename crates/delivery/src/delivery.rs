@@ -210,10 +210,9 @@ impl<B: Buffer> Delivery<B> {
         self.common.returned.pop_front()
     }
 
-    /// How many completions and returned messages wait to be taken.
     #[inline]
-    pub fn news(&self) -> usize {
-        self.common.completions.len() + self.common.returned.len()
+    pub fn has_completions(&self) -> bool {
+        !self.common.completions.is_empty()
     }
 
     /// Acts on a frame. Frames of a member that has left or died are dropped.

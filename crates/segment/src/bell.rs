@@ -60,6 +60,10 @@ impl AsFd for Bell {
 pub(crate) struct Ringer(UnixDatagram);
 
 impl Ringer {
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+
     pub fn new() -> io::Result<Self> {
         let socket = UnixDatagram::unbound()?;
         socket.set_nonblocking(true)?;

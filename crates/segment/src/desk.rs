@@ -1,6 +1,8 @@
 //! Each party's public state: which of its rings it watches, and whether it sleeps.
 
 use std::io;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
@@ -33,6 +35,10 @@ pub struct Desks {
 impl Desks {
     pub fn new(file: &File) -> io::Result<Self> {
         Ok(Self { mapping: file.desks()?, ringer: Ringer::new()?, naps: 0 })
+    }
+
+    pub fn footprint(&self) -> (BorrowedFd<'_>, Range<usize>) {
+        (self.ringer.descriptor(), self.mapping.range())
     }
 
     #[inline]

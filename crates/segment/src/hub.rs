@@ -19,6 +19,9 @@ pub const RANKS_MAX: usize = PARTIES - 1;
 /// What may wait in the agent for all full inboxes of a segment. One inbox gets half of what is free.
 const OVERFLOW_BYTES_MAX: usize = 32 << 20;
 const OVERFLOW_BLOCK_BYTES: usize = 64 << 10;
+/// What may wait for ranks that are starting or arriving. Without it, their first messages would each
+/// cost a probe.
+const UNCLAIMED_BYTES_MAX: usize = 4 << 20;
 
 /// The agent's loop is: `drain`, `deliver` what came in, `flush`, and when `rest` allows it, sleep
 /// until `doorbell` is readable or the network has news.
@@ -30,6 +33,8 @@ pub struct Hub {
     inboxes: Inboxes,
     /// Who holds each slot. The first entry stands for the agent.
     holders: Vec<Option<MemberId>>,
+    /// Parcels for members that are not attached, oldest first.
+    unclaimed: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -58,6 +63,7 @@ impl Hub {
             outboxes: Inlets::new(AGENT),
             inboxes: Inboxes::default(),
             holders: vec![None],
+            unclaimed: Vec::new(),
         })
     }
 
@@ -84,6 +90,10 @@ impl Hub {
         self.desks.set_parties_used(self.holders.len());
         self.holders[slot] = Some(member);
         self.inboxes.slots.insert(member, slot);
+        for parcel in Parcel::split(&std::mem::take(&mut self.unclaimed)) {
+            self.deliver(parcel);
+        }
+        self.flush();
         Ok(slot as u32)
     }
 
@@ -116,11 +126,15 @@ impl Hub {
         parcels
     }
 
-    /// Passes a parcel to its receiver. It never blocks: it is dropped if the receiver is not attached,
-    /// or is so far behind that its bounded overflow queue is full.
+    /// Passes a parcel to its receiver. It never blocks: if the receiver is not attached yet, or is
+    /// far behind, the parcel waits in a bounded queue or is dropped.
     pub fn deliver(&mut self, parcel: Parcel<'_>) {
         if !self.inboxes.deliver(&self.file, parcel) {
-            self.inboxes.dropped += 1;
+            if self.unclaimed.len() >= UNCLAIMED_BYTES_MAX {
+                self.inboxes.dropped += Parcel::split(&self.unclaimed).count() as u64;
+                self.unclaimed.clear();
+            }
+            self.unclaimed.extend_from_slice(parcel.bytes());
         }
     }
 

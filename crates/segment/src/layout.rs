@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
@@ -145,6 +146,10 @@ impl Mapping {
         Ok(Self { base: NonNull::new(base.cast()).ok_or(io::ErrorKind::OutOfMemory)?, bytes })
     }
 
+    pub fn range(&self) -> Range<usize> {
+        self.base.addr().get()..self.base.addr().get() + self.bytes
+    }
+
     #[inline]
     pub fn word(&self, offset: usize) -> &AtomicU64 {
         assert!(offset.is_multiple_of(8) && offset + 8 <= self.bytes);
@@ -166,6 +171,10 @@ pub struct RingMemory {
 }
 
 impl RingMemory {
+    pub fn range(&self) -> Range<usize> {
+        self.mapping.range()
+    }
+
     #[inline]
     fn word(&self, word: Word) -> &AtomicU64 {
         self.mapping.word(match word {

@@ -1,6 +1,7 @@
 //! What the agent and a rank have in common: rings to read, rings to write, and a desk.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
 use std::sync::atomic::fence;
 
@@ -34,6 +35,10 @@ pub struct Inlets {
 impl Inlets {
     pub fn new(party: usize) -> Self {
         Self { party, rings: Vec::new(), known: Vec::new(), watched: Vec::new() }
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        self.rings.iter().flatten().map(|inlet| inlet.reader.memory().range())
     }
 
     /// Lets another ring go first.
@@ -156,6 +161,10 @@ pub struct Outlets {
 }
 
 impl Outlets {
+    pub fn ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        self.rings.iter().flatten().map(|outlet| outlet.writer.memory().range())
+    }
+
     #[inline]
     pub fn push(
         &mut self,

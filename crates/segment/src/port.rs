@@ -1,7 +1,8 @@
 //! A rank's side of a segment.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use causeway_wire::{DomainId, Lane};
 
@@ -41,6 +42,13 @@ impl Port {
         desks.disarm(slot, Sleeper::Waiter);
         desks.set_attended(slot, false);
         Ok(Self { slot, desks, inlets: Inlets::new(slot), outlets: Outlets::default(), file })
+    }
+
+    /// The descriptors and mapped addresses that this port holds, which a move leaves behind.
+    pub fn footprint(&self) -> (Vec<RawFd>, Vec<Range<usize>>) {
+        let (ringer, desks) = self.desks.footprint();
+        let ranges = self.inlets.ranges().chain(self.outlets.ranges()).chain([desks]).collect();
+        (vec![self.file.descriptor().as_raw_fd(), ringer.as_raw_fd()], ranges)
     }
 
     /// Has `write` fill a frame of `length` bytes in place, unless the ring is full.

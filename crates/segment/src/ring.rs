@@ -87,6 +87,10 @@ impl<M: Memory> Writer<M> {
         Self { memory, tail, head }
     }
 
+    pub fn memory(&self) -> &M {
+        &self.memory
+    }
+
     /// Appends a record of at most half the ring, unless the ring is full.
     #[inline]
     pub fn push(&mut self, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
@@ -169,6 +173,10 @@ impl<M: Memory> Reader<M> {
     /// Takes over from whoever read before.
     pub fn resume(memory: M) -> Self {
         Self { head: memory.load(Word::Head, Acquire), memory }
+    }
+
+    pub fn memory(&self) -> &M {
+        &self.memory
     }
 
     #[inline]

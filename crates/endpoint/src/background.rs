@@ -1,0 +1,148 @@
+//! The thread that confirms, resends and obeys the agent while the program computes.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use causeway_delivery::TICK;
+use causeway_segment::Sleeper;
+use causeway_wire::AttemptId;
+use nix::sys::signal::{SigSet, SigmaskHow, Signal};
+use parking_lot::MutexGuard;
+
+use crate::conversation::{Conversation, Request};
+use crate::runtime::Bells;
+use crate::waiting::sleep_on;
+use crate::{Layer, Locked, Runtime, clock, moving, now};
+
+pub fn start<L: Layer>(
+    runtime: &'static Runtime<L>,
+    conversation: Option<Conversation>,
+) -> io::Result<()> {
+    // The program's signals are for its own threads. Faults and the freeze's real-time signal get through.
+    use Signal::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP};
+    let is_fault = |signal| matches!(signal, SIGBUS | SIGFPE | SIGILL | SIGSEGV | SIGTRAP);
+    let blocked: SigSet = Signal::iterator().filter(|&signal| !is_fault(signal)).collect();
+    let mask = blocked.thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
+    let mut background = Background { runtime, conversation, tick_at: None, calls: 0 };
+    let thread = std::thread::Builder::new().name("causeway".to_owned()).spawn(move || {
+        let _ = catch_unwind(AssertUnwindSafe(|| background.run()));
+        // Without this thread the rank would hang its peers.
+        std::process::abort();
+    });
+    mask.thread_set_mask()?;
+    thread.map(drop)
+}
+
+struct Background<L: Layer> {
+    runtime: &'static Runtime<L>,
+    conversation: Option<Conversation>,
+    tick_at: Option<Duration>,
+    /// The program's count of calls when this thread last looked.
+    calls: u64,
+}
+
+impl<L: Layer> Background<L> {
+    fn run(&mut self) {
+        let mut agent_spoke = true;
+        loop {
+            let mut locked = self.runtime.locked.lock();
+            if agent_spoke {
+                self.listen(&mut locked);
+            }
+            let Some(bell) = locked.threads.bells.as_ref().map(|bells| bells.background.clone())
+            else {
+                return;
+            };
+            locked.endpoint.paths.rise(Sleeper::Background);
+            self.work(&mut locked);
+            let mut timeout = None;
+            if !locked.endpoint.paths.rest(Sleeper::Background, &bell) {
+                // Whatever comes from now on rings. If the program is in the library too, it does the rest.
+                self.work(&mut locked);
+                let busy = locked.threads.is_waiting() || locked.threads.calls != self.calls;
+                timeout = Some(if busy { TICK } else { Duration::ZERO });
+            }
+            self.calls = locked.threads.calls;
+            let now = now();
+            let ticking = locked.endpoint.delivery.needs_tick();
+            self.tick_at = ticking.then(|| self.tick_at.unwrap_or(now + TICK));
+            locked.threads.ticking = ticking;
+            MutexGuard::unlock_fair(locked);
+
+            let connection = self.conversation.as_ref().and_then(|talk| talk.connection.as_ref());
+            let unconnected = self.conversation.as_ref().filter(|_| connection.is_none());
+            let deadlines =
+                self.tick_at.into_iter().chain(unconnected.map(|talk| talk.reconnect_at));
+            let timeout = deadlines.map(|at| at.saturating_sub(now)).chain(timeout).min();
+            let socket = connection.map(|connection| connection.stream.as_fd());
+            let [rung, readable] = sleep_on([Some(bell.as_fd()), socket], timeout);
+            if rung {
+                bell.clear(false);
+            }
+            agent_spoke = readable || unconnected.is_some();
+        }
+    }
+
+    fn work(&mut self, locked: &mut Locked<L>) {
+        let mut changed = locked.advance(true);
+        let now = now();
+        if self.tick_at.is_some_and(|at| now >= at) {
+            self.tick_at = None;
+            locked.endpoint.delivery.tick(now);
+            changed |= locked.advance(true);
+        }
+        while locked.endpoint.changed || locked.endpoint.delivery.has_completions() {
+            changed |= locked.advance(true);
+        }
+        if changed {
+            locked.wake_waiters(&self.runtime.turn);
+        }
+    }
+
+    fn listen(&mut self, locked: &mut MutexGuard<'_, Locked<L>>) {
+        while let Some(conversation) = &mut self.conversation
+            && let Some(request) = conversation.listen(&mut locked.endpoint)
+        {
+            match request {
+                Request::Ask(question) => conversation.answer(question, locked),
+                Request::Freeze(attempt, image) => self.freeze(locked, attempt, image),
+            }
+        }
+        let Locked { endpoint, threads, .. } = &mut **locked;
+        if let Some(port) = endpoint.paths.port.as_mut().filter(|_| threads.led) {
+            // The port may be new.
+            port.attend();
+        }
+    }
+
+    /// Lets go of everything that belongs to this node, and freezes the process with the lock held.
+    /// Nothing is accepted or confirmed from then until one copy is released, so either can go on.
+    fn freeze(
+        &mut self,
+        locked: &mut MutexGuard<'_, Locked<L>>,
+        attempt: AttemptId,
+        image: OwnedFd,
+    ) {
+        let Some(conversation) = &mut self.conversation else { return };
+        locked.wake_waiters(&self.runtime.turn);
+        locked.threads.bells = None;
+        while locked.threads.leader_asleep {
+            self.runtime.turn.wait(locked);
+        }
+        locked.endpoint.paths.detach();
+        conversation.hang_up(&mut locked.endpoint);
+        if let Some(ticket) = clock::across_move(|| moving::freeze(attempt, image)) {
+            conversation.ticket = ticket;
+        }
+        conversation.reconnect_at = Duration::ZERO;
+        match Bells::new() {
+            Ok(bells) => locked.threads.bells = Some(bells),
+            Err(error) => {
+                locked.endpoint.die(format!("cannot open a socket after a move: {error}"))
+            }
+        }
+        locked.endpoint.changed = true;
+    }
+}

@@ -1,0 +1,76 @@
+//! The Unix socket to the agent, which carries messages and descriptors.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+
+use causeway_wire::codec;
+use causeway_wire::local::{ToAgent, ToRank};
+use rustix::io::Errno;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
+
+/// The reading side. Whoever holds the library's lock writes to `stream`.
+pub struct Connection {
+    pub stream: Arc<UnixStream>,
+    bytes: Vec<u8>,
+    descriptors: VecDeque<OwnedFd>,
+}
+
+impl Connection {
+    pub fn open(path: &str) -> io::Result<Self> {
+        let stream = Arc::new(UnixStream::connect(path)?);
+        Ok(Self { stream, bytes: Vec::new(), descriptors: VecDeque::new() })
+    }
+
+    /// The next message, if all of it has come. Never blocks, and fails once the agent has gone.
+    pub fn next(&mut self) -> io::Result<Option<ToRank>> {
+        loop {
+            if let Some(message) = codec::take(&mut self.bytes)? {
+                self.bytes.shrink_to(self.bytes.len().max(4096));
+                return Ok(Some(message));
+            }
+            let mut block = [0; 8192];
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+            let mut control = RecvAncillaryBuffer::new(&mut space);
+            let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+            let into = &mut [IoSliceMut::new(&mut block)];
+            match rustix::net::recvmsg(&*self.stream, into, &mut control, flags) {
+                Ok(read) if read.bytes == 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok(read) => self.bytes.extend_from_slice(&block[..read.bytes]),
+                Err(Errno::AGAIN) => return Ok(None),
+                Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+            for message in control.drain() {
+                if let RecvAncillaryMessage::ScmRights(descriptors) = message {
+                    self.descriptors.extend(descriptors);
+                }
+            }
+        }
+    }
+
+    /// The descriptor that came with the last message.
+    pub fn descriptor(&mut self) -> io::Result<OwnedFd> {
+        let lost = "a descriptor from the agent did not arrive; is this process at its limit of open files?";
+        self.descriptors.pop_front().ok_or_else(|| io::Error::other(lost))
+    }
+}
+
+/// A failure is left for the reading side to find. It reconnects, and says again how things stand.
+pub fn write(stream: &UnixStream, message: &ToAgent) {
+    let frame = codec::frame(message);
+    let mut rest = frame.as_slice();
+    while !rest.is_empty() {
+        match rustix::net::send(stream, rest, SendFlags::NOSIGNAL) {
+            Ok(written) => rest = &rest[written..],
+            Err(Errno::INTR) => {}
+            Err(_) => {
+                let _ = stream.shutdown(std::net::Shutdown::Both);
+                return;
+            }
+        }
+    }
+}

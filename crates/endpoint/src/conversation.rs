@@ -1,0 +1,176 @@
+//! The rank's half of `wire::local`: hello, and what to do with each message from the agent.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use causeway_delivery::Buffer;
+use causeway_segment::Port;
+use causeway_wire::local::{Origin, Question, RankState, Ticket, ToAgent, ToRank, Welcome};
+use causeway_wire::{AttemptId, codec};
+
+use crate::connection::{self, Connection};
+use crate::waiting::sleep_on;
+use crate::{Endpoint, Layer, Locked, clock, moving, now};
+
+/// How long a starting rank tries to reach an agent, which may be restarting.
+const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(60);
+const RECONNECT_GAP: Duration = Duration::from_millis(50);
+
+pub struct Conversation {
+    pub ticket: Ticket,
+    pub connection: Option<Connection>,
+    /// When to try to connect next, by the job clock.
+    pub reconnect_at: Duration,
+}
+
+/// What the endpoint cannot do alone.
+pub enum Request {
+    Ask(Question),
+    Freeze(AttemptId, OwnedFd),
+}
+
+impl Conversation {
+    /// Waits for the first welcome and, unless the rank is a joiner, for its first epoch.
+    pub fn begin<B: Buffer>(ticket: Ticket) -> io::Result<(Self, Endpoint<B>)> {
+        let deadline = Instant::now() + FIRST_CONTACT_WAIT;
+        loop {
+            match Self::try_begin(ticket.clone()) {
+                // `Other` is a fault of this process, which waiting does not cure.
+                Err(error) if error.kind() != io::ErrorKind::Other && Instant::now() < deadline => {
+                    std::thread::sleep(RECONNECT_GAP);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn try_begin<B: Buffer>(ticket: Ticket) -> io::Result<(Self, Endpoint<B>)> {
+        let mut connection = hello(&ticket, RankState::default())?;
+        let ToRank::Welcome(welcome) = wait(&mut connection)? else {
+            return Err(io::Error::other("the agent spoke before its welcome"));
+        };
+        let joiner = matches!(welcome.origin, Origin::Joiner { .. });
+        let mut endpoint = Endpoint::new(ticket.member, welcome.clone());
+        endpoint.membership.agent = Some(connection.stream.clone());
+        attach(&mut endpoint, welcome, &mut connection)?;
+        while !joiner && endpoint.map().is_none() {
+            obey(&mut endpoint, wait(&mut connection)?, &mut connection)?;
+        }
+        endpoint.membership.epochs.clear();
+        Ok((Self { ticket, connection: Some(connection), reconnect_at: Duration::ZERO }, endpoint))
+    }
+
+    /// Connects if that is due, and obeys the agent's messages up to the first request.
+    pub fn listen<B: Buffer>(&mut self, endpoint: &mut Endpoint<B>) -> Option<Request> {
+        if self.connection.is_none() && now() >= self.reconnect_at {
+            self.reconnect_at = now() + RECONNECT_GAP;
+            self.connection = hello(&self.ticket, endpoint.membership.state).ok();
+            endpoint.membership.agent = Some(self.connection.as_ref()?.stream.clone());
+            endpoint.membership.repeat_spawns();
+        }
+        let connection = self.connection.as_mut()?;
+        let mut listen = || {
+            while let Some(message) = connection.next()? {
+                if let Some(request) = obey(endpoint, message, connection)? {
+                    return Ok(Some(request));
+                }
+            }
+            io::Result::Ok(None)
+        };
+        listen().unwrap_or_else(|error| {
+            if matches!(error.kind(), io::ErrorKind::Other | io::ErrorKind::InvalidData) {
+                endpoint.die(format!("cannot follow the agent: {error}"));
+            }
+            self.hang_up(endpoint);
+            None
+        })
+    }
+
+    pub fn hang_up<B>(&mut self, endpoint: &mut Endpoint<B>) {
+        (self.connection, endpoint.membership.agent) = (None, None);
+    }
+
+    pub fn answer<L: Layer>(&self, question: Question, locked: &Locked<L>) {
+        let Locked { layer, endpoint, threads } = locked;
+        let answer = match question {
+            Question::Survey => {
+                let (mut descriptors, ranges) =
+                    endpoint.paths.port.as_ref().map(Port::footprint).unwrap_or_default();
+                let bells =
+                    threads.bells.iter().flat_map(|bells| [&bells.waiter, &bells.background]);
+                descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));
+                descriptors.extend(self.connection.as_ref().map(|open| open.stream.as_raw_fd()));
+                moving::survey(&descriptors, &ranges)
+            }
+            Question::Profile => codec::encode(&endpoint.profiler.profile(
+                now(),
+                clock::processor(),
+                clock::queued(),
+            )),
+            Question::Waits => {
+                let operations = endpoint.describe_waits().join(", ");
+                let text = match (layer.waits(), operations) {
+                    (None, _) if !threads.is_waiting() => "nothing: it is computing".to_owned(),
+                    (None, operations) if operations.is_empty() => "other ranks".to_owned(),
+                    (None, operations) => operations,
+                    (Some(call), operations) if operations.is_empty() => call,
+                    (Some(call), operations) => format!("{call}: {operations}"),
+                };
+                text.into_bytes()
+            }
+        };
+        endpoint.membership.tell(&ToAgent::Answer { question, answer });
+    }
+}
+
+fn hello(ticket: &Ticket, state: RankState) -> io::Result<Connection> {
+    let connection = Connection::open(&ticket.socket)?;
+    connection::write(&connection.stream, &ToAgent::Hello { ticket: ticket.clone(), state });
+    Ok(connection)
+}
+
+fn wait(connection: &mut Connection) -> io::Result<ToRank> {
+    loop {
+        match connection.next()? {
+            Some(message) => return Ok(message),
+            None => _ = sleep_on([Some(connection.stream.as_fd())], None),
+        }
+    }
+}
+
+fn attach<B: Buffer>(
+    endpoint: &mut Endpoint<B>,
+    welcome: Welcome,
+    connection: &mut Connection,
+) -> io::Result<()> {
+    // The old port goes first, because closing it gives up every slot that this process holds in its file.
+    endpoint.paths.detach();
+    endpoint.paths.port = Some(Port::attach(connection.descriptor()?, welcome.slot)?);
+    endpoint.membership.welcome = welcome;
+    endpoint.delivery.on_new_path(now(), None);
+    Ok(())
+}
+
+fn obey<B: Buffer>(
+    endpoint: &mut Endpoint<B>,
+    message: ToRank,
+    connection: &mut Connection,
+) -> io::Result<Option<Request>> {
+    match message {
+        ToRank::Welcome(welcome) => attach(endpoint, welcome, connection)?,
+        ToRank::Map(map) => endpoint.on_map(map),
+        ToRank::Change(change) => endpoint.on_change(change),
+        ToRank::Notice(notice) => endpoint.on_notice(notice),
+        ToRank::Neighbours(neighbours) => endpoint.on_neighbours(neighbours),
+        ToRank::Cut(domains) => endpoint.delivery.set_cut(now(), domains),
+        ToRank::Disrupted => endpoint.delivery.on_new_path(now(), None),
+        ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),
+        ToRank::Ask(question) => return Ok(Some(Request::Ask(question))),
+        ToRank::Freeze(attempt) => {
+            return Ok(Some(Request::Freeze(attempt, connection.descriptor()?)));
+        }
+    }
+    endpoint.changed = true;
+    Ok(None)
+}

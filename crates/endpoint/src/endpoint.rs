@@ -1,0 +1,190 @@
+//! Messages, as the layer above sends and receives them.
+
+use causeway_delivery::{
+    Buffer, Claim, Completion, Counters, Delivery, Envelope, Failure, Label, Limits, Mode, Pattern,
+    Returned, Token,
+};
+use causeway_placement::Profiler;
+use causeway_wire::MemberId;
+use causeway_wire::local::{Stage, Welcome};
+
+use crate::membership::Membership;
+use crate::paths::Paths;
+
+/// A rank that only sends must still read its confirmations. It polls after this many small sends, or
+/// their worth in bytes.
+const SENDS_A_POLL: usize = 128;
+const SEND_WORTH_BYTES: usize = 512;
+
+/// Messages and membership, as one rank sees them.
+pub struct Endpoint<B> {
+    pub(crate) member: MemberId,
+    pub(crate) delivery: Delivery<B>,
+    pub(crate) paths: Paths,
+    pub(crate) membership: Membership,
+    pub(crate) profiler: Profiler,
+    /// Something has happened that the layer above has not been shown.
+    pub(crate) changed: bool,
+    unpolled_sends: usize,
+}
+
+impl<B: Buffer> Endpoint<B> {
+    pub(crate) fn new(member: MemberId, welcome: Welcome) -> Self {
+        Self {
+            member,
+            delivery: Delivery::new(member, welcome.settings.clone(), Limits::default()),
+            paths: Paths::new(member),
+            membership: Membership::new(welcome),
+            profiler: Profiler::default(),
+            changed: false,
+            unpolled_sends: 0,
+        }
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.member
+    }
+
+    /// Starts a send. A completion that is not returned here comes from `next_completion`.
+    #[inline]
+    pub fn send(
+        &mut self,
+        to: MemberId,
+        label: Label,
+        buffer: B,
+        mode: Mode,
+        token: Token,
+    ) -> Option<Completion<B>> {
+        let length = buffer.length();
+        let completion = self.delivery.send(&mut self.paths, (to, label), buffer, mode, token);
+        self.after_send(length);
+        completion
+    }
+
+    /// Sends borrowed bytes if that can complete at once. On `false` nothing happened: use `send`.
+    #[inline]
+    pub fn try_send(&mut self, to: MemberId, label: Label, bytes: &[u8], mode: Mode) -> bool {
+        let sent = self.delivery.try_send(&mut self.paths, (to, label), bytes, mode);
+        self.after_send(bytes.len());
+        sent
+    }
+
+    #[inline]
+    fn after_send(&mut self, length: usize) {
+        self.paths.flush();
+        self.unpolled_sends += 1 + length / SEND_WORTH_BYTES;
+        if self.unpolled_sends >= SENDS_A_POLL {
+            self.pump();
+        }
+    }
+
+    /// Posts a receive. A completion that is not returned here comes from `next_completion`.
+    #[inline]
+    pub fn receive(&mut self, pattern: Pattern, buffer: B, token: Token) -> Option<Completion<B>> {
+        let completion = self.delivery.receive(pattern, buffer, token);
+        self.transmit();
+        completion
+    }
+
+    /// The first waiting message that fits. Fails if the named source has gone and none is left.
+    pub fn probe(&mut self, pattern: Pattern) -> Result<Option<Envelope>, Failure> {
+        self.delivery.probe(pattern)
+    }
+
+    /// As `probe`, and sets the message aside for `receive_claimed`.
+    pub fn claim(&mut self, pattern: Pattern) -> Result<Option<Claim>, Failure> {
+        self.delivery.claim(pattern)
+    }
+
+    pub fn receive_claimed(
+        &mut self,
+        claim: Claim,
+        buffer: B,
+        token: Token,
+    ) -> Option<Completion<B>> {
+        let completion = self.delivery.receive_claimed(claim, buffer, token);
+        self.transmit();
+        completion
+    }
+
+    /// Ends with `failure` each unmatched receive that `chosen` picks. Completions come from `next_completion`.
+    pub fn fail_receives(&mut self, failure: Failure, chosen: impl FnMut(Token, &Pattern) -> bool) {
+        self.delivery.fail_receives(failure, chosen);
+    }
+
+    /// Withdraws a receive that has not matched yet.
+    pub fn cancel(&mut self, token: Token) -> Option<Completion<B>> {
+        self.delivery.cancel(token)
+    }
+
+    #[inline]
+    pub fn next_completion(&mut self) -> Option<Completion<B>> {
+        self.delivery.next_completion()
+    }
+
+    #[inline]
+    pub fn next_returned(&mut self) -> Option<Returned> {
+        self.delivery.next_returned()
+    }
+
+    /// The endpoint counts waits here. The layer above counts the program's messages and collectives.
+    pub fn profiler(&mut self) -> &mut Profiler {
+        &mut self.profiler
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.delivery.counters()
+    }
+
+    /// Takes in what has arrived, and sends what is due.
+    #[inline]
+    pub(crate) fn pump(&mut self) {
+        self.unpolled_sends = 0;
+        let (delivery, mut overrun) = (&mut self.delivery, None);
+        let frames = self.paths.receive(|from, frame| {
+            overrun = delivery.on_frame(from, frame).err().or(overrun);
+        });
+        self.changed |= frames > 0;
+        if let Some(overrun) = overrun {
+            self.die(overrun);
+        }
+        self.delivery.unblock();
+        self.transmit();
+    }
+
+    #[inline]
+    pub(crate) fn transmit(&mut self) {
+        if self.delivery.transmit(&mut self.paths) {
+            self.paths.flush();
+        }
+    }
+
+    /// Ends the job. Exit handlers must not run, since they may call MPI while the lock is held.
+    #[cold]
+    pub(crate) fn die(&mut self, cause: impl std::fmt::Display) -> ! {
+        eprintln!("causeway: member {} on {}: {cause}", self.member, self.welcome().node_name);
+        self.set_stage(Stage::Aborted(1));
+        let _ =
+            rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        std::process::abort()
+    }
+
+    /// The operations that have not completed, in a few words.
+    pub(crate) fn describe_waits(&self) -> Vec<String> {
+        const NAMED_MAX: usize = 3;
+        let receives = self.delivery.posted().map(|pattern| {
+            let source =
+                pattern.source.map_or("any member".to_owned(), |member| member.to_string());
+            let tag = pattern.tag.map_or("any tag".to_owned(), |tag| format!("tag {tag}"));
+            format!("a message from {source} with {tag}")
+        });
+        let sends = self.delivery.open_sends().map(|(Envelope { peer, label, length }, cut)| {
+            let cut = if cut { ", whose domain is cut off" } else { "" };
+            format!("a send of {length} bytes with tag {} to {peer}{cut}", label.tag)
+        });
+        let mut all = sends.chain(receives);
+        let mut waits: Vec<_> = all.by_ref().take(NAMED_MAX).collect();
+        waits.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("{more} more")));
+        waits
+    }
+}

@@ -1,0 +1,187 @@
+//! How a thread waits: it spins while that is likely to pay, and then sleeps.
+
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use causeway_segment::Sleeper;
+use parking_lot::MutexGuard;
+use rustix::event::{PollFd, PollFlags, Timespec};
+
+use crate::{Endpoint, Guard, Layer, now};
+
+/// A wait reads the clock once in this many polls, so that the shortest waits never do.
+const POLLS_A_LOOK: u32 = 32;
+/// Sleeping costs tens of microseconds, so a rank with a core of its own first spins for this long.
+const SPIN_MAX: Duration = Duration::from_micros(500);
+/// After this long, a spinning thread offers its core to others at each look.
+const SPIN_SELFISHLY: Duration = Duration::from_micros(10);
+/// A wait this long halves the next spin, so that a rank that waits for the wide area hardly spins.
+const LONG_WAIT: Duration = Duration::from_millis(5);
+/// A yield that takes this long ran someone else, and the thread then does not spin for a while.
+const YIELD_TAKEN: Duration = Duration::from_micros(50);
+const CROWDED_FOR: Duration = Duration::from_millis(5);
+
+/// What a rank has learnt about spinning.
+#[derive(Default)]
+pub(crate) struct Patience {
+    halvings: u32,
+    crowded_until: Duration,
+    /// Calls of `poll` in a row that found nothing.
+    empty_polls: u32,
+}
+
+/// One call of `wait_until`.
+#[derive(Default)]
+struct Wait {
+    leading: bool,
+    polls: u32,
+    began: Option<Duration>,
+    /// The first look at the clock since anything last happened.
+    idle_since: Option<Duration>,
+}
+
+/// Sleeps until a descriptor is readable, a signal comes, or the time is up. Says which are readable.
+pub(crate) fn sleep_on<const N: usize>(
+    descriptors: [Option<BorrowedFd<'_>>; N],
+    timeout: Option<Duration>,
+) -> [bool; N] {
+    let Some(any) = descriptors.into_iter().flatten().next() else { return [false; N] };
+    let mut polled = descriptors.map(|descriptor| match descriptor {
+        Some(descriptor) => PollFd::from_borrowed_fd(descriptor, PollFlags::IN),
+        None => PollFd::from_borrowed_fd(any, PollFlags::empty()),
+    });
+    let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+    let _ = rustix::event::poll(&mut polled, timeout.as_ref());
+    polled.map(|descriptor| !descriptor.revents().is_empty())
+}
+
+impl<L: Layer> Guard<'_, L> {
+    /// One round of progress, for `MPI_Test` and `MPI_Iprobe`. Returns whether anything happened.
+    ///
+    /// A program that polls in a loop cannot be put to sleep, but it lets others have its core.
+    #[inline]
+    pub fn poll(&mut self) -> bool {
+        let changed = self.locked.advance(false);
+        let polls_a_yield = if self.shares_cores() { 4 } else { 8 * POLLS_A_LOOK };
+        let empty_polls = &mut self.locked.threads.patience.empty_polls;
+        *empty_polls = if changed { 0 } else { empty_polls.wrapping_add(1) };
+        if !changed && empty_polls.is_multiple_of(polls_a_yield) {
+            self.unlocked(std::thread::yield_now);
+        }
+        changed
+    }
+
+    /// Drives progress until `ready` gives a value. Other threads get the lock meanwhile.
+    #[inline]
+    pub fn wait_until<T>(
+        &mut self,
+        mut ready: impl FnMut(&mut L, &mut Endpoint<L::Buffer>) -> Option<T>,
+    ) -> T {
+        let mut wait = Wait::default();
+        loop {
+            let locked = &mut *self.locked;
+            if let Some(value) = ready(&mut locked.layer, &mut locked.endpoint) {
+                if wait.leading || wait.began.is_some() {
+                    self.end(wait);
+                }
+                return value;
+            }
+            self.step(&mut wait);
+        }
+    }
+
+    /// Returns when something has happened, or when another thread has had the lock.
+    fn step(&mut self, wait: &mut Wait) {
+        let locked = &mut *self.locked;
+        if !wait.leading && !locked.threads.led {
+            (wait.leading, locked.threads.led) = (true, true);
+            if let Some(port) = &mut locked.endpoint.paths.port {
+                port.attend();
+            }
+        }
+        let looks_at_once = self.shares_cores() || !wait.leading;
+        loop {
+            if self.locked.advance(false) {
+                wait.idle_since = None;
+                self.locked.wake_waiters(self.turn);
+                // A stream of traffic must not keep the other threads from the lock.
+                return MutexGuard::bump(&mut self.locked);
+            }
+            wait.polls = wait.polls.wrapping_add(1);
+            if looks_at_once || wait.polls.is_multiple_of(POLLS_A_LOOK) {
+                break;
+            }
+            std::hint::spin_loop();
+        }
+        let now = now();
+        if wait.began.is_none() {
+            wait.began = Some(now);
+            self.locked.endpoint.profiler.wait_began(now);
+        }
+        let idle = now - *wait.idle_since.get_or_insert(now);
+        let patience = &self.locked.threads.patience;
+        if looks_at_once || idle >= SPIN_MAX / (1 << patience.halvings) {
+            self.sleep(wait.leading);
+        } else if idle < SPIN_SELFISHLY {
+            MutexGuard::bump(&mut self.locked);
+        } else if now < patience.crowded_until {
+            self.sleep(wait.leading);
+        } else {
+            MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
+            let after = crate::now();
+            if after - now > YIELD_TAKEN {
+                self.locked.threads.patience.crowded_until = after + CROWDED_FOR;
+            }
+        }
+    }
+
+    fn shares_cores(&self) -> bool {
+        let welcome = self.locked.endpoint.welcome();
+        welcome.ranks_on_node > welcome.cores
+    }
+
+    fn sleep(&mut self, leading: bool) {
+        let locked = &mut *self.locked;
+        locked.hand_over();
+        let bell =
+            locked.threads.bells.as_ref().filter(|_| leading).map(|bells| bells.waiter.clone());
+        let Some(bell) = bell else {
+            locked.threads.followers += 1;
+            self.turn.wait(&mut self.locked);
+            self.locked.threads.followers -= 1;
+            return;
+        };
+        if locked.endpoint.paths.rest(Sleeper::Waiter, &bell) {
+            (locked.threads.leader_asleep, locked.threads.leader_rung) = (true, false);
+            MutexGuard::unlocked(&mut self.locked, move || {
+                if sleep_on([Some(bell.as_fd())], None) == [true] {
+                    bell.clear(false);
+                }
+            });
+            self.locked.threads.leader_asleep = false;
+            if self.locked.threads.bells.is_none() {
+                // The background thread waits for the bell to close before it freezes the rank.
+                self.turn.notify_all();
+            }
+        }
+        self.locked.endpoint.paths.rise(Sleeper::Waiter);
+    }
+
+    fn end(&mut self, wait: Wait) {
+        let locked = &mut *self.locked;
+        if let Some(began) = wait.began {
+            let now = now();
+            locked.endpoint.profiler.wait_ended(now);
+            let halvings = &mut locked.threads.patience.halvings;
+            *halvings = if now - began < LONG_WAIT { 0 } else { (*halvings + 1).min(6) };
+        }
+        if wait.leading {
+            locked.threads.led = false;
+            // What came while this thread attended woke nobody.
+            if locked.endpoint.paths.port.as_mut().is_some_and(|port| !port.depart()) {
+                locked.advance(false);
+            }
+            locked.wake_waiters(self.turn);
+        }
+    }
+}
