@@ -51,7 +51,8 @@ impl<L: Layer> Background<L> {
             if agent_spoke {
                 self.listen(&mut locked);
             }
-            let Some(bell) = locked.threads.bells.as_ref().map(|bells| bells.background.clone())
+            let Some(bell) =
+                locked.endpoint.threads.bells.as_ref().map(|bells| bells.background.clone())
             else {
                 return;
             };
@@ -61,14 +62,15 @@ impl<L: Layer> Background<L> {
             if !locked.endpoint.paths.rest(Sleeper::Background, &bell) {
                 // Whatever comes from now on rings. If the program is in the library too, it does the rest.
                 self.work(&mut locked);
-                let busy = locked.threads.is_waiting() || locked.threads.calls != self.calls;
+                let busy = locked.endpoint.threads.is_waiting()
+                    || locked.endpoint.threads.calls != self.calls;
                 timeout = Some(if busy { TICK } else { Duration::ZERO });
             }
-            self.calls = locked.threads.calls;
+            self.calls = locked.endpoint.threads.calls;
             let now = now();
             let ticking = locked.endpoint.delivery.needs_tick();
             self.tick_at = ticking.then(|| self.tick_at.unwrap_or(now + TICK));
-            locked.threads.ticking = ticking;
+            locked.endpoint.threads.ticking = ticking;
             MutexGuard::unlock_fair(locked);
 
             let connection = self.conversation.as_ref().and_then(|talk| talk.connection.as_ref());
@@ -110,8 +112,8 @@ impl<L: Layer> Background<L> {
                 Request::Freeze(attempt, image) => self.freeze(locked, attempt, image),
             }
         }
-        let Locked { endpoint, threads, .. } = &mut **locked;
-        if let Some(port) = endpoint.paths.port.as_mut().filter(|_| threads.led) {
+        let endpoint = &mut locked.endpoint;
+        if let Some(port) = endpoint.paths.port.as_mut().filter(|_| endpoint.threads.led) {
             // The port may be new.
             port.attend();
         }
@@ -127,8 +129,8 @@ impl<L: Layer> Background<L> {
     ) {
         let Some(conversation) = &mut self.conversation else { return };
         locked.wake_waiters(&self.runtime.turn);
-        locked.threads.bells = None;
-        while locked.threads.leader_asleep {
+        locked.endpoint.threads.bells = None;
+        while locked.endpoint.threads.leader_asleep {
             self.runtime.turn.wait(locked);
         }
         locked.endpoint.paths.detach();
@@ -138,7 +140,7 @@ impl<L: Layer> Background<L> {
         }
         conversation.reconnect_at = Duration::ZERO;
         match Bells::new() {
-            Ok(bells) => locked.threads.bells = Some(bells),
+            Ok(bells) => locked.endpoint.threads.bells = Some(bells),
             Err(error) => {
                 locked.endpoint.die(format!("cannot open a socket after a move: {error}"))
             }

@@ -92,7 +92,8 @@ impl Conversation {
     }
 
     pub fn answer<L: Layer>(&self, question: Question, locked: &Locked<L>) {
-        let Locked { layer, endpoint, threads } = locked;
+        let Locked { layer, endpoint } = locked;
+        let threads = &endpoint.threads;
         let answer = match question {
             Question::Survey => {
                 let (mut descriptors, ranges) =

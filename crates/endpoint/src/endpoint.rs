@@ -10,6 +10,7 @@ use causeway_wire::local::{Stage, Welcome};
 
 use crate::membership::Membership;
 use crate::paths::Paths;
+use crate::runtime::Threads;
 
 /// A rank that only sends must still read its confirmations. It polls after this many small sends, or
 /// their worth in bytes.
@@ -22,6 +23,7 @@ pub struct Endpoint<B> {
     pub(crate) delivery: Delivery<B>,
     pub(crate) paths: Paths,
     pub(crate) membership: Membership,
+    pub(crate) threads: Threads,
     pub(crate) profiler: Profiler,
     /// Something has happened that the layer above has not been shown.
     pub(crate) changed: bool,
@@ -35,6 +37,7 @@ impl<B: Buffer> Endpoint<B> {
             delivery: Delivery::new(member, welcome.settings.clone(), Limits::default()),
             paths: Paths::new(member),
             membership: Membership::new(welcome),
+            threads: Threads::default(),
             profiler: Profiler::default(),
             changed: false,
             unpolled_sends: 0,

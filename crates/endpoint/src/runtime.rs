@@ -43,7 +43,6 @@ pub struct Runtime<L: Layer> {
 pub struct Locked<L: Layer> {
     pub layer: L,
     pub endpoint: Endpoint<L::Buffer>,
-    pub(crate) threads: Threads,
 }
 
 #[derive(Clone)]
@@ -111,8 +110,8 @@ impl<L: Layer> Runtime<L> {
             }
         };
         let bells = Bells::new().map_err(|error| fail("cannot open a socket", error))?;
-        let threads = Threads { bells: Some(bells), ..Threads::default() };
-        let locked = Mutex::new(Locked { layer: build(&mut endpoint), endpoint, threads });
+        endpoint.threads.bells = Some(bells);
+        let locked = Mutex::new(Locked { layer: build(&mut endpoint), endpoint });
         let runtime = &*Box::leak(Box::new(Self { locked, turn: Condvar::new() }));
         background::start(runtime, conversation)
             .map_err(|error| fail("cannot start a thread", error))?;
@@ -153,7 +152,7 @@ impl<L: Layer> Locked<L> {
     /// One round of work. Returns whether anything changed.
     #[inline]
     pub(crate) fn advance(&mut self, background: bool) -> bool {
-        let Self { layer, endpoint, .. } = self;
+        let Self { layer, endpoint } = self;
         endpoint.pump();
         let changed = std::mem::take(&mut endpoint.changed) || endpoint.delivery.has_completions();
         if changed {
@@ -166,7 +165,7 @@ impl<L: Layer> Locked<L> {
     /// Has every waiting thread look again.
     #[inline]
     pub(crate) fn wake_waiters(&mut self, turn: &Condvar) {
-        let threads = &mut self.threads;
+        let threads = &mut self.endpoint.threads;
         if threads.followers > 0 {
             turn.notify_all();
         }
@@ -181,7 +180,7 @@ impl<L: Layer> Locked<L> {
     /// Makes sure that the background thread carries on whatever this thread leaves undone.
     #[inline]
     pub(crate) fn hand_over(&mut self) {
-        let Self { endpoint, threads, .. } = self;
+        let endpoint = &mut self.endpoint;
         while endpoint.delivery.is_blocked() {
             endpoint.delivery.unblock();
             endpoint.transmit();
@@ -189,6 +188,7 @@ impl<L: Layer> Locked<L> {
                 break;
             }
         }
+        let threads = &mut endpoint.threads;
         if !threads.ticking
             && endpoint.delivery.needs_tick()
             && let Some(bells) = &threads.bells
@@ -214,7 +214,7 @@ impl<L: Layer> Guard<'_, L> {
 
     #[inline]
     fn before_release(&mut self) {
-        self.locked.threads.calls += 1;
+        self.locked.endpoint.threads.calls += 1;
         self.locked.hand_over();
         self.locked.wake_waiters(self.turn);
     }

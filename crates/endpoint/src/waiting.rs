@@ -63,7 +63,7 @@ impl<L: Layer> Guard<'_, L> {
     pub fn poll(&mut self) -> bool {
         let changed = self.locked.advance(false);
         let polls_a_yield = if self.shares_cores() { 4 } else { 8 * POLLS_A_LOOK };
-        let empty_polls = &mut self.locked.threads.patience.empty_polls;
+        let empty_polls = &mut self.locked.endpoint.threads.patience.empty_polls;
         *empty_polls = if changed { 0 } else { empty_polls.wrapping_add(1) };
         if !changed && empty_polls.is_multiple_of(polls_a_yield) {
             self.unlocked(std::thread::yield_now);
@@ -93,8 +93,8 @@ impl<L: Layer> Guard<'_, L> {
     /// Returns when something has happened, or when another thread has had the lock.
     fn step(&mut self, wait: &mut Wait) {
         let locked = &mut *self.locked;
-        if !wait.leading && !locked.threads.led {
-            (wait.leading, locked.threads.led) = (true, true);
+        if !wait.leading && !locked.endpoint.threads.led {
+            (wait.leading, locked.endpoint.threads.led) = (true, true);
             if let Some(port) = &mut locked.endpoint.paths.port {
                 port.attend();
             }
@@ -119,7 +119,7 @@ impl<L: Layer> Guard<'_, L> {
             self.locked.endpoint.profiler.wait_began(now);
         }
         let idle = now - *wait.idle_since.get_or_insert(now);
-        let patience = &self.locked.threads.patience;
+        let patience = &self.locked.endpoint.threads.patience;
         if looks_at_once || idle >= SPIN_MAX / (1 << patience.halvings) {
             self.sleep(wait.leading);
         } else if idle < SPIN_SELFISHLY {
@@ -130,7 +130,7 @@ impl<L: Layer> Guard<'_, L> {
             MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
             let after = crate::now();
             if after - now > YIELD_TAKEN {
-                self.locked.threads.patience.crowded_until = after + CROWDED_FOR;
+                self.locked.endpoint.threads.patience.crowded_until = after + CROWDED_FOR;
             }
         }
     }
@@ -143,23 +143,29 @@ impl<L: Layer> Guard<'_, L> {
     fn sleep(&mut self, leading: bool) {
         let locked = &mut *self.locked;
         locked.hand_over();
-        let bell =
-            locked.threads.bells.as_ref().filter(|_| leading).map(|bells| bells.waiter.clone());
+        let bell = locked
+            .endpoint
+            .threads
+            .bells
+            .as_ref()
+            .filter(|_| leading)
+            .map(|bells| bells.waiter.clone());
         let Some(bell) = bell else {
-            locked.threads.followers += 1;
+            locked.endpoint.threads.followers += 1;
             self.turn.wait(&mut self.locked);
-            self.locked.threads.followers -= 1;
+            self.locked.endpoint.threads.followers -= 1;
             return;
         };
         if locked.endpoint.paths.rest(Sleeper::Waiter, &bell) {
-            (locked.threads.leader_asleep, locked.threads.leader_rung) = (true, false);
+            (locked.endpoint.threads.leader_asleep, locked.endpoint.threads.leader_rung) =
+                (true, false);
             MutexGuard::unlocked(&mut self.locked, move || {
                 if sleep_on([Some(bell.as_fd())], None) == [true] {
                     bell.clear(false);
                 }
             });
-            self.locked.threads.leader_asleep = false;
-            if self.locked.threads.bells.is_none() {
+            self.locked.endpoint.threads.leader_asleep = false;
+            if self.locked.endpoint.threads.bells.is_none() {
                 // The background thread waits for the bell to close before it freezes the rank.
                 self.turn.notify_all();
             }
@@ -172,11 +178,11 @@ impl<L: Layer> Guard<'_, L> {
         if let Some(began) = wait.began {
             let now = now();
             locked.endpoint.profiler.wait_ended(now);
-            let halvings = &mut locked.threads.patience.halvings;
+            let halvings = &mut locked.endpoint.threads.patience.halvings;
             *halvings = if now - began < LONG_WAIT { 0 } else { (*halvings + 1).min(6) };
         }
         if wait.leading {
-            locked.threads.led = false;
+            locked.endpoint.threads.led = false;
             // What came while this thread attended woke nobody.
             if locked.endpoint.paths.port.as_mut().is_some_and(|port| !port.depart()) {
                 locked.advance(false);
