@@ -1,1 +1,23 @@
-//! The agent crate.
+//! The daemon on each node: it starts, watches and moves ranks, and carries their frames.
+//!
+//! The agent decides nothing. It gathers the facts about its processes, lets
+//! [`causeway_membership::review`] compare them with the job's log, and does what that says. All of
+//! it runs on one thread. It may be killed at any time: its ranks stay with their keepers, and its
+//! successor finds them there.
+
+pub mod console;
+mod inquiry;
+mod job;
+mod launch;
+mod mount;
+mod moving;
+mod node;
+mod process;
+mod rank;
+mod setting;
+mod state;
+mod switch;
+mod terminal;
+
+pub use node::{Options, run};
+pub use state::default_library_directory;

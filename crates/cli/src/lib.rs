@@ -68,7 +68,8 @@ enum Command {
 /// Runs the command that the process's arguments name. No thread exists yet when a command starts,
 /// so it may still change namespaces, and it builds the runtime that suits it.
 pub fn main() -> ExitCode {
-    let Arguments { globals, command } = Arguments::parse();
+    let Arguments { globals, command } =
+        Arguments::parse_from(run::as_mpiexec(std::env::args_os().collect()));
     start_logging();
     let result = match command {
         Command::Run(command) => run::execute(command, &globals),

@@ -1,12 +1,80 @@
-//! The node commands.
+//! The processes of a compute node: `agent`, and the two helpers that an agent starts.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
+
+use causeway_files::MountPlan;
+use causeway_mesh::Cluster;
+use causeway_wire::JobId;
 
 use crate::Globals;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run this node's daemon, which starts, watches and moves ranks
+    Agent(Agent),
+    #[command(hide = true)]
+    Keeper {
+        #[arg(long)]
+        pass_descriptor: bool,
+    },
+    #[command(hide = true)]
+    Mount {
+        job: u32,
+        agent_socket: PathBuf,
+        roots: Vec<PathBuf>,
+        #[arg(long)]
+        local: Vec<PathBuf>,
+    },
+}
 
-pub fn execute(command: Command, _globals: &Globals) -> anyhow::Result<ExitCode> {
-    match command {}
+#[derive(clap::Args)]
+pub struct Agent {
+    /// The domain that this node belongs to
+    #[arg(long)]
+    domain: String,
+    /// The node's name, unique in its domain [default: the host name]
+    #[arg(long)]
+    name: Option<String>,
+    /// A directory of this agent's own, on a local disk
+    #[arg(long, value_name = "DIR")]
+    state: PathBuf,
+    /// Where to install the MPI library; use the same path on every node [default: /var/tmp/causeway-UID]
+    #[arg(long, value_name = "DIR")]
+    library: Option<PathBuf>,
+    /// The cores to offer [default: all that the agent may use]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    cores: Option<u32>,
+}
+
+pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Agent(agent) => agent.run(globals)?,
+        Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
+        Command::Mount { job, agent_socket, roots, local } => {
+            causeway_files::mount(MountPlan { job: JobId(job), agent_socket, roots, local })?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Agent {
+    fn run(self, globals: &Globals) -> anyhow::Result<()> {
+        let cluster = Cluster::load(globals.cluster_file()?)?;
+        let options = causeway_agent::Options {
+            domain: cluster.domain_named(&self.domain)?.id,
+            name: self.name.unwrap_or_else(|| {
+                rustix::system::uname().nodename().to_string_lossy().into_owned()
+            }),
+            state_directory: self.state,
+            library_directory: self
+                .library
+                .unwrap_or_else(causeway_agent::default_library_directory),
+            cores: self.cores,
+            cluster,
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let agent = causeway_agent::run(options);
+        tokio::task::LocalSet::new().block_on(&runtime, agent)
+    }
 }

@@ -48,7 +48,10 @@ impl Child {
     ) -> io::Result<Self> {
         launch.limits.apply()?;
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-        let mut command = Command::new(&launch.program);
+        // As with `mpiexec`, a bare name may mean a file in the job's directory.
+        let here = Path::new(".").join(&launch.program);
+        let mut command =
+            Command::new(if here.is_file() { here.as_os_str() } else { &launch.program });
         command.args(&launch.arguments).env_clear().envs(launch.environment.iter().cloned());
         command.stdin(input).stdout(output).stderr(error).process_group(0);
         let extra_number = extra.as_ref().map(AsRawFd::as_raw_fd);

@@ -16,7 +16,7 @@ use crate::protocol::{FromKeeper, Launch, ToKeeper};
 /// What a keeper said, or `None` once it is gone.
 pub type Report = Option<FromKeeper>;
 
-/// A handle to a keeper. Dropping it leaves the keeper running.
+/// A handle to a keeper. Dropping it leaves the keeper running. It needs a local runtime.
 #[derive(Clone)]
 pub struct Keeper {
     messages: mpsc::UnboundedSender<ToKeeper>,
@@ -30,7 +30,7 @@ impl Keeper {
         socket: &Path,
         launch: Launch,
         extra: Option<OwnedFd>,
-        report: impl Fn(Report) + Send + 'static,
+        report: impl Fn(Report) + 'static,
     ) -> io::Result<Self> {
         let mut command = tokio::process::Command::new("/proc/self/exe");
         command.arg0("causeway").arg("keeper").current_dir("/");
@@ -47,9 +47,9 @@ impl Keeper {
     }
 
     /// Connects to a keeper that runs already. The first report is its hello, or that it is gone.
-    pub fn find(socket: PathBuf, report: impl Fn(Report) + Send + 'static) -> Self {
+    pub fn find(socket: PathBuf, report: impl Fn(Report) + 'static) -> Self {
         let (messages, mut outgoing) = mpsc::unbounded_channel();
-        tokio::spawn(async move {
+        tokio::task::spawn_local(async move {
             if let Ok(stream) = UnixStream::connect(socket).await {
                 let (mut reader, mut writer) = stream.into_split();
                 tokio::spawn(async move {

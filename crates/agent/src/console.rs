@@ -1,0 +1,51 @@
+//! What an agent and a job's console, the `run` command, say to each other.
+
+use std::ffi::OsString;
+
+use causeway_files::{Cargo, Share};
+use causeway_keeper::{Chunk, Input, Limits};
+use causeway_membership::CopyId;
+use causeway_mover::Cpu;
+use serde::{Deserialize, Serialize};
+
+/// The agent sends `()` and gets the [`Context`]. The shares' markers stay until it closes the stream.
+pub const CONTEXT_SERVICE: &str = "context";
+
+/// Carries [`ToConsole`] and [`FromConsole`] for all of a node's ranks.
+pub const TERMINAL_SERVICE: &str = "terminal";
+
+pub type Variables = Vec<(OsString, OsString)>;
+
+/// All that ranks take over from the `run` command.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Context {
+    pub environment: Variables,
+    pub limits: Limits,
+    pub baseline: Option<Cpu>,
+    pub shares: Vec<Share>,
+    /// One for each program of the command line.
+    pub programs: Vec<ProgramContext>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ProgramContext {
+    /// Set on top of the job's.
+    pub environment: Variables,
+    /// The program and its libraries, but for those in the job's directories.
+    pub program: Option<Cargo>,
+    pub libraries: Vec<Cargo>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToConsole {
+    /// May repeat chunks, but never skips one.
+    Output(CopyId, Chunk),
+    InputWanted(CopyId, u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromConsole {
+    /// The console has this copy's output before the given chunk.
+    Taken(CopyId, u64),
+    Input(CopyId, Input),
+}

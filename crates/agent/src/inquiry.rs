@@ -1,0 +1,41 @@
+//! Puts a command's question to a job's ranks on this node.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use causeway_mesh::Stream;
+use causeway_wire::Role;
+use causeway_wire::inquiry::{Answers, Inquiry};
+
+use crate::node::Node;
+
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
+
+pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
+    ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask about ranks", stream.peer());
+    let (mut reader, mut writer) = stream.messages();
+    let Inquiry { job, question } = reader.expect().await?;
+    let mut asked = Vec::new();
+    if let Some(job) = node.find(job) {
+        job.touch();
+        for (copy, process) in job.processes.borrow_mut().iter_mut() {
+            if process.tag().state.is_some()
+                && process.tag().stopped_for.is_none()
+                && !process.has_ended()
+            {
+                asked.push((copy.member, process.ask(question)));
+            }
+        }
+    }
+    let wait = async |(member, answer)| match tokio::time::timeout(ANSWER_TIME_MAX, answer).await {
+        Ok(Ok(answer)) => Some((member, answer)),
+        _ => None,
+    };
+    let answers: Answers = futures::future::join_all(asked.into_iter().map(wait))
+        .await
+        .into_iter()
+        .flatten()
+        .collect();
+    Ok(writer.send(&answers).await?)
+}

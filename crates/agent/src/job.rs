@@ -1,0 +1,229 @@
+//! One job on this node: its processes, kept in step with the job's log.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_keeper::ToKeeper;
+use causeway_membership::{Action, CopyId, Ending, Facts, Job, review};
+use causeway_wire::JobId;
+use tokio::sync::{Notify, OnceCell, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::mount::Mount;
+use crate::moving::Move;
+use crate::node::Node;
+use crate::process::Process;
+use crate::setting::Setting;
+use crate::state::Kept;
+use crate::terminal::Terminal;
+
+/// How often to repeat what nothing confirms at once: a release, or a look at a silent console.
+const REPEAT_DELAY: Duration = Duration::from_millis(100);
+
+/// How long the console of a job that is over here may be silent before its output and writes are dropped.
+const CONSOLE_SILENCE_MAX: Duration = Duration::from_secs(10);
+
+pub struct LocalJob {
+    pub node: Rc<Node>,
+    pub id: JobId,
+    /// The job's log. After a restart the processes are known before it is.
+    pub replica: watch::Sender<Option<Arc<Job>>>,
+    disowned: Cell<bool>,
+    pub processes: RefCell<BTreeMap<CopyId, Process>>,
+    pub moving: RefCell<Option<Move>>,
+    pub mount: RefCell<Option<Mount>>,
+    pub setting: OnceCell<Setting>,
+    pub terminal: RefCell<Option<Terminal>>,
+    changed: Notify,
+    over: CancellationToken,
+}
+
+impl LocalJob {
+    pub fn new(node: Rc<Node>, id: JobId) -> Rc<Self> {
+        let job = Rc::new(Self {
+            node,
+            id,
+            replica: watch::Sender::default(),
+            disowned: Cell::new(false),
+            processes: RefCell::default(),
+            moving: RefCell::default(),
+            mount: RefCell::default(),
+            setting: OnceCell::new(),
+            terminal: RefCell::default(),
+            changed: Notify::new(),
+            over: CancellationToken::new(),
+        });
+        job.spawn(job.clone().follow());
+        job
+    }
+
+    /// Runs a task for as long as the job is on this node.
+    pub fn spawn(&self, task: impl Future + 'static) {
+        tokio::task::spawn_local(self.over.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Asks for a review, because a fact has changed.
+    pub fn touch(&self) {
+        self.changed.notify_one();
+    }
+
+    pub fn with_process<T>(
+        &self,
+        copy: CopyId,
+        change: impl FnOnce(&mut Process) -> T,
+    ) -> Option<T> {
+        self.touch();
+        self.processes.borrow_mut().get_mut(&copy).map(change)
+    }
+
+    /// Waits for a version of the job of which `holds` is true.
+    pub async fn replica_when(&self, holds: impl Fn(&Job) -> bool) -> Arc<Job> {
+        let mut replica = self.replica.subscribe();
+        let found = replica.wait_for(|job| job.as_deref().is_some_and(&holds)).await;
+        found.ok().and_then(|job| job.clone()).expect("the job holds the sender")
+    }
+
+    pub async fn replica(&self) -> Arc<Job> {
+        self.replica_when(|_| true).await
+    }
+
+    async fn follow(self: Rc<Self>) {
+        let mut repeat = false;
+        while !self.disowned.get() {
+            let replica = self.replica.borrow().clone();
+            let recovered = self.processes.borrow().values().all(|process| !process.unknown);
+            if let Some(job) = replica.filter(|_| recovered) {
+                repeat = self.reconcile(&job);
+                if job.is_doomed() && self.console_is_gone(&job) {
+                    // A process that waits for a file cannot die until its mount does.
+                    self.stop_mount();
+                    self.processes
+                        .borrow()
+                        .values()
+                        .for_each(|process| process.send(ToKeeper::Quit));
+                }
+                repeat |= job.is_doomed();
+            }
+            tokio::select! {
+                () = self.changed.notified() => {}
+                () = tokio::time::sleep(REPEAT_DELAY), if repeat => {}
+            }
+        }
+        // What a joiner printed before it failed may be the only clue to why.
+        let last_words = async {
+            while !self.processes.borrow().values().all(|process| process.finished) {
+                self.changed.notified().await;
+            }
+        };
+        let _ = tokio::time::timeout(CONSOLE_SILENCE_MAX, last_words).await;
+        self.processes
+            .take()
+            .iter()
+            .for_each(|(&copy, process)| self.dismiss_keeper(copy, process));
+        self.terminal.take();
+        self.over.cancel();
+    }
+
+    /// Ends all that the job has here, because the node is no longer one of its hosts.
+    pub fn disown(&self) {
+        self.disowned.set(true);
+        self.moving.take();
+        self.processes.borrow_mut().values_mut().for_each(Process::kill);
+        self.stop_mount();
+        self.node.switch.close(self.id);
+        self.touch();
+    }
+
+    pub fn is_disowned(&self) -> bool {
+        self.disowned.get()
+    }
+
+    fn console_is_gone(&self, job: &Job) -> bool {
+        let silent = self
+            .terminal
+            .borrow()
+            .as_ref()
+            .is_some_and(|terminal| terminal.silence() > CONSOLE_SILENCE_MAX);
+        silent || job.ending() == Some(Ending::ConsoleLost)
+    }
+
+    /// Does what the log asks for and reports. Says whether to come back even if nothing changes.
+    fn reconcile(self: &Rc<Self>, job: &Arc<Job>) -> bool {
+        self.node.switch.route(job);
+        let mut processes = self.processes.borrow_mut();
+        for (copy, process) in
+            processes.extract_if(.., |_, process| process.forgotten && process.finished)
+        {
+            self.dismiss_keeper(copy, &process);
+        }
+        let known = processes.iter().filter(|(_, process)| !process.forgotten);
+        let known: Vec<_> = known.map(|(&copy, process)| process.facts(copy)).collect();
+        let unwritten = processes.values().any(|process| process.has_ended() && !process.finished);
+        drop(processes);
+
+        let moving =
+            self.moving.borrow().as_ref().map(|moving| (moving.attempt, moving.step.clone()));
+        let facts = Facts {
+            node: self.node.follower.node(),
+            incarnation: self.node.follower.incarnation(),
+            processes: &known,
+            moving: moving.as_ref().map(|(attempt, step)| (*attempt, step)),
+            unwritten,
+        };
+        let review = review(job, facts);
+        self.node.follower.report(self.id, review.report);
+        let mut repeat = false;
+        for action in review.actions {
+            repeat |= self.act(job, action);
+        }
+        self.pass_signals(job);
+        self.inform_ranks(job);
+        repeat
+    }
+
+    /// Says whether the action may need repeating.
+    fn act(self: &Rc<Self>, job: &Arc<Job>, action: Action) -> bool {
+        match action {
+            Action::Start(copy, seat) => self.start(job, copy, seat),
+            Action::StageMove(transfer) => self.stage_move(transfer),
+            Action::PrepareMove(transfer) => self.prepare_move(transfer),
+            Action::EndMove(_) => drop(self.moving.take()),
+            Action::Forget(copy) => {
+                drop(self.with_process(copy, |process| process.forgotten = true))
+            }
+            Action::Release(copy) => return self.release(copy),
+            Action::Kill(copy) => {
+                let mut processes = self.processes.borrow_mut();
+                let process =
+                    processes.get_mut(&copy).expect("the review names only listed processes");
+                process.kill();
+                if !process.finished {
+                    return false;
+                }
+            }
+        }
+        self.touch();
+        false
+    }
+
+    /// A stopped copy gets its signals when it runs again, and only the copy that lives ever does.
+    fn pass_signals(&self, job: &Job) {
+        let count = job.signals().len();
+        for process in self.processes.borrow_mut().values_mut() {
+            let tag = process.tag();
+            if tag.signals < count && tag.stopped_for.is_none() && process.pid.is_some() {
+                let message = if tag.restored { ToKeeper::Signal } else { ToKeeper::SignalGroup };
+                job.signals().skip(tag.signals).for_each(|signal| process.send(message(signal)));
+                process.retag(|tag| tag.signals = count);
+            }
+        }
+    }
+
+    fn dismiss_keeper(&self, copy: CopyId, process: &Process) {
+        process.send(ToKeeper::Quit);
+        let _ = std::fs::remove_file(self.node.state.keeper_socket(self.id, Kept::Rank(copy)));
+    }
+}

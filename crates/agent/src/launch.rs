@@ -1,0 +1,117 @@
+//! Starting a rank: its command line and environment.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Context;
+use causeway_keeper::Launch;
+use causeway_membership::{CopyId, Exit, Job};
+use causeway_wire::local::{TICKET_VARIABLE, Ticket};
+use causeway_wire::{MemberId, Seat};
+
+use crate::job::LocalJob;
+use crate::process::{Process, Tag};
+use crate::setting::Setting;
+
+/// The member that gets the `run` command's standard input.
+const READER: MemberId = MemberId(0);
+
+impl LocalJob {
+    pub fn start(self: &Rc<Self>, job: &Arc<Job>, copy: CopyId, seat: Seat) {
+        let secret = rand::random();
+        let signals = if copy.made_by.0 == 0 { 0 } else { job.signals().len() };
+        self.processes
+            .borrow_mut()
+            .insert(copy, Process::new(Tag { secret, signals, ..Tag::default() }));
+        let (local, job) = (self.clone(), job.clone());
+        self.spawn(async move {
+            match local.describe(&job, seat, secret).await {
+                Ok(launch) => local.start_keeper(copy, launch, None, 0),
+                Err(error) => drop(local.with_process(copy, |process| {
+                    process.end(Exit::NotStarted(format!("{error:#}")))
+                })),
+            }
+        });
+    }
+
+    /// What a new rank and a restorer have in common.
+    pub fn bare_launch(&self, setting: &Setting, member: MemberId, secret: u64) -> Launch {
+        let socket = self.node.state.rank_socket().display().to_string();
+        let ticket = Ticket { job: self.id, member, copy: secret, socket };
+        Launch {
+            environment: vec![(TICKET_VARIABLE.into(), ticket.to_text().into())],
+            directory: "/".into(),
+            limits: setting.context.limits.clone(),
+            namespaces_of: setting.mounted_by,
+            reads_input: member == READER,
+            ..Launch::default()
+        }
+    }
+
+    async fn describe(
+        self: &Rc<Self>,
+        job: &Job,
+        seat: Seat,
+        secret: u64,
+    ) -> anyhow::Result<Launch> {
+        let program = job.program(seat.program).context("the job has no such program")?;
+        let setting = self.setting().await?;
+        let shipment = self.land_program(setting, seat.program.index()).await?;
+        let bare = self.bare_launch(setting, seat.member, secret);
+
+        let own = setting
+            .context
+            .programs
+            .get(seat.program.index())
+            .into_iter()
+            .flat_map(|own| &own.environment);
+        let mut variables: BTreeMap<_, _> =
+            setting.context.environment.iter().chain(own).cloned().collect();
+        if !shipment.library_directories.is_empty() {
+            let inherited =
+                variables.get(OsStr::new("LD_LIBRARY_PATH")).filter(|paths| !paths.is_empty());
+            let paths = shipment
+                .library_directories
+                .into_iter()
+                .chain(inherited.into_iter().flat_map(std::env::split_paths));
+            variables.insert("LD_LIBRARY_PATH".into(), std::env::join_paths(paths)?);
+        }
+        variables.extend(setting.library.environment(|name| variables.get(name).cloned()));
+        let baseline = setting.context.baseline;
+        variables.extend(causeway_mover::launch_environment(baseline, |name| {
+            variables.get(OsStr::new(name)).cloned()
+        }));
+        variables.extend(
+            position(job, seat).map(|(name, value)| (name.into(), value.to_string().into())),
+        );
+        variables.entry("GFORTRAN_UNBUFFERED_PRECONNECTED".into()).or_insert_with(|| "y".into());
+        variables.extend(
+            [("MPI_APPNUM", program.number.to_string().into()), ("PWD", program.directory.clone())]
+                .map(|(name, value): (&str, OsString)| (name.into(), value)),
+        );
+        variables.extend(bare.environment.iter().cloned());
+        Ok(Launch {
+            program: shipment.program.map_or_else(|| program.path.clone(), Into::into),
+            arguments: program.arguments.clone(),
+            environment: variables.into_iter().collect(),
+            directory: program.directory.clone(),
+            ..bare
+        })
+    }
+}
+
+/// The variables by which wrapper scripts that were written for MPICH's launcher tell ranks apart.
+fn position(job: &Job, seat: Seat) -> [(&'static str, usize); 4] {
+    let world =
+        || job.map().seats().iter().chain(job.joiners()).filter(|other| other.world == seat.world);
+    let here = || world().filter(|other| other.node == seat.node);
+    let is_before = |other: &&Seat| other.member < seat.member;
+    [
+        ("PMI_RANK", world().filter(is_before).count()),
+        ("PMI_SIZE", world().count()),
+        ("MPI_LOCALRANKID", here().filter(is_before).count()),
+        ("MPI_LOCALNRANKS", here().count()),
+    ]
+}

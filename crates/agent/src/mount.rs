@@ -1,0 +1,187 @@
+//! The process that mounts a job's directories on this node, and its way to home.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use anyhow::{Context, anyhow};
+use causeway_files::{MountRequest, SESSION_SERVICE};
+use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
+use causeway_mesh::{MessageReader, MessageWriter};
+use causeway_wire::Lane;
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::job::LocalJob;
+use crate::node::Node;
+use crate::process::Process;
+use crate::state::Kept;
+
+const SPLICE_BYTES: usize = 256 << 10;
+
+type SyncRequest = oneshot::Sender<Result<(), String>>;
+
+pub struct Mount {
+    keeper: Keeper,
+    status: watch::Sender<Status>,
+}
+
+#[derive(Default)]
+struct Status {
+    pid: Option<u32>,
+    /// Present once the directories are mounted.
+    syncs: Option<mpsc::UnboundedSender<SyncRequest>>,
+    /// What the process printed.
+    complaint: String,
+    ended: bool,
+}
+
+impl LocalJob {
+    /// Mounts the directories, unless that is done, and returns the process whose namespaces hold them.
+    pub async fn mount(self: &Rc<Self>, roots: &[PathBuf]) -> anyhow::Result<u32> {
+        if self.mount.borrow().is_none() && !self.is_disowned() {
+            self.start_mount(roots)?;
+        }
+        let mut status =
+            self.mount.borrow().as_ref().context("the job is ending")?.status.subscribe();
+        let status = status
+            .wait_for(|status| status.ended || status.syncs.is_some() && status.pid.is_some())
+            .await?;
+        let cause = || anyhow!("{}", status.complaint.trim().trim_start_matches("causeway: "));
+        status.pid.filter(|_| !status.ended).ok_or_else(cause)
+    }
+
+    fn start_mount(self: &Rc<Self>, roots: &[PathBuf]) -> anyhow::Result<()> {
+        let node = &self.node;
+        let mut arguments: Vec<OsString> =
+            vec!["mount".into(), self.id.0.to_string().into(), node.state.mount_socket().into()];
+        for local in [node.state.directory(), &node.library_directory] {
+            arguments.extend(["--local".into(), local.into()]);
+        }
+        arguments.extend(roots.iter().map(OsString::from));
+        let launch = Launch {
+            program: "/proc/self/exe".into(),
+            arguments,
+            directory: "/".into(),
+            ..Launch::default()
+        };
+        let socket = node.state.keeper_socket(self.id, Kept::Mount);
+        self.adopt_mount(|listener| Ok(Keeper::start(&socket, launch, None, listener)?))
+    }
+
+    pub fn recover_mount(self: &Rc<Self>) -> anyhow::Result<()> {
+        self.adopt_mount(|listener| {
+            Ok(Keeper::find(self.node.state.keeper_socket(self.id, Kept::Mount), listener))
+        })
+    }
+
+    fn adopt_mount(
+        self: &Rc<Self>,
+        keep: impl FnOnce(Box<dyn Fn(Report)>) -> anyhow::Result<Keeper>,
+    ) -> anyhow::Result<()> {
+        let status = watch::Sender::<Status>::default();
+        let (job, shared) = (Rc::downgrade(self), status.clone());
+        let keeper = keep(Box::new(move |report| {
+            let had_ended = shared.borrow().ended;
+            shared.send_modify(|status| status.hear(report));
+            if let Some(job) = job.upgrade().filter(|_| shared.borrow().ended && !had_ended) {
+                job.lose_mount();
+            }
+        }))?;
+        self.mount.replace(Some(Mount { keeper, status }));
+        // Whether the console still answers decides when to give up on unwritten files.
+        self.open_terminal();
+        Ok(())
+    }
+
+    /// Writes that ranks believe done may have died with the mount, so those ranks must not succeed.
+    fn lose_mount(&self) {
+        let mut processes = self.processes.borrow_mut();
+        processes
+            .values_mut()
+            .filter(|process| process.pid.is_some() || process.unknown)
+            .for_each(Process::kill);
+        self.touch();
+    }
+
+    pub fn stop_mount(&self) {
+        if let Some(mount) = self.mount.take() {
+            mount.keeper.send(ToKeeper::Quit);
+            let _ = std::fs::remove_file(self.node.state.keeper_socket(self.id, Kept::Mount));
+        }
+    }
+
+    /// Waits until all that ranks here have written so far is home.
+    pub async fn sync_files(&self) -> Result<(), String> {
+        let Some(mut status) = self.mount.borrow().as_ref().map(|mount| mount.status.subscribe())
+        else {
+            return Ok(());
+        };
+        let (sender, receiver) = oneshot::channel();
+        let ready = status.wait_for(|status| status.ended || status.syncs.is_some()).await;
+        ready.ok().and_then(|status| status.syncs.clone()).map(|syncs| syncs.send(sender));
+        receiver.await.unwrap_or_else(|_| Err("the mount of the job's files has ended".into()))
+    }
+}
+
+impl Status {
+    fn hear(&mut self, report: Report) {
+        match report {
+            Some(FromKeeper::Hello { pid, .. }) => self.pid = pid,
+            Some(FromKeeper::Output(chunk)) => {
+                self.complaint += &String::from_utf8_lossy(&chunk.bytes)
+            }
+            Some(FromKeeper::Ended(Ending::NotStarted(cause))) => {
+                (self.complaint, self.ended) = (cause, true)
+            }
+            Some(FromKeeper::Ended(_)) | None => self.ended = true,
+            Some(_) => {}
+        }
+    }
+}
+
+/// Serves one connection from a mount.
+pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
+    let mut reader = MessageReader::new(stream);
+    let request = reader.expect().await?;
+    let (mut stream, early) = reader.into_parts();
+    let (MountRequest::Session(id) | MountRequest::Block(id, _) | MountRequest::Ready(id)) =
+        request;
+    let Some(local) = node.find(id) else { return Ok(()) };
+    let job = local.clone();
+    local.spawn(async move {
+        let console = job.replica().await.spec().console;
+        match request {
+            MountRequest::Session(_) => {
+                let mut home = node.mesh.connect(console, SESSION_SERVICE, Lane::Bulk);
+                home.write_all(&early).await?;
+                tokio::io::copy_bidirectional_with_sizes(
+                    &mut stream,
+                    &mut home,
+                    SPLICE_BYTES,
+                    SPLICE_BYTES,
+                )
+                .await?;
+            }
+            MountRequest::Block(_, key) => {
+                MessageWriter::new(stream)
+                    .send(&causeway_files::fetch_block(&node.mesh, console, key).await)
+                    .await?;
+            }
+            MountRequest::Ready(_) => {
+                let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();
+                job.mount.borrow().iter().for_each(|mount| {
+                    mount.status.send_modify(|status| status.syncs = Some(syncs.clone()))
+                });
+                let (mut reader, mut writer) = causeway_mesh::messages(stream);
+                while let Some(waiter) = requests.recv().await {
+                    writer.send(&()).await?;
+                    let _ = waiter.send(reader.expect().await?);
+                }
+            }
+        }
+        std::io::Result::Ok(())
+    });
+    Ok(())
+}

@@ -1,0 +1,304 @@
+//! This node's part in a move, as a source and as a target.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
+use causeway_mesh::Stream;
+use causeway_mover::{Passage, Refusal, Restorer, Served, Source, Target};
+use causeway_wire::local::{Question, ToRank};
+use causeway_wire::{AttemptId, Change, HostId, JobId, Lane, MemberId, codec};
+use futures::future::{try_join, try_join_all};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::job::LocalJob;
+use crate::node::Node;
+use crate::process::{Process, Tag};
+
+/// How long a target waits to hear of an attempt from the log, once a source has spoken of it.
+const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
+
+/// The attempt that this node works on. Dropping it stops the work.
+pub struct Move {
+    pub attempt: AttemptId,
+    pub step: MoveStep,
+    arrived: watch::Sender<BTreeSet<MemberId>>,
+    _work: AbortOnDropHandle<()>,
+}
+
+/// What the target's agent needs to go on where the source's stopped.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    input_offset: u64,
+    signals: usize,
+}
+
+impl LocalJob {
+    pub fn stage_move(self: &Rc<Self>, transfer: Transfer) {
+        let job = self.clone();
+        self.work_on(transfer.attempt, MoveStep::Staging, MoveStep::Staged, async move {
+            job.setting().await.map_err(|error| format!("{error:#}"))?;
+            job.each_outgoing(&transfer, async |passage, source, stream| {
+                job.node.mover.stage(passage, &source, stream).await.map(drop)
+            })
+            .await
+        });
+    }
+
+    pub fn prepare_move(self: &Rc<Self>, transfer: Transfer) {
+        let job = self.clone();
+        self.work_on(transfer.attempt, MoveStep::Preparing, MoveStep::Prepared, async move {
+            let send = job.each_outgoing(&transfer, async |passage, source, stream| {
+                job.node.mover.prepare(passage, &source, stream, |_| {}).await.map(drop)
+            });
+            let mut arrived =
+                job.moving.borrow().as_ref().expect("it holds this task").arrived.subscribe();
+            let receive = async {
+                let all =
+                    arrived.wait_for(|arrived| arrived.len() >= transfer.incoming.len()).await;
+                all.map(drop).map_err(|_| "the move has ended".to_owned())
+            };
+            try_join(send, receive).await.map(drop)
+        });
+    }
+
+    fn work_on(
+        self: &Rc<Self>,
+        attempt: AttemptId,
+        during: MoveStep,
+        after: MoveStep,
+        work: impl Future<Output = Result<(), String>> + 'static,
+    ) {
+        let job = self.clone();
+        let task = tokio::task::spawn_local(async move {
+            let step = work.await.map_or_else(MoveStep::Refused, |()| after);
+            job.moving.borrow_mut().iter_mut().for_each(|moving| moving.step = step.clone());
+            job.touch();
+        });
+        // An image can arrive before this node has heard that the attempt is being prepared.
+        let arrived = self
+            .moving
+            .take()
+            .filter(|earlier| earlier.attempt == attempt)
+            .map(|earlier| earlier.arrived);
+        let (arrived, _work) = (arrived.unwrap_or_default(), AbortOnDropHandle::new(task));
+        self.moving.replace(Some(Move { attempt, step: during, arrived, _work }));
+    }
+
+    /// Runs one phase for all outgoing ranks at once, each on a stream of its own.
+    async fn each_outgoing(
+        &self,
+        transfer: &Transfer,
+        phase: impl AsyncFn(Passage, Departing<'_>, Stream) -> Result<(), Refusal>,
+    ) -> Result<(), String> {
+        let (job, attempt) = (self.replica().await, transfer.attempt);
+        let one = async |&Mover { copy, target, .. }: &Mover| {
+            let stream = self.node.mesh.connect(target.0, causeway_mover::SERVICE, Lane::Bulk);
+            let unfinished = Unfinished(Some(stream.clone()));
+            let passage = Passage { job: self.id, attempt, member: copy.member };
+            let outcome = phase(passage, Departing { job: self, copy, attempt }, stream).await;
+            unfinished.finish();
+            outcome.map_err(|cause| {
+                let rank = job.map().rank(copy.member).unwrap_or_default();
+                format!("rank {rank} cannot move to {}: {cause}", job.node_name(target))
+            })
+        };
+        try_join_all(transfer.outgoing.iter().map(one)).await.map(drop)
+    }
+
+    /// Lets a stopped copy run. Says whether to do this again, because it has not called back yet.
+    pub fn release(&self, copy: CopyId) -> bool {
+        let mut processes = self.processes.borrow_mut();
+        let process = processes.get_mut(&copy).expect("the review names only listed processes");
+        if process.link.as_ref().is_some_and(|link| !link.frozen) {
+            process.retag(|tag| tag.stopped_for = None);
+            self.touch();
+            return false;
+        }
+        if let Some((pid, attempt)) = process.pid.zip(process.tag().stopped_for)
+            && let Err(error) = causeway_mover::release(pid, attempt)
+        {
+            tracing::debug!("cannot release {} of job {}: {error}", copy.member, self.id);
+        }
+        true
+    }
+
+    fn serves(&self, path: &Path) -> bool {
+        self.setting
+            .get()
+            .is_some_and(|setting| setting.served.iter().any(|root| path.starts_with(root)))
+    }
+}
+
+/// Drops what an abandoned move has queued, which would otherwise still cross the link.
+struct Unfinished(Option<Stream>);
+
+impl Unfinished {
+    fn finish(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Stream::abort);
+    }
+}
+
+struct Departing<'a> {
+    job: &'a LocalJob,
+    copy: CopyId,
+    attempt: AttemptId,
+}
+
+fn ended() -> io::Error {
+    io::Error::other("it has ended")
+}
+
+impl Source for Departing<'_> {
+    fn pid(&self) -> u32 {
+        self.job
+            .processes
+            .borrow()
+            .get(&self.copy)
+            .and_then(|process| process.pid)
+            .unwrap_or_default()
+    }
+
+    async fn survey(&self) -> io::Result<Vec<u8>> {
+        let answer = self.job.with_process(self.copy, |process| process.ask(Question::Survey));
+        answer.ok_or_else(ended)?.await.map_err(|_| ended())
+    }
+
+    async fn freeze(&self, image: OwnedFd) -> io::Result<()> {
+        let is_between_connections =
+            |process: &Process| process.link.is_none() && !process.has_ended();
+        while self.job.processes.borrow().get(&self.copy).is_some_and(is_between_connections) {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        let sent = self.job.with_process(self.copy, |process| {
+            process.retag(|tag| tag.stopped_for = Some(self.attempt));
+            let link = process.link.as_mut()?;
+            link.frozen = true;
+            link.send(ToRank::Freeze(self.attempt), Some(image));
+            Some(())
+        });
+        sent.flatten().ok_or_else(ended)
+    }
+
+    /// The new copy cannot be released before this has arrived. By then the console has the old
+    /// copy's output and home has its writes, so both stay in order.
+    async fn note(&self) -> Vec<u8> {
+        let note = async {
+            let stopped = self
+                .job
+                .with_process(self.copy, |process| (process.flush(), process.tag().signals));
+            let (flushed, signals) = stopped.ok_or("it has ended")?;
+            self.job.sync_files().await?;
+            Ok::<_, String>(Note {
+                input_offset: flushed.await.map_err(|_| "it has ended")?,
+                signals,
+            })
+        };
+        codec::encode(&note.await)
+    }
+
+    fn serves(&self, path: &Path) -> bool {
+        self.job.serves(path)
+    }
+}
+
+/// This node, as one source sees it.
+struct Arriving {
+    node: Rc<Node>,
+    source: HostId,
+}
+
+impl Arriving {
+    /// The job, if its log has this source sending this rank here in an attempt that is still open.
+    async fn expected(&self, passage: Passage) -> Result<Rc<LocalJob>, String> {
+        let heard = async {
+            let local = self.node.wait_for(passage.job).await;
+            let begun = |job: &causeway_membership::Job| {
+                job.decided() >= passage.attempt
+                    || job.attempt().is_some_and(|open| open.id == passage.attempt)
+            };
+            (local.replica_when(begun).await, local)
+        };
+        let (job, local) = tokio::time::timeout(LOG_DELAY_MAX, heard)
+            .await
+            .map_err(|_| "the target has not heard of the move")?;
+        let open = job.attempt().filter(|open| open.id == passage.attempt && !open.is_decided());
+        let planned = open.is_some_and(|open| match &open.resize.change {
+            Change::Move(moves) => moves.contains(&(passage.member, self.node.follower.node())),
+            _ => false,
+        });
+        let from_its_node = job.seat(passage.member).is_some_and(|seat| seat.node.0 == self.source);
+        if planned && from_its_node {
+            Ok(local)
+        } else {
+            Err("the target expects no such move".into())
+        }
+    }
+}
+
+impl Target for Arriving {
+    async fn admit(&self, passage: Passage) -> Result<(), String> {
+        self.expected(passage)
+            .await?
+            .setting()
+            .await
+            .map(drop)
+            .map_err(|error| format!("{error:#}"))
+    }
+
+    async fn start(&self, passage: Passage, restorer: Restorer, note: Vec<u8>) -> io::Result<()> {
+        let Note { input_offset, signals } =
+            codec::decode::<Result<_, String>>(&note)?.map_err(io::Error::other)?;
+        let job = self.expected(passage).await.map_err(io::Error::other)?;
+        let setting = job.setting().await.map_err(io::Error::other)?;
+        let (copy, secret) =
+            (CopyId { member: passage.member, made_by: passage.attempt }, rand::random());
+        if job.processes.borrow().contains_key(&copy) {
+            return Err(io::Error::other("it has arrived already"));
+        }
+        let tag = Tag {
+            secret,
+            state: None,
+            stopped_for: Some(passage.attempt),
+            restored: true,
+            signals,
+        };
+        job.processes.borrow_mut().insert(copy, Process::new(tag));
+        let mut launch = job.bare_launch(setting, copy.member, secret);
+        (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
+        job.start_keeper(copy, launch, Some(restorer.image), input_offset);
+        Ok(())
+    }
+
+    fn serves(&self, job: JobId, path: &Path) -> bool {
+        self.node.find(job).is_some_and(|job| job.serves(path))
+    }
+}
+
+/// Answers one stream from a source.
+pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
+    let target = Arriving { node: node.clone(), source: stream.peer() };
+    // The source reports a failure, with its cause.
+    if let Served::Arrived(passage) = node.mover.serve(&target, stream).await?
+        && let Some(job) = node.find(passage.job)
+        && let Some(moving) =
+            job.moving.borrow().as_ref().filter(|moving| moving.attempt == passage.attempt)
+    {
+        moving.arrived.send_modify(|arrived| {
+            arrived.insert(passage.member);
+        });
+    }
+    Ok(())
+}

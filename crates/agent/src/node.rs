@@ -1,0 +1,145 @@
+//! The agent's start, and the loop that hands each event to its job.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use anyhow::Context;
+use causeway_control::{Capacity, Follower};
+use causeway_files::Warehouse;
+use causeway_membership::Jobs;
+use causeway_mesh::{Cluster, Mesh};
+use causeway_mover::Mover;
+use causeway_wire::{DomainId, JobId, Role, codec};
+use rustix::process::{Resource, Rlimit};
+use tokio::sync::Notify;
+
+use crate::job::LocalJob;
+use crate::state::{self, Kept, State};
+use crate::switch::Switch;
+use crate::{inquiry, mount, moving, rank};
+
+pub struct Options {
+    pub cluster: Cluster,
+    pub domain: DomainId,
+    pub name: String,
+    pub state_directory: PathBuf,
+    /// Where to install the MPI library. With the same path on every node, a move need not carry it.
+    pub library_directory: PathBuf,
+    /// The cores to offer, if not all that the agent may use.
+    pub cores: Option<u32>,
+}
+
+pub struct Node {
+    pub cores: u32,
+    pub state: State,
+    pub library_directory: PathBuf,
+    pub mesh: Mesh,
+    pub follower: Follower,
+    pub switch: Switch,
+    pub mover: Mover,
+    pub warehouse: Warehouse,
+    jobs: RefCell<BTreeMap<JobId, Rc<LocalJob>>>,
+    job_added: Notify,
+}
+
+/// Runs an agent until its process is killed. It needs a local runtime.
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let node = Rc::new(Node::start(options).await?);
+    for (job, kept) in node.state.keepers()? {
+        match kept {
+            Kept::Rank(copy) => node.job(job).recover(copy),
+            Kept::Mount => node.job(job).recover_mount()?,
+        }
+    }
+    tokio::spawn(node.switch.clone().pump(node.mesh.clone()));
+    node.serve().await
+}
+
+impl Node {
+    async fn start(options: Options) -> anyhow::Result<Self> {
+        let state = State::open(&options.state_directory)?;
+        let library_directory = state::private_directory(&options.library_directory)?;
+        let mover = Mover::new(state.directory()).context("cannot install the restorer")?;
+        let machine = rustix::system::sysinfo();
+        let cores = options.cores.unwrap_or(std::thread::available_parallelism()?.get() as u32);
+        let memory_bytes = machine.totalram * u64::from(machine.mem_unit);
+        let capacity = Capacity { cores, memory_bytes, cpu_features: codec::encode(&mover.cpu()) };
+        let mesh = Mesh::join(&options.cluster, Role::Agent, options.domain, &options.name).await?;
+        Ok(Self {
+            follower: Follower::start(&mesh, capacity, state.directory())?,
+            warehouse: Warehouse::new(state.directory().join("programs")),
+            switch: Switch::default(),
+            jobs: RefCell::default(),
+            job_added: Notify::new(),
+            cores,
+            state,
+            library_directory,
+            mesh,
+            mover,
+        })
+    }
+
+    async fn serve(self: &Rc<Self>) -> anyhow::Result<()> {
+        let ranks = state::listen(&self.state.rank_socket())?;
+        let mounts = state::listen(&self.state.mount_socket())?;
+        let mut moves = self.mesh.listen(causeway_mover::SERVICE);
+        let mut inquiries = self.mesh.listen(causeway_wire::inquiry::SERVICE);
+        let (mut jobs, mut reach) = (self.follower.jobs(), self.mesh.reach());
+        jobs.mark_changed();
+        loop {
+            tokio::select! {
+                Ok(()) = jobs.changed() => jobs.borrow_and_update().iter().for_each(|jobs| self.follow(jobs)),
+                Ok(()) = reach.changed() => self.jobs.borrow().values().for_each(|job| job.touch()),
+                accepted = ranks.accept() => attend(rank::serve(self.clone(), accepted?.0)),
+                accepted = mounts.accept() => attend(mount::serve(self.clone(), accepted?.0)),
+                stream = moves.accept() => attend(moving::serve(self.clone(), stream)),
+                stream = inquiries.accept() => attend(inquiry::serve(self.clone(), stream)),
+            }
+        }
+    }
+
+    pub fn find(&self, id: JobId) -> Option<Rc<LocalJob>> {
+        self.jobs.borrow().get(&id).cloned()
+    }
+
+    pub async fn wait_for(&self, id: JobId) -> Rc<LocalJob> {
+        loop {
+            match self.find(id) {
+                Some(job) => return job,
+                None => self.job_added.notified().await,
+            }
+        }
+    }
+
+    fn job(self: &Rc<Self>, id: JobId) -> Rc<LocalJob> {
+        let add = || {
+            self.job_added.notify_waiters();
+            LocalJob::new(self.clone(), id)
+        };
+        self.jobs.borrow_mut().entry(id).or_insert_with(add).clone()
+    }
+
+    fn follow(self: &Rc<Self>, jobs: &Jobs) {
+        self.jobs
+            .borrow_mut()
+            .extract_if(.., |id, _| !jobs.contains_key(id))
+            .for_each(|(_, job)| job.disown());
+        for (&id, replica) in jobs {
+            let job = self.job(id);
+            job.replica.send_replace(Some(replica.clone()));
+            job.touch();
+        }
+    }
+}
+
+fn attend(connection: impl Future<Output = anyhow::Result<()>> + 'static) {
+    tokio::task::spawn_local(async {
+        if let Err(error) = connection.await {
+            tracing::info!("{error:#}");
+        }
+    });
+}

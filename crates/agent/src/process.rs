@@ -1,0 +1,192 @@
+//! One copy of a rank on this node, and what its keeper says about it.
+
+use std::collections::VecDeque;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+
+use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
+use causeway_membership::{CopyId, Exit};
+use causeway_wire::local::{Question, RankState, SpawnRequest};
+use causeway_wire::{AttemptId, codec};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::console::ToConsole;
+use crate::job::LocalJob;
+use crate::rank::Link;
+use crate::state::Kept;
+
+/// What the agent's next life must know. The keeper holds a copy.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tag {
+    /// The number in the copy's ticket.
+    pub secret: u64,
+    pub state: Option<RankState>,
+    pub stopped_for: Option<AttemptId>,
+    /// Whether it arrived by a move, so that its keeper's child is the restorer.
+    pub restored: bool,
+    /// How many of the job's signals are behind it.
+    pub signals: usize,
+}
+
+#[derive(Default)]
+pub struct Process {
+    tag: Tag,
+    /// Absent until it is launched.
+    keeper: Option<Keeper>,
+    pub pid: Option<u32>,
+    ending: Option<Exit>,
+    /// Nothing of it runs, and the console has its output.
+    pub finished: bool,
+    /// The job no longer cares for it. It stays only until it has finished.
+    pub forgotten: bool,
+    /// Its keeper was found after a restart, and has not answered yet.
+    pub unknown: bool,
+    pub link: Option<Link>,
+    pub spawns: Vec<SpawnRequest>,
+    pub questions: Vec<(Question, oneshot::Sender<Vec<u8>>)>,
+    pub unasked: Vec<Question>,
+    flushes: VecDeque<oneshot::Sender<u64>>,
+}
+
+impl Process {
+    pub fn new(tag: Tag) -> Self {
+        Self { tag, ..Self::default() }
+    }
+
+    pub fn tag(&self) -> &Tag {
+        &self.tag
+    }
+
+    pub fn retag(&mut self, change: impl FnOnce(&mut Tag)) {
+        change(&mut self.tag);
+        self.send(ToKeeper::Tag(codec::encode(&self.tag)));
+    }
+
+    pub fn send(&self, message: ToKeeper) {
+        if let Some(keeper) = &self.keeper {
+            keeper.send(message);
+        }
+    }
+
+    /// Its exit, once nothing that it said can be unread. A clean one also waits for its output,
+    /// but survivors must hear of a crash even while the console is not reading.
+    fn exit(&self) -> Option<Exit> {
+        self.ending
+            .clone()
+            .filter(|exit| self.link.is_none() && (self.finished || *exit != Exit::Code(0)))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ending.is_some()
+    }
+
+    pub fn facts(&self, copy: CopyId) -> causeway_membership::Process {
+        let Tag { state, stopped_for, .. } = self.tag;
+        causeway_membership::Process {
+            copy,
+            state,
+            stopped_for,
+            exit: self.exit(),
+            spawns: self.spawns.clone(),
+        }
+    }
+
+    /// Ends a process that has no keeper, or no longer one.
+    pub fn end(&mut self, exit: Exit) {
+        self.ending.get_or_insert(exit);
+        (self.finished, self.unknown, self.pid) = (true, false, None);
+        self.flushes.clear();
+        self.questions.clear();
+    }
+
+    pub fn kill(&mut self) {
+        match &self.keeper {
+            Some(keeper) => keeper.send(ToKeeper::Kill),
+            None => self.end(Exit::Signal(libc::SIGKILL)),
+        }
+    }
+
+    /// Resolves once the console has all that it wrote, to how much input it has read.
+    pub fn flush(&mut self) -> oneshot::Receiver<u64> {
+        let (sender, receiver) = oneshot::channel();
+        self.flushes.push_back(sender);
+        self.send(ToKeeper::Flush);
+        receiver
+    }
+}
+
+impl LocalJob {
+    /// Starts a listed process under a keeper, unless it was killed meanwhile.
+    pub fn start_keeper(
+        self: &Rc<Self>,
+        copy: CopyId,
+        mut launch: Launch,
+        extra: Option<OwnedFd>,
+        input_offset: u64,
+    ) {
+        let socket = self.node.state.keeper_socket(self.id, Kept::Rank(copy));
+        self.with_process(copy, |process| {
+            if process.has_ended() {
+                return;
+            }
+            launch.tag = codec::encode(&process.tag);
+            match Keeper::start(&socket, launch, extra, self.listener(copy)) {
+                Ok(keeper) => process.keeper.insert(keeper).send(ToKeeper::InputFrom(input_offset)),
+                Err(error) => {
+                    process.end(Exit::NotStarted(format!("cannot start its keeper: {error}")))
+                }
+            }
+        });
+    }
+
+    /// Takes over a process from an earlier life of the agent.
+    pub fn recover(self: &Rc<Self>, copy: CopyId) {
+        let keeper = Keeper::find(
+            self.node.state.keeper_socket(self.id, Kept::Rank(copy)),
+            self.listener(copy),
+        );
+        self.processes
+            .borrow_mut()
+            .insert(copy, Process { keeper: Some(keeper), unknown: true, ..Process::default() });
+    }
+
+    fn listener(self: &Rc<Self>, copy: CopyId) -> impl Fn(Report) + use<> {
+        let job = Rc::downgrade(self);
+        move |report| {
+            job.upgrade().into_iter().for_each(|job| job.hear_keeper(copy, report.clone()))
+        }
+    }
+
+    fn hear_keeper(self: &Rc<Self>, copy: CopyId, report: Report) {
+        match report {
+            Some(FromKeeper::Output(chunk)) => {
+                return self.tell_console(ToConsole::Output(copy, chunk));
+            }
+            Some(FromKeeper::InputWanted(offset)) => {
+                return self.tell_console(ToConsole::InputWanted(copy, offset));
+            }
+            _ => {}
+        }
+        self.with_process(copy, |process| match report {
+            Some(FromKeeper::Hello { tag, pid }) => {
+                process.pid = pid;
+                if std::mem::take(&mut process.unknown) {
+                    process.tag = codec::decode(&tag).unwrap_or_default();
+                }
+            }
+            Some(FromKeeper::Flushed { input_offset }) => {
+                process.flushes.pop_front().map(|waiter| waiter.send(input_offset));
+            }
+            Some(FromKeeper::Ended(ending)) => {
+                process.pid = None;
+                process.ending = Some(match ending {
+                    Ending::Exited(code) => Exit::Code(code),
+                    Ending::Signalled(signal) => Exit::Signal(signal),
+                    Ending::NotStarted(cause) => Exit::NotStarted(cause),
+                });
+            }
+            _ => process.end(Exit::Vanished),
+        });
+    }
+}

@@ -1,0 +1,251 @@
+//! The agent's end of its conversation with each rank.
+
+use std::collections::BTreeSet;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use causeway_membership::{CopyId, Job};
+use causeway_mesh::MessageReader;
+use causeway_wire::local::{Notice, Question, RankState, ToAgent, ToRank, Welcome};
+use causeway_wire::{DomainId, Epoch, MemberId, codec};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use tokio::io::{AsyncWriteExt, Interest};
+use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::job::LocalJob;
+use crate::node::Node;
+use crate::process::Process;
+
+type Outgoing = (ToRank, Option<OwnedFd>);
+
+/// A connection to a rank, and what the rank has been told on it.
+pub struct Link {
+    outgoing: mpsc::UnboundedSender<Outgoing>,
+    epoch: Option<Epoch>,
+    /// The version of the job that it has heard of.
+    version: u64,
+    notice: Notice,
+    neighbours: Vec<(MemberId, u32)>,
+    cut: BTreeSet<DomainId>,
+    /// It was told to freeze, so this connection says nothing about whether it runs.
+    pub frozen: bool,
+}
+
+impl Link {
+    pub fn send(&self, message: ToRank, descriptor: Option<OwnedFd>) {
+        // A connection that has broken is removed when its reader sees that.
+        let _ = self.outgoing.send((message, descriptor));
+    }
+
+    fn inform(
+        &mut self,
+        job: &Job,
+        member: MemberId,
+        neighbours: &[(MemberId, u32)],
+        cut: &BTreeSet<DomainId>,
+    ) {
+        if self.neighbours != neighbours {
+            self.neighbours = neighbours.to_vec();
+            self.send(ToRank::Neighbours(neighbours.to_vec()), None);
+        }
+        if self.cut != *cut {
+            self.cut = cut.clone();
+            self.send(ToRank::Cut(cut.iter().copied().collect()), None);
+        }
+        // A moved rank can know an epoch that has not reached this node yet.
+        if self.version == job.version() || self.epoch > Some(job.epoch()) {
+            return;
+        }
+        self.version = job.version();
+        for message in job.catch_up(member, self.epoch) {
+            self.epoch = Some(job.epoch());
+            self.send(message, None);
+        }
+        let notice = job.notice(member);
+        if self.notice != notice {
+            self.notice = notice.clone();
+            self.send(ToRank::Notice(notice), None);
+        }
+    }
+}
+
+impl Process {
+    /// Resolves to the rank's answer. A rank that is between connections is asked when it is back.
+    pub fn ask(&mut self, question: Question) -> oneshot::Receiver<Vec<u8>> {
+        let (sender, receiver) = oneshot::channel();
+        self.questions.retain(|(_, waiter)| !waiter.is_closed());
+        if self.questions.iter().all(|(open, _)| *open != question)
+            && !self.unasked.contains(&question)
+        {
+            self.unasked.push(question);
+        }
+        self.questions.push((question, sender));
+        receiver
+    }
+
+    fn hear(&mut self, message: ToAgent) {
+        match message {
+            ToAgent::Hello { state, .. } | ToAgent::State(state) => {
+                self.retag(|tag| tag.state = Some(state))
+            }
+            ToAgent::Spawn(request) => {
+                self.spawns.retain(|known| known.serial != request.serial);
+                self.spawns.push(request);
+            }
+            ToAgent::Answer { question, answer } => {
+                for (_, waiter) in self.questions.extract_if(.., |(open, _)| *open == question) {
+                    let _ = waiter.send(answer.clone());
+                }
+            }
+        }
+    }
+}
+
+impl LocalJob {
+    /// Tells each rank what is new to it.
+    pub fn inform_ranks(&self, job: &Job) {
+        let neighbours = self.node.switch.neighbours(self.id);
+        let mut cut = self.node.mesh.reach().borrow().unreachable.clone();
+        let used = job.domains();
+        cut.retain(|domain| used.contains(domain));
+        for (copy, Process { link, spawns, unasked, .. }) in self.processes.borrow_mut().iter_mut()
+        {
+            let Some(link) = link.as_mut().filter(|link| !link.frozen) else { continue };
+            link.inform(job, copy.member, &neighbours, &cut);
+            spawns.retain(|request| {
+                let Some(outcome) = job.spawned(copy.member, request.serial).cloned() else {
+                    return true;
+                };
+                link.send(ToRank::Spawned { serial: request.serial, outcome }, None);
+                false
+            });
+            unasked.drain(..).for_each(|question| link.send(ToRank::Ask(question), None));
+        }
+    }
+
+    /// Finds the process that holds a ticket, once the job's log and its keepers are known.
+    async fn identify(&self, member: MemberId, secret: u64) -> anyhow::Result<(Arc<Job>, CopyId)> {
+        loop {
+            let job = self.replica().await;
+            let (found, unknown) = {
+                let processes = self.processes.borrow();
+                let holds =
+                    |copy: &CopyId| copy.member == member && processes[copy].tag().secret == secret;
+                let found = processes.keys().copied().find(holds);
+                // A rank closes one connection before it opens the next, but they can be seen in either order.
+                let is_early = |copy: &CopyId| processes[copy].link.is_some();
+                (
+                    found.filter(|copy| !is_early(copy)),
+                    found.is_some() || processes.values().any(|process| process.unknown),
+                )
+            };
+            match found {
+                Some(copy) => return Ok((job, copy)),
+                None if unknown => tokio::time::sleep(std::time::Duration::from_millis(2)).await,
+                None => bail!("no process here has its ticket"),
+            }
+        }
+    }
+
+    fn welcome(
+        &self,
+        job: &Arc<Job>,
+        copy: CopyId,
+        state: RankState,
+        writer: OwnedWriteHalf,
+    ) -> anyhow::Result<()> {
+        ensure!(!self.is_disowned(), "the job has left this node");
+        let seats = || job.map().seats().iter().chain(job.joiners());
+        let seat = job
+            .seat(copy.member)
+            .or_else(|| job.joiners().iter().find(|seat| seat.member == copy.member));
+        let (seat, origin) = seat.zip(job.origin(copy.member)).context("it is not in the job")?;
+        let program_number =
+            job.program(seat.program).context("the job has no such program")?.number;
+        let (slot, segment) = self.node.switch.attach(job, copy.member)?;
+        let (outgoing, queue) = mpsc::unbounded_channel();
+        self.spawn(write(writer, queue));
+        let link = Link {
+            outgoing,
+            epoch: state.epoch,
+            version: 0,
+            notice: Notice::default(),
+            neighbours: Vec::new(),
+            cut: BTreeSet::new(),
+            frozen: false,
+        };
+        let welcome = Welcome {
+            settings: job.spec().settings.clone(),
+            slot,
+            node_name: self.node.mesh.name().to_owned(),
+            ranks_on_node: seats().filter(|other| other.node == seat.node).count() as u32,
+            cores: self.node.cores,
+            program_number,
+            origin,
+        };
+        link.send(ToRank::Welcome(welcome), Some(segment));
+        self.with_process(copy, |process| {
+            process.retag(|tag| tag.state = Some(state));
+            process.link = Some(link);
+        });
+        Ok(())
+    }
+
+    async fn converse(&self, copy: CopyId, mut reader: MessageReader<ToAgent, OwnedReadHalf>) {
+        while let Ok(message) = reader.expect().await {
+            self.with_process(copy, |process| process.hear(message));
+        }
+        if !self.is_disowned() {
+            self.node.switch.detach(self.id, copy.member);
+        }
+        self.with_process(copy, |process| process.link = None);
+    }
+}
+
+/// Serves one connection from a rank.
+pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
+    let (reader, writer) = stream.into_split();
+    let mut reader = MessageReader::new(reader);
+    let ToAgent::Hello { ticket, state } = reader.expect().await? else {
+        bail!("a rank did not say hello")
+    };
+    let refused = || format!("refused member {} of job {}", ticket.member, ticket.job);
+    let local = node.find(ticket.job).context("the job is not here").with_context(refused)?;
+    let (job, copy) = local.identify(ticket.member, ticket.copy).await.with_context(refused)?;
+    local.welcome(&job, copy, state, writer).with_context(refused)?;
+    local.converse(copy, reader).await;
+    Ok(())
+}
+
+async fn write(
+    mut writer: OwnedWriteHalf,
+    mut queue: mpsc::UnboundedReceiver<Outgoing>,
+) -> io::Result<()> {
+    while let Some((message, descriptor)) = queue.recv().await {
+        let bytes = codec::frame(&message);
+        let sent = match descriptor {
+            Some(descriptor) => send_with(writer.as_ref(), &bytes, descriptor).await?,
+            None => 0,
+        };
+        writer.write_all(&bytes[sent..]).await?;
+    }
+    Ok(())
+}
+
+/// Sends a descriptor with the first of `bytes`, and says how many went.
+async fn send_with(stream: &UnixStream, bytes: &[u8], descriptor: OwnedFd) -> io::Result<usize> {
+    let send = || {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut ancillary, descriptors) =
+            (SendAncillaryBuffer::new(&mut space), [descriptor.as_fd()]);
+        ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
+        Ok(sendmsg(stream, &[IoSlice::new(bytes)], &mut ancillary, SendFlags::NOSIGNAL)?)
+    };
+    stream.async_io(Interest::WRITABLE, send).await
+}

@@ -1,0 +1,93 @@
+//! Getting a node ready for a job's ranks: their environment, the MPI library, directories and programs.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use anyhow::Context as _;
+use causeway_bundle::Installed;
+use causeway_files::{Cargo, Landed};
+use causeway_wire::{DomainId, Lane};
+
+use crate::console::{CONTEXT_SERVICE, Context, ProgramContext};
+use crate::job::LocalJob;
+
+/// How a job's ranks start on this node.
+pub struct Setting {
+    pub context: Context,
+    pub library: Installed,
+    /// The job's directories that this node does not see, and so takes from home.
+    pub served: Vec<PathBuf>,
+    /// The process in whose namespaces they are mounted.
+    pub mounted_by: Option<u32>,
+    /// Where each program's files are on this node, by their position in the context.
+    landed: tokio::sync::Mutex<BTreeMap<usize, Shipment>>,
+}
+
+/// The files of one program that are not at home's paths here.
+#[derive(Clone, Default)]
+pub struct Shipment {
+    pub program: Option<PathBuf>,
+    pub library_directories: Vec<PathBuf>,
+}
+
+impl LocalJob {
+    pub async fn setting(self: &Rc<Self>) -> anyhow::Result<&Setting> {
+        self.setting.get_or_try_init(|| self.make_setting()).await
+    }
+
+    async fn make_setting(self: &Rc<Self>) -> anyhow::Result<Setting> {
+        let console = self.replica().await.spec().console;
+        let (mut reader, mut writer) =
+            self.node.mesh.connect(console, CONTEXT_SERVICE, Lane::Control).messages();
+        writer.send(&()).await?;
+        let library = causeway_bundle::install(&self.node.library_directory)?;
+        let context: Context =
+            reader.expect().await.context("the job's `run` command does not answer")?;
+        let in_home_domain = self.node.follower.node().domain() == DomainId::HOME;
+        let absent = context.shares.iter().filter(|share| !share.is_here(in_home_domain));
+        let served: Vec<PathBuf> = absent.map(|share| share.path().to_owned()).collect();
+        drop((reader, writer));
+        let mounted_by = match served.first() {
+            Some(first) => Some(self.mount(&served).await.with_context(|| {
+                format!(
+                    "it does not see the job's directory {}, and cannot mount it from home",
+                    first.display()
+                )
+            })?),
+            None => None,
+        };
+        Ok(Setting { context, library, served, mounted_by, landed: Default::default() })
+    }
+
+    /// Fetches what this node lacks of one of the command line's programs.
+    pub async fn land_program(&self, setting: &Setting, index: usize) -> anyhow::Result<Shipment> {
+        let Some(ProgramContext { program, libraries, .. }) = setting.context.programs.get(index)
+        else {
+            return Ok(Shipment::default());
+        };
+        let mut landed = setting.landed.lock().await;
+        if let Some(shipment) = landed.get(&index) {
+            return Ok(shipment.clone());
+        }
+        let console = self.replica().await.spec().console;
+        let land = async |cargo: &Cargo| match self
+            .node
+            .warehouse
+            .land(&self.node.mesh, console, cargo)
+            .await
+        {
+            Ok(Landed::InPlace) => Ok(None),
+            Ok(Landed::Stored(path)) => Ok(Some(path)),
+            Err(error) => {
+                Err(error).with_context(|| format!("cannot fetch {}", cargo.path().display()))
+            }
+        };
+        let mut stored =
+            futures::future::try_join_all(libraries.iter().chain(program).map(land)).await?;
+        let program = stored.split_off(libraries.len()).pop().flatten();
+        let library_directories =
+            stored.iter().flatten().filter_map(|path| Some(path.parent()?.to_owned())).collect();
+        Ok(landed.entry(index).or_insert(Shipment { program, library_directories }).clone())
+    }
+}

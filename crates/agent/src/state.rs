@@ -1,0 +1,121 @@
+//! The agent's directories on its node's own disk.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use causeway_membership::CopyId;
+use causeway_wire::{AttemptId, JobId, MemberId};
+use tokio::net::UnixListener;
+
+/// Leaves room for a keeper's name within the 107 bytes of a Unix socket's path.
+const PATH_BYTES_MAX: usize = 80;
+
+pub fn default_library_directory() -> PathBuf {
+    format!("/var/tmp/causeway-{}", rustix::process::getuid().as_raw()).into()
+}
+
+/// Makes a directory that only this user can enter, or checks that it is one. Whoever could write
+/// there could run code as this user.
+pub fn private_directory(path: &Path) -> anyhow::Result<PathBuf> {
+    let explain = || format!("cannot use the directory {}", path.display());
+    DirBuilder::new().recursive(true).mode(0o700).create(path).with_context(explain)?;
+    let is_ours = |found: fs::Metadata| found.uid() == rustix::process::getuid().as_raw();
+    if !is_ours(fs::symlink_metadata(path).with_context(explain)?) || !is_ours(fs::metadata(path)?)
+    {
+        bail!("{} belongs to another user; remove it or name another directory", path.display());
+    }
+    rustix::fs::chmod(path, rustix::fs::Mode::RWXU).with_context(explain)?;
+    Ok(path.canonicalize()?)
+}
+
+/// What a keeper keeps.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kept {
+    Rank(CopyId),
+    Mount,
+}
+
+pub struct State {
+    directory: PathBuf,
+    _lock: File,
+}
+
+impl State {
+    pub fn open(directory: &Path) -> anyhow::Result<Self> {
+        let directory = private_directory(directory)?;
+        let shown = directory.display();
+        ensure!(
+            directory.as_os_str().len() <= PATH_BYTES_MAX && directory.to_str().is_some(),
+            "the state directory {shown} holds Unix sockets, so its path must be text of at most {PATH_BYTES_MAX} bytes"
+        );
+        let lock = File::create(directory.join("lock"))?;
+        lock.try_lock().ok().with_context(|| {
+            format!("another agent is using {shown}; give each its own --state")
+        })?;
+        fs::create_dir_all(directory.join("k"))?;
+        Ok(Self { directory, _lock: lock })
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn rank_socket(&self) -> PathBuf {
+        self.directory.join("ranks")
+    }
+
+    pub fn mount_socket(&self) -> PathBuf {
+        self.directory.join("mounts")
+    }
+
+    pub fn keeper_socket(&self, job: JobId, kept: Kept) -> PathBuf {
+        self.directory.join("k").join(match kept {
+            Kept::Rank(copy) => format!("{}-{}-{}", job.0, copy.member.0, copy.made_by.0),
+            Kept::Mount => job.0.to_string(),
+        })
+    }
+
+    /// The keepers that earlier lives of this agent started and did not end.
+    pub fn keepers(&self) -> anyhow::Result<Vec<(JobId, Kept)>> {
+        let parse = |entry: fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            match name.split('-').map(|part| part.parse().ok()).collect::<Option<Vec<u32>>>()?[..] {
+                [job] => Some((JobId(job), Kept::Mount)),
+                [job, member, attempt] => Some((
+                    JobId(job),
+                    Kept::Rank(CopyId { member: MemberId(member), made_by: AttemptId(attempt) }),
+                )),
+                _ => None,
+            }
+        };
+        Ok(fs::read_dir(self.directory.join("k"))?.flatten().filter_map(parse).collect())
+    }
+}
+
+/// Listens in place of an earlier life of the agent.
+pub fn listen(socket: &Path) -> anyhow::Result<UnixListener> {
+    let _ = fs::remove_file(socket);
+    UnixListener::bind(socket).with_context(|| format!("cannot listen at {}", socket.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_agent_at_a_time_has_the_directory_and_finds_the_keepers() {
+        let directory = tempfile::tempdir().unwrap();
+        let first = State::open(directory.path()).unwrap();
+        let kept = Kept::Rank(CopyId { member: MemberId(12), made_by: AttemptId(3) });
+        File::create(first.keeper_socket(JobId(7), kept)).unwrap();
+
+        assert!(State::open(directory.path()).is_err());
+        drop(first);
+        let second = State::open(directory.path()).unwrap();
+
+        assert_eq!(second.keepers().unwrap(), [(JobId(7), kept)]);
+        assert_eq!(fs::metadata(directory.path()).unwrap().mode() & 0o777, 0o700);
+    }
+}

@@ -1,0 +1,133 @@
+//! The data path: frames between the jobs' segments and the mesh.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Mutex};
+
+use causeway_membership::Job;
+use causeway_mesh::{Mesh, Receiver};
+use causeway_segment::{Hub, Parcel};
+use causeway_wire::{HostId, JobId, Lane, MemberId, NodeId};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Clones share it. A datagram is a job's number, then parcels.
+#[derive(Clone, Default)]
+pub struct Switch(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    ports: Mutex<BTreeMap<JobId, Port>>,
+    rung: Notify,
+}
+
+struct Port {
+    hub: Hub,
+    job: Arc<Job>,
+    _doorbell: AbortOnDropHandle<()>,
+}
+
+impl Switch {
+    /// Gives a rank its slot in the job's segment, and the segment's descriptor.
+    pub fn attach(&self, job: &Arc<Job>, member: MemberId) -> io::Result<(u32, OwnedFd)> {
+        let mut ports = self.0.ports.lock().unwrap();
+        let port = match ports.entry(job.id()) {
+            std::collections::btree_map::Entry::Occupied(entry) => entry.into_mut(),
+            std::collections::btree_map::Entry::Vacant(entry) => {
+                entry.insert(self.open(job.clone())?)
+            }
+        };
+        self.0.rung.notify_one();
+        Ok((port.hub.attach(member)?, port.hub.descriptor().try_clone_to_owned()?))
+    }
+
+    #[allow(unsafe_code)]
+    fn open(&self, job: Arc<Job>) -> io::Result<Port> {
+        let hub = Hub::create()?;
+        let doorbell = hub.doorbell().try_clone_to_owned()?;
+        // SAFETY: the descriptor is owned, so it stays open and the same while it is registered.
+        let doorbell = unsafe { AsyncFd::register_with_interest(doorbell, Interest::READABLE) }?;
+        let shared = self.0.clone();
+        let listen = tokio::spawn(async move {
+            while let Ok(mut ready) = doorbell.readable().await {
+                ready.clear_ready();
+                shared.rung.notify_one();
+            }
+        });
+        Ok(Port { hub, job, _doorbell: AbortOnDropHandle::new(listen) })
+    }
+
+    fn with_port<T>(&self, job: JobId, change: impl FnOnce(&mut Port) -> T) -> Option<T> {
+        self.0.ports.lock().unwrap().get_mut(&job).map(change)
+    }
+
+    pub fn detach(&self, job: JobId, member: MemberId) {
+        self.with_port(job, |port| port.hub.detach(member));
+    }
+
+    pub fn neighbours(&self, job: JobId) -> Vec<(MemberId, u32)> {
+        self.with_port(job, |port| port.hub.neighbours()).unwrap_or_default()
+    }
+
+    /// Routes by this version of the job from now on.
+    pub fn route(&self, job: &Arc<Job>) {
+        self.with_port(job.id(), |port| port.job = job.clone());
+    }
+
+    pub fn close(&self, job: JobId) {
+        self.0.ports.lock().unwrap().remove(&job);
+    }
+
+    pub async fn pump(self, mesh: Mesh) {
+        mesh.set_receiver(self.clone());
+        loop {
+            if self.drain(&mesh) {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            tokio::select! {
+                () = self.0.rung.notified() => {}
+                () = mesh.room() => {}
+            }
+        }
+    }
+
+    /// Sends a share of what the ranks have written, and says whether more may wait.
+    fn drain(&self, mesh: &Mesh) -> bool {
+        let mut busy = false;
+        for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
+            let number = job.id().0.to_le_bytes();
+            let taken = hub.drain(|parcel| {
+                let node = job
+                    .seat(parcel.address.to)
+                    .map(|seat| seat.node.0)
+                    .filter(|&node| node != mesh.id());
+                node.is_none_or(|node| {
+                    mesh.try_send(node, parcel.address.lane, &[&number, parcel.bytes()]).is_ok()
+                })
+            });
+            hub.flush();
+            busy |= taken > 0 || !hub.rest();
+        }
+        busy
+    }
+}
+
+impl Receiver for Switch {
+    fn receive(&self, source: HostId, _: Lane, payload: &[u8]) {
+        let Some((&number, parcels)) = payload.split_first_chunk() else { return };
+        self.with_port(JobId(u32::from_le_bytes(number)), |port| {
+            // This also fences a node that the job has given up.
+            if port.job.hosts().contains(&NodeId(source)) {
+                Parcel::split(parcels).for_each(|parcel| port.hub.deliver(parcel));
+            }
+        });
+    }
+
+    fn end_of_batch(&self) {
+        self.0.ports.lock().unwrap().values_mut().for_each(|port| port.hub.flush());
+    }
+}

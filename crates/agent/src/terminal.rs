@@ -1,0 +1,99 @@
+//! Carries the standard streams of a job's ranks between their keepers and the console.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use causeway_keeper::ToKeeper;
+use causeway_mesh::Stream;
+use causeway_wire::Lane;
+use tokio::sync::mpsc;
+
+use crate::console::{FromConsole, TERMINAL_SERVICE, ToConsole};
+use crate::job::LocalJob;
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+
+/// The way to the console. Its queue is bounded by what the keepers may have unconfirmed.
+pub struct Terminal {
+    outgoing: mpsc::UnboundedSender<ToConsole>,
+    contact: Rc<RefCell<Contact>>,
+}
+
+#[derive(Default)]
+struct Contact {
+    stream: Option<Stream>,
+    failing_since: Option<Instant>,
+}
+
+impl Terminal {
+    /// How long the console has not been heard from.
+    pub fn silence(&self) -> Duration {
+        let contact = self.contact.borrow();
+        let failing = contact.failing_since.map(|since| since.elapsed());
+        failing.max(contact.stream.as_ref().map(Stream::silence)).unwrap_or_default()
+    }
+}
+
+impl LocalJob {
+    pub fn tell_console(self: &Rc<Self>, message: ToConsole) {
+        let _ = self.open_terminal().send(message);
+    }
+
+    /// Connects to the console, unless that is done.
+    pub fn open_terminal(self: &Rc<Self>) -> mpsc::UnboundedSender<ToConsole> {
+        let mut terminal = self.terminal.borrow_mut();
+        let terminal = terminal.get_or_insert_with(|| {
+            let (outgoing, queue) = mpsc::unbounded_channel();
+            let contact = Rc::new(RefCell::default());
+            self.spawn(self.clone().keep_terminal(queue, Rc::clone(&contact)));
+            Terminal { outgoing, contact }
+        });
+        terminal.outgoing.clone()
+    }
+
+    async fn keep_terminal(
+        self: Rc<Self>,
+        mut queue: mpsc::UnboundedReceiver<ToConsole>,
+        contact: Rc<RefCell<Contact>>,
+    ) {
+        let console = self.replica().await.spec().console;
+        loop {
+            let stream = self.node.mesh.connect(console, TERMINAL_SERVICE, Lane::Small);
+            contact.borrow_mut().stream = Some(stream.clone());
+            let (mut reader, mut writer) = stream.clone().messages();
+            let send = async {
+                while let Some(message) = queue.recv().await {
+                    writer.send(&message).await?;
+                }
+                io::Result::Ok(())
+            };
+            let receive = async {
+                while let Ok(message) = reader.expect().await {
+                    contact.borrow_mut().failing_since = None;
+                    self.hear_console(message);
+                }
+            };
+            tokio::select! {
+                _ = send => {}
+                () = receive => {}
+            }
+            stream.abort();
+            contact.borrow_mut().failing_since.get_or_insert_with(Instant::now);
+            tokio::time::sleep(RECONNECT_DELAY).await;
+            while queue.try_recv().is_ok() {}
+            self.processes.borrow().values().for_each(|process| process.send(ToKeeper::Repeat));
+        }
+    }
+
+    fn hear_console(&self, message: FromConsole) {
+        let (copy, message) = match message {
+            FromConsole::Taken(copy, before) => (copy, ToKeeper::Taken(before)),
+            FromConsole::Input(copy, input) => (copy, ToKeeper::Input(input)),
+        };
+        if let Some(process) = self.processes.borrow().get(&copy) {
+            process.send(message);
+        }
+    }
+}

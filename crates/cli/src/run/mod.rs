@@ -1,0 +1,178 @@
+//! `causeway run`: starts a job, and stays as its console until it has ended.
+
+mod console;
+mod hosts;
+mod hydra;
+mod input;
+mod options;
+mod output;
+mod programs;
+mod supervise;
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Context as _;
+use causeway_agent::console::Context;
+use causeway_control::Client;
+use causeway_files::Server;
+use causeway_history::command::Run;
+use causeway_keeper::Limits;
+use causeway_membership::{DomainView, Job};
+use causeway_mesh::Cluster;
+use causeway_placement::{Node, Pool};
+use causeway_wire::{DomainId, JobSpec, Program, RankSettings, Seat, SendMode};
+pub use hydra::as_mpiexec;
+use rustix::process::{Resource, Rlimit};
+
+use crate::Globals;
+use console::Console;
+use options::{Options, Part, Sends};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a job, print its output, and exit with its status (also as `mpiexec` and `mpirun`)
+    Run(Box<Options>),
+}
+
+pub fn execute(Command::Run(options): Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    let parts = options.parts().unwrap_or_else(|error| error.exit());
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let programs = (0..).zip(&parts).map(|(number, part)| programs::find(part, number));
+    let programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
+    let limits = Limits::current();
+    // Every file that a remote rank has open is open here.
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let status = runtime.block_on(run(&cluster, &options, &parts, programs, limits));
+    // Removes the markers, and does not wait for a write that nobody reads.
+    runtime.shutdown_timeout(std::time::Duration::from_millis(200));
+    status.map(ExitCode::from)
+}
+
+async fn run(
+    cluster: &Cluster,
+    options: &Options,
+    parts: &[Part],
+    programs: Vec<Program>,
+    limits: Limits,
+) -> anyhow::Result<u8> {
+    let client = Client::connect(cluster).await?;
+    let seats = place(&client, cluster, options, parts).await?;
+    let mut roots = options
+        .files
+        .iter()
+        .map(|path| programs::directory(path))
+        .collect::<anyhow::Result<Vec<_>>>()?;
+    let record = options
+        .history
+        .as_deref()
+        .map(Run::start)
+        .transpose()
+        .context("cannot record a history")?;
+    let history = options.history.as_deref().map(programs::directory).transpose()?;
+    roots.extend(
+        programs.iter().map(|program| program.directory.clone().into()).chain(history.clone()),
+    );
+
+    let write_failed = Arc::new(AtomicBool::new(false));
+    let noted = write_failed.clone();
+    let files = Server::new(&roots, move |failure| {
+        noted.store(true, Ordering::Relaxed);
+        eprintln!("causeway: {failure}");
+    })?;
+    let offer = |(program, part): (_, &Part)| {
+        programs::offer(&files, program, [&options.genv[..], &part.env].concat())
+    };
+    let context = Context {
+        environment: std::env::vars_os().chain(options.genv.iter().cloned()).collect(),
+        limits,
+        baseline: options.cpu_baseline,
+        shares: Vec::new(),
+        programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
+    };
+    let console = Console::start(client.mesh(), context, files, options.label)?;
+
+    let sends = match options.sends {
+        Sends::Confirmed => SendMode::Confirmed,
+        Sends::Buffered => SendMode::Buffered,
+    };
+    let spec = JobSpec {
+        name: options.name.clone().unwrap_or_else(|| default_name(&programs[0])),
+        console: client.mesh().id(),
+        settings: RankSettings {
+            elastic: options.elastic,
+            sends,
+            send_timeout: options.send_timeout,
+            history,
+        },
+        programs,
+    };
+    let signals = supervise::Signals::catch()?;
+    let job = create(&client, spec, seats, options.name.is_none()).await?;
+    let status = match supervise::until_closed(&client, job, &console, signals).await? {
+        0 if write_failed.load(Ordering::Relaxed) => 1,
+        status => status,
+    };
+    record.map(|record| record.ended(status.into(), options.elastic)).transpose()?;
+    Ok(status)
+}
+
+/// The live nodes, as placement sees them.
+pub fn pool(domains: &[DomainView]) -> Pool {
+    let nodes = domains.iter().flat_map(|domain| &domain.nodes);
+    let nodes = nodes.map(|node| Node {
+        id: node.id,
+        name: node.name.clone(),
+        cores: node.cores,
+        memory_bytes: node.memory_bytes,
+    });
+    Pool::new(domains.iter().map(|domain| (domain.id, domain.name.clone())), nodes)
+}
+
+async fn place(
+    client: &Client,
+    cluster: &Cluster,
+    options: &Options,
+    parts: &[Part],
+) -> anyhow::Result<Vec<Seat>> {
+    let hosts =
+        options.hostfile.as_deref().map_or_else(|| Ok(options.hosts.clone()), hosts::read)?;
+    let named = options.on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
+    let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
+    let pool = pool(&client.domains(&wanted).await?);
+    let sizes: Vec<_> = parts.iter().map(|part| part.ranks).collect();
+    if hosts.is_empty() && options.ppn.is_none() {
+        return Ok(pool.first_seats(&options.on, &sizes)?);
+    }
+    hosts::deal(&pool, &hosts, options.ppn, &sizes)
+}
+
+fn default_name(program: &Program) -> String {
+    let name = Path::new(&program.path).file_name().unwrap_or_default().to_string_lossy();
+    name.chars()
+        .map(|letter| if letter.is_ascii_alphanumeric() { letter } else { '_' })
+        .take(40)
+        .collect()
+}
+
+/// A name that the user did not choose gives way to a live job that has it.
+async fn create(
+    client: &Client,
+    spec: JobSpec,
+    seats: Vec<Seat>,
+    may_rename: bool,
+) -> anyhow::Result<Arc<Job>> {
+    match client.create(spec.clone(), seats.clone()).await {
+        Err(error) if may_rename && !error.is::<causeway_control::NoLeader>() => {
+            let name = format!("{}-{:04x}", spec.name, rand::random::<u16>());
+            client.create(JobSpec { name, ..spec }, seats).await
+        }
+        created => created,
+    }
+}

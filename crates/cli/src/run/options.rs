@@ -1,0 +1,119 @@
+//! The command line of `run`.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use causeway_mover::Cpu;
+use causeway_placement::{RANKS_MAX, Share};
+use clap::Parser;
+use clap::builder::{OsStringValueParser, TypedValueParser};
+
+use super::hosts::Host;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The job's name [default: the program's]
+    #[arg(long, value_name = "JOB")]
+    pub name: Option<String>,
+    /// Give ranks to domains in rank order, as in home:8,east:8 [default: all at home]
+    #[arg(long, value_name = "DOMAIN:N", value_delimiter = ',')]
+    pub on: Vec<Share>,
+    /// Deal ranks to these nodes in turn, N at a time
+    #[arg(long, value_name = "NODE[:N]", value_delimiter = ',', conflicts_with = "on")]
+    pub hosts: Vec<Host>,
+    /// The same, from a file with one node a line
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["on", "hosts"])]
+    pub hostfile: Option<PathBuf>,
+    /// Deal this many ranks at a time to each node
+    #[arg(long, value_name = "N", conflicts_with = "on", value_parser = clap::value_parser!(u32).range(1..))]
+    pub ppn: Option<u32>,
+    /// Let ranks join and leave at barriers on MPI_COMM_WORLD
+    #[arg(long)]
+    pub elastic: bool,
+    /// Record what every rank sends and receives, for `causeway check`
+    #[arg(long, value_name = "DIR")]
+    pub history: Option<PathBuf>,
+    /// When a send to another domain completes
+    #[arg(long, value_enum, default_value_t = Sends::Confirmed)]
+    pub sends: Sends,
+    /// Fail a send to another domain that is not confirmed in this time [default: wait]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub send_timeout: Option<Duration>,
+    /// Serve this directory from home too, like the working directory
+    #[arg(long, value_name = "DIR")]
+    pub files: Vec<PathBuf>,
+    /// Hold ranks to these processor features, such as x86-64-v3, so that they can move to older processors
+    #[arg(long, value_name = "FEATURES")]
+    pub cpu_baseline: Option<Cpu>,
+    /// Set a variable for all programs
+    #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
+    pub genv: Vec<(OsString, OsString)>,
+    /// Start each line of output with its rank's member number
+    #[arg(long)]
+    pub label: bool,
+    #[command(flatten)]
+    first: Part,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Sends {
+    /// Once the message is in the receiver's memory
+    Confirmed,
+    /// A small one at once, until the link is seen to be down
+    Buffered,
+}
+
+/// One program of the job.
+#[derive(Clone, Debug, Parser)]
+#[command(name = "causeway run ... :", no_binary_name = true, about = None)]
+pub struct Part {
+    /// The number of ranks
+    #[arg(short = 'n', value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(RANKS_MAX)))]
+    pub ranks: u32,
+    /// This program's working directory [default: the current one]
+    #[arg(long, value_name = "DIR")]
+    pub wdir: Option<PathBuf>,
+    /// Set a variable for this program
+    #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
+    pub env: Vec<(OsString, OsString)>,
+    /// The program and its arguments. `: -n M PROGRAM ARGS...` adds another program
+    #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
+    pub command: Vec<OsString>,
+}
+
+impl Options {
+    /// The programs, split at each colon.
+    pub fn parts(&self) -> Result<Vec<Part>, clap::Error> {
+        let mut pieces = self.first.command.split(|word| word == ":");
+        let first =
+            Part { command: pieces.next().unwrap_or_default().to_vec(), ..self.first.clone() };
+        if first.command.is_empty() {
+            return Err(clap::Error::raw(
+                clap::error::ErrorKind::TooFewValues,
+                "name a program before the colon\n",
+            ));
+        }
+        std::iter::once(Ok(first)).chain(pieces.map(Part::try_parse_from)).collect()
+    }
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let time = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    time.filter(|time| !time.is_zero() && time.as_secs() < 1 << 32)
+        .ok_or("expected a number of seconds above zero")
+}
+
+fn variable() -> impl TypedValueParser<Value = (OsString, OsString)> {
+    OsStringValueParser::new().try_map(|text| {
+        let at = text
+            .as_bytes()
+            .iter()
+            .position(|&byte| byte == b'=')
+            .filter(|&at| at > 0)
+            .ok_or("expected NAME=VALUE")?;
+        let part = |bytes: &[u8]| OsString::from_vec(bytes.to_vec());
+        Ok::<_, &str>((part(&text.as_bytes()[..at]), part(&text.as_bytes()[at + 1..])))
+    })
+}

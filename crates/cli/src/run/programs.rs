@@ -1,0 +1,111 @@
+//! Finding a job's programs at home, with the libraries that they load.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::Context;
+use causeway_agent::console::ProgramContext;
+use causeway_files::Server;
+use causeway_wire::Program;
+use rustix::fs::Access;
+
+use super::options::Part;
+
+/// These belong to the node's own loader, which cannot use another system's.
+const C_LIBRARY: [&str; 9] = [
+    "ld-linux",
+    "libc.so",
+    "libm.so",
+    "libmvec.so",
+    "libdl.so",
+    "libpthread.so",
+    "librt.so",
+    "libutil.so",
+    "libresolv.so",
+];
+
+pub fn directory(path: &Path) -> anyhow::Result<PathBuf> {
+    let found = path.canonicalize().and_then(|found| found.read_dir().map(|_| found));
+    found.with_context(|| format!("cannot use the directory {}", path.display()))
+}
+
+pub fn find(part: &Part, number: u32) -> anyhow::Result<Program> {
+    let directory = directory(part.wdir.as_deref().unwrap_or(Path::new(".")))?;
+    let name = Path::new(&part.command[0]);
+    let search = std::env::var_os("PATH")
+        .filter(|_| !name.as_os_str().as_bytes().contains(&b'/'))
+        .unwrap_or_default();
+    let places = std::env::split_paths(&search).chain([PathBuf::new()]);
+    let is_program =
+        |path: &PathBuf| path.is_file() && rustix::fs::access(path, Access::EXEC_OK).is_ok();
+    let found = places.map(|place| directory.join(place).join(name)).find(is_program);
+    let found = found.with_context(|| {
+        format!("cannot run {}: no executable file has that name", name.display())
+    })?;
+    // Nodes know home's directories by their real paths. The name stays, since a program may act on it.
+    let path = found
+        .parent()
+        .unwrap_or(&found)
+        .canonicalize()?
+        .join(found.file_name().unwrap_or_default());
+    causeway_bundle::check(&path)?;
+    Ok(Program {
+        path: path.into(),
+        arguments: part.command[1..].to_vec(),
+        directory: directory.into(),
+        number,
+    })
+}
+
+/// Offers nodes the program and its libraries, where the job's directories do not hold them.
+pub fn offer(
+    server: &Server,
+    program: &Program,
+    environment: Vec<(OsString, OsString)>,
+) -> anyhow::Result<ProgramContext> {
+    let is_outside = |path: &PathBuf| {
+        path.canonicalize().is_ok_and(|real| !server.roots().any(|root| real.starts_with(root)))
+    };
+    // A file that this user may run but not read can still be on every node.
+    let ship = |path| server.ship(path).ok();
+    let libraries =
+        libraries(program, &environment)?.into_iter().filter(is_outside).filter_map(ship).collect();
+    Ok(ProgramContext {
+        program: Some(PathBuf::from(&program.path)).filter(is_outside).and_then(ship),
+        libraries,
+        environment,
+    })
+}
+
+/// What the loader would load for a program, with our MPI library in place of MPICH's.
+fn libraries(
+    program: &Program,
+    environment: &[(OsString, OsString)],
+) -> anyhow::Result<Vec<PathBuf>> {
+    let scratch = tempfile::tempdir_in("/tmp").context("cannot make a directory in /tmp")?;
+    let own = |name: &OsStr| {
+        environment.iter().rfind(|(known, _)| known == name).map(|(_, value)| value.clone())
+    };
+    let substitution = causeway_bundle::install(scratch.path())?
+        .environment(|name| own(name).or_else(|| std::env::var_os(name)));
+    let mut loader = Command::new("/lib64/ld-linux-x86-64.so.2");
+    loader
+        .arg("--list")
+        .arg(&program.path)
+        .envs(substitution)
+        .current_dir(&program.directory)
+        .stdin(Stdio::null());
+    let listing =
+        loader.output().context("cannot ask the loader for the program's libraries")?.stdout;
+    let paths = String::from_utf8_lossy(&listing);
+    let paths = paths
+        .lines()
+        .filter_map(|line| Some(Path::new(line.split_once(" => ")?.1.rsplit_once(" (0x")?.0)));
+    let is_wanted = |path: &&Path| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        !path.starts_with(scratch.path()) && !C_LIBRARY.iter().any(|part| name.starts_with(part))
+    };
+    Ok(paths.filter(is_wanted).map(|path| Path::new(&program.directory).join(path)).collect())
+}

@@ -1,0 +1,113 @@
+//! Watching a job to its end: passing signals on, and saying what went wrong.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use causeway_control::Client;
+use causeway_membership::Job;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use super::console::Console;
+
+/// After this long, a job that is ending is said to be held up.
+const ENDING_TIME_USUAL: Duration = Duration::from_secs(10);
+
+/// The signals that go on to every rank.
+pub struct Signals(Vec<(i32, Signal)>);
+
+impl Signals {
+    #[allow(unsafe_code)]
+    pub fn catch() -> io::Result<Self> {
+        // SAFETY: no handler is installed. Reading a terminal from the background then fails, and
+        // does not stop the console.
+        let ignored_hangup = unsafe {
+            libc::signal(libc::SIGTTIN, libc::SIG_IGN);
+            libc::signal(libc::SIGHUP, libc::SIG_IGN) == libc::SIG_IGN
+        };
+        let numbers = [libc::SIGINT, libc::SIGTERM, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2];
+        // Under `nohup` a job outlives its terminal.
+        let numbers = numbers.into_iter().chain((!ignored_hangup).then_some(libc::SIGHUP));
+        numbers
+            .map(|number| Ok((number, signal(SignalKind::from_raw(number))?)))
+            .collect::<io::Result<_>>()
+            .map(Self)
+    }
+
+    async fn next(&mut self) -> i32 {
+        let waits = self
+            .0
+            .iter_mut()
+            .map(|(number, signal)| Box::pin(async { (*number, signal.recv().await) }));
+        futures::future::select_all(waits).await.0.0
+    }
+}
+
+/// Returns the job's exit status.
+///
+/// The first interrupt goes to the ranks, which may want to save their state. The second cancels
+/// the job, and the third leaves without waiting for that.
+pub async fn until_closed(
+    client: &Client,
+    job: Arc<Job>,
+    console: &Console,
+    mut signals: Signals,
+) -> anyhow::Result<u8> {
+    let (mut versions, mut broken) = (client.watch(job), console.broken.subscribe());
+    let (mut interrupts, mut deaths_told, mut delay_told) = (0, 0, false);
+    let job = loop {
+        let job = versions.borrow_and_update().clone();
+        console.follow(&job);
+        for death in job.deaths()[deaths_told..].iter().filter(|death| death.forgiven) {
+            eprintln!("causeway: {}; the job goes on without it", job.describe(death));
+        }
+        deaths_told = job.deaths().len();
+        if job.is_closed() {
+            break job;
+        }
+        tokio::select! {
+            changed = versions.changed() => changed.context("lost track of the job")?,
+            Ok(()) = broken.changed() => order(client, &job, None),
+            number = signals.next() => {
+                let interrupted = matches!(number, libc::SIGINT | libc::SIGTERM);
+                interrupts += u32::from(interrupted);
+                match interrupts {
+                    2 if interrupted => order(client, &job, None),
+                    3 => return Ok(128 | number as u8),
+                    _ => order(client, &job, Some(number)),
+                }
+            }
+            () = tokio::time::sleep(ENDING_TIME_USUAL), if job.is_doomed() && !delay_told => {
+                delay_told = true;
+                let cause = job.failure().unwrap_or_default();
+                eprintln!("causeway: the job is ending ({cause}), but some nodes have not confirmed that; see `causeway status`");
+            }
+        }
+    };
+    match console.release_lines().err().as_ref().or(broken.borrow().as_ref()) {
+        Some(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+            return Ok(128 | libc::SIGPIPE as u8);
+        }
+        Some(error) => anyhow::bail!("cannot write the job's output: {error}"),
+        None => {}
+    }
+    if let Some(failure) = job.failure() {
+        eprintln!("causeway: job {} failed: {failure}", job.spec().name);
+    }
+    Ok(job.exit_code())
+}
+
+/// Sends the ranks a signal, or with none cancels the job, without holding up the console.
+fn order(client: &Client, job: &Job, signal: Option<i32>) {
+    let (client, job) = (client.clone(), job.id());
+    tokio::spawn(async move {
+        let sent = match signal {
+            Some(signal) => client.signal(job, signal).await,
+            None => client.cancel(job).await,
+        };
+        if let Err(error) = sent {
+            eprintln!("causeway: cannot reach the job's ranks: {error:#}");
+        }
+    });
+}
