@@ -19,7 +19,8 @@ CAUSEWAY = str(Path(os.environ.get("CAUSEWAY", ROOT / "target/release/causeway")
 REFERENCE_LINK = ["--rtt-ms", "60", "--loss-percent", "0.1"]
 PATIENCE_SECONDS = 600
 
-Words = Sequence[str | int | float | Path]
+Word = str | int | float | Path
+Words = Sequence[Word]
 
 
 def sleep_until(moment: float) -> None:
@@ -99,10 +100,10 @@ class Site:
         self.work = work
         self.prefix = list(prefix)
 
-    def run(self, *words: str | int | float | Path) -> Job:
+    def run(self, *words: Word) -> Job:
         return Job([*self.prefix, CAUSEWAY, "run", *words], self.work)
 
-    def ask(self, *words: str | int | float | Path, allowed: Sequence[int] = (0,)) -> Any:
+    def ask(self, *words: Word, allowed: Sequence[int] = (0,)) -> Any:
         """Runs a command to its end, and gives its JSON."""
         command = list(map(str, [*self.prefix, CAUSEWAY, "--json", *words]))
         done = subprocess.run(command, cwd=self.work, stdout=subprocess.PIPE, text=True, check=False)
@@ -116,13 +117,15 @@ class Lab(Site):
         self.directory = scratch / "lab"
         super().__init__(scratch / "work", [CAUSEWAY, "lab", "exec", self.directory, "home-login", "--"])
 
-    def control(self, action: str, *words: str | int | float | Path) -> None:
+    def control(self, action: str, *words: Word) -> None:
         subprocess.run(list(map(str, [CAUSEWAY, "lab", action, self.directory, *words])), check=True, stdout=sys.stderr)
 
 
 def build_examples(directory: Path) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     subprocess.run(["make", "--silent", "-j4", "-C", str(ROOT / "examples"), f"OUT={directory}"], check=True)
+    source = ROOT / "bench/programs/communicators.c"
+    subprocess.run(["mpicc", "-O2", "-Wall", str(source), "-o", str(directory / source.stem)], check=True)
 
 
 @contextmanager

@@ -1,0 +1,137 @@
+"""Measurements at scale, for a lab or for separate machines. Domains are called home, east and west."""
+
+import statistics
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from causeway_lab import Job, Site
+
+
+def describe(resize: Any) -> str:
+    stall = resize["stall_seconds"]
+    stalled = "" if stall is None else f", stall {stall:.2f} s"
+    return f"{resize['seconds']:.2f} s{stalled}, {resize['wide_area_bytes'] / 1e6:.1f} MB across"
+
+
+class Scenarios:
+    """`ranks` is the job's full size. `strike` kills a relay, and `mend` brings it back."""
+
+    def __init__(
+        self, site: Site, ranks: int, strike: Callable[[], None] | None, mend: Callable[[], None], history: bool
+    ) -> None:
+        self.site, self.ranks, self.strike, self.mend, self.history = site, ranks, strike, mend, history
+        self.jobs = 0
+        self.name = ""
+
+    def thirds(self, ranks: int) -> list[int]:
+        """A quarter at home, and the rest in the clouds."""
+        cloud = ranks * 3 // 8
+        return [ranks - 2 * cloud, cloud, cloud]
+
+    def run(self, counts: Sequence[int], *words: str | int | float) -> Job:
+        self.jobs += 1
+        self.name = f"scale-{int(time.time())}-{self.jobs}"
+        on = ",".join(f"{domain}:{count}" for domain, count in zip(["home", "east", "west"], counts) if count)
+        history = ["--history", f"{self.name}.record"] if self.history else []
+        return self.site.run("--name", self.name, "--on", on, *history, "-n", sum(counts), *words)
+
+    def run_until_stopped(self, counts: Sequence[int], *words: str | int | float) -> Job:
+        (self.site.work / "stop").unlink(missing_ok=True)
+        return self.run(counts, *words, "--stop-file", "stop")
+
+    def stop(self, job: Job) -> str:
+        (self.site.work / "stop").touch()
+        return self.finish(job)
+
+    def finish(self, job: Job) -> str:
+        ending = job.finish()
+        if self.history:
+            self.site.ask("check", f"{self.name}.record")
+            print("the history keeps every promise")
+        return ending
+
+    def resize(self, *words: str, struck_after: float | None = None) -> Any:
+        if struck_after is None or not self.strike:
+            return self.site.ask(words[0], self.name, *words[1:])
+        timer = threading.Timer(struck_after, self.strike)
+        timer.start()
+        outcome = self.site.ask(words[0], self.name, *words[1:])
+        timer.join()
+        self.mend()
+        return outcome
+
+    def start(self) -> None:
+        seconds = []
+        for _ in range(3):
+            job = self.run(self.thirds(self.ranks), "./elastic", "--steps", 1)
+            seconds.append(job.first_step() - job.began)
+            self.finish(job)
+        print(f"start {self.ranks} ranks, to the end of the first barrier: " + ", ".join(f"{s:.2f} s" for s in seconds))
+
+    def join(self) -> None:
+        each = self.ranks // 8
+        job = self.run_until_stopped(self.thirds(self.ranks - 2 * each), "--elastic", "./elastic")
+        job.first_step()
+        print(f"{self.ranks - 2 * each} elastic ranks: {job.pace(3):.1f} steps a second")
+        took: dict[str, float] = {}
+        for struck in [False, False, False] + [True] * bool(self.strike):
+            for verb, size in [("join", self.ranks), ("leave", self.ranks - 2 * each)]:
+                seen = len(job.lines)
+                after = took[verb] / 2 if struck else None
+                outcome = self.resize(verb, f"east:{each}", f"west:{each}", struck_after=after)
+                took[verb] = outcome["seconds"]
+                longest = job.next_line(f" ranks {size} ", seen)[1].split()[-1]
+                fault = ", a relay killed" if struck else ""
+                print(f"{verb} {2 * each}{fault}: {describe(outcome)}; longest step {longest} ms")
+                time.sleep(1)
+        self.stop(job)
+
+    def move(self) -> None:
+        count = self.ranks // 4
+        job = self.run_until_stopped([count], "./patterns", "--groups", count, "--memory", 20, "--work", 0.5)
+        job.first_step()
+        print(f"move {count} ranks of 20 MB out: {describe(self.resize('move', f'0-{count - 1}:east'))}")
+        print(f"and back: {describe(self.resize('shrink', 'east'))}")
+        self.stop(job)
+
+    def traffic(self, rates: Sequence[int] = (100, 300, 1000, 3000, 10000)) -> None:
+        """Raises the rate until the latency shows that it is not held."""
+        counts = self.thirds(self.ranks)
+        for rate in rates:
+            domains = ",".join(map(str, counts))
+            tick_ms = max(0.5, min(5.0, 5000 / rate))
+            options = f"--rate {rate} --domains {domains} --seconds 8 --warm-up 3 --tick-ms {tick_ms}"
+            job = self.run(counts, "./traffic", *options.split())
+            ending = self.finish(job)
+            within, across = (job.next_line(kind, seen=0)[1] for kind in ["within", "across"])
+            print(f"{rate} a second a rank: {ending.split()[-1]} a second in all; {within}; {across}")
+            if float(across.split()[4]) > 500:
+                break
+
+    def communicators(self) -> None:
+        job = self.run(self.thirds(self.ranks), "./communicators")
+        self.finish(job)
+        print(f"over {self.ranks} ranks: " + ", ".join(line for _, line in job.lines if "-ms" in line))
+
+    def burst(self, work: float = 200, seconds: float = 15) -> None:
+        """The main job, with a relay killed during the move home."""
+        model = f"./coupled --work {work} --memory 20 --iterations 10".split()
+        job = self.run_until_stopped([self.ranks], *model, "--history", "burst")
+        print(f"the model's first step ended after {job.first_step() - job.began:.1f} s")
+        print(f"at home: {job.pace(seconds):.3f} steps a second")
+        grown = self.resize("grow", "east", "west", "--watch", str(seconds / 2))
+        held = ", ".join(f"{d['rank_count']} on {d['nodes']} nodes of {d['domain']}" for d in grown["plan"]["domains"])
+        print(f"grow: {describe(grown)}; {held}; forecast gain {grown['plan']['gain']:.2f}")
+        print(f"in the burst: {statistics.median(job.pace(seconds / 3) for _ in range(3)):.3f} steps a second")
+        shrunk = self.resize("shrink", "east", "west", struck_after=grown["stall_seconds"] / 2)
+        print(f"shrink{', a relay killed' if self.strike else ''}: {describe(shrunk)}")
+        print(f"at home again: {job.pace(seconds):.3f} steps a second")
+        ending = self.stop(job)
+        half = self.ranks // 2
+        again = self.run([0, half, self.ranks - half], *model, "--history", "again", "--steps", ending.split()[3])
+        histories = self.finish(again), [(self.site.work / name).read_bytes() for name in ["burst", "again"]]
+        if histories[0] != ending or histories[1][0] != histories[1][1]:
+            raise SystemExit(f"WRONG RESULT: {ending!r} after a burst, but {histories[0]!r} undisturbed")
+        print(f"the same bits and history file as an undisturbed run: {ending}")
