@@ -56,7 +56,7 @@ impl Context {
 /// What a program attaches to a handle. The world keeps it when its members change.
 pub struct Properties {
     pub name: Mutex<Vec<u8>>,
-    pub hints: Mutex<Info>,
+    hints: Mutex<Info>,
     pub handler: handler::Slot,
     pub attributes: Attributes,
     handle: OnceLock<i32>,
@@ -144,17 +144,28 @@ impl Communicator {
     /// `purpose` get the same one. Calls that all members make in the same order use `&()`.
     pub fn derive_context(&self, purpose: &impl Serialize) -> Context {
         let stem = Context::of(&(self.context, purpose));
-        let mut derived = locked(&self.derived);
-        let count = derived.entry(stem).or_default();
-        *count += 1;
-        Context::of(&(stem, *count))
+        Context::of(&(stem, self.count(stem)))
+    }
+
+    /// How often this has been asked with `stem`.
+    pub(crate) fn count(&self, stem: Context) -> u64 {
+        *locked(&self.derived).entry(stem).and_modify(|count| *count += 1).or_insert(1)
+    }
+
+    /// A communicator that inherits nothing from this one but its error handler.
+    pub(crate) fn relative(&self, context: Context, local: Group, map: Arc<RankMap>) -> Self {
+        Self::new(
+            context,
+            local,
+            self.member(),
+            map,
+            Properties::new(self.properties.handler.clone()),
+        )
     }
 
     /// A communicator of some of this one's members, made by a call that is collective over this one.
     pub fn child(&self, context: Context, local: Group) -> Self {
-        let properties = Properties::new(self.properties.handler.clone());
-        let mut child =
-            Self::new(context, local, self.member(), self.founding_map.clone(), properties);
+        let mut child = self.relative(context, local, self.founding_map.clone());
         child.collective = collective::State::inherit(&self.collective);
         child
     }
@@ -295,6 +306,27 @@ pub(crate) fn carrier(context: Context) -> Option<Arc<Communicator>> {
 pub(crate) fn install(communicator: Arc<Communicator>) {
     let at = (communicator.handle() - WORLD) as usize;
     let _old = locked(&PREDEFINED[at]).replace(communicator);
+}
+
+/// The hints that MPI defines for a communicator. They allow optimisations and demand none.
+const HINTS: [&str; 4] = [
+    "mpi_assert_no_any_tag",
+    "mpi_assert_no_any_source",
+    "mpi_assert_exact_length",
+    "mpi_assert_allow_overtaking",
+];
+
+impl Properties {
+    pub fn hints(&self) -> Result<Info> {
+        let mut all = Info::default();
+        let given = locked(&self.hints);
+        HINTS.iter().try_for_each(|key| all.set(key, given.get(key).unwrap_or(b"false")))?;
+        Ok(all)
+    }
+
+    pub fn add_hints(&self, given: &Info) -> Result<()> {
+        given.entries().try_for_each(|(key, value)| locked(&self.hints).set(key, value))
+    }
 }
 
 pub fn register(communicator: Arc<Communicator>) -> i32 {

@@ -17,13 +17,14 @@ use causeway_wire::{AttemptId, Change, DomainId, MemberId, NodeId, RankMap, Seat
 use crate::communicator::{self, Context, Properties};
 use crate::engine::{Endpoint, Engine, RequestId};
 use crate::runtime::{self, Library};
-use crate::{Buffer, Communicator, Group, Result, collective};
+use crate::{Buffer, Communicator, Group, Result, collective, names};
 
 /// Only the world that `run` started is joined and left.
 const FIRST_WORLD: WorldId = WorldId(0);
 
 pub(crate) struct Membership {
     pub world: Arc<Communicator>,
+    pub names: names::Server,
     world_id: WorldId,
     elastic: bool,
     /// The world barriers that have returned since the last join or leave.
@@ -115,6 +116,7 @@ impl Membership {
         communicator::install(alone);
         Self {
             world,
+            names: names::Server::default(),
             world_id,
             elastic: welcome.settings.elastic && world_id == FIRST_WORLD,
             barriers: 0,

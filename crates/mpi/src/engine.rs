@@ -170,6 +170,16 @@ impl Requests {
         Some(outcome)
     }
 
+    /// Whether a send or receive on `wanted` is still in progress.
+    pub(crate) fn any_open_on(&self, wanted: &Arc<Communicator>) -> bool {
+        self.table.iter().any(|(_, request)| match &request.work {
+            Work::Send { communicator, .. } | Work::Receive { communicator, .. } => {
+                Arc::ptr_eq(communicator, wanted)
+            }
+            _ => false,
+        })
+    }
+
     /// The first few open requests, in words.
     pub(crate) fn describe(&self) -> Option<String> {
         let open = self.table.iter().filter_map(|(_, request)| match &request.work {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::engine::{Engine, Outcome, RequestId, Requests, Work};
+use crate::partitioned::Partitions;
 use crate::runtime::{self, Library};
 use crate::{Error, Result, Status};
 
@@ -17,6 +18,7 @@ pub type Starter = Box<dyn FnMut(&mut Engine) -> Result<RequestId> + Send>;
 /// While it is active, the round in progress is its request's partner.
 pub(crate) struct Persistent {
     start: Option<Starter>,
+    pub partitions: Option<Arc<Partitions>>,
 }
 
 /// The program's functions for a generalized request. Each returns an MPI error code.
@@ -192,7 +194,8 @@ pub fn post(post: impl FnOnce(&mut Engine) -> Result<RequestId>) -> Result<i32> 
 pub fn persistent(
     start: impl FnMut(&mut Engine) -> Result<RequestId> + Send + 'static,
 ) -> Result<i32> {
-    let work = Work::Persistent(Box::new(Persistent { start: Some(Box::new(start)) }));
+    let work =
+        Work::Persistent(Box::new(Persistent { start: Some(Box::new(start)), partitions: None }));
     post(|engine| Ok(engine.requests.insert(work)))
 }
 

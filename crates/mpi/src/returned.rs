@@ -12,7 +12,7 @@ use crate::communicator::{self, Context};
 use crate::engine::recorded;
 use crate::handle::locked;
 use crate::handler::Scope;
-use crate::{Class, Error, runtime};
+use crate::{Class, Error, Result, runtime};
 
 /// A returned message, for a program that collects them.
 pub struct Message {
@@ -106,10 +106,11 @@ pub fn report_unclaimed() {
 
 /// Shows the oldest returned message to `take`, and removes it if that says so. From the first call
 /// on, returned messages wait here and no longer go to error handlers.
-pub fn collect(take: impl FnOnce(Option<&Message>) -> bool) {
+pub fn collect(take: impl FnOnce(Option<&Message>) -> Result<bool>) -> Result<()> {
     let mut late = locked(&LATE);
     let messages = late.messages.get_or_insert_default();
-    if take(messages.front()) {
+    if take(messages.front())? {
         messages.pop_front();
     }
+    Ok(())
 }

@@ -26,6 +26,7 @@ impl State {
         while let Some(adopted) = engine.endpoint.next_epoch() {
             history::adopted(&adopted.map);
             self.membership.adopt(&mut engine, adopted);
+            self.membership.names.serve_if_first(&mut engine);
         }
         engine.advance();
         while let Some(message) = engine.endpoint.next_returned() {
@@ -109,6 +110,9 @@ pub fn start() -> Result<()> {
         let runtime = runtime.map_err(|cause| error!(Other, "{cause}"))?;
         let member = runtime.lock().endpoint.member();
         RUNTIME.get_or_init(|| (runtime, member));
+        let mut library = lock()?;
+        let (membership, mut engine) = library.parts();
+        membership.names.serve_if_first(&mut engine);
     }
     lock().map(drop)
 }

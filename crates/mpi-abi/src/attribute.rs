@@ -1,0 +1,211 @@
+//! Attributes and their keys, for C and for MPICH's Fortran and C++ libraries.
+
+use std::any::Any;
+use std::sync::{Arc, OnceLock};
+
+use causeway_mpi::attribute::{self, Attributes, Form, INVALID_KEY, Value};
+use causeway_mpi::handler::Kind;
+use causeway_mpi::{Result, lifecycle};
+
+use crate::argument::{Comm, Out};
+
+type CopyFunction = unsafe extern "C" fn(i32, i32, usize, isize, *mut isize, *mut i32) -> i32;
+type DeleteFunction = unsafe extern "C" fn(i32, i32, isize, usize) -> i32;
+
+/// Another language's library calls the program's functions through these.
+type CopyProxy =
+    unsafe extern "C" fn(CopyFunction, i32, i32, usize, i32, isize, *mut isize, *mut i32) -> i32;
+type DeleteProxy = unsafe extern "C" fn(DeleteFunction, i32, i32, i32, isize, usize) -> i32;
+
+/// MPICH's numbers for the forms of a value.
+const FORMS: [(i32, Form); 3] = [(0, Form::Pointer), (1, Form::Address), (3, Form::Integer)];
+
+fn form_of(number: i32) -> Form {
+    FORMS.iter().find(|form| form.0 == number).map_or(Form::Pointer, |form| form.1)
+}
+
+fn number_of(value: &Value) -> i32 {
+    FORMS.iter().find(|form| form.1 == value.form()).map_or(0, |form| form.0)
+}
+
+struct Callbacks {
+    copy: Option<CopyFunction>,
+    delete: Option<DeleteFunction>,
+    state: usize,
+    proxies: OnceLock<(CopyProxy, DeleteProxy)>,
+}
+
+impl attribute::Callbacks for Callbacks {
+    fn copy(&self, object: i32, key: i32, value: &Value) -> (i32, Option<Value>) {
+        let Some(function) = self.copy else { return (0, None) };
+        let (number, seen_by_c) = (value.read(Form::Address), value.read(Form::Pointer));
+        let (mut copy, mut flag) = (0, 0);
+        // SAFETY: the program gave these functions for this purpose.
+        let code = unsafe {
+            match self.proxies.get() {
+                Some((proxy, _)) => proxy(
+                    function,
+                    object,
+                    key,
+                    self.state,
+                    number_of(value),
+                    number,
+                    &mut copy,
+                    &mut flag,
+                ),
+                None => function(object, key, self.state, seen_by_c, &mut copy, &mut flag),
+            }
+        };
+        // A C function that passes a Fortran value on gives back the pointer that it was shown.
+        let copy = if copy == seen_by_c { number } else { copy };
+        (code, (flag != 0).then(|| Value::new(value.form(), copy)))
+    }
+
+    fn delete(&self, object: i32, key: i32, value: &Value) -> i32 {
+        let Some(function) = self.delete else { return 0 };
+        // SAFETY: as above.
+        unsafe {
+            match self.proxies.get() {
+                Some((_, proxy)) => proxy(
+                    function,
+                    object,
+                    key,
+                    number_of(value),
+                    value.read(Form::Address),
+                    self.state,
+                ),
+                None => function(object, key, value.read(Form::Pointer), self.state),
+            }
+        }
+    }
+
+    fn as_any(&self) -> &dyn Any {
+        self
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn MPII_Keyval_set_proxy(key: i32, copy: CopyProxy, delete: DeleteProxy) {
+    let callbacks = attribute::callbacks(None, key);
+    if let Some(callbacks) =
+        callbacks.iter().find_map(|found| found.as_any().downcast_ref::<Callbacks>())
+    {
+        callbacks.proxies.get_or_init(|| (copy, delete));
+    }
+}
+
+/// `MPI_COMM_DUP_FN` and its like.
+#[unsafe(no_mangle)]
+extern "C" fn MPIR_Dup_fn(
+    _: i32,
+    _: i32,
+    _: usize,
+    value: isize,
+    copy: Out<isize>,
+    flag: Out<i32>,
+) -> i32 {
+    copy.set(value).and(flag.set(1)).map_or_else(|error| error.class() as i32, |()| 0)
+}
+
+/// A handle whose object has attributes.
+pub trait Attributed: Copy {
+    const KIND: Kind;
+
+    /// Gives `visit` the attributes and the handle's number.
+    fn with<R>(self, visit: impl FnOnce(&Attributes, i32) -> Result<R>) -> Result<R>;
+
+    /// The value of a key that MPI predefines. `None` if `key` is not one.
+    fn predefined(self, _key: i32) -> Option<Result<Option<Value>>> {
+        None
+    }
+}
+
+impl Attributed for Comm {
+    const KIND: Kind = Kind::Communicator;
+
+    fn with<R>(self, visit: impl FnOnce(&Attributes, i32) -> Result<R>) -> Result<R> {
+        visit(&self.get()?.properties.attributes, self.0)
+    }
+
+    fn predefined(self, key: i32) -> Option<Result<Option<Value>>> {
+        lifecycle::environment_attribute(key)
+    }
+}
+
+fn create_key(
+    kind: Kind,
+    copy: Option<CopyFunction>,
+    delete: Option<DeleteFunction>,
+    key: Out<i32>,
+    state: usize,
+) -> Result<()> {
+    let callbacks = Arc::new(Callbacks { copy, delete, state, proxies: OnceLock::new() });
+    key.checked()?.set(attribute::create_key(kind, callbacks))
+}
+
+fn set(object: impl Attributed, key: i32, value: isize, form: Form) -> Result<()> {
+    object.with(|attributes, handle| attributes.set(handle, key, Value::new(form, value)))
+}
+
+fn get(
+    object: impl Attributed,
+    key: i32,
+    value: Out<isize>,
+    flag: Out<i32>,
+    form: Form,
+) -> Result<()> {
+    let found = object
+        .with(|attributes, _| object.predefined(key).unwrap_or_else(|| attributes.get(key)))?;
+    flag.set(found.is_some().into())?;
+    found.map_or(Ok(()), |found| value.set(found.read(form)))
+}
+
+/// The five calls that each kind of object has.
+macro_rules! attribute_calls {
+    ($($type:ty: $create:ident $free:ident $set:ident $get:ident $delete:ident;)*) => {$(calls! {
+        fn $create(copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<i32>, state: usize) {
+            create_key(<$type>::KIND, copy, delete, key, state)
+        }
+
+        fn $free(key: Out<i32>) {
+            attribute::free_key(<$type>::KIND, key.get()?)?;
+            key.set(INVALID_KEY)
+        }
+
+        fn $set(object: $type, key: i32, value: isize) on object {
+            set(object, key, value, Form::Pointer)
+        }
+
+        fn $get(object: $type, key: i32, value: Out<isize>, flag: Out<i32>) on object {
+            get(object, key, value, flag, Form::Pointer)
+        }
+
+        fn $delete(object: $type, key: i32) on object {
+            object.with(|attributes, handle| attributes.delete(handle, key))
+        }
+    })*};
+}
+
+/// The two that MPICH's Fortran library uses instead of the standard ones.
+macro_rules! fortran_calls {
+    ($($type:ty: $set:ident $get:ident;)*) => {$(calls! {
+        prefix "MPII_";
+
+        fn $set(object: $type, key: i32, value: isize, form: i32) on object {
+            set(object, key, value, form_of(form))
+        }
+
+        fn $get(object: $type, key: i32, value: Out<isize>, flag: Out<i32>, form: i32) on object {
+            get(object, key, value, flag, form_of(form))
+        }
+    })*};
+}
+
+attribute_calls! {
+    Comm: Comm_create_keyval Comm_free_keyval Comm_set_attr Comm_get_attr Comm_delete_attr;
+    Comm: Keyval_create Keyval_free Attr_put Attr_get Attr_delete;
+}
+
+fortran_calls! {
+    Comm: Comm_set_attr Comm_get_attr;
+}

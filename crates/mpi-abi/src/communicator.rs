@@ -1,0 +1,180 @@
+//! Communicators: asking about them, making them and freeing them.
+
+use std::ffi::c_char;
+
+use causeway_mpi::communicator::{self, WORLD};
+use causeway_mpi::construct::{self, Made};
+use causeway_mpi::engine::Outcome;
+use causeway_mpi::group::{self, Likeness};
+use causeway_mpi::handle::locked;
+use causeway_mpi::{Result, TAG_MAX, UNDEFINED, dynamic, elastic, handler, info, request};
+
+use crate::argument::{Comm, Out, Text};
+use crate::call_site;
+
+/// `MPI_MAX_OBJECT_NAME`.
+const NAME_BYTES: usize = 128;
+
+const TYPE_SHARED: i32 = 1;
+const TYPE_HARDWARE_GUIDED: i32 = 2;
+const TYPE_RESOURCE_GUIDED: i32 = 4;
+
+/// Stores the handle of a new communicator. It is null if there is none, also after an error.
+pub fn store(new: Out<Comm>, make: impl FnOnce() -> Made) -> Result<()> {
+    new.set(Comm(communicator::NULL))?;
+    make()?.map_or(Ok(()), |made| new.set(Comm(communicator::register(made))))
+}
+
+fn duplicate(comm: Comm, hints: i32, new: Out<Comm>) -> Result<()> {
+    store(new, || {
+        let (hints, twin) = (info::hints(hints)?, construct::duplicate(&*comm.get()?)?);
+        twin.properties.add_hints(&hints)?;
+        Ok(Some(twin))
+    })
+}
+
+/// A duplicate needs no message, so it is complete at once.
+fn start_duplicate(comm: Comm, hints: i32, new: Out<Comm>, request: Out<i32>) -> Result<()> {
+    let request = request.checked()?;
+    duplicate(comm, hints, new)?;
+    request.set(request::post(|engine| Ok(engine.requests.finished(Outcome::EMPTY)))?)
+}
+
+/// For the calls that have no parent to inherit from.
+fn furnish(made: Made, hints: i32, handler: i32) -> Made {
+    let Some(made) = made? else { return Ok(None) };
+    made.properties.add_hints(&info::hints(hints)?)?;
+    made.properties.handler.set(if handler == handler::NULL { handler::FATAL } else { handler })?;
+    Ok(Some(made))
+}
+
+calls! {
+    fn Barrier(comm: Comm) on comm {
+        elastic::barrier(&comm.get()?, call_site::current)
+    }
+
+    fn Comm_rank(comm: Comm, rank: Out<i32>) on comm {
+        rank.set(comm.get()?.rank as i32)
+    }
+
+    fn Comm_size(comm: Comm, size: Out<i32>) on comm {
+        size.set(comm.get()?.size() as i32)
+    }
+
+    fn Comm_group(comm: Comm, handle: Out<i32>) on comm {
+        let comm = comm.get()?;
+        comm.check_admitted()?;
+        handle.checked()?.set(group::register(comm.local.clone()))
+    }
+
+    fn Comm_test_inter(comm: Comm, flag: Out<i32>) on comm {
+        flag.set(comm.get()?.remote.is_some().into())
+    }
+
+    fn Comm_remote_size(comm: Comm, size: Out<i32>) on comm {
+        size.set(comm.get()?.remote()?.size() as i32)
+    }
+
+    fn Comm_remote_group(comm: Comm, handle: Out<i32>) on comm {
+        handle.checked()?.set(group::register(comm.get()?.remote()?.clone()))
+    }
+
+    fn Comm_compare(first: Comm, second: Comm, result: Out<i32>) on first {
+        let (first, second) = (first.get()?, second.get()?);
+        let groups = first.local.compare(&second.local).max(first.peers().compare(second.peers()));
+        let floor = if first.context == second.context { Likeness::Identical } else { Likeness::Congruent };
+        result.set(groups.max(floor) as i32)
+    }
+
+    fn Comm_set_name(comm: Comm, name: Text) on comm {
+        *locked(&comm.get()?.properties.name) = name.bytes()?.trim_ascii_end().to_vec();
+        Ok(())
+    }
+
+    fn Comm_get_name(comm: Comm, name: Out<c_char>, length: Out<i32>) on comm {
+        let text = match comm.0 {
+            communicator::NULL => "MPI_COMM_NULL".into(),
+            _ => locked(&comm.get()?.properties.name).clone(),
+        };
+        length.set(name.set_text(&text, NAME_BYTES)?)
+    }
+
+    fn Comm_set_info(comm: Comm, hints: i32) on comm {
+        comm.get()?.properties.add_hints(&info::hints(hints)?)
+    }
+
+    fn Comm_get_info(comm: Comm, hints: Out<i32>) on comm {
+        hints.checked()?.set(info::register(comm.get()?.properties.hints()?))
+    }
+
+    fn Comm_dup(comm: Comm, new: Out<Comm>) on comm {
+        duplicate(comm, info::NULL, new)
+    }
+
+    fn Comm_dup_with_info(comm: Comm, hints: i32, new: Out<Comm>) on comm {
+        duplicate(comm, hints, new)
+    }
+
+    fn Comm_idup(comm: Comm, new: Out<Comm>, request: Out<i32>) on comm {
+        start_duplicate(comm, info::NULL, new, request)
+    }
+
+    fn Comm_idup_with_info(comm: Comm, hints: i32, new: Out<Comm>, request: Out<i32>) on comm {
+        start_duplicate(comm, hints, new, request)
+    }
+
+    fn Comm_create(comm: Comm, members: i32, new: Out<Comm>) on comm {
+        store(new, || construct::create(&comm.get()?, group::get(members)?))
+    }
+
+    fn Comm_create_group(comm: Comm, members: i32, tag: i32, new: Out<Comm>) on comm {
+        ensure!((0..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
+        store(new, || construct::create_for_group(&*comm.get()?, group::get(members)?, &tag))
+    }
+
+    fn Comm_create_from_group(members: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>) {
+        store(new, || {
+            let made = construct::create_for_group(&*Comm(WORLD).get()?, group::get(members)?, &tag.bytes()?);
+            furnish(made, hints, handler)
+        })
+    }
+
+    fn Comm_split(comm: Comm, colour: i32, key: i32, new: Out<Comm>) on comm {
+        store(new, || construct::split(&comm.get()?, colour, key))
+    }
+
+    fn Comm_split_type(comm: Comm, kind: i32, _key: i32, hints: i32, new: Out<Comm>) on comm {
+        let hints = info::hints(hints)?;
+        let shared = match kind {
+            TYPE_SHARED => true,
+            TYPE_HARDWARE_GUIDED | TYPE_RESOURCE_GUIDED => hints.text("mpi_hw_resource_type") == Some("mpi_shared_memory"),
+            UNDEFINED | 0.. => false,
+            _ => return Err(error!(Arg, "{kind} is not a way to split")),
+        };
+        store(new, || construct::split_by_node(&comm.get()?, shared))
+    }
+
+    fn Intercomm_create(local: Comm, leader: i32, bridge: Comm, remote_leader: i32, tag: i32, new: Out<Comm>) on local {
+        ensure!((0..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
+        store(new, || construct::intercommunicator(&local.get()?, leader, bridge.0, remote_leader, tag))
+    }
+
+    fn Intercomm_create_from_groups(
+        local: i32, leader: i32, remote: i32, remote_leader: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>,
+    ) {
+        store(new, || {
+            let (local, remote) = (group::get(local)?, group::get(remote)?);
+            let made = construct::intercommunicator_of_groups(local, leader, remote, remote_leader, tag.bytes()?);
+            furnish(made, hints, handler)
+        })
+    }
+
+    fn Intercomm_merge(comm: Comm, high: i32, new: Out<Comm>) on comm {
+        store(new, || construct::merge(&comm.get()?, high != 0))
+    }
+
+    fn Comm_free(comm: Out<Comm>) on comm {
+        dynamic::free(comm.get()?.0)?;
+        comm.set(Comm(communicator::NULL))
+    }
+}

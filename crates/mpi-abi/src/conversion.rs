@@ -1,0 +1,57 @@
+//! What C and Fortran share: handle and status conversions, and the data that MPICH exports.
+//!
+//! Executables and MPICH's Fortran library define some of these symbols themselves, and theirs then
+//! win. So the data is only ever reached through its exported name, which the loader resolves.
+
+use causeway_mpi::Status;
+
+use crate::argument::{In, Out};
+
+/// Handles are the same integers in every language.
+macro_rules! conversions {
+    ($($kind:ident)*) => {$(
+        conversions!(@each $kind: c2f f2c toint fromint);
+    )*};
+    (@each $kind:ident: $($way:ident)*) => {$(
+        twins!(concat!("MPI_", stringify!($kind), "_", stringify!($way)), fn(handle: i32) -> i32 { handle });
+    )*};
+}
+
+conversions!(Comm Errhandler Group Info Message Op Request Session Type Win);
+
+/// So are statuses.
+macro_rules! status_conversions {
+    ($($name:ident)*) => {$(calls! {
+        fn $name(from: In<Status>, to: Out<Status>) {
+            ensure!(from.address() != 1 && to.address() != 1, Other, "MPI_STATUS_IGNORE cannot be converted");
+            to.set(from.get()?)
+        }
+    })*};
+}
+
+status_conversions!(Status_c2f Status_f2c Status_c2f08 Status_f082c Status_f082f Status_f2f08);
+
+macro_rules! data {
+    ($($name:ident: $type:ty = $value:expr;)*) => {$(
+        #[unsafe(no_mangle)]
+        #[allow(non_upper_case_globals)]
+        static mut $name: $type = $value;
+    )*};
+}
+
+data! {
+    MPIR_F08_MPI_STATUS_IGNORE_OBJ: Status = Status::EMPTY;
+    MPIR_F08_MPI_STATUSES_IGNORE_OBJ: Status = Status::EMPTY;
+    MPIR_F08_MPI_IN_PLACE: i32 = 0;
+    MPIR_F08_MPI_BOTTOM: i32 = 0;
+    MPI_F08_STATUS_IGNORE: *mut Status = &raw mut MPIR_F08_MPI_STATUS_IGNORE_OBJ;
+    MPI_F08_STATUSES_IGNORE: *mut Status = &raw mut MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
+    // The Fortran library fills these in.
+    MPI_F_STATUS_IGNORE: usize = 0;
+    MPI_F_STATUSES_IGNORE: usize = 0;
+    MPIR_C_MPI_UNWEIGHTED: usize = 0;
+    MPIR_C_MPI_WEIGHTS_EMPTY: usize = 0;
+    MPIR_fortran_true: i32 = 1;
+    MPIR_fortran_false: i32 = 0;
+    MPI_T_PVAR_ALL_HANDLES: isize = -1;
+}

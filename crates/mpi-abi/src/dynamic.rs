@@ -1,0 +1,101 @@
+//! Spawning, ports and published names.
+
+use std::ffi::c_char;
+
+use causeway_mpi::dynamic::{self, Command};
+use causeway_mpi::{Result, communicator, info, names};
+
+use crate::argument::{Comm, In, Out, Text, items};
+use crate::communicator::store;
+
+/// `MPI_MAX_PORT_NAME`.
+const PORT_NAME_BYTES: usize = 256;
+
+fn command(path: Text, arguments: Vec<Vec<u8>>, count: i32, hints: i32) -> Result<Command> {
+    Ok(Command { path: path.bytes()?.to_vec(), arguments, count, hints: info::hints(hints)? })
+}
+
+/// A spawn starts all its processes or none, so each has the call's own outcome.
+fn spawn(
+    comm: Comm,
+    root: i32,
+    new: Out<Comm>,
+    codes: Out<i32>,
+    commands: impl FnOnce() -> Result<Vec<Command>>,
+) -> Result<()> {
+    let mut asked = 0;
+    let result = store(new, || {
+        let counted = || {
+            commands().inspect(|all| asked = all.iter().map(|one| one.count.max(0) as usize).sum())
+        };
+        dynamic::spawn(&comm.get()?, root, counted).map(Some)
+    });
+    let (code, count) = match &result {
+        Ok(()) => (0, new.get()?.get()?.peers().size()),
+        Err(error) => (error.class() as i32, asked),
+    };
+    codes.checked().map_or(Ok(()), |codes| codes.fill(std::iter::repeat_n(code, count)))?;
+    result
+}
+
+calls! {
+    fn Comm_spawn(
+        path: Text, arguments: In<Text>, count: i32, hints: i32, root: i32, comm: Comm, new: Out<Comm>, codes: Out<i32>,
+    ) on comm {
+        spawn(comm, root, new, codes, || Ok(vec![command(path, arguments.until_null()?, count, hints)?]))
+    }
+
+    fn Comm_spawn_multiple(
+        programs: i32, paths: In<Text>, arguments: In<In<Text>>, counts: In<i32>, hints: In<i32>,
+        root: i32, comm: Comm, new: Out<Comm>, codes: Out<i32>,
+    ) on comm {
+        spawn(comm, root, new, codes, || {
+            let programs = items(programs)?;
+            let one = |at: usize| {
+                let words = match arguments.address() {
+                    0 => Vec::new(),
+                    _ => arguments.slice(programs)?[at].until_null()?,
+                };
+                command(paths.slice(programs)?[at], words, counts.slice(programs)?[at], hints.slice(programs)?[at])
+            };
+            (0..programs).map(one).collect()
+        })
+    }
+
+    fn Comm_get_parent(parent: Out<Comm>) {
+        parent.set(Comm(dynamic::parent()))
+    }
+
+    fn Comm_disconnect(comm: Out<Comm>) on comm {
+        dynamic::disconnect(comm.get()?.0)?;
+        comm.set(Comm(communicator::NULL))
+    }
+
+    fn Open_port(_hints: i32, name: Out<c_char>) {
+        name.checked()?.set_text(dynamic::open_port()?.as_bytes(), PORT_NAME_BYTES).map(drop)
+    }
+
+    fn Close_port(name: Text) {
+        dynamic::close_port(name.bytes()?)
+    }
+
+    fn Comm_accept(name: Text, _hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
+        store(new, || dynamic::accept(&comm.get()?, root, || Ok(name.bytes()?.to_vec())).map(Some))
+    }
+
+    fn Comm_connect(name: Text, _hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
+        store(new, || dynamic::connect(&comm.get()?, root, || Ok(name.bytes()?.to_vec())).map(Some))
+    }
+
+    fn Publish_name(service: Text, _hints: i32, port: Text) {
+        names::publish(service.bytes()?, port.bytes()?)
+    }
+
+    fn Unpublish_name(service: Text, _hints: i32, _port: Text) {
+        names::withdraw(service.bytes()?)
+    }
+
+    fn Lookup_name(service: Text, _hints: i32, port: Out<c_char>) {
+        port.set_text(&names::find(service.bytes()?)?, PORT_NAME_BYTES).map(drop)
+    }
+}

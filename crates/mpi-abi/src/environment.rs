@@ -1,0 +1,128 @@
+//! Starting and ending, versions, time and memory.
+
+use std::ffi::c_char;
+
+use causeway_mpi::handler::Scope;
+use causeway_mpi::{Error, Result, info, lifecycle, returned, runtime};
+
+use crate::argument::{Out, items};
+
+/// `MPI_MAX_PROCESSOR_NAME` and `MPI_MAX_LIBRARY_VERSION_STRING`.
+const NODE_NAME_BYTES: usize = 128;
+const VERSION_BYTES: usize = 8192;
+
+/// Enough for any vector instruction.
+const ALIGNMENT_BYTES: usize = 64;
+
+/// The two numbers of a version.
+fn set_version([major, minor]: [i32; 2], version: Out<i32>, subversion: Out<i32>) -> Result<()> {
+    version.set(major)?;
+    subversion.set(minor)
+}
+
+calls! {
+    fn Init(_count: usize, _arguments: usize) {
+        lifecycle::initialise(lifecycle::THREAD_SINGLE).map(drop)
+    }
+
+    fn Init_thread(_count: usize, _arguments: usize, required: i32, provided: Out<i32>) {
+        let level = lifecycle::initialise(required)?;
+        provided.checked().map_or(Ok(()), |provided| provided.set(level))
+    }
+
+    fn Finalize() {
+        lifecycle::finalise()?;
+        let code = returned::report_at("MPI_Finalize");
+        returned::report_unclaimed();
+        // The handler has seen this code already.
+        Error::check_callback(code, "error handler").map_err(|error| error.on(Scope::Return))
+    }
+
+    fn Abort(_comm: i32, status: i32) {
+        // The job may be killed before this process reaches its exit.
+        // SAFETY: a null stream means all of them.
+        unsafe { libc::fflush(std::ptr::null_mut()) };
+        runtime::abort(status, &format!("the program called MPI_Abort with code {status}"))
+    }
+
+    fn Initialized(flag: Out<i32>) {
+        flag.set(lifecycle::is_initialised().into())
+    }
+
+    fn Finalized(flag: Out<i32>) {
+        flag.set(lifecycle::is_finalised().into())
+    }
+
+    fn Query_thread(level: Out<i32>) {
+        level.set(lifecycle::thread_level())
+    }
+
+    fn Is_thread_main(flag: Out<i32>) {
+        flag.set(lifecycle::is_main_thread().into())
+    }
+
+    fn Get_version(version: Out<i32>, subversion: Out<i32>) {
+        set_version([4, 0], version, subversion)
+    }
+
+    // This is MPICH's ABI, and not the standard one of MPI 5.
+    fn Abi_get_version(version: Out<i32>, subversion: Out<i32>) {
+        set_version([-1, -1], version, subversion)
+    }
+
+    fn Abi_get_info(hints: Out<i32>) {
+        hints.set(info::NULL)
+    }
+
+    fn Abi_get_fortran_info(hints: Out<i32>) {
+        hints.set(info::NULL)
+    }
+
+    fn Get_library_version(text: Out<c_char>, length: Out<i32>) {
+        let version = concat!("Causeway ", env!("CARGO_PKG_VERSION"), ", with the ABI of MPICH");
+        length.set(text.set_text(version.as_bytes(), VERSION_BYTES)?)
+    }
+
+    fn Get_processor_name(name: Out<c_char>, length: Out<i32>) {
+        let node = runtime::lock()?.endpoint().welcome().node_name.clone();
+        length.set(name.set_text(node.as_bytes(), NODE_NAME_BYTES)?)
+    }
+
+    fn Alloc_mem(size: isize, hints: i32, address: Out<usize>) {
+        let wanted = info::hints(hints)?.text("mpi_minimum_memory_alignment").and_then(|text| text.parse().ok());
+        let alignment = wanted.filter(|bytes: &usize| bytes.is_power_of_two()).unwrap_or(0).max(ALIGNMENT_BYTES);
+        let (size, address) = (items(size)?, address.checked()?);
+        let mut memory = std::ptr::null_mut();
+        // SAFETY: the alignment is a power of two, and at least a pointer's.
+        let failed = unsafe { libc::posix_memalign(&mut memory, alignment, size.max(1)) } != 0;
+        ensure!(!failed, NoMem, "cannot allocate {size} bytes");
+        address.set(memory as usize)
+    }
+
+    fn Free_mem(address: *mut libc::c_void) {
+        // SAFETY: MPI requires the address to have come from `MPI_Alloc_mem`.
+        unsafe { libc::free(address) };
+        Ok(())
+    }
+
+    // Only a profiler acts on this.
+    fn Pcontrol(_level: i32) {
+        Ok(())
+    }
+}
+
+twins!("MPI_Wtime", fn() -> f64 { causeway_endpoint::now().as_secs_f64() });
+twins!("MPI_Wtick", fn() -> f64 { 1e-9 });
+
+// Buffers must be in the host's memory.
+twins!("MPIX_Query_cuda_support", fn() -> i32 { 0 });
+twins!("MPIX_Query_hip_support", fn() -> i32 { 0 });
+twins!("MPIX_Query_ze_support", fn() -> i32 { 0 });
+
+calls! {
+    prefix "MPIX_";
+
+    fn GPU_query_support(_kind: i32, supported: Out<i32>) {
+        supported.set(0)
+    }
+}

@@ -1,0 +1,44 @@
+//! The calls behind `include/causeway.h`, for programs that hand their state over at a join or leave.
+
+use causeway_mpi::{UNDEFINED, communicator, elastic, returned};
+
+use crate::argument::{Comm, Out, items};
+
+calls! {
+    prefix "MPIX_Causeway_";
+
+    fn pending(flag: Out<i32>, new_size: Out<i32>, new_ranks: Out<i32>) {
+        let (flag, new_size) = (flag.checked()?, new_size.checked()?);
+        let pending = elastic::pending()?;
+        flag.set(pending.is_some().into())?;
+        let Some(pending) = pending else { return Ok(()) };
+        new_size.set(pending.new_size as i32)?;
+        let ranks = pending.new_ranks.iter().map(|rank| rank.map_or(UNDEFINED, |rank| rank as i32));
+        new_ranks.checked().map_or(Ok(()), |array| array.fill(ranks))
+    }
+
+    fn adopt(adopted: Out<i32>) {
+        adopted.checked()?.set(elastic::adopt_pending()?.into())
+    }
+
+    fn is_joiner(flag: Out<i32>) {
+        flag.set(communicator::get(communicator::WORLD)?.check_admitted().is_err().into())
+    }
+
+    fn epoch(comm: Comm, epoch: Out<i32>) on comm {
+        epoch.set(comm.get()?.collective.epoch().0 as i32)
+    }
+
+    fn returned(flag: Out<i32>, comm: Out<Comm>, tag: Out<i32>, bytes: Out<i32>, payload: Out<u8>, room: i32) {
+        let room = items(room)?;
+        returned::collect(|message| {
+            flag.set(message.is_some().into())?;
+            let Some(message) = message else { return Ok(false) };
+            comm.set(Comm(message.communicator))?;
+            tag.set(message.tag)?;
+            bytes.set_number(message.payload.len())?;
+            let fits = message.payload.len() <= room;
+            payload.fill(message.payload.iter().copied().take(room)).map(|()| fits)
+        })
+    }
+}

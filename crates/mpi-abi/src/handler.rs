@@ -1,0 +1,137 @@
+//! Error handlers, classes and codes.
+
+use std::collections::BTreeMap;
+use std::ffi::c_char;
+use std::sync::{Arc, Mutex};
+
+use causeway_mpi::Result;
+use causeway_mpi::error::{self as codes};
+use causeway_mpi::handle::locked;
+use causeway_mpi::handler::{self, Kind, Slot};
+
+use crate::argument::{Comm, Out, Text};
+use crate::session::Session;
+
+/// `MPI_MAX_ERROR_STRING`.
+const TEXT_BYTES: usize = 512;
+
+/// The first argument points to the object's handle. A handle narrower than `isize` is its low bytes.
+type Function = unsafe extern "C" fn(*mut isize, *mut i32, usize);
+
+/// The function behind each handle, which the C++ library needs back.
+static FUNCTIONS: Mutex<BTreeMap<i32, (Kind, Function)>> = Mutex::new(BTreeMap::new());
+
+#[unsafe(no_mangle)]
+extern "C" fn MPII_Errhandler_set_cxx(
+    handle: i32,
+    proxy: unsafe extern "C" fn(i32, *mut isize, *mut i32, Function),
+) {
+    let Some((kind, function)) = locked(&FUNCTIONS).get(&handle).copied() else { return };
+    let kind =
+        [Kind::Communicator, Kind::File].iter().take_while(|&&other| other != kind).count() as i32;
+    // SAFETY: the proxy takes a function that was made for this kind of object.
+    let call = move |mut object, mut code| unsafe { proxy(kind, &mut object, &mut code, function) };
+    let _ = handler::replace(handle, Arc::new(call));
+}
+
+fn create(kind: Kind, function: Option<Function>, handle: Out<i32>) -> Result<()> {
+    let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
+    // SAFETY: the program gave this function for this purpose.
+    let call = move |mut object, mut code| unsafe { function(&mut object, &mut code, 0) };
+    handle.checked()?.set(handler::create(kind, Arc::new(call)))?;
+    locked(&FUNCTIONS).insert(handle.get()?, (kind, function));
+    Ok(())
+}
+
+/// A handle whose object has a place for an error handler.
+pub trait HasHandler: Copy {
+    const KIND: Kind;
+
+    /// Gives `visit` the place, and the handle as C sees it.
+    fn with_handler<R>(self, visit: impl FnOnce(&Slot, isize) -> R) -> Result<R>;
+}
+
+impl HasHandler for Comm {
+    const KIND: Kind = Kind::Communicator;
+
+    fn with_handler<R>(self, visit: impl FnOnce(&Slot, isize) -> R) -> Result<R> {
+        Ok(visit(&self.get()?.properties.handler, self.0 as isize))
+    }
+}
+
+/// The calls that each kind of object has.
+macro_rules! handler_calls {
+    ($($type:ty: $create:ident $set:ident $get:ident $($call:ident)?;)*) => {$(calls! {
+        fn $create(function: Option<Function>, handle: Out<i32>) {
+            create(<$type>::KIND, function, handle)
+        }
+
+        fn $set(object: $type, handle: i32) on object {
+            object.with_handler(|slot, _| slot.set(handle))?
+        }
+
+        fn $get(object: $type, handle: Out<i32>) on object {
+            handle.checked()?.set(object.with_handler(|slot, _| slot.get())?)
+        }
+
+        $(fn $call(object: $type, code: i32) {
+            object.with_handler(Slot::scope).map(|scope| scope.invoke(code))
+        })?
+    })*};
+}
+
+handler_calls! {
+    Comm: Comm_create_errhandler Comm_set_errhandler Comm_get_errhandler Comm_call_errhandler;
+    Comm: Errhandler_create Errhandler_set Errhandler_get;
+    Session: Session_create_errhandler Session_set_errhandler Session_get_errhandler Session_call_errhandler;
+}
+
+calls! {
+    fn Errhandler_free(handle: Out<i32>) {
+        handler::free(handle.get()?)?;
+        handle.set(handler::NULL)
+    }
+
+    fn Error_class(code: i32, class: Out<i32>) {
+        class.set(codes::class_of(code)?)
+    }
+
+    fn Error_string(code: i32, text: Out<c_char>, length: Out<i32>) {
+        length.set(text.set_text(codes::text_of(code)?.as_bytes(), TEXT_BYTES)?)
+    }
+
+    fn Add_error_class(class: Out<i32>) {
+        class.checked()?.set(codes::add_code(None)?)
+    }
+
+    fn Add_error_code(class: i32, code: Out<i32>) {
+        code.checked()?.set(codes::add_code(Some(class))?)
+    }
+
+    fn Add_error_string(code: i32, text: Text) {
+        codes::set_text(code, String::from_utf8_lossy(text.bytes()?).into())
+    }
+}
+
+macro_rules! removal_calls {
+    ($($prefix:literal $class:ident $code:ident $text:ident;)*) => {$(calls! {
+        prefix $prefix;
+
+        fn $class(class: i32) {
+            codes::remove_code(class)
+        }
+
+        fn $code(code: i32) {
+            codes::remove_code(code)
+        }
+
+        fn $text(code: i32) {
+            codes::set_text(code, String::new())
+        }
+    })*};
+}
+
+removal_calls! {
+    "MPI_" Remove_error_class Remove_error_code Remove_error_string;
+    "MPIX_" Delete_error_class Delete_error_code Delete_error_string;
+}

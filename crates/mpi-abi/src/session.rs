@@ -1,0 +1,97 @@
+//! Sessions and their process sets.
+
+use std::ffi::c_char;
+use std::sync::Once;
+
+use causeway_mpi::handler::{Kind, Scope, Slot};
+use causeway_mpi::info::Info;
+use causeway_mpi::lifecycle::{self, PROCESS_SETS};
+use causeway_mpi::{Result, group, point};
+
+use crate::argument::{Out, Text, items};
+use crate::handler::HasHandler;
+use crate::info::store;
+use crate::table::Handled;
+
+/// `MPI_Session`.
+#[repr(transparent)]
+#[derive(Clone, Copy)]
+pub struct Session(i32);
+
+impl Session {
+    fn checked(self) -> Result<i32> {
+        lifecycle::session(self.0).map(|_| self.0)
+    }
+}
+
+impl HasHandler for Session {
+    const KIND: Kind = Kind::Session;
+
+    fn with_handler<R>(self, visit: impl FnOnce(&Slot, isize) -> R) -> Result<R> {
+        Ok(visit(&lifecycle::session(self.0)?.handler, self.0 as isize))
+    }
+}
+
+impl Handled for Session {
+    fn scope(&self) -> Option<Scope> {
+        self.with_handler(Slot::scope).ok()
+    }
+}
+
+extern "C" fn at_exit() {
+    let _ = std::panic::catch_unwind(lifecycle::at_exit);
+}
+
+calls! {
+    fn Session_init(_hints: i32, handler: i32, session: Out<Session>) {
+        static REGISTERED: Once = Once::new();
+        session.checked()?.set(Session(lifecycle::open_session(handler)?))?;
+        // SAFETY: the library is never unloaded, so the function outlives the process's exit.
+        REGISTERED.call_once(|| unsafe { libc::atexit(at_exit); });
+        Ok(())
+    }
+
+    fn Session_finalize(session: Out<Session>) on session {
+        lifecycle::close_session(session.get()?.0)?;
+        session.set(Session(lifecycle::SESSION_NULL))
+    }
+
+    fn Session_get_info(session: Session, hints: Out<i32>) on session {
+        store(hints, lifecycle::session(session.0)?.hints.clone())
+    }
+
+    fn Session_get_num_psets(session: Session, _hints: i32, count: Out<i32>) on session {
+        session.checked()?;
+        count.set(PROCESS_SETS.len() as i32)
+    }
+
+    fn Session_get_nth_pset(session: Session, _hints: i32, position: i32, length: Out<i32>, name: Out<c_char>) on session {
+        session.checked()?;
+        let set = PROCESS_SETS.get(position as usize).ok_or_else(|| error!(Arg, "there is no process set {position}"))?;
+        name.set_sized_text(set.0.as_bytes(), length)
+    }
+
+    fn Session_get_pset_info(session: Session, name: Text, hints: Out<i32>) on session {
+        session.checked()?;
+        let mut facts = Info::default();
+        facts.set("mpi_size", lifecycle::process_set(name.bytes()?)?.size().to_string())?;
+        store(hints, facts)
+    }
+
+    fn Group_from_session_pset(session: Session, name: Text, new: Out<i32>) on session {
+        session.checked()?;
+        new.checked()?.set(group::register(lifecycle::process_set(name.bytes()?)?))
+    }
+
+    fn Session_attach_buffer[c](session: Session, address: isize, size: Count) on session {
+        point::attach_buffer(session.checked()?, address, items(size)?)
+    }
+
+    fn Session_detach_buffer[c](session: Session, address: Out<isize>, size: Out<Count>) on session {
+        crate::point::detach(session.checked()?, address, size)
+    }
+
+    fn Session_flush_buffer(session: Session) on session {
+        session.checked().and_then(|_| point::flush_buffers())
+    }
+}

@@ -1,0 +1,276 @@
+//! The making of communicators. Contexts need no agreement, so a call sends messages only to learn
+//! who its members are, and that takes one wide-area crossing.
+
+use std::sync::Arc;
+
+use causeway_endpoint::Label;
+use causeway_wire::{MemberId, RankMap, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::communicator::{self, Context};
+use crate::topology::{Edges, Graph, Grid, Topology};
+use crate::{Class, Communicator, Error, Group, Result, UNDEFINED, collective, letter, runtime};
+
+/// `None` for a process that is not in the new communicator.
+pub type Made = Result<Option<Arc<Communicator>>>;
+
+/// `MPI_Comm_dup`: a duplicate with the attributes that their keys copy.
+pub fn duplicate(parent: &Communicator) -> Result<Arc<Communicator>> {
+    let twin = parent.duplicate()?;
+    parent.properties.attributes.copy_to(parent.handle(), &twin.properties.attributes)?;
+    Ok(twin)
+}
+
+/// Every member's `value`, looked up by member. An intercommunicator's two groups both take part.
+fn gather_all<const N: usize>(
+    communicator: &Arc<Communicator>,
+    value: [i32; N],
+) -> Result<impl Fn(MemberId) -> [i32; N] + use<N>> {
+    let bytes = collective::allgather(communicator, &value.map(i32::to_le_bytes).concat())?;
+    let values: Vec<_> = bytes.as_chunks().0.iter().map(|&word| i32::from_le_bytes(word)).collect();
+    let everyone = collective::members(communicator);
+    Ok(move |member| {
+        let start = N * everyone.position(member).expect("the groups make up the whole");
+        std::array::from_fn(|at| values[start + at])
+    })
+}
+
+pub fn split(parent: &Arc<Communicator>, colour: i32, key: i32) -> Made {
+    ensure!(colour >= 0 || colour == UNDEFINED, Arg, "colour {colour} is negative");
+    let context = Context::of(&(parent.derive_context(&()), colour));
+    let choice = gather_all(parent, [colour, key])?;
+    let select = |group: &Group| {
+        let mut members: Vec<_> =
+            group.iter().filter(|&member| choice(member)[0] == colour).collect();
+        members.sort_by_cached_key(|&member| choice(member)[1]);
+        Group::from_iter(members)
+    };
+    let remote = parent.remote.as_ref().map(select);
+    if colour == UNDEFINED || remote.as_ref().is_some_and(|remote| remote.size() == 0) {
+        return Ok(None);
+    }
+    let mut child = parent.child(context, select(&parent.local));
+    child.remote = remote;
+    child.open().map(Some)
+}
+
+/// `MPI_Comm_split_type`. Programs ask once who shares their node and keep the answer, so a rank
+/// that is to stay movable must be told that it is alone.
+pub fn split_by_node(parent: &Arc<Communicator>, takes_part: bool) -> Made {
+    if parent.remote.is_some() {
+        return split(parent, UNDEFINED, 0);
+    }
+    subset(parent, takes_part.then(|| parent.member()).into_iter().collect(), None)
+}
+
+fn check_subset(parent: &Communicator, group: &Group) -> Result<()> {
+    let inside = group.iter().all(|member| parent.local.contains(member));
+    ensure!(inside, Group, "the group has members that the communicator lacks");
+    Ok(())
+}
+
+/// For a call of all the parent's members, in which each knows its own group.
+fn subset(parent: &Communicator, group: Group, topology: Option<Topology>) -> Made {
+    parent.check_intra()?;
+    parent.check_whole()?;
+    let context = parent.derive_context(&());
+    if !group.contains(parent.member()) {
+        return Ok(None);
+    }
+    let mut child = parent.child(Context::of(&(context, group.members()[0])), group);
+    child.topology = topology.map(Arc::new);
+    child.open().map(Some)
+}
+
+pub fn create(parent: &Arc<Communicator>, group: Group) -> Made {
+    check_subset(parent, &group)?;
+    match (&parent.remote, group.rank(parent.member())) {
+        (None, _) => subset(parent, group, None),
+        (Some(_), UNDEFINED) => split(parent, UNDEFINED, 0),
+        (Some(_), rank) => split(parent, 0, rank),
+    }
+}
+
+/// For a call of the group's members alone. `tag` tells concurrent calls apart.
+pub fn create_for_group(parent: &Communicator, group: Group, tag: &impl Serialize) -> Made {
+    parent.check_intra()?;
+    parent.check_admitted()?;
+    check_subset(parent, &group)?;
+    if !group.contains(parent.member()) {
+        return Ok(None);
+    }
+    let context = parent.derive_context(&(tag, group.members()));
+    if parent.has_lost_a_member()
+        && let Some(map) = runtime::lock()?.endpoint().map()
+        && let Some(gone) = group.iter().find(|&member| map.seat(member).is_none())
+    {
+        return Err(error!(ProcAborted, "member {gone} is no longer in the job"));
+    }
+    // The parent's collectives may be changing epoch on another thread, so start from its first.
+    parent.relative(context, group, parent.founding_map.clone()).open().map(Some)
+}
+
+fn first_ranks(parent: &Communicator, count: usize) -> Group {
+    parent.local.iter().take(count).collect()
+}
+
+pub fn cartesian(parent: &Communicator, grid: Grid) -> Made {
+    subset(parent, first_ranks(parent, grid.size()), Some(Topology::Cartesian(grid)))
+}
+
+pub fn cartesian_slice(parent: &Communicator, grid: &Grid, kept: &[bool]) -> Made {
+    let (slice, ranks) = grid.slice(parent.rank, kept)?;
+    subset(parent, parent.local.include(&ranks)?, Some(Topology::Cartesian(slice)))
+}
+
+pub fn graph(parent: &Communicator, graph: Graph) -> Made {
+    subset(parent, first_ranks(parent, graph.index.len()), Some(Topology::Graph(graph)))
+}
+
+pub fn adjacent_graph(
+    parent: &Communicator,
+    sources: Edges,
+    destinations: Edges,
+    weighted: bool,
+) -> Made {
+    for &rank in sources.ranks.iter().chain(&destinations.ranks) {
+        parent.local.member(rank)?;
+    }
+    subset(
+        parent,
+        parent.local.clone(),
+        Some(Topology::Distributed { sources, destinations, weighted }),
+    )
+}
+
+/// A graph whose edges, each a source, a destination and a weight, may be given by any rank.
+pub fn scattered_graph(parent: &Arc<Communicator>, edges: &[[i32; 3]], weighted: bool) -> Made {
+    parent.check_intra()?;
+    let mut lists = vec![Vec::new(); parent.size()];
+    for &[source, destination, weight] in edges {
+        parent.local.member(source).and(parent.local.member(destination))?;
+        lists[source as usize].push((true, destination, weight));
+        lists[destination as usize].push((false, source, weight));
+    }
+    let encode = |list: &Vec<_>| if list.is_empty() { Vec::new() } else { codec::encode(list) };
+    let (mut sources, mut destinations) = (Edges::default(), Edges::default());
+    for list in collective::alltoall(parent, lists.iter().map(encode).collect())? {
+        let list: Vec<(bool, i32, i32)> =
+            if list.is_empty() { Vec::new() } else { letter::decode(&list)? };
+        for (outgoing, rank, weight) in list {
+            let side = if outgoing { &mut destinations } else { &mut sources };
+            side.ranks.push(rank);
+            side.weights.push(weight);
+        }
+    }
+    adjacent_graph(parent, sources, destinations, weighted)
+}
+
+pub fn merge(parent: &Arc<Communicator>, high: bool) -> Made {
+    let remote = parent.remote()?;
+    let context = parent.derive_context(&());
+    let choice = gather_all(parent, [high.into()])?;
+    let mut groups = [&parent.local, remote];
+    groups.sort_by_key(|group| (choice(group.members()[0]), group.members()[0]));
+    parent.child(context, groups[0].iter().chain(groups[1].iter()).collect()).open().map(Some)
+}
+
+/// What the leader of one group tells the leader of another.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    members: Vec<MemberId>,
+    proposal: Context,
+    /// The sender's newest epoch. The newer of the two holds both groups.
+    map: RankMap,
+}
+
+impl Introduction {
+    /// Swaps introductions with a leader that does the same.
+    pub fn swap(&self, leader: MemberId, label: Label) -> Result<Introduction> {
+        letter::send(leader, label, self)?;
+        Ok(letter::receive(Some(leader), label)?.1)
+    }
+}
+
+/// Joins `local` to another group in an intercommunicator. Its `leader` alone runs `meet`, which
+/// takes a way to make this side's introduction and gives the other side's. If that fails, all fail.
+pub(crate) fn link(
+    local: &Arc<Communicator>,
+    leader: i32,
+    meet: impl FnOnce(&dyn Fn() -> Result<Introduction>) -> Result<Introduction>,
+) -> Result<Arc<Communicator>> {
+    local.check_intra()?;
+    local.check_whole()?;
+    ensure!(local.local.member(leader).is_ok(), Root, "there is no rank {leader} to lead");
+    let proposal = local.derive_context(&());
+    let mut news = Vec::new();
+    if local.rank == leader as usize {
+        let sent_map = std::cell::OnceCell::new();
+        let introduce = || {
+            let map = runtime::lock()?.endpoint().map().cloned();
+            let map = sent_map.get_or_init(|| map.unwrap_or_else(|| local.founding_map.clone()));
+            Ok(Introduction {
+                members: local.local.members().to_vec(),
+                proposal,
+                map: RankMap::clone(map),
+            })
+        };
+        let outcome = meet(&introduce).map(|mut theirs| {
+            if let Some(ours) = sent_map.get().filter(|ours| ours.epoch() > theirs.map.epoch()) {
+                theirs.map = RankMap::clone(ours);
+            }
+            theirs
+        });
+        news = codec::encode(
+            &outcome.map_err(|error| (error.class() as i32, error.message().to_owned())),
+        );
+    }
+    collective::broadcast(local, leader as usize, &mut news)?;
+    let theirs = letter::decode::<Result<Introduction, (i32, String)>>(&news)?.map_err(
+        |(class, text)| Error::new(Class::from_number(class).unwrap_or(Class::Other), text),
+    )?;
+
+    let remote = Group::from_iter(theirs.members);
+    ensure!(local.local.intersection(&remote).size() == 0, Comm, "the two groups overlap");
+    // A message can go only to a member of an epoch that this process has seen.
+    let epoch = theirs.map.epoch();
+    runtime::lock()?.wait_until(|engine| (engine.endpoint.map()?.epoch() >= epoch).then_some(()));
+    let context = Context::of(&(proposal.min(theirs.proposal), proposal.max(theirs.proposal)));
+    let mut both = local.relative(context, local.local.clone(), Arc::new(theirs.map));
+    both.remote = Some(remote);
+    both.open()
+}
+
+/// `MPI_Intercomm_create`. Only the leader looks at `bridge`.
+pub fn intercommunicator(
+    local: &Arc<Communicator>,
+    leader: i32,
+    bridge: i32,
+    remote_leader: i32,
+    tag: i32,
+) -> Made {
+    link(local, leader, |introduce| {
+        let bridge = communicator::get(bridge)?;
+        let other = bridge.peers().member(remote_leader)?;
+        ensure!(!local.local.contains(other), Rank, "the remote leader is in the local group");
+        introduce()?.swap(other, letter::label(bridge.context, tag))
+    })
+    .map(Some)
+}
+
+/// `MPI_Intercomm_create_from_groups`.
+pub fn intercommunicator_of_groups(
+    local: Group,
+    leader: i32,
+    remote: Group,
+    remote_leader: i32,
+    tag: &[u8],
+) -> Made {
+    let world = communicator::get(communicator::WORLD)?;
+    let Some(local) = create_for_group(&world, local, &tag)? else { return Ok(None) };
+    link(&local, leader, |introduce| {
+        introduce()?
+            .swap(remote.member(remote_leader)?, letter::label(Context::of(&("groups", tag)), 0))
+    })
+    .map(Some)
+}

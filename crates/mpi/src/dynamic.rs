@@ -1,0 +1,209 @@
+//! Standard dynamic MPI: spawn, connect, accept and disconnect, inside one job.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
+
+use causeway_endpoint::Label;
+use causeway_wire::local::{Origin, SpawnPart, TICKET_VARIABLE, Ticket};
+use causeway_wire::{MemberId, Program, codec};
+
+use crate::communicator::{self, Context};
+use crate::construct::{Introduction, link};
+use crate::handle::locked;
+use crate::info::Info;
+use crate::{Communicator, Result, collective, letter, runtime};
+
+static SERIAL: AtomicU32 = AtomicU32::new(0);
+static PARENT: AtomicI32 = AtomicI32::new(communicator::NULL);
+static OPEN_PORTS: Mutex<BTreeSet<u32>> = Mutex::new(BTreeSet::new());
+
+/// A place where a member waits for other groups.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+struct Port {
+    job: u32,
+    owner: MemberId,
+    serial: u32,
+}
+
+impl Port {
+    const CALLS: i32 = 0;
+    const ANSWERS: i32 = 1;
+
+    fn new() -> Result<Self> {
+        let serial = SERIAL.fetch_add(1, Ordering::Relaxed);
+        Ok(Self { job: job(), owner: runtime::member()?, serial })
+    }
+
+    fn label(self, tag: i32) -> Label {
+        letter::label(Context::of(&("port", self)), tag)
+    }
+
+    fn parse(name: &[u8]) -> Result<Self> {
+        let numbers = str::from_utf8(name).ok().and_then(|name| name.strip_prefix("causeway:"));
+        let numbers = numbers.and_then(|text| text.split(':').map(|n| n.parse().ok()).collect());
+        let Some::<Vec<u32>>(numbers) = numbers.filter(|numbers: &Vec<u32>| numbers.len() == 3)
+        else {
+            return Err(error!(
+                Port,
+                "\"{}\" did not come from MPI_Open_port",
+                name.escape_ascii()
+            ));
+        };
+        ensure!(numbers[0] == job(), Port, "the port is in another job; start both sides in one");
+        Ok(Self { job: numbers[0], owner: MemberId(numbers[1]), serial: numbers[2] })
+    }
+
+    fn call(self, ours: Introduction) -> Result<Introduction> {
+        letter::send(self.owner, self.label(Self::CALLS), &ours)?;
+        Ok(letter::receive(Some(self.owner), self.label(Self::ANSWERS))?.1)
+    }
+
+    fn answer(
+        self,
+        caller: Option<MemberId>,
+        introduce: &dyn Fn() -> Result<Introduction>,
+    ) -> Result<Introduction> {
+        let (caller, theirs): (_, Introduction) = letter::receive(caller, self.label(Self::CALLS))?;
+        letter::send(caller, self.label(Self::ANSWERS), &introduce()?)?;
+        Ok(theirs)
+    }
+}
+
+fn job() -> u32 {
+    let ticket = std::env::var(TICKET_VARIABLE).ok().and_then(|text| Ticket::from_text(&text));
+    ticket.map_or(0, |ticket| ticket.job.0)
+}
+
+pub fn open_port() -> Result<String> {
+    let Port { job, owner, serial } = Port::new()?;
+    locked(&OPEN_PORTS).insert(serial);
+    Ok(format!("causeway:{job}:{}:{serial}", owner.0))
+}
+
+fn own_port(name: &[u8]) -> Result<Port> {
+    let port = Port::parse(name)?;
+    let open = port.owner == runtime::member()? && locked(&OPEN_PORTS).contains(&port.serial);
+    ensure!(open, Port, "this process has no such port open");
+    Ok(port)
+}
+
+pub fn close_port(name: &[u8]) -> Result<()> {
+    let port = own_port(name)?;
+    locked(&OPEN_PORTS).remove(&port.serial);
+    Ok(())
+}
+
+/// Only the root asks for the port's `name`.
+pub fn accept(
+    local: &Arc<Communicator>,
+    root: i32,
+    name: impl FnOnce() -> Result<Vec<u8>>,
+) -> Result<Arc<Communicator>> {
+    link(local, root, |introduce| own_port(&name()?)?.answer(None, introduce))
+}
+
+pub fn connect(
+    local: &Arc<Communicator>,
+    root: i32,
+    name: impl FnOnce() -> Result<Vec<u8>>,
+) -> Result<Arc<Communicator>> {
+    link(local, root, |introduce| {
+        let port = Port::parse(&name()?)?;
+        port.call(introduce()?).map_err(|cause| error!(Port, "{}", cause.message()))
+    })
+}
+
+/// One program of a spawn.
+pub struct Command {
+    pub path: Vec<u8>,
+    pub arguments: Vec<Vec<u8>>,
+    pub count: i32,
+    pub hints: Info,
+}
+
+impl Command {
+    fn into_part(self, number: usize) -> Result<SpawnPart> {
+        ensure!(self.count >= 0, Arg, "cannot spawn {} processes", self.count);
+        let hint = |key| self.hints.get(key).map(|value| OsString::from_vec(value.to_vec()));
+        let here = std::env::current_dir()
+            .map_err(|cause| error!(Spawn, "no working directory: {cause}"))?;
+        let directory = here.join(hint("wdir").unwrap_or_default());
+        let path = PathBuf::from(OsString::from_vec(self.path.clone()));
+        let searched: Vec<_> = hint("path").iter().flat_map(std::env::split_paths).collect();
+        let places =
+            searched.iter().map(|place| here.join(place)).chain([directory.clone(), here.clone()]);
+        let found = places.map(|place| place.join(&path)).find(|file| Path::is_file(file));
+        let program = Program {
+            path: found.unwrap_or(path).into(),
+            arguments: self.arguments.iter().cloned().map(OsString::from_vec).collect(),
+            directory: directory.components().as_path().into(),
+            number: number as u32,
+        };
+        Ok(SpawnPart {
+            program,
+            count: self.count as u32,
+            domain: self.hints.text("domain").map(Into::into),
+        })
+    }
+}
+
+/// Starts a new world, in a new epoch. Only the root asks for the `commands`.
+pub fn spawn(
+    local: &Arc<Communicator>,
+    root: i32,
+    commands: impl FnOnce() -> Result<Vec<Command>>,
+) -> Result<Arc<Communicator>> {
+    link(local, root, |introduce| {
+        let parts =
+            commands()?.into_iter().enumerate().map(|(number, command)| command.into_part(number));
+        let parts = parts.collect::<Result<Vec<_>>>()?;
+        ensure!(parts.iter().any(|part| part.count > 0), Arg, "there is no process to spawn");
+        let port = Port::new()?;
+        let mut library = runtime::lock()?;
+        let serial = library.endpoint().spawn(parts, codec::encode(&port));
+        let world = library.wait_until(|engine| engine.endpoint.spawned(serial));
+        let world = world.map_err(|cause| error!(Spawn, "{cause}"))?;
+        let first = library.endpoint().map().and_then(|map| Some(map.world(world).next()?.member));
+        drop(library);
+        let first = first.ok_or_else(|| error!(Spawn, "the new processes died as they started"))?;
+        port.answer(Some(first), introduce)
+    })
+}
+
+/// In a spawned world, makes the intercommunicator to its parents.
+pub(crate) fn meet_parents() -> Result<()> {
+    let origin = runtime::lock()?.endpoint().welcome().origin.clone();
+    let Origin::Spawned { greeting } = origin else { return Ok(()) };
+    let world = communicator::get(communicator::WORLD)?;
+    let parents =
+        link(&world, 0, |introduce| letter::decode::<Port>(&greeting)?.call(introduce()?))?;
+    *locked(&parents.properties.name) = "MPI_COMM_PARENT".into();
+    PARENT.store(communicator::register(parents), Ordering::Relaxed);
+    Ok(())
+}
+
+pub fn parent() -> i32 {
+    PARENT.load(Ordering::Relaxed)
+}
+
+pub fn free(handle: i32) -> Result<()> {
+    communicator::free(handle)?;
+    let _ =
+        PARENT.compare_exchange(handle, communicator::NULL, Ordering::Relaxed, Ordering::Relaxed);
+    Ok(())
+}
+
+/// As [`free`], once all communication on the communicator has ended.
+pub fn disconnect(handle: i32) -> Result<()> {
+    let predefined = matches!(handle, communicator::WORLD | communicator::SELF);
+    ensure!(!predefined, Comm, "a predefined communicator cannot be disconnected");
+    let communicator = communicator::get(handle)?;
+    runtime::lock()?
+        .wait_until(|engine| (!engine.requests.any_open_on(&communicator)).then_some(()));
+    collective::barrier(&communicator)?;
+    free(handle)
+}

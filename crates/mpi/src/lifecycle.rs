@@ -1,0 +1,150 @@
+//! `MPI_Init`, `MPI_Finalize` and sessions, and the attributes that describe the environment.
+//!
+//! A process joins its job once and finishes once. A session may follow another, so a process that
+//! has used sessions finishes only as it exits.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock};
+
+use crate::attribute::{Form, Value};
+use crate::handle::Table;
+use crate::handler::{self, Kind};
+use crate::info::Info;
+use crate::{ANY_SOURCE, Class, Group, PROC_NULL, Result, TAG_MAX, communicator, dynamic, runtime};
+
+static INITIALISED: AtomicBool = AtomicBool::new(false);
+static FINALISED: AtomicBool = AtomicBool::new(false);
+static THREAD_LEVEL: AtomicI32 = AtomicI32::new(THREAD_MULTIPLE);
+static OPEN_SESSIONS: AtomicUsize = AtomicUsize::new(0);
+static USED_SESSIONS: AtomicBool = AtomicBool::new(false);
+thread_local!(static MAIN_THREAD: Cell<bool> = const { Cell::new(false) });
+
+pub const THREAD_SINGLE: i32 = 0;
+const THREAD_MULTIPLE: i32 = 3;
+
+/// Gives the thread level that is provided, which is whichever was asked for.
+pub fn initialise(level: i32) -> Result<i32> {
+    ensure!(!INITIALISED.load(SeqCst), Other, "MPI_Init has been called already");
+    runtime::start()?;
+    THREAD_LEVEL.store(level.clamp(THREAD_SINGLE, THREAD_MULTIPLE), SeqCst);
+    MAIN_THREAD.set(true);
+    INITIALISED.store(true, SeqCst);
+    dynamic::meet_parents()?;
+    Ok(thread_level())
+}
+
+pub fn finalise() -> Result<()> {
+    ensure!(is_initialised(), Other, "MPI_Init has not been called");
+    if runtime::has_ended() && !FINALISED.swap(true, SeqCst) {
+        // An exit handler of a rank that has left or aborted.
+        return Ok(());
+    }
+    ensure!(!is_finalised(), Other, "MPI_Finalize has been called already");
+    for handle in [communicator::SELF, communicator::WORLD] {
+        communicator::get(handle)?.properties.attributes.clear(handle)?;
+    }
+    if !USED_SESSIONS.load(SeqCst) {
+        runtime::finish()?;
+    }
+    FINALISED.store(true, SeqCst);
+    Ok(())
+}
+
+/// Finishes a process that has used sessions, if it has closed all that it opened.
+pub fn at_exit() {
+    if OPEN_SESSIONS.load(SeqCst) == 0
+        && is_initialised() == is_finalised()
+        && runtime::finish().is_ok()
+    {
+        crate::returned::report_unclaimed();
+    }
+}
+
+pub fn is_initialised() -> bool {
+    INITIALISED.load(SeqCst)
+}
+
+pub fn is_finalised() -> bool {
+    FINALISED.load(SeqCst) || runtime::has_ended()
+}
+
+pub fn thread_level() -> i32 {
+    THREAD_LEVEL.load(SeqCst)
+}
+
+pub fn is_main_thread() -> bool {
+    MAIN_THREAD.get()
+}
+
+/// The value of one of the keys that MPI predefines for communicators. `None` if `key` is not one.
+pub fn environment_attribute(key: i32) -> Option<Result<Option<Value>>> {
+    const FIRST_KEY: i32 = 0x6440_0001;
+    static VALUES: LazyLock<[Value; 7]> =
+        LazyLock::new(|| std::array::from_fn(|_| Value::new(Form::Integer, 0)));
+    // Each key has a twin for Fortran, one higher.
+    let position = usize::try_from(key.checked_sub(FIRST_KEY)?).ok()? / 2;
+    let value = VALUES.get(position)?;
+    let number = match position {
+        0 => Ok(TAG_MAX),
+        1 => Ok(PROC_NULL),
+        2 => Ok(ANY_SOURCE),
+        // `MPI_WTIME_IS_GLOBAL`.
+        3 => Ok(0),
+        // `MPI_UNIVERSE_SIZE`: a cluster can grow, so it has none.
+        4 => return Some(Ok(None)),
+        5 => Ok(crate::error::last_class()),
+        _ => runtime::lock().map(|mut library| library.endpoint().welcome().program_number as i32),
+    };
+    Some(number.map(|number| {
+        value.update(number as isize);
+        Some(value.clone())
+    }))
+}
+
+pub const SESSION_NULL: i32 = 0x3800_0000;
+
+/// The names of the process sets, and the communicators that have their members.
+pub const PROCESS_SETS: [(&str, i32); 2] =
+    [("mpi://WORLD", communicator::WORLD), ("mpi://SELF", communicator::SELF)];
+
+pub struct Session {
+    pub handler: handler::Slot,
+    pub hints: Info,
+}
+
+static SESSIONS: Table<Arc<Session>> = Table::new(SESSION_NULL, Class::Session);
+
+pub fn open_session(handler: i32) -> Result<i32> {
+    let mut session = Session {
+        handler: handler::Slot::new(Kind::Session, handler::FATAL),
+        hints: Info::default(),
+    };
+    if handler != handler::NULL {
+        session.handler.set(handler)?;
+    }
+    for key in ["thread_level", "mpi_thread_support_level"] {
+        session.hints.set(key, "MPI_THREAD_MULTIPLE")?;
+    }
+    runtime::start()?;
+    USED_SESSIONS.store(true, SeqCst);
+    OPEN_SESSIONS.fetch_add(1, SeqCst);
+    Ok(SESSIONS.insert(Arc::new(session)))
+}
+
+pub fn session(handle: i32) -> Result<Arc<Session>> {
+    SESSIONS.get(handle)
+}
+
+pub fn close_session(handle: i32) -> Result<()> {
+    SESSIONS.release(handle)?;
+    OPEN_SESSIONS.fetch_sub(1, SeqCst);
+    Ok(())
+}
+
+pub fn process_set(name: &[u8]) -> Result<Group> {
+    let set = PROCESS_SETS.iter().find(|set| name.eq_ignore_ascii_case(set.0.as_bytes()));
+    let set =
+        set.ok_or_else(|| error!(Arg, "there is no process set \"{}\"", name.escape_ascii()))?;
+    Ok(communicator::get(set.1)?.local.clone())
+}

@@ -1,0 +1,140 @@
+//! Partitioned communication. The partitions travel as one message, once all are ready.
+
+use std::sync::{Arc, Mutex};
+
+use causeway_endpoint::{Label, Mode, Pattern};
+use causeway_wire::MemberId;
+
+use crate::communicator::{Channel, Context};
+use crate::engine::{Engine, RequestId, Work};
+use crate::handle::locked;
+use crate::point::Peer;
+use crate::task::{Io, Task};
+use crate::{ANY_SOURCE, ANY_TAG, Buffer, PROC_NULL, Result, Status, request, runtime};
+
+pub(crate) struct Partitions {
+    sending: bool,
+    ready: Mutex<Ready>,
+}
+
+struct Ready {
+    each: Vec<bool>,
+    missing: usize,
+}
+
+#[derive(Clone)]
+struct Round {
+    peer: Peer,
+    member: MemberId,
+    label: Label,
+    buffer: Buffer,
+    partitions: Arc<Partitions>,
+    posted: bool,
+}
+
+impl Task for Round {
+    fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
+        if !self.posted {
+            if !self.partitions.sending {
+                io.receive(0, Pattern::exact(self.member, self.label), self.buffer.clone());
+            } else if locked(&self.partitions.ready).missing == 0 {
+                io.send(0, self.member, self.label, self.buffer.clone(), Mode::Standard);
+            } else {
+                return None;
+            }
+            self.posted = true;
+        }
+        let result = io.ended()?.outcome.map_err(Into::into).and_then(|message| {
+            let (sent, room) = (message.length, self.buffer.len());
+            ensure!(
+                sent <= room,
+                Truncate,
+                "{sent} bytes were sent, and the partitions hold {room}"
+            );
+            Ok(Status::new(self.peer.rank, self.peer.tag, sent))
+        });
+        Some(result.map_err(|error: crate::Error| error.on(self.peer.communicator.scope())))
+    }
+}
+
+/// Makes a persistent request. Two of them match in the order in which they were made.
+pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result<i32> {
+    ensure!(peer.rank != ANY_SOURCE, Rank, "partitioned communication takes no wildcard");
+    ensure!(peer.tag != ANY_TAG, Tag, "partitioned communication takes no wildcard");
+    let communicator = &peer.communicator;
+    communicator.check_admitted()?;
+    let member = communicator.peers().member(peer.rank).unwrap_or_default();
+    let order = communicator.count(Context::of(&("partitioned", sending, member, peer.tag)));
+    let context = Context::of(&(communicator.context, order)).channel(Channel::Partitioned);
+    let ready = Mutex::new(Ready { each: vec![false; count], missing: count });
+    let partitions = Arc::new(Partitions { sending, ready });
+    let label = Label { context, tag: peer.tag };
+    let round =
+        Round { peer, member, label, buffer, partitions: partitions.clone(), posted: false };
+    let handle = request::persistent(move |engine| {
+        *locked(&round.partitions.ready) = Ready { each: vec![false; count], missing: count };
+        Ok(match round.peer.rank {
+            PROC_NULL => engine.requests.finished(Ok(Status::FROM_NOBODY)),
+            _ => engine.start(round.clone()),
+        })
+    })?;
+    let mut library = runtime::lock()?;
+    let requests = library.engine().requests;
+    let id = requests.find(handle)?;
+    if let Work::Persistent(persistent) = &mut requests.table[id.0].work {
+        persistent.partitions = Some(partitions);
+    }
+    Ok(handle)
+}
+
+/// A request's partitions, and its round if it is active.
+fn find(
+    engine: &Engine,
+    handle: i32,
+    sending: bool,
+) -> Result<(Arc<Partitions>, Option<RequestId>)> {
+    let request = &engine.requests.table[engine.requests.find(handle)?.0];
+    let partitions = match &request.work {
+        Work::Persistent(persistent) => persistent.partitions.clone(),
+        _ => None,
+    };
+    let partitions = partitions.filter(|partitions| partitions.sending == sending);
+    let what = if sending { "send" } else { "receive" };
+    Ok((
+        partitions.ok_or_else(|| error!(Request, "it is not a partitioned {what}"))?,
+        request.partner,
+    ))
+}
+
+pub fn mark_ready(handle: i32, numbers: impl IntoIterator<Item = i32>) -> Result<()> {
+    let mut library = runtime::lock()?;
+    let mut engine = library.engine();
+    let (partitions, round) = find(&engine, handle, true)?;
+    let round = round.ok_or_else(|| error!(Request, "the request has not been started"))?;
+    for number in numbers {
+        let mut ready = locked(&partitions.ready);
+        let flag = ready.each.get_mut(number as usize).filter(|flag| !**flag);
+        *flag.ok_or_else(|| {
+            error!(Other, "partition {number} is ready already, or does not exist")
+        })? = true;
+        ready.missing -= 1;
+    }
+    engine.nudge(round);
+    Ok(())
+}
+
+pub fn has_arrived(handle: i32, number: i32) -> Result<bool> {
+    if handle == request::NULL {
+        return Ok(true);
+    }
+    let mut library = runtime::lock()?;
+    library.poll();
+    let engine = library.engine();
+    let (partitions, round) = find(&engine, handle, false)?;
+    ensure!(
+        (number as usize) < locked(&partitions.ready).each.len(),
+        Other,
+        "there is no partition {number}"
+    );
+    Ok(round.is_none_or(|round| engine.requests.is_done(round)))
+}
