@@ -1,12 +1,70 @@
-//! The registrar commands.
+//! The command that runs a registrar.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use causeway_membership::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT};
+use causeway_mesh::{Cluster, Mesh};
+use causeway_registrar::{Gauges, Timeouts};
+use causeway_wire::Role;
+use clap::value_parser;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 
 use crate::Globals;
+use crate::site::MetricsOption;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run a registrar, which keeps the log of jobs and epochs
+    Registrar {
+        /// The home domain, which is the default
+        #[arg(long)]
+        domain: Option<String>,
+        /// The registrar's name in the cluster file
+        #[arg(long)]
+        name: String,
+        /// A directory of its own, for its log
+        #[arg(long, value_name = "DIR")]
+        state: PathBuf,
+        /// A node that no relay of its domain has heard for this long is lost, with its ranks
+        #[arg(long, value_name = "SECONDS", default_value_t = NODE_TIMEOUT.as_secs())]
+        #[arg(value_parser = value_parser!(u64).range(5..=86_400))]
+        node_timeout: u64,
+        /// A job whose `run` command is silent for this long is ended
+        #[arg(long, value_name = "SECONDS", default_value_t = CONSOLE_TIMEOUT.as_secs())]
+        #[arg(value_parser = value_parser!(u64).range(5..=86_400))]
+        run_timeout: u64,
+        #[command(flatten)]
+        metrics: MetricsOption,
+    },
+}
 
-pub fn execute(command: Command, _globals: &Globals) -> anyhow::Result<ExitCode> {
-    match command {}
+pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    let Command::Registrar { domain, name, state, node_timeout, run_timeout, metrics } = command;
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let home = cluster.home();
+    ensure!(
+        domain.is_none_or(|domain| domain == home.name),
+        "registrars run in the home domain, {:?}",
+        home.name
+    );
+    let [node, console] = [node_timeout, run_timeout].map(Duration::from_secs);
+    std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
+    // The mesh runs on the worker, so that this thread may wait for the disk.
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mesh = Mesh::join(&cluster, Role::Registrar, home.id, &name).await?;
+        let (publisher, gauges) = watch::channel(Gauges::default());
+        let own = mesh.clone();
+        metrics.serve(&mesh, &state, move |into| gauges.borrow().add_to(into, &own.cluster())).await?;
+        tokio::select! {
+            Err(error) = causeway_registrar::serve(mesh, &state, Timeouts { node, console }, publisher) => Err(error),
+            _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+        }
+    })
 }

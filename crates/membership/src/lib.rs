@@ -39,7 +39,7 @@ pub use follower::Follower;
 pub use herald::{Herald, HeraldOutput};
 pub use job::{Job, Leaver, Life, MEMBERS_MAX, Mark};
 pub use node::{Incarnation, NodeEntry, NodeInfo};
-pub use overview::{DomainView, EndedJob, JobView, Overview};
+pub use overview::{DomainView, EndedJob, Footprint, JobView, Overview};
 pub use participant::{Action, CopyId, Facts, MoveStep, Mover, Process, Review, Transfer, review};
 pub use registry::{Position, Record, Registry};
 pub use replica::{Bookmark, Feed, Item, Jobs, Rejection};

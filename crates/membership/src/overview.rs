@@ -1,5 +1,6 @@
 //! The cluster as the leading registrar sees it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,4 +51,30 @@ pub struct EndedJob {
     pub name: String,
     pub exit_code: u8,
     pub failure: Option<String>,
+}
+
+/// What a job has in one domain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Footprint {
+    pub ranks: usize,
+    /// The nodes that hold those ranks.
+    pub nodes: usize,
+    /// The nodes that are on offer and hold no rank.
+    pub unused_nodes: usize,
+}
+
+impl Job {
+    pub fn footprint(&self) -> BTreeMap<DomainId, Footprint> {
+        let mut domains: BTreeMap<_, Footprint> = BTreeMap::new();
+        let mut used = BTreeSet::new();
+        for seat in self.map().seats() {
+            let footprint = domains.entry(seat.node.domain()).or_default();
+            footprint.ranks += 1;
+            footprint.nodes += usize::from(used.insert(seat.node));
+        }
+        for node in self.offered().difference(&used) {
+            domains.entry(node.domain()).or_default().unused_nodes += 1;
+        }
+        domains
+    }
 }

@@ -1,1 +1,19 @@
-//! The registrar crate.
+//! The replicated log of jobs and epochs.
+//!
+//! [`Registrar`] is Raft (from raft-rs), the restart rule and, while it leads, a coordinator. It
+//! reads no clock and touches nothing but its [`Disk`], so the simulator runs it as it is. [`serve`]
+//! runs it on the mesh.
+
+mod daemon;
+mod disk;
+mod format;
+mod gauges;
+mod log;
+mod member;
+mod recovery;
+mod registrar;
+
+pub use daemon::{Timeouts, serve};
+pub use disk::{Directory, Disk};
+pub use gauges::Gauges;
+pub use registrar::{Config, Output, PeerMessage, RAFT_TICK, Registrar};

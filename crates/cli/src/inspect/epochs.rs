@@ -1,0 +1,90 @@
+//! A job's epochs, as JSON and as a table.
+
+use std::collections::BTreeMap;
+
+use causeway_membership::Job;
+use causeway_mesh::Cluster;
+use causeway_wire::{Change, Digest, DomainId, Epoch, RankMap, WorldId};
+use serde::{Serialize, Serializer};
+use serde_json::{Value, json};
+
+use super::table::{runs, table};
+
+/// Written one epoch at a time, since all of them together can be large.
+pub struct Json<'a>(pub &'a Job, pub &'a Cluster);
+
+impl Serialize for Json<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self(job, cluster) = self;
+        serializer.collect_seq(epochs(job).map(|(map, change)| {
+            let ranks = map.seats().iter().zip(ranks(&map)).map(|(seat, rank)| {
+                json!({
+                    "rank": rank,
+                    "member": seat.member.to_string(),
+                    "domain": cluster.domain_name(seat.node.domain()),
+                    "node": job.node_name(seat.node),
+                    "world": seat.world,
+                })
+            });
+            json!({
+                "epoch": map.epoch(),
+                "change": change.0,
+                "hash": hex(map.digest()),
+                "previous": hex(map.previous()),
+                "ranks": ranks.collect::<Value>(),
+            })
+        }))
+    }
+}
+
+pub fn render(job: &Job, cluster: &Cluster) -> String {
+    let rows = epochs(job).map(|(map, (change, count))| {
+        let mut places: BTreeMap<(WorldId, DomainId), Vec<u32>> = BTreeMap::new();
+        for (seat, rank) in map.seats().iter().zip(ranks(&map)) {
+            places.entry((seat.world, seat.node.domain())).or_default().push(rank);
+        }
+        let places = places.into_iter().map(|((world, domain), ranks)| {
+            let world = if world == WorldId(0) { String::new() } else { format!("{world}/") };
+            format!("{world}{}:{}", runs(&ranks), cluster.domain_name(domain))
+        });
+        vec![
+            map.epoch().to_string(),
+            hex(map.digest())[..8].into(),
+            format!("{change} {count}"),
+            map.seats().len().to_string(),
+            places.collect::<Vec<_>>().join(" "),
+        ]
+    });
+    table("EPOCH|HASH|CHANGE|RANKS|PLACES", rows)
+}
+
+/// Each epoch, with what made it and how many ranks that touched.
+fn epochs(job: &Job) -> impl Iterator<Item = (RankMap, (&'static str, usize))> {
+    let mut changes = job.changes_since(Epoch(0));
+    job.maps().map(move |map| {
+        let change = match if map.epoch() == Epoch(0) { None } else { changes.next() } {
+            None => ("start", map.seats().len()),
+            Some(Change::Move(moves)) => ("move", moves.len()),
+            Some(Change::Join(seats)) if seats.iter().any(|seat| seat.world != WorldId(0)) => {
+                ("spawn", seats.len())
+            }
+            Some(Change::Join(seats)) => ("join", seats.len()),
+            Some(Change::Leave(members)) => ("leave", members.len()),
+            Some(Change::Failure(members)) => ("failure", members.len()),
+        };
+        (map, change)
+    })
+}
+
+/// Each seat's rank in its own world.
+pub fn ranks(map: &RankMap) -> impl Iterator<Item = u32> {
+    let mut sizes: BTreeMap<WorldId, u32> = BTreeMap::new();
+    map.seats().iter().map(move |seat| {
+        let size = sizes.entry(seat.world).or_default();
+        std::mem::replace(size, *size + 1)
+    })
+}
+
+fn hex(digest: Digest) -> String {
+    digest.0.iter().map(|byte| format!("{byte:02x}")).collect()
+}

@@ -1,0 +1,131 @@
+//! The status as a person reads it.
+
+use std::collections::BTreeMap;
+
+use indicatif::{DecimalBytes, HumanBytes};
+
+use super::status::{Domain, Host, JobStatus, Link, Status};
+use super::table::{plain, runs, table};
+
+const ENDED_SHOWN_MAX: usize = 5;
+const DEATHS_SHOWN_MAX: usize = 5;
+const WAITS_SHOWN_MAX: usize = 32;
+
+pub fn render(status: &Status) -> String {
+    let ended = status.ended.iter().rev().take(ENDED_SHOWN_MAX).map(|job| {
+        let failure = job.failure.clone().unwrap_or_default();
+        vec![job.name.clone(), job.id.to_string(), job.exit_code.to_string(), failure]
+    });
+    let mut parts = vec![
+        format!("Registrars: {}; {} leads\n", hosts(&status.registrars), status.leader),
+        table("DOMAIN|STATE|NODES|CORES|MEMORY|RANKS|RELAYS", status.domains.iter().map(domain)),
+        links(status),
+        table("JOB|ID|STATE|EPOCH|RANKS|RANKS/NODES BY DOMAIN", status.jobs.iter().map(job)),
+    ];
+    parts.extend(status.jobs.iter().flat_map(|job| [news(job), rank_waits(job)]));
+    parts.push(table("ENDED|ID|EXIT|CAUSE", ended));
+    parts.retain(|part| !part.is_empty());
+    parts.join("\n")
+}
+
+fn hosts(hosts: &[Host]) -> String {
+    let down: Vec<_> =
+        hosts.iter().filter(|host| !host.up).map(|host| host.name.as_str()).collect();
+    let count = format!("{} of {} up", hosts.len() - down.len(), hosts.len());
+    if down.is_empty() { count } else { format!("{count} (not {})", down.join(", ")) }
+}
+
+fn domain(domain: &Domain) -> Vec<String> {
+    let nodes = || domain.nodes.iter();
+    vec![
+        domain.name.clone(),
+        if domain.reachable { "up" } else { "cut off" }.into(),
+        domain.nodes.len().to_string(),
+        nodes().map(|node| u64::from(node.cores)).sum::<u64>().to_string(),
+        HumanBytes(nodes().fold(0, |sum, node| node.memory_bytes.saturating_add(sum))).to_string(),
+        nodes().map(|node| node.ranks).sum::<usize>().to_string(),
+        hosts(&domain.relays),
+    ]
+}
+
+/// One row for each direction between two domains: the worst of its links, and their sums.
+fn links(status: &Status) -> String {
+    let mut pairs: BTreeMap<_, Vec<&Link>> = BTreeMap::new();
+    for link in &status.links {
+        pairs.entry((&link.from_domain, &link.to_domain)).or_default().push(link);
+    }
+    let rows = pairs.into_iter().map(|((from, to), links)| {
+        let up = || links.iter().filter(|link| link.up);
+        let worst = |of: fn(&Link) -> f64| up().map(|link| of(link)).fold(0.0, f64::max);
+        let sum = |of: fn(&Link) -> u64| links.iter().map(|link| of(link)).sum::<u64>();
+        let mut carriers: Vec<_> = up().map(|link| link.carrier.as_str()).collect();
+        carriers.sort_unstable();
+        carriers.dedup();
+        vec![
+            format!("{from} > {to}"),
+            format!("{}/{} {}", up().count(), links.len(), carriers.join("+")),
+            format!("{:.1} ms", worst(|link| link.round_trip_ms)),
+            format!("{:.2}%", worst(|link| link.loss_percent)),
+            format!("{:.1} Mbit/s", sum(|link| link.bytes_per_second) as f64 * 8e-6),
+            format!("{:.1} ms", worst(|link| link.queue_ms)),
+            DecimalBytes(sum(|link| link.sent_bytes)).to_string(),
+        ]
+    });
+    match table("LINKS|UP|ROUND TRIP|LOSS|RATE|QUEUE|SENT", rows) {
+        empty if empty.is_empty() => empty,
+        rows => format!("{rows}Wide-area bytes sent: {}\n", DecimalBytes(status.wide_area_bytes)),
+    }
+}
+
+fn job(job: &JobStatus) -> Vec<String> {
+    let places = job.domains.iter().map(|(name, footprint)| match footprint.unused_nodes {
+        0 => format!("{name} {}/{}", footprint.ranks, footprint.nodes),
+        unused => format!("{name} {}/{} (+{unused} unused)", footprint.ranks, footprint.nodes),
+    });
+    let exit = job.exit_code.map(|code| format!(" ({code})")).unwrap_or_default();
+    vec![
+        job.name.clone(),
+        job.id.clone(),
+        format!("{}{exit}", job.state),
+        job.epoch.to_string(),
+        job.ranks.to_string(),
+        places.collect::<Vec<_>>().join(", "),
+    ]
+}
+
+/// What is going on with a job, a line for each thing.
+fn news(job: &JobStatus) -> String {
+    let epoch =
+        |epoch: Option<u32>| epoch.map(|epoch| format!(" epoch {epoch}")).unwrap_or_default();
+    let pending = job.pending.iter().map(|it| {
+        format!(
+            "a {} has been pending for {:.1} s, now {}{}",
+            it.kind,
+            it.seconds,
+            it.phase,
+            epoch(it.epoch)
+        )
+    });
+    let last = job.last_resize.iter().filter(|_| job.pending.is_none()).map(|last| {
+        let reason = last.reason.as_ref().map(|reason| format!(" {reason}")).unwrap_or_default();
+        format!("its last resize was {}:{}{reason}", last.outcome, epoch(last.epoch))
+    });
+    let waits = job.waits.iter().map(|wait| format!("it waits because {wait}"));
+    let deaths = job.deaths.iter().rev().take(DEATHS_SHOWN_MAX).cloned();
+    let lines = pending.chain(waits).chain(last).chain(deaths);
+    lines.map(|line| plain(&format!("{}: {line}", job.name)) + "\n").collect()
+}
+
+/// Ranks that say the same share a row. The rarest come first, since a culprit is usually alone.
+fn rank_waits(job: &JobStatus) -> String {
+    let mut groups: BTreeMap<&str, Vec<u32>> = BTreeMap::new();
+    for wait in &job.rank_waits {
+        groups.entry(&wait.waits_for).or_default().push(wait.rank);
+    }
+    let mut groups: Vec<_> = groups.into_iter().collect();
+    groups.sort_by_key(|(_, ranks)| (ranks.len(), ranks[0]));
+    let rows =
+        groups.iter().take(WAITS_SHOWN_MAX).map(|(text, ranks)| vec![runs(ranks), (*text).into()]);
+    let more = (groups.len() > WAITS_SHOWN_MAX).then(|| vec!["others".into(), "see --json".into()]);
+    table("RANKS|WAITING FOR", rows.chain(more))
+}

@@ -1,0 +1,52 @@
+//! Asks a job's ranks what they wait for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causeway_membership::Job;
+use causeway_mesh::Mesh;
+use causeway_wire::inquiry::{self, Answers, Inquiry};
+use causeway_wire::local::Question;
+use causeway_wire::{DomainId, Lane, NodeId};
+use futures::future::join_all;
+use serde::Serialize;
+
+use super::epochs::ranks;
+
+/// An agent waits 3 s for its ranks.
+const ANSWER_WAIT: Duration = Duration::from_secs(4);
+
+#[derive(Serialize)]
+pub struct RankWait {
+    pub rank: u32,
+    pub member: String,
+    pub node: String,
+    pub waits_for: String,
+}
+
+pub async fn ask(mesh: &Mesh, job: &Job, is_reachable: impl Fn(DomainId) -> bool) -> Vec<RankWait> {
+    let nodes = job.hosts().iter().filter(|node| is_reachable(node.domain()));
+    let answers = join_all(nodes.map(|&node| ask_node(mesh, job, node))).await;
+    let answers: BTreeMap<_, _> = answers.into_iter().flatten().flatten().collect();
+    let seats = job.map().seats().iter().zip(ranks(job.map()));
+    let wait = seats.map(|(seat, rank)| RankWait {
+        rank,
+        member: seat.member.to_string(),
+        node: job.node_name(seat.node).into(),
+        waits_for: match answers.get(&seat.member) {
+            Some(text) => String::from_utf8_lossy(text).into_owned(),
+            None if is_reachable(seat.node.domain()) => "(no answer)".into(),
+            None => "(cut off)".into(),
+        },
+    });
+    wait.collect()
+}
+
+async fn ask_node(mesh: &Mesh, job: &Job, node: NodeId) -> Option<Answers> {
+    let (mut reader, mut writer) = mesh.connect(node.0, inquiry::SERVICE, Lane::Control).messages();
+    let exchange = async {
+        writer.send(&Inquiry { job: job.id(), question: Question::Waits }).await?;
+        reader.expect().await
+    };
+    tokio::time::timeout(ANSWER_WAIT, exchange).await.ok()?.ok()
+}

@@ -1,0 +1,113 @@
+//! A registrar on the mesh.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use causeway_control::{COMMAND_SERVICE, Clock, HERALD_SERVICE, Links};
+use causeway_membership::Settings;
+use causeway_membership::messages::{Link, Post};
+use causeway_mesh::Mesh;
+use causeway_wire::{DomainId, HostId, Role};
+use tokio::sync::watch;
+
+use crate::{Config, Directory, Gauges, PeerMessage, RAFT_TICK, Registrar};
+
+const PEER_SERVICE: &str = "registrar/peer";
+const ENTRIES_MAX: usize = 1024;
+
+/// How often a registrar that cannot catch up says why.
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(10);
+
+/// The leading registrar's values hold for the whole cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    pub node: Duration,
+    pub console: Duration,
+}
+
+/// Runs a registrar that keeps its log under `state`. It waits for its disk, so give it a thread
+/// that the mesh's tasks do not need.
+pub async fn serve(
+    mesh: Mesh,
+    state: &Path,
+    timeouts: Timeouts,
+    gauges: watch::Sender<Gauges>,
+) -> anyhow::Result<Infallible> {
+    let mut clock = Clock::new(RAFT_TICK);
+    let config = Config {
+        own: mesh.id(),
+        registrars: mesh.cluster().registrar_ids(),
+        settings: Settings {
+            domain_names: domain_names(&mesh),
+            node_timeout: timeouts.node,
+            console_timeout: timeouts.console,
+        },
+        entries_max: ENTRIES_MAX,
+        seed: rand::random(),
+    };
+    let mut outbound = Links::<(), PeerMessage>::new(&mesh, PEER_SERVICE);
+    outbound.dial(config.registrars.iter().copied().filter(|&id| id != mesh.id()));
+    let mut registrar = Registrar::new(config, Directory::open(state)?, clock.now()).with_context(|| {
+        format!(
+            "{} cannot read the log in {}; if the other registrars run, move it away and start again",
+            mesh.name(),
+            state.display()
+        )
+    })?;
+    let mut inbound =
+        Links::<_, ()>::listen(&mesh, PEER_SERVICE, |_, peer| is_at_home(peer, Role::Registrar));
+    let mut heralds = Links::listen(&mesh, HERALD_SERVICE, |_, peer| peer.role() == Role::Relay);
+    let mut commands =
+        Links::listen(&mesh, COMMAND_SERVICE, |_, peer| is_at_home(peer, Role::Operator));
+    let mut next_complaint = COMPLAINT_PERIOD;
+    loop {
+        tokio::select! {
+            _ = outbound.next() => {}
+            (peer, link) = inbound.next() => {
+                if let Link::Message(message) = link {
+                    registrar.handle_peer(peer, message, clock.now());
+                }
+            }
+            (herald, link) = heralds.next() => registrar.handle_herald(herald, link, clock.now()),
+            (command, link) = commands.next() => registrar.handle_command(command, link, clock.now()),
+            now = clock.tick() => {
+                registrar.set_domain_names(domain_names(&mesh));
+                registrar.tick(now);
+                let jobs = registrar.registry().map(|registry| registry.live().clone());
+                gauges.send_replace(Gauges { leads: registrar.leads(), jobs });
+                if let Some((age, missing)) = registrar.awaited(now).filter(|_| now >= next_complaint)
+                    && age >= COMPLAINT_PERIOD
+                {
+                    next_complaint = now + COMPLAINT_PERIOD;
+                    complain(&mesh, &missing);
+                }
+            }
+        }
+        let output = registrar.poll(clock.now());
+        outbound.post(output.to_peers.into_iter().map(|(peer, message)| Post::Send(peer, message)));
+        heralds.post(output.to_heralds);
+        commands.post(output.to_commands);
+    }
+}
+
+fn is_at_home(host: HostId, role: Role) -> bool {
+    host.role() == role && host.domain() == DomainId::HOME
+}
+
+fn domain_names(mesh: &Mesh) -> BTreeMap<DomainId, String> {
+    mesh.cluster().domains.iter().map(|domain| (domain.id, domain.name.clone())).collect()
+}
+
+fn complain(mesh: &Mesh, missing: &[HostId]) {
+    let cluster = mesh.cluster();
+    let names: Vec<_> = missing.iter().filter_map(|&id| cluster.host_name(id)).collect();
+    tracing::warn!(
+        "{} cannot know that its disk is current until it hears from {}; start that, with an empty \
+         disk if its own is lost",
+        mesh.name(),
+        names.join(" and ")
+    );
+}

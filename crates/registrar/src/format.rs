@@ -1,0 +1,116 @@
+//! The log file's format.
+//!
+//! ```text
+//! "causeway-log"  version: u32  frame(Log)  frame(Amendment)...
+//! frame = length: u32  postcard bytes  first 8 bytes of their BLAKE3 hash
+//! ```
+//!
+//! Numbers are little-endian. Any change to a type inside a frame (records, events, jobs) needs a
+//! new version and a way to read the old one; `tests/samples` holds a log of each version.
+
+use anyhow::{Context, ensure};
+use causeway_wire::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::log::{Amendment, Log};
+
+const MAGIC: &[u8; 12] = b"causeway-log";
+const VERSION: u32 = 1;
+const CHECK_BYTES: usize = 8;
+
+pub fn whole(log: &Log) -> Vec<u8> {
+    [MAGIC.as_slice(), &VERSION.to_le_bytes(), &frame(log)].concat()
+}
+
+pub fn frame(value: &impl Serialize) -> Vec<u8> {
+    let mut frame = codec::frame(value);
+    let check = blake3::hash(&frame[codec::LENGTH_BYTES..]);
+    frame.extend(&check.as_bytes()[..CHECK_BYTES]);
+    frame
+}
+
+/// Reads a file up to its first damaged frame. What is left is an old disk, which the restart rule
+/// makes safe. Also gives the number of bytes that it passed over.
+pub fn parse(bytes: &[u8]) -> anyhow::Result<(Log, usize)> {
+    if bytes.is_empty() {
+        return Ok((Log::default(), 0));
+    }
+    let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+    let (version, mut rest) = header.context("it is not a registrar's log")?;
+    let version = u32::from_le_bytes(*version);
+    ensure!(
+        version == VERSION,
+        "its format is version {version}, and this causeway reads {VERSION}"
+    );
+    let mut log: Log =
+        take(&mut rest).filter(Log::is_sound).context("its first part is damaged")?;
+    let mut unread = rest.len();
+    while take::<Amendment>(&mut rest).is_some_and(|amendment| log.amend(amendment)) {
+        unread = rest.len();
+    }
+    ensure!(log.is_sound(), "it commits entries that it does not hold");
+    Ok((log, unread))
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    *bytes = rest.strip_prefix(&blake3::hash(body).as_bytes()[..CHECK_BYTES])?;
+    codec::decode(body).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::log::{Ballot, Entry};
+
+    /// A file, and the log as it stood after each write.
+    fn history() -> (Vec<u8>, Vec<Log>) {
+        let mut log = Log::default();
+        let (mut file, mut stages) = (whole(&log), vec![log.clone()]);
+        for term in 1..6 {
+            let amendment = Amendment {
+                ballot: Ballot { term, vote: 7, commit: term - 1 },
+                from: term,
+                entries: vec![Entry { term, record: vec![term as u8; 9] }; 2],
+            };
+            file.extend(frame(&amendment));
+            assert!(log.amend(amendment));
+            stages.push(log.clone());
+        }
+        (file, stages)
+    }
+
+    #[test]
+    fn a_torn_file_reads_as_an_earlier_one() {
+        let (file, stages) = history();
+        assert_eq!(parse(&file).unwrap(), (stages[5].clone(), 0));
+        for length in whole(&stages[0]).len()..file.len() {
+            assert!(stages[..5].contains(&parse(&file[..length]).unwrap().0));
+        }
+    }
+
+    #[test]
+    fn damage_gives_an_earlier_log_or_an_error() {
+        let (file, stages) = history();
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..5000 {
+            let mut damaged = file.clone();
+            damaged[random.random_range(0..file.len())] ^= random.random_range(1..=255);
+            if let Ok((log, unread)) = parse(&damaged) {
+                assert!(stages[..5].contains(&log) && unread > 0);
+            }
+        }
+    }
+
+    #[test]
+    fn another_version_is_named_in_the_error() {
+        let (mut file, _) = history();
+        file[MAGIC.len()] = 9;
+        assert!(parse(&file).unwrap_err().to_string().contains("version 9"));
+    }
+}

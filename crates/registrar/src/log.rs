@@ -1,0 +1,146 @@
+//! Raft's durable state, held in memory.
+
+use raft::eraftpb::{self, ConfState, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Log {
+    pub ballot: Ballot,
+    pub base: Base,
+    /// The first follows the base.
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: u64,
+    pub vote: u64,
+    /// It may lag on disk: a leader tells it again.
+    pub commit: u64,
+}
+
+/// Stands for every entry up to `index`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    pub index: u64,
+    pub term: u64,
+    /// An encoded registry. It is empty at index zero.
+    pub registry: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: u64,
+    /// An encoded record, or nothing for the entry that opens a term.
+    pub record: Vec<u8>,
+}
+
+/// One write: it replaces every entry from index `from` on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    pub ballot: Ballot,
+    pub from: u64,
+    pub entries: Vec<Entry>,
+}
+
+impl Log {
+    pub fn last_index(&self) -> u64 {
+        self.base.index + self.entries.len() as u64
+    }
+
+    /// Of two logs, the one that is greater by this holds every committed entry of the other.
+    pub fn recency(&self) -> (u64, u64) {
+        (self.entries.last().map_or(self.base.term, |entry| entry.term), self.last_index())
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.base.index.checked_add(self.entries.len() as u64).is_some()
+            && (self.base.index..=self.last_index()).contains(&self.ballot.commit)
+    }
+
+    /// False, with nothing changed, if it would leave a gap or reach into the base.
+    pub fn amend(&mut self, amendment: Amendment) -> bool {
+        let fits = (self.base.index + 1..=self.last_index() + 1).contains(&amendment.from);
+        if fits {
+            self.entries.truncate((amendment.from - self.base.index - 1) as usize);
+            self.entries.extend(amendment.entries);
+            self.ballot = amendment.ballot;
+        }
+        fits
+    }
+
+    /// Replaces the entries up to `index`, which are committed, with what they add up to.
+    pub fn compact(&mut self, index: u64, registry: Vec<u8>) {
+        let last = self.entries.drain(..(index - self.base.index) as usize).next_back();
+        self.base = Base { index, term: last.map_or(self.base.term, |entry| entry.term), registry };
+        self.ballot.commit = self.ballot.commit.max(index);
+    }
+
+    fn entry(&self, index: u64) -> Result<&Entry, StorageError> {
+        let at = index.checked_sub(self.base.index + 1).ok_or(StorageError::Compacted)?;
+        self.entries.get(at as usize).ok_or(StorageError::Unavailable)
+    }
+}
+
+/// A log as raft-rs reads it. The voters come from the cluster file and never change.
+pub struct Store {
+    pub log: Log,
+    pub voters: Vec<u64>,
+}
+
+impl Store {
+    fn voters(&self) -> ConfState {
+        ConfState { voters: self.voters.clone(), ..ConfState::default() }
+    }
+}
+
+impl raft::Storage for Store {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Ballot { term, vote, commit } = self.log.ballot;
+        Ok(RaftState::new(HardState { term, vote, commit, ..HardState::default() }, self.voters()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        bytes_max: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let mut entries = Vec::new();
+        for index in low..high {
+            let Entry { term, record } = self.log.entry(index)?.clone();
+            entries.push(eraftpb::Entry { index, term, data: record.into(), ..Default::default() });
+        }
+        raft::util::limit_size(&mut entries, bytes_max.into());
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index == self.log.base.index {
+            return Ok(self.log.base.term);
+        }
+        Ok(self.log.entry(index)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.log.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.log.last_index())
+    }
+
+    fn snapshot(&self, wanted: u64, _: u64) -> raft::Result<Snapshot> {
+        let base = &self.log.base;
+        if base.index < wanted.max(1) {
+            return Err(StorageError::SnapshotTemporarilyUnavailable.into());
+        }
+        let mut snapshot = Snapshot { data: base.registry.clone().into(), ..Snapshot::default() };
+        let metadata = snapshot.mut_metadata();
+        (metadata.index, metadata.term) = (base.index, base.term);
+        metadata.set_conf_state(self.voters());
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,219 @@
+//! A registrar's place in Raft: raft-rs, its durable log, and the registry that the log adds up to.
+
+use anyhow::{Context, ensure};
+use causeway_membership::{Record, Registry};
+use causeway_wire::{HostId, codec};
+use protobuf::Message as _;
+use raft::eraftpb::{self, Message, MessageType};
+use raft::{RawNode, Ready, SnapshotStatus, StateRole};
+
+use crate::log::{Amendment, Ballot, Base, Entry, Log, Store};
+use crate::{Config, Disk, PeerMessage, format};
+
+/// In Raft ticks. Each registrar waits a little longer than the one before it in the cluster file,
+/// which avoids split votes as a random wait would, and replays.
+const ELECTION_TICKS: usize = 8;
+const ELECTION_STAGGER_TICKS: usize = 2;
+
+const MESSAGE_BYTES_MAX: u64 = 1 << 20;
+
+/// The log is also compacted when its entries hold this much.
+const ENTRY_BYTES_MAX: usize = 8 << 20;
+
+pub struct Member {
+    node: RawNode<Store>,
+    registry: Registry,
+    /// The index and term of the last entry that `registry` holds.
+    applied: (u64, u64),
+    entries_max: usize,
+    /// The first registrar campaigns at once when it finds no leader, so a cluster starts quickly.
+    eager_ticks: usize,
+}
+
+impl Member {
+    pub fn new(config: &Config, log: Log) -> anyhow::Result<Self> {
+        let position = config.registrars.iter().position(|&id| id == config.own).unwrap_or(0);
+        let patience = ELECTION_TICKS + position * ELECTION_STAGGER_TICKS;
+        let raft = raft::Config {
+            id: config.own.0,
+            heartbeat_tick: 1,
+            election_tick: ELECTION_TICKS,
+            min_election_tick: patience,
+            max_election_tick: patience + 1,
+            applied: log.base.index,
+            check_quorum: true,
+            pre_vote: true,
+            max_size_per_msg: MESSAGE_BYTES_MAX,
+            ..raft::Config::default()
+        };
+        let (registry, applied) = (decode_base(&log.base)?, (log.base.index, log.base.term));
+        let store = Store { log, voters: config.registrars.iter().map(|id| id.0).collect() };
+        Ok(Self {
+            node: RawNode::new(&raft, store, &slog::Logger::root(slog::Discard, slog::o!()))?,
+            registry,
+            applied,
+            entries_max: config.entries_max,
+            eager_ticks: if position == 0 { ELECTION_TICKS } else { 0 },
+        })
+    }
+
+    /// What a log would add up to if all of it were committed.
+    pub fn replay(log: &Log) -> anyhow::Result<Registry> {
+        let mut registry = decode_base(&log.base)?;
+        for entry in log.entries.iter().filter(|entry| !entry.record.is_empty()) {
+            registry.apply(&codec::decode(&entry.record).context("it holds an unreadable record")?);
+        }
+        Ok(registry)
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.node.store().log
+    }
+
+    pub fn registry(&self) -> &Registry {
+        &self.registry
+    }
+
+    /// Its term, if it leads and has applied every entry of earlier terms.
+    pub fn leading_term(&self) -> Option<u64> {
+        let raft = &self.node.raft;
+        (raft.state == StateRole::Leader && self.applied.1 == raft.term).then_some(raft.term)
+    }
+
+    pub fn tick(&mut self) {
+        self.node.tick();
+        let raft = &self.node.raft;
+        self.eager_ticks = if raft.leader_id == raft::INVALID_ID { self.eager_ticks } else { 0 };
+        if self.eager_ticks > 0 && raft.state != StateRole::Candidate {
+            self.eager_ticks -= 1;
+            self.node.campaign().ok();
+        }
+    }
+
+    /// After a pause, the votes that it holds may have been forgotten by those who gave them.
+    pub fn end_candidacy(&mut self) {
+        if self.node.raft.state == StateRole::Candidate {
+            self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+        }
+    }
+
+    pub fn step(&mut self, from: HostId, bytes: &[u8]) -> anyhow::Result<()> {
+        let Ok(message) = Message::parse_from_bytes(bytes) else { return Ok(()) };
+        let raft = &self.node.raft;
+        let is_heartbeat =
+            message.msg_type == MessageType::MsgHeartbeat && message.term >= raft.term;
+        ensure!(
+            !is_heartbeat || message.commit <= raft.raft_log.last_index(),
+            "the leader counts on entries that this registrar does not hold"
+        );
+        if message.from == from.0 {
+            // Raft rejects only what it may ignore.
+            self.node.step(message).ok();
+        }
+        Ok(())
+    }
+
+    pub fn propose(&mut self, record: &Record) -> anyhow::Result<()> {
+        Ok(self.node.propose(Vec::new(), codec::encode(record))?)
+    }
+
+    /// Writes what Raft wants written, and only then queues its messages. Returns the records that
+    /// have been committed. After an error the member must not be used again.
+    pub fn advance(
+        &mut self,
+        disk: &mut impl Disk,
+        outbox: &mut Vec<(HostId, PeerMessage)>,
+    ) -> anyhow::Result<Vec<Record>> {
+        let mut records = Vec::new();
+        while self.node.has_ready() {
+            let mut ready = self.node.ready();
+            self.persist(&ready, disk).context("it cannot write its log")?;
+            let mut messages = ready.take_messages();
+            messages.extend(ready.take_persisted_messages());
+            self.apply(ready.take_committed_entries(), &mut records)?;
+            let mut rest = self.node.advance(ready);
+            if let Some(commit) = rest.commit_index() {
+                self.node.mut_store().log.ballot.commit = commit;
+            }
+            messages.extend(rest.take_messages());
+            self.apply(rest.take_committed_entries(), &mut records)?;
+            self.node.advance_apply();
+            for message in messages {
+                if message.msg_type == MessageType::MsgSnapshot {
+                    // If it is lost, the follower rejects the next append and gets it again.
+                    self.node.report_snapshot(message.to, SnapshotStatus::Finish);
+                }
+                outbox.push((HostId(message.to), PeerMessage::Raft(message.write_to_bytes()?)));
+            }
+        }
+        if !records.is_empty() {
+            self.compact(disk).context("it cannot compact its log")?;
+        }
+        Ok(records)
+    }
+
+    fn persist(&mut self, ready: &Ready, disk: &mut impl Disk) -> anyhow::Result<()> {
+        let log = &mut self.node.mut_store().log;
+        let is_restored = !ready.snapshot().is_empty();
+        if is_restored {
+            let eraftpb::SnapshotMetadata { index, term, .. } = *ready.snapshot().get_metadata();
+            let base = Base { index, term, registry: ready.snapshot().data.to_vec() };
+            (self.registry, self.applied) = (decode_base(&base)?, (index, term));
+            *log =
+                Log { ballot: Ballot { commit: index, ..log.ballot }, base, entries: Vec::new() };
+        }
+        let entry =
+            |entry: &eraftpb::Entry| Entry { term: entry.term, record: entry.data.to_vec() };
+        let amendment = Amendment {
+            ballot: ready.hs().map_or(log.ballot, |hard| Ballot {
+                term: hard.term,
+                vote: hard.vote,
+                commit: hard.commit,
+            }),
+            from: ready.entries().first().map_or(log.last_index() + 1, |entry| entry.index),
+            entries: ready.entries().iter().map(entry).collect(),
+        };
+        if ready.must_sync() && !is_restored {
+            disk.append(&format::frame(&amendment))?;
+        }
+        ensure!(log.amend(amendment), "Raft's entries do not follow it");
+        if is_restored {
+            disk.replace(&format::whole(log))?;
+        }
+        Ok(())
+    }
+
+    fn apply(
+        &mut self,
+        entries: Vec<eraftpb::Entry>,
+        records: &mut Vec<Record>,
+    ) -> anyhow::Result<()> {
+        for entry in entries {
+            self.applied = (entry.index, entry.term);
+            if !entry.data.is_empty() {
+                let record =
+                    codec::decode(&entry.data).context("the log holds an unreadable record")?;
+                self.registry.apply(&record);
+                records.push(record);
+            }
+        }
+        Ok(())
+    }
+
+    fn compact(&mut self, disk: &mut impl Disk) -> anyhow::Result<()> {
+        let log = &mut self.node.mut_store().log;
+        let bytes: usize = log.entries.iter().map(|entry| entry.record.len()).sum();
+        if log.entries.len() >= self.entries_max || bytes >= ENTRY_BYTES_MAX {
+            log.compact(self.applied.0, codec::encode(&self.registry));
+            disk.replace(&format::whole(log))?;
+        }
+        Ok(())
+    }
+}
+
+fn decode_base(base: &Base) -> anyhow::Result<Registry> {
+    if base.index == 0 {
+        return Ok(Registry::default());
+    }
+    codec::decode(&base.registry).context("it holds an unreadable snapshot")
+}

@@ -1,0 +1,143 @@
+//! The restart rule.
+//!
+//! A registrar cannot tell an old or empty disk from a current one, so it may have forgotten votes
+//! and entries that others count on. Each of those is also known to another registrar. So before it
+//! takes part in Raft again, it asks the others for their logs and adopts the most recent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causeway_wire::HostId;
+use serde::{Deserialize, Serialize};
+
+use crate::log::Log;
+
+const ASK_PERIOD: Duration = Duration::from_millis(500);
+
+/// One that has answered is asked again this often, since it may have become the leader.
+const ASK_AGAIN_PERIOD: Duration = Duration::from_secs(2);
+
+/// Longer than any election. A candidate that does not answer may hold a forgotten vote until then.
+const ELECTION_WAIT: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Recovering,
+    Following,
+    Leading,
+}
+
+pub struct Recovery {
+    /// Tells answers to this recovery from answers to an earlier one.
+    pub nonce: u64,
+    pub log: Log,
+    since: Duration,
+    others: BTreeMap<HostId, Other>,
+}
+
+struct Other {
+    next_ask: Duration,
+    answer: Option<Answer>,
+}
+
+struct Answer {
+    standing: Standing,
+    log: Log,
+    /// Whether it was asked for after [`ELECTION_WAIT`].
+    is_late: bool,
+}
+
+impl Recovery {
+    /// It asks nobody before `since`.
+    pub fn new(
+        log: Log,
+        others: impl Iterator<Item = HostId>,
+        nonce: u64,
+        since: Duration,
+    ) -> Self {
+        let others = others.map(|other| (other, Other { next_ask: since, answer: None })).collect();
+        Self { nonce, log, since, others }
+    }
+
+    /// The registrars to ask now.
+    pub fn take_due_asks(&mut self, now: Duration) -> Vec<HostId> {
+        let due = self.others.iter_mut().filter(|(_, other)| now >= other.next_ask);
+        due.map(|(&id, other)| {
+            other.next_ask =
+                now + if other.answer.is_some() { ASK_AGAIN_PERIOD } else { ASK_PERIOD };
+            id
+        })
+        .collect()
+    }
+
+    /// Takes an answer to the question that was asked at the time `asked`.
+    pub fn hear(&mut self, from: HostId, asked: Duration, standing: Standing, log: Log) {
+        if let Some(other) = self.others.get_mut(&from).filter(|_| log.is_sound()) {
+            other.answer =
+                Some(Answer { standing, log, is_late: asked >= self.since + ELECTION_WAIT });
+        }
+    }
+
+    pub fn missing(&self) -> impl Iterator<Item = HostId> {
+        self.others.iter().filter(|(_, other)| other.answer.is_none()).map(|(&id, _)| id)
+    }
+
+    pub fn age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.since)
+    }
+
+    /// The log to go on with, once all others have answered, or a current leader and its majority.
+    pub fn conclude(&self, own: HostId, now: Duration) -> Option<Log> {
+        let answers = || self.others.values().filter_map(|other| other.answer.as_ref());
+        let logs = || answers().map(|answer| &answer.log).chain([&self.log]);
+        let term = logs().map(|log| log.ballot.term).max()?;
+        let active = || answers().filter(|at| at.is_late && at.standing != Standing::Recovering);
+        let has_leader = active().count() > self.others.len().div_ceil(2)
+            && active().any(|at| at.standing == Standing::Leading && at.log.ballot.term == term);
+        if now < self.since || self.missing().next().is_some() && !has_leader {
+            return None;
+        }
+        let mut log = logs().max_by_key(|log| log.recency())?.clone();
+        // It may have voted in this term, so it gives no other vote before the next.
+        (log.ballot.term, log.ballot.vote) = (term, if term > 0 { own.0 } else { 0 });
+        Some(log)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::{Ballot, Entry};
+
+    fn log(term: u64, length: usize) -> Log {
+        let entries = vec![Entry { term, record: Vec::new() }; length];
+        Log { ballot: Ballot { term, vote: 0, commit: 0 }, entries, ..Log::default() }
+    }
+
+    fn recovery(others: u64) -> Recovery {
+        Recovery::new(log(1, 1), (1..=others).map(HostId), 0, Duration::ZERO)
+    }
+
+    #[test]
+    fn of_three_it_needs_both_others_and_takes_the_most_recent_log() {
+        let mut recovery = recovery(2);
+        recovery.hear(HostId(1), ELECTION_WAIT, Standing::Leading, log(2, 9));
+        assert_eq!(recovery.conclude(HostId(9), ELECTION_WAIT), None);
+        recovery.hear(HostId(2), ELECTION_WAIT, Standing::Recovering, log(3, 4));
+        let adopted = recovery.conclude(HostId(9), ELECTION_WAIT).unwrap();
+        assert_eq!((adopted.recency(), adopted.ballot.vote), ((3, 4), 9));
+    }
+
+    #[test]
+    fn of_five_a_current_leader_and_its_majority_are_enough() {
+        let mut recovery = recovery(4);
+        for (asked, leader_term, is_enough) in
+            [(Duration::ZERO, 3, false), (ELECTION_WAIT, 2, false), (ELECTION_WAIT, 3, true)]
+        {
+            recovery.hear(HostId(1), asked, Standing::Leading, log(leader_term, 5));
+            recovery.hear(HostId(2), asked, Standing::Following, log(3, 4));
+            recovery.hear(HostId(3), asked, Standing::Following, log(3, 4));
+            assert_eq!(recovery.conclude(HostId(9), ELECTION_WAIT).is_some(), is_enough);
+        }
+    }
+}

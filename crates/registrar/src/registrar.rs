@@ -1,0 +1,318 @@
+//! One registrar: recovering, following or leading.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use causeway_membership::messages::{FromCommand, FromHerald, Link, Post, ToCommand, ToHerald};
+use causeway_membership::timing::{TICK, Vigil};
+use causeway_membership::{Coordinator, Order, Record, Registry, Settings};
+use causeway_wire::{DomainId, HostId};
+use serde::{Deserialize, Serialize};
+
+use crate::log::Log;
+use crate::member::Member;
+use crate::recovery::{Recovery, Standing};
+use crate::{Disk, format};
+
+/// How often a driver calls [`Registrar::tick`].
+pub const RAFT_TICK: Duration = Duration::from_millis(125);
+
+/// How long a registrar stays out after its disk has failed it.
+const DISK_RETRY: Duration = Duration::from_secs(2);
+
+/// A registrar that is silent for this long is shown as down.
+const PEER_SILENCE: Duration = Duration::from_secs(2);
+
+/// The least time between two copies of the log to one recovering registrar.
+const TELL_PERIOD: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub own: HostId,
+    /// All of them, in the same order everywhere.
+    pub registrars: Vec<HostId>,
+    pub settings: Settings,
+    /// The log is compacted when it has this many entries.
+    pub entries_max: usize,
+    /// Random, and new at each start.
+    pub seed: u64,
+}
+
+/// From one registrar to another. It may be lost, repeated or late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Raft(Vec<u8>),
+    Ask { nonce: u64, at: Duration },
+    Tell { nonce: u64, asked: Duration, standing: Standing, log: Log },
+}
+
+#[derive(Debug, Default)]
+pub struct Output {
+    pub to_peers: Vec<(HostId, PeerMessage)>,
+    pub to_heralds: Vec<Post<ToHerald>>,
+    pub to_commands: Vec<Post<ToCommand>>,
+}
+
+enum State {
+    Recovering(Recovery),
+    Member(Box<Member>),
+}
+
+pub struct Registrar<D> {
+    config: Config,
+    disk: D,
+    state: State,
+    coordinator: Option<Coordinator>,
+    /// The term in which it proposed to found the log.
+    founding: Option<u64>,
+    /// Open links. They idle until it leads.
+    heralds: BTreeSet<HostId>,
+    commands: BTreeSet<HostId>,
+    heard: BTreeMap<HostId, Duration>,
+    told: BTreeMap<HostId, (u64, Duration)>,
+    vigil: Vigil,
+    next_round: Duration,
+    output: Output,
+}
+
+impl<D: Disk> Registrar<D> {
+    /// Fails if the disk holds something that it cannot read.
+    pub fn new(config: Config, mut disk: D, now: Duration) -> anyhow::Result<Self> {
+        let (log, unread) = format::parse(&disk.read()?)?;
+        if unread > 0 {
+            tracing::warn!(
+                "the last {unread} bytes of the log are torn or damaged, and are dropped"
+            );
+        }
+        Member::replay(&log)?;
+        Ok(Self {
+            state: State::Recovering(Recovery::new(log, config.others(), config.seed, now)),
+            config,
+            disk,
+            coordinator: None,
+            founding: None,
+            heralds: BTreeSet::new(),
+            commands: BTreeSet::new(),
+            heard: BTreeMap::new(),
+            told: BTreeMap::new(),
+            vigil: Vigil::new(now),
+            next_round: now,
+            output: Output::default(),
+        })
+    }
+
+    /// What it has applied, unless it is recovering.
+    pub fn registry(&self) -> Option<&Registry> {
+        match &self.state {
+            State::Recovering(_) => None,
+            State::Member(member) => Some(member.registry()),
+        }
+    }
+
+    pub fn leads(&self) -> bool {
+        self.coordinator.is_some()
+    }
+
+    /// How long it has been recovering, and who has not answered.
+    pub fn awaited(&self, now: Duration) -> Option<(Duration, Vec<HostId>)> {
+        let State::Recovering(recovery) = &self.state else { return None };
+        Some((recovery.age(now), recovery.missing().collect()))
+    }
+
+    pub fn set_domain_names(&mut self, names: BTreeMap<DomainId, String>) {
+        self.coordinator.iter_mut().for_each(|it| it.set_domain_names(names.clone()));
+        self.config.settings.domain_names = names;
+    }
+
+    pub fn handle_peer(&mut self, from: HostId, message: PeerMessage, now: Duration) {
+        self.observe(now);
+        match (message, &mut self.state) {
+            _ if !self.config.others().any(|other| other == from) => {}
+            (PeerMessage::Ask { nonce, at }, _) => self.tell(from, nonce, at, now),
+            (PeerMessage::Tell { nonce, asked, standing, log }, State::Recovering(recovery)) => {
+                if nonce == recovery.nonce {
+                    recovery.hear(from, asked, standing, log);
+                }
+            }
+            (PeerMessage::Raft(bytes), State::Member(member)) => {
+                self.heard.insert(from, now);
+                if let Err(error) = member.step(from, &bytes) {
+                    self.withdraw(&error, now);
+                }
+            }
+            (PeerMessage::Tell { .. } | PeerMessage::Raft(_), _) => {}
+        }
+    }
+
+    pub fn handle_herald(&mut self, herald: HostId, link: Link<FromHerald>, now: Duration) {
+        track(&mut self.heralds, herald, &link);
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_herald(herald, link, now);
+        }
+    }
+
+    pub fn handle_command(&mut self, command: HostId, link: Link<FromCommand>, now: Duration) {
+        track(&mut self.commands, command, &link);
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_command(command, link, now);
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.observe(now);
+        if let State::Member(member) = &mut self.state {
+            member.tick();
+        }
+        if let Some(coordinator) = self.coordinator.as_mut().filter(|_| now >= self.next_round) {
+            self.next_round = now + TICK - RAFT_TICK / 2;
+            let is_up = |id| self.heard.get(&id).is_some_and(|&at| now < at + PEER_SILENCE);
+            let all =
+                self.config.registrars.iter().map(|&id| (id, id == self.config.own || is_up(id)));
+            coordinator.set_registrars(all.collect());
+            coordinator.tick(now);
+        }
+    }
+
+    /// Makes durable what must be, and then returns what to send.
+    pub fn poll(&mut self, now: Duration) -> Output {
+        if let Err(error) = self.recover(now).and_then(|()| self.advance(now)) {
+            self.withdraw(&error, now);
+        }
+        std::mem::take(&mut self.output)
+    }
+
+    fn observe(&mut self, now: Duration) {
+        if let (true, State::Member(member)) = (self.vigil.observe(now), &mut self.state) {
+            member.end_candidacy();
+        }
+    }
+
+    fn log(&self) -> &Log {
+        match &self.state {
+            State::Recovering(recovery) => &recovery.log,
+            State::Member(member) => member.log(),
+        }
+    }
+
+    fn tell(&mut self, to: HostId, nonce: u64, asked: Duration, now: Duration) {
+        if self.told.get(&to).is_some_and(|&(last, at)| last == nonce && now < at + TELL_PERIOD) {
+            return;
+        }
+        self.told.insert(to, (nonce, now));
+        let standing = match &self.state {
+            State::Recovering(_) => Standing::Recovering,
+            State::Member(_) if self.leads() => Standing::Leading,
+            State::Member(_) => Standing::Following,
+        };
+        let log = self.log().clone();
+        self.output.to_peers.push((to, PeerMessage::Tell { nonce, asked, standing, log }));
+    }
+
+    fn recover(&mut self, now: Duration) -> anyhow::Result<()> {
+        let State::Recovering(recovery) = &mut self.state else { return Ok(()) };
+        let ask = PeerMessage::Ask { nonce: recovery.nonce, at: now };
+        self.output
+            .to_peers
+            .extend(recovery.take_due_asks(now).into_iter().map(|to| (to, ask.clone())));
+        if let Some(log) = recovery.conclude(self.config.own, now) {
+            self.disk.replace(&format::whole(&log))?;
+            tracing::info!(term = log.ballot.term, index = log.last_index(), "caught up");
+            self.state = State::Member(Box::new(Member::new(&self.config, log)?));
+        }
+        Ok(())
+    }
+
+    /// Runs Raft and the coordinator in turn, until neither has more for the other.
+    fn advance(&mut self, now: Duration) -> anyhow::Result<()> {
+        while let State::Member(member) = &mut self.state {
+            let records = member.advance(&mut self.disk, &mut self.output.to_peers)?;
+            let term = member.leading_term();
+            let Some(coordinator) = self.coordinator.as_mut() else {
+                match term {
+                    Some(term) if member.registry().is_founded() => {
+                        let registry = member.registry().clone();
+                        self.lead(term, registry, now);
+                    }
+                    Some(_) if self.founding != term => {
+                        self.founding = term;
+                        member.propose(&Record::Found { lineage: self.config.seed })?;
+                    }
+                    _ => break,
+                }
+                continue;
+            };
+            if term != Some(coordinator.term()) {
+                self.resign();
+                continue;
+            }
+            records.iter().for_each(|record| coordinator.commit(record, now));
+            let mut proposed = false;
+            for order in coordinator.poll() {
+                match order {
+                    Order::Propose(record) => {
+                        proposed = true;
+                        member.propose(&record)?;
+                    }
+                    Order::ToHerald(to, message) => {
+                        self.output.to_heralds.push(Post::Send(to, message))
+                    }
+                    Order::ToCommand(to, message) => {
+                        self.output.to_commands.push(Post::Send(to, message))
+                    }
+                }
+            }
+            if !proposed {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn lead(&mut self, term: u64, registry: Registry, now: Duration) {
+        tracing::info!(term, "leads");
+        let Config { own, settings, .. } = self.config.clone();
+        let coordinator =
+            self.coordinator.insert(Coordinator::new(own, term, settings, registry, now));
+        self.heralds.iter().for_each(|&herald| coordinator.handle_herald(herald, Link::Up, now));
+        self.commands
+            .iter()
+            .for_each(|&command| coordinator.handle_command(command, Link::Up, now));
+    }
+
+    /// Closes every link, so that no message meant for this term is read in a later one.
+    fn resign(&mut self) {
+        if self.coordinator.take().is_some() {
+            tracing::info!("leads no more");
+            self.output
+                .to_heralds
+                .extend(std::mem::take(&mut self.heralds).into_iter().map(Post::Close));
+            self.output
+                .to_commands
+                .extend(std::mem::take(&mut self.commands).into_iter().map(Post::Close));
+        }
+    }
+
+    /// Leaves Raft as a restart would, and tries to come back.
+    fn withdraw(&mut self, error: &anyhow::Error, now: Duration) {
+        tracing::error!("this registrar stands aside, and will try again: {error:#}");
+        self.resign();
+        self.config.seed = self.config.seed.wrapping_add(1);
+        let (log, nonce) = (self.log().clone(), self.config.seed);
+        self.state =
+            State::Recovering(Recovery::new(log, self.config.others(), nonce, now + DISK_RETRY));
+    }
+}
+
+impl Config {
+    fn others(&self) -> impl Iterator<Item = HostId> {
+        self.registrars.iter().copied().filter(|&id| id != self.own)
+    }
+}
+
+fn track<T>(links: &mut BTreeSet<HostId>, host: HostId, link: &Link<T>) {
+    match link {
+        Link::Up => drop(links.insert(host)),
+        Link::Down => drop(links.remove(&host)),
+        Link::Message(_) => {}
+    }
+}
