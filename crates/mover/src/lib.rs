@@ -1,91 +1,128 @@
 //! Carries a rank from one agent to another: checks while it runs, then its image while it is stopped.
-#![allow(unused_variables)]
+//!
+//! Each phase is one stream from the source to the target, and neither side keeps anything between
+//! them that a restart could lose. [`protocol`] gives the conversations.
 
+mod chunk;
 mod environment;
 mod host;
+mod manifest;
+mod memory;
+mod protocol;
+mod source;
+mod store;
+mod target;
+mod transfer;
 
-use std::io;
-use std::path::Path;
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
+use causeway_snapshot::carrier::{self, Mode};
 pub use causeway_snapshot::{Cpu, Survey};
 use causeway_wire::AttemptId;
 pub use environment::launch_environment;
 pub use host::{Passage, Restorer, Source, Target};
-use tokio::io::{AsyncRead, AsyncWrite};
+pub use target::Served;
+use tokio::sync::OnceCell;
+pub use transfer::Progress;
 
 /// The name of the mesh service that [`Mover::serve`] answers.
 pub const SERVICE: &str = "move";
+
+/// In an agent's environment, limits the features that its node offers.
+pub const CPU_VARIABLE: &str = "CAUSEWAY_NODE_CPU";
 
 /// Why a rank does not move, as a clause for the user. The caller adds the rank and the nodes.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 #[error("{0}")]
 pub struct Refusal(pub String);
 
-/// How far one rank's image has got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
-    /// Bytes of the rank's memory.
-    pub image_bytes: u64,
-    /// What they became on the stream.
-    pub sent_bytes: u64,
+impl Refusal {
+    /// A user's text may be part of the cause, and must not reach a terminal or a log as control codes.
+    fn new(cause: impl ToString) -> Self {
+        Self(cause.to_string().replace(char::is_control, "?"))
+    }
 }
 
-/// What one incoming stream came to.
-#[derive(Debug)]
-pub enum Served {
-    /// A stage request was answered. The source reports the outcome.
-    Checked,
-    /// The new copy is whole, and waits to be released or killed.
-    Arrived(Passage),
-    /// The image did not arrive. A restorer that was started exits by itself.
-    Failed(Passage, Refusal),
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Self {
+        Self::new(format_args!("the transfer broke: {error}"))
+    }
 }
 
 /// One node's mover. Clones share it. Dropping any of its futures cancels that work safely.
 #[derive(Clone)]
-pub struct Mover {}
+pub struct Mover(Arc<Shared>);
+
+struct Shared {
+    cpu: Cpu,
+    restorer: PathBuf,
+    /// Probed when the first rank arrives.
+    mode: OnceCell<Mode>,
+    store: store::Store,
+    reservations: Mutex<memory::Reservations>,
+}
 
 impl Mover {
     /// Installs the restorer under the agent's state directory.
     pub fn new(state: &Path) -> io::Result<Self> {
-        Ok(Self {})
+        let state = std::path::absolute(state)?;
+        let restorer = state.join("restorer");
+        // Moved ranks may be running the old one, so it is replaced and not rewritten.
+        let mut file = tempfile::NamedTempFile::new_in(&state)?;
+        file.write_all(carrier::RESTORER)?;
+        file.as_file().set_permissions(std::fs::Permissions::from_mode(0o755))?;
+        file.into_temp_path().persist(&restorer)?;
+
+        let mut cpu = Cpu::detect();
+        if let Ok(text) = std::env::var(CPU_VARIABLE) {
+            let limit =
+                text.parse().map_err(|error| io::Error::other(format!("{CPU_VARIABLE}: {error}")));
+            cpu = cpu.common(limit?);
+        }
+        Ok(Self(Arc::new(Shared {
+            cpu,
+            restorer,
+            mode: OnceCell::new(),
+            store: store::Store::new(state.join(carrier::SHIPPED_DIRECTORY)),
+            reservations: Mutex::default(),
+        })))
     }
 
     /// The features that this node offers.
     pub fn cpu(&self) -> Cpu {
-        Cpu::detect()
+        self.0.cpu
     }
 
-    /// Surveys a running rank, and has the target at the other end of `stream` check it. Returns
-    /// the bytes that its image would hold.
-    pub async fn stage(
-        &self,
-        passage: Passage,
-        source: &impl Source,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> Result<u64, Refusal> {
-        Err(Refusal("moves are not built yet".into()))
+    /// Whether ranks that arrive here keep their pid, their thread ids and their monotonic clock.
+    pub async fn keeps_ids(&self) -> bool {
+        self.mode().await == Mode::Namespaces
     }
 
-    /// Stops the rank and copies it over a new stream. On success both copies wait, stopped.
-    /// After a failure the rank may be stopped or running: [`release`] it once the attempt is aborted.
-    pub async fn prepare(
-        &self,
-        passage: Passage,
-        source: &impl Source,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
-        progress: impl FnMut(Progress),
-    ) -> Result<Progress, Refusal> {
-        Err(Refusal("moves are not built yet".into()))
+    async fn mode(&self) -> Mode {
+        let probe = self.blocking(|shared| {
+            let mut command = std::process::Command::new(&shared.restorer);
+            if command.arg(carrier::PROBE_ARGUMENT).output().is_ok_and(|end| end.status.success()) {
+                return Mode::Namespaces;
+            }
+            tracing::warn!(
+                "this node forbids user, pid or time namespaces, so ranks that move here get new \
+                 process ids and another monotonic clock"
+            );
+            Mode::Plain
+        });
+        *self.0.mode.get_or_init(|| probe).await
     }
 
-    /// Answers one stream that a source opened, for either phase.
-    pub async fn serve(
+    /// Keeps file system work off the thread that carries the node's traffic.
+    async fn blocking<T: Send + 'static>(
         &self,
-        target: &impl Target,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> io::Result<Served> {
-        Ok(Served::Checked)
+        work: impl FnOnce(&Shared) -> T + Send + 'static,
+    ) -> T {
+        let shared = self.0.clone();
+        transfer::joined(tokio::task::spawn_blocking(move || work(&shared))).await
     }
 }
 
@@ -93,5 +130,5 @@ impl Mover {
 /// It is harmless at any other time, so repeat it until the rank says hello. The other copy is
 /// ended with SIGKILL.
 pub fn release(pid: u32, attempt: AttemptId) -> io::Result<()> {
-    Ok(())
+    carrier::release(pid, attempt.0)
 }

@@ -1,0 +1,267 @@
+//! What a rank needs of a node, and whether this node has it.
+
+use std::ffi::OsString;
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use causeway_snapshot::{Cpu, Survey};
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+use crate::store::{Content, Store};
+
+/// A larger file that is only read counts as the same if its size and its time of change are.
+const HASHED_INPUT_BYTES_MAX: u64 = 256 << 20;
+
+/// The `statfs` types of ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS, F2FS and ramfs.
+const LOCAL_FILE_SYSTEMS: [u32; 8] = [
+    0xef53,
+    0x5846_5342,
+    0x9123_683e,
+    0x0102_1994,
+    0x794c_7630,
+    0x2fc1_2fc1,
+    0xf2f5_2010,
+    0x8584_58f6,
+];
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub bytes: u64,
+    cpu: Cpu,
+    directory: Option<Entry>,
+    open: Vec<Entry>,
+    pub mapped: Vec<Entry>,
+}
+
+/// A file on the source.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub path: OsString,
+    identity: Identity,
+    /// For a file that is only read, so that a copy will do.
+    pub content: Option<Content>,
+    written: bool,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Identity {
+    inode: u64,
+    size: u64,
+    changed: (i64, i64),
+    is_directory: bool,
+    /// The boot and the device, for a file system that other machines cannot see. Machines that
+    /// were cloned from one disk image agree on all the rest.
+    local: Option<(String, u64)>,
+}
+
+impl Identity {
+    fn of(path: &Path) -> io::Result<(Identity, Metadata)> {
+        let metadata = fs::metadata(path)?;
+        let mut local = None;
+        if LOCAL_FILE_SYSTEMS.contains(&(rustix::fs::statfs(path)?.f_type as u32)) {
+            local = Some((fs::read_to_string("/proc/sys/kernel/random/boot_id")?, metadata.dev()));
+        }
+        let identity = Identity {
+            inode: metadata.ino(),
+            size: metadata.len(),
+            changed: (metadata.mtime(), metadata.mtime_nsec()),
+            is_directory: metadata.is_dir(),
+            local,
+        };
+        Ok((identity, metadata))
+    }
+
+    /// A file server sees as local what its clients see as remote.
+    fn is_same_file(&self, other: &Identity) -> bool {
+        let same_disk = self.local.is_none() || other.local.is_none() || self.local == other.local;
+        self.inode == other.inode && same_disk
+    }
+
+    fn looks_unchanged(&self, other: &Identity) -> bool {
+        (self.size, self.changed) == (other.size, other.changed)
+    }
+}
+
+/// Where a mapped file is on the target.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Found {
+    InPlace,
+    Shipped(PathBuf),
+    Missing,
+}
+
+impl Manifest {
+    /// Describes the files of `survey`, and its directory unless that is empty.
+    pub fn describe(survey: &Survey, store: &Store) -> Result<Manifest, Refusal> {
+        let entry = |path: &OsString, local: &OsString, written: bool, hashed_bytes_max| {
+            let local = Path::new(local);
+            let (identity, metadata) = Identity::of(local)?;
+            let hashed = !written && metadata.is_file() && metadata.len() <= hashed_bytes_max;
+            let content = hashed.then(|| store.content(local, &metadata)).transpose()?;
+            io::Result::Ok(Entry { path: path.clone(), identity, content, written })
+        };
+        let needed = |path: &OsString, local| {
+            let entry = entry(path, local, false, u64::MAX);
+            entry.map_err(|error| {
+                Refusal::new(format_args!("cannot read {}: {error}", local.display()))
+            })
+        };
+        // A running program may have closed and removed a file since the survey.
+        let open = survey.open.iter().filter_map(|file| {
+            entry(&file.path, &file.path, file.written, HASHED_INPUT_BYTES_MAX).ok()
+        });
+        let mapped = survey.mapped.iter().map(|file| needed(&file.path, &file.local_path));
+        let directory = Some(&survey.directory).filter(|directory| !directory.is_empty());
+        Ok(Manifest {
+            bytes: survey.bytes,
+            cpu: survey.cpu,
+            directory: directory.map(|directory| needed(directory, directory)).transpose()?,
+            open: open.collect(),
+            mapped: mapped.collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Leaves out the directory and the open files that the target need not check.
+    pub fn forget(&mut self, is_served: impl Fn(&Path) -> bool) {
+        let served = |entry: &Entry| is_served(Path::new(&entry.path));
+        self.directory.take_if(|entry| served(entry));
+        self.open.retain(|entry| !served(entry));
+    }
+
+    /// Checks all but memory, and looks for each mapped file.
+    pub fn check(&self, cpu: Cpu, store: &Store) -> Result<Vec<Found>, Refusal> {
+        if let Some(missing) = cpu.lacks(self.cpu) {
+            return Err(Refusal::new(format_args!(
+                "the target's CPU lacks {missing}; start the job with a --cpu-baseline that all \
+                 its nodes have"
+            )));
+        }
+        if let Some(directory) = self.directory.as_ref().filter(|entry| !entry.is_shared()) {
+            return Err(Refusal::new(format_args!(
+                "the target does not see its working directory, {}",
+                directory.path.display()
+            )));
+        }
+        for entry in &self.open {
+            let path = entry.path.display();
+            if entry.written && !entry.is_shared() {
+                return Err(Refusal::new(format_args!(
+                    "it writes {path}, which is not on storage that the target shares"
+                )));
+            } else if !entry.written && !entry.is_shared() && !entry.has_copy(store) {
+                return Err(Refusal::new(format_args!(
+                    "it reads {path}, which is missing or different on the target"
+                )));
+            }
+        }
+        self.mapped.iter().map(|entry| entry.find(store)).collect()
+    }
+}
+
+impl Entry {
+    fn is_shared(&self) -> bool {
+        Identity::of(Path::new(&self.path)).is_ok_and(|(here, _)| here.is_same_file(&self.identity))
+    }
+
+    fn has_copy(&self, store: &Store) -> bool {
+        let path = Path::new(&self.path);
+        let Ok((here, metadata)) = Identity::of(path) else { return false };
+        let unchanged = here.looks_unchanged(&self.identity);
+        match self.content {
+            _ if self.identity.is_directory => here.is_directory,
+            None => unchanged,
+            Some(_) if unchanged && here.is_same_file(&self.identity) => true,
+            Some(content) => {
+                metadata.is_file()
+                    && here.size == content.size
+                    && store.content(path, &metadata).is_ok_and(|here| here == content)
+            }
+        }
+    }
+
+    fn find(&self, store: &Store) -> Result<Found, Refusal> {
+        if self.has_copy(store) {
+            return Ok(Found::InPlace);
+        }
+        let place = self.content.and_then(|content| store.place(Path::new(&self.path), content));
+        match place {
+            Some(place) if place.exists() => Ok(Found::Shipped(place)),
+            Some(_) => Ok(Found::Missing),
+            None => Err(Refusal::new(format_args!("cannot ship {}", self.path.display()))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_snapshot::{MappedFile, OpenFile};
+
+    use super::*;
+
+    struct Scene {
+        directory: tempfile::TempDir,
+        store: Store,
+    }
+
+    impl Scene {
+        fn new() -> Self {
+            let directory = tempfile::tempdir().unwrap();
+            fs::write(directory.path().join("file"), "first").unwrap();
+            Self { store: Store::new(directory.path().join("store")), directory }
+        }
+
+        fn file(&self) -> OsString {
+            self.directory.path().join("file").into()
+        }
+
+        /// Checks `survey` against another file with this content, at the same path.
+        fn check_against(&self, survey: Survey, content: &str) -> Result<Vec<Found>, Refusal> {
+            let manifest = Manifest::describe(&survey, &self.store).unwrap();
+            let other = self.directory.path().join("other");
+            fs::write(&other, content).unwrap();
+            fs::rename(other, self.file()).unwrap();
+            manifest.check(Cpu(0), &self.store)
+        }
+
+        fn open(&self, written: bool) -> Survey {
+            Survey { open: vec![OpenFile { path: self.file(), written }], ..Survey::default() }
+        }
+    }
+
+    #[test]
+    fn a_copy_will_do_for_a_file_that_is_read_but_not_for_one_that_is_written() {
+        let scene = Scene::new();
+        assert_eq!(scene.check_against(scene.open(false), "first"), Ok(vec![]));
+        assert!(
+            scene.check_against(scene.open(true), "first").unwrap_err().0.contains("it writes")
+        );
+        assert!(
+            scene.check_against(scene.open(false), "other").unwrap_err().0.contains("it reads")
+        );
+    }
+
+    #[test]
+    fn a_mapped_file_with_other_content_must_be_shipped() {
+        let scene = Scene::new();
+        let mapped = vec![MappedFile { path: scene.file(), local_path: scene.file() }];
+        let survey = Survey { mapped, ..Survey::default() };
+        assert_eq!(scene.check_against(survey.clone(), "first"), Ok(vec![Found::InPlace]));
+        assert_eq!(scene.check_against(survey, "other"), Ok(vec![Found::Missing]));
+    }
+
+    #[test]
+    fn a_cloned_disk_is_not_shared_storage() {
+        let on = |boot: Option<&str>| Identity {
+            inode: 7,
+            size: 0,
+            changed: (0, 0),
+            is_directory: true,
+            local: boot.map(|boot| (boot.to_owned(), 1)),
+        };
+        assert!(!on(Some("one")).is_same_file(&on(Some("two"))));
+        assert!(on(Some("one")).is_same_file(&on(None)));
+    }
+}

@@ -1,0 +1,167 @@
+//! The half of a move that runs where the rank is.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use causeway_snapshot::Survey;
+use causeway_snapshot::carrier::{ACCEPTED, REFUSAL};
+use causeway_wire::codec;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+
+use crate::manifest::Manifest;
+use crate::protocol::{self, Opening, Outcome, Phase, Wanted};
+use crate::{Mover, Passage, Progress, Refusal, Source, transfer};
+
+/// A program that reads /proc or runs a short command is an obstacle for a moment only.
+const SURVEYS_MAX: u32 = 3;
+const SURVEY_PAUSE: Duration = Duration::from_millis(50);
+
+/// The longest reason that a rank or a restorer may give.
+pub const REASON_BYTES_MAX: u64 = 1024;
+
+/// A socket to a rank or restorer. Dropping this ends it for every copy, which wakes a blocked thread.
+pub struct ImageSocket(pub UnixStream);
+
+impl ImageSocket {
+    /// The agent's end and the other.
+    pub fn pair() -> io::Result<(ImageSocket, UnixStream)> {
+        let (ours, theirs) = UnixStream::pair()?;
+        for end in [&ours, &theirs] {
+            rustix::net::sockopt::set_socket_send_buffer_size(end, 1 << 20)?;
+        }
+        Ok((ImageSocket(ours), theirs))
+    }
+
+    /// Reads until there are `bytes_max` or the other end has closed.
+    pub async fn read_up_to(&self, bytes_max: u64) -> io::Result<Vec<u8>> {
+        self.0.set_nonblocking(true)?;
+        let socket = tokio::net::UnixStream::from_std(self.0.try_clone()?)?;
+        let mut bytes = Vec::new();
+        // A process that exits with input unread resets the socket, after its last words.
+        let _ = socket.take(bytes_max).read_to_end(&mut bytes).await;
+        self.0.set_nonblocking(false)?;
+        Ok(bytes)
+    }
+}
+
+impl Drop for ImageSocket {
+    fn drop(&mut self) {
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+impl Mover {
+    /// Surveys a running rank, and has the target at the other end of `stream` check it and fetch
+    /// the mapped files that it lacks. Returns the bytes that the rank's image would hold.
+    pub async fn stage(
+        &self,
+        passage: Passage,
+        source: &impl Source,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> Result<u64, Refusal> {
+        let survey = self.open(Phase::Stage, passage, source, &mut stream).await?;
+        let wanted = protocol::read::<Wanted>(&mut stream).await??;
+        for &position in &wanted {
+            let file =
+                survey.mapped.get(position).ok_or(io::Error::from(io::ErrorKind::InvalidData))?;
+            transfer::send(File::open(&file.local_path)?, |_| Ok(()), &mut stream, |_| {}).await?;
+        }
+        if !wanted.is_empty() {
+            protocol::read::<Outcome>(&mut stream).await??;
+        }
+        Ok(survey.bytes)
+    }
+
+    /// Stops the rank and copies it over a new stream. On success both copies wait, stopped.
+    /// After a failure the rank may be stopped or running: [`release`](crate::release) it once the
+    /// attempt is aborted.
+    pub async fn prepare(
+        &self,
+        passage: Passage,
+        source: &impl Source,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        progress: impl FnMut(Progress),
+    ) -> Result<Progress, Refusal> {
+        self.open(Phase::Prepare, passage, source, &mut stream).await?;
+        let (socket, theirs) = ImageSocket::pair()?;
+        source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
+        let start = socket.read_up_to(REFUSAL.len() as u64).await?;
+        if start == REFUSAL {
+            return Err(Refusal::new(String::from_utf8_lossy(
+                &socket.read_up_to(REASON_BYTES_MAX).await?,
+            )));
+        } else if start.is_empty() {
+            return Err(Refusal::new("it ended, or lost its agent, before it could be stopped"));
+        }
+        protocol::write(&mut stream, &source.note().await).await?;
+
+        let (mut answers, mut stream) = tokio::io::split(stream);
+        let image = Read::chain(io::Cursor::new(start), socket.0.try_clone()?);
+        let accept = |image: io::Chain<_, UnixStream>| {
+            let accepted = image.into_inner().1.write_all(&[ACCEPTED]);
+            accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
+        };
+        let mut answer = std::pin::pin!(protocol::read::<Outcome>(&mut answers));
+        let mut sending = std::pin::pin!(transfer::send(image, accept, &mut stream, progress));
+        tokio::select! {
+                   // A target that gives up says why, which tells more than the broken stream that follows.
+                   biased;
+                   answer = &mut answer => {
+        answer??;
+        Ok(sending.await?)
+        }
+                   sent = &mut sending => {
+                       let sent = sent?;
+                       answer.await?.map(|()| sent)
+                   }
+               }
+    }
+
+    /// Sends the first message of either phase, and returns the survey that it describes.
+    async fn open(
+        &self,
+        phase: Phase,
+        passage: Passage,
+        source: &impl Source,
+        stream: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<Survey, Refusal> {
+        let mut survey = clear_survey(source).await?;
+        let unserved = |path: &std::ffi::OsString| !source.serves(Path::new(path));
+        survey.open.retain(|file| unserved(&file.path));
+        survey.mapped.retain(|file| unserved(&file.local_path));
+        if !unserved(&survey.directory) {
+            survey.directory.clear();
+        }
+        let (manifest, survey) =
+            self.blocking(|shared| (Manifest::describe(&survey, &shared.store), survey)).await;
+        protocol::write(stream, &Opening { phase, passage, manifest: manifest? }).await?;
+        Ok(survey)
+    }
+}
+
+/// A survey that shows no obstacle.
+async fn clear_survey(source: &impl Source) -> Result<Survey, Refusal> {
+    let mut surveys = 0;
+    loop {
+        let survey: Survey = codec::decode(&source.survey().await.map_err(unreachable_rank)?)?;
+        surveys += 1;
+        if survey.first_pid.is_some_and(|pid| pid != source.pid()) {
+            return Err(Refusal::new(
+                "it was started by a wrapper that still waits for it; end the wrapper with `exec`",
+            ));
+        } else if survey.obstacles.is_empty() {
+            return Ok(survey);
+        } else if surveys == SURVEYS_MAX {
+            return Err(Refusal::new(survey.obstacles.join(", and ")));
+        }
+        tokio::time::sleep(SURVEY_PAUSE).await;
+    }
+}
+
+fn unreachable_rank(error: io::Error) -> Refusal {
+    Refusal::new(format_args!("it does not answer its agent: {error}"))
+}

@@ -1,0 +1,121 @@
+//! Content hashes of files, and the mapped files that were shipped to this node.
+
+use std::collections::HashMap;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Component, Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+const REMEMBERED_HASHES_MAX: usize = 4096;
+
+/// The most that travels with one rank. More than this belongs on shared storage.
+pub const SHIPPED_BYTES_MAX: u64 = 4 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Content {
+    pub size: u64,
+    hash: [u8; 32],
+}
+
+impl Content {
+    fn of(path: &Path) -> io::Result<Content> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(File::open(path)?)?;
+        Ok(Content { size: hasher.count(), hash: hasher.finalize().into() })
+    }
+}
+
+/// Device, inode, size and time of last change.
+type Version = (u64, u64, u64, i64, i64);
+
+pub struct Store {
+    directory: PathBuf,
+    /// A node's ranks ask for the same files at once, and the inner lock lets one do the work.
+    hashes: Mutex<HashMap<Version, Arc<Mutex<Option<Content>>>>>,
+}
+
+impl Store {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, hashes: Mutex::default() }
+    }
+
+    pub fn content(&self, path: &Path, metadata: &Metadata) -> io::Result<Content> {
+        let version = (
+            metadata.dev(),
+            metadata.ino(),
+            metadata.len(),
+            metadata.ctime(),
+            metadata.ctime_nsec(),
+        );
+        let slot = {
+            let mut hashes = self.hashes.lock().unwrap();
+            if hashes.len() >= REMEMBERED_HASHES_MAX {
+                hashes.clear();
+            }
+            hashes.entry(version).or_default().clone()
+        };
+        let mut slot = slot.lock().unwrap();
+        slot.map_or_else(|| Ok(*slot.insert(Content::of(path)?)), Ok)
+    }
+
+    /// Where a shipped file is kept. The place ends in the file's own path, from which the rank
+    /// learns its name again at its next move. A path that could lead elsewhere has no place.
+    pub fn place(&self, path: &Path, content: Content) -> Option<PathBuf> {
+        let inner = path.strip_prefix("/").ok().filter(|inner| inner.file_name().is_some())?;
+        let hash = blake3::Hash::from(content.hash).to_hex();
+        let plain = inner.components().all(|part| matches!(part, Component::Normal(_)));
+        plain.then(|| self.directory.join(&hash[..32]).join(inner))
+    }
+
+    pub fn incoming(&self) -> io::Result<NamedTempFile> {
+        fs::create_dir_all(&self.directory)?;
+        NamedTempFile::new_in(&self.directory)
+    }
+
+    /// Gives a file that has arrived its place, if it is what the manifest said.
+    pub fn keep(&self, file: NamedTempFile, path: &Path, content: Content) -> io::Result<()> {
+        let place = self.place(path, content).ok_or(io::ErrorKind::InvalidFilename)?;
+        if Content::of(file.path())? != content {
+            return Err(io::Error::other("it changed while it was sent"));
+        }
+        file.as_file().set_permissions(fs::Permissions::from_mode(0o555))?;
+        // Its name will be taken as proof of its content, also after a power cut.
+        file.as_file().sync_all()?;
+        fs::create_dir_all(place.parent().unwrap_or(&self.directory))?;
+        match file.persist_noclobber(place) {
+            // A rank may have mapped the first copy, and would see a replaced one as deleted.
+            Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => {
+                Err(failure.error)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_path_leads_out_of_the_store() {
+        let (store, content) = (Store::new("/store".into()), Content { size: 0, hash: [0; 32] });
+        for path in ["/usr/../../../etc/passwd", "relative", "/", ""] {
+            assert_eq!(store.place(Path::new(path), content), None);
+        }
+        let place = store.place(Path::new("/usr/lib/a.so"), content).unwrap();
+        assert!(place.starts_with("/store") && place.ends_with("usr/lib/a.so"));
+    }
+
+    #[test]
+    fn a_file_with_other_content_is_not_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::new(directory.path().into());
+        let (path, content) = (Path::new("/a"), Content { size: 0, hash: [0; 32] });
+        assert!(store.keep(store.incoming().unwrap(), path, content).is_err());
+        assert!(!store.place(path, content).unwrap().exists());
+    }
+}

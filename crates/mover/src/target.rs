@@ -1,0 +1,196 @@
+//! The half of a move that runs where the rank is going.
+
+use std::io::{self, Write};
+use std::net::Shutdown;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use causeway_snapshot::carrier::{self, ACCEPTED, READY};
+use causeway_wire::local::TICKET_VARIABLE;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+
+use crate::manifest::{Entry, Found, Manifest};
+use crate::protocol::{self, Opening, Outcome, Phase, Wanted};
+use crate::source::{ImageSocket, REASON_BYTES_MAX};
+use crate::store::SHIPPED_BYTES_MAX;
+use crate::{Mover, Passage, Refusal, Restorer, Target, memory, transfer};
+
+/// How long a refusal waits for the source to read it.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+/// What one incoming stream came to.
+#[derive(Debug)]
+pub enum Served {
+    /// A stage request was answered. The source reports the outcome.
+    Checked,
+    /// The new copy is whole, and waits to be released or killed.
+    Arrived(Passage),
+    /// The image did not arrive. A restorer that was started exits by itself.
+    Failed(Passage, Refusal),
+}
+
+impl Mover {
+    /// Answers one stream that a source opened, for either phase.
+    pub async fn serve(
+        &self,
+        target: &impl Target,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<Served> {
+        let Opening { phase, passage, manifest } = protocol::read(&mut stream).await?;
+        let checked = self.check(target, passage, manifest).await;
+        let served = match phase {
+            Phase::Stage => {
+                self.answer_stage(passage, checked, &mut stream).await?;
+                Served::Checked
+            }
+            Phase::Prepare => {
+                let outcome: Outcome = match checked {
+                    Ok(mapped) => self.restore(target, passage, mapped, &mut stream).await,
+                    Err(refusal) => Err(refusal),
+                };
+                // Whether the source hears this changes nothing about the copy here.
+                let _ = protocol::write(&mut stream, &outcome).await;
+                outcome
+                    .map_or_else(|why| Served::Failed(passage, why), |()| Served::Arrived(passage))
+            }
+        };
+        // Dropping a stream with input unread may discard the answer too.
+        let _ = tokio::time::timeout(FAREWELL, async {
+            stream.shutdown().await?;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+        })
+        .await;
+        Ok(served)
+    }
+
+    async fn check(
+        &self,
+        target: &impl Target,
+        passage: Passage,
+        mut manifest: Manifest,
+    ) -> Result<Checked, Refusal> {
+        target.admit(passage).await.map_err(Refusal)?;
+        manifest.forget(|path| target.serves(passage.job, path));
+        let served =
+            manifest.mapped.iter().map(|entry| target.serves(passage.job, entry.path.as_ref()));
+        let served: Vec<_> = served.collect();
+        self.blocking(move |shared| {
+            let found = manifest.check(shared.cpu, &shared.store)?;
+            let found = found.into_iter().zip(served);
+            let found = found.map(|(found, served)| if served { Found::InPlace } else { found });
+            Ok(Checked {
+                bytes: manifest.bytes,
+                mapped: manifest.mapped.into_iter().zip(found).collect(),
+            })
+        })
+        .await
+    }
+
+    async fn answer_stage(
+        &self,
+        passage: Passage,
+        checked: Result<Checked, Refusal>,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        let available = self.blocking(|_| memory::available_bytes()).await;
+        let missing = checked.and_then(|checked| {
+            self.0.reservations.lock().unwrap().reserve(passage, checked.bytes, available)?;
+            checked.missing()
+        });
+        let wanted: Wanted = match &missing {
+            Ok(missing) => Ok(missing.iter().map(|(position, _)| *position).collect()),
+            Err(refusal) => Err(refusal.clone()),
+        };
+        // The probe is due before the first image, and costs no stall here.
+        self.mode().await;
+        protocol::write(stream, &wanted).await?;
+
+        let Some(missing) = missing.ok().filter(|missing| !missing.is_empty()) else {
+            return Ok(());
+        };
+        let mut outcome: Outcome = Ok(());
+        for (_, entry) in missing {
+            let path = PathBuf::from(&entry.path);
+            if let Err(error) = self.fetch(entry, stream).await {
+                outcome =
+                    Err(Refusal::new(format_args!("cannot ship {}: {error}", path.display())));
+                break;
+            }
+        }
+        protocol::write(stream, &outcome).await
+    }
+
+    async fn fetch(&self, entry: Entry, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        let content = entry.content.ok_or(io::ErrorKind::InvalidData)?;
+        let file = self.blocking(|shared| shared.store.incoming()).await?;
+        let file = transfer::receive(stream, file, content.size).await?;
+        self.blocking(move |shared| shared.store.keep(file, entry.path.as_ref(), content)).await
+    }
+
+    async fn restore(
+        &self,
+        target: &impl Target,
+        passage: Passage,
+        checked: Checked,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Outcome {
+        let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
+            Found::InPlace => None,
+            Found::Shipped(place) => Some(Ok((entry.path, place.into()))),
+            Found::Missing => Some(Err(Refusal::new(format_args!(
+                "it has only just mapped {}, which the target lacks; try again",
+                entry.path.display()
+            )))),
+        });
+        let replacements: Vec<_> = replacements.collect::<Result<_, _>>()?;
+        let arguments =
+            carrier::restorer_arguments(self.mode().await, TICKET_VARIABLE, replacements);
+        let note = protocol::read(stream).await?;
+        let (socket, theirs) = ImageSocket::pair()?;
+        let restorer =
+            Restorer { program: self.0.restorer.clone(), arguments, image: theirs.into() };
+        target.start(passage, restorer, note).await.map_err(|error| {
+            Refusal::new(format_args!("the target cannot start a process: {error}"))
+        })?;
+
+        let received = transfer::receive(stream, socket.0.try_clone()?, u64::MAX).await;
+        let delivered = received.and_then(|mut socket| socket.write_all(&[ACCEPTED]));
+        let _ = socket.0.shutdown(Shutdown::Write);
+        let answer = socket.read_up_to(REASON_BYTES_MAX).await?;
+        let restorer_left = |error: &io::Error| {
+            matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
+        };
+        match (delivered, &answer[..]) {
+            (Ok(()), [READY]) => Ok(()),
+            (Err(error), _) if !restorer_left(&error) => Err(error.into()),
+            (_, []) => {
+                Err(Refusal::new("its new copy died on the target, perhaps for lack of memory"))
+            }
+            (_, reason) => Err(Refusal::new(String::from_utf8_lossy(reason))),
+        }
+    }
+}
+
+/// A manifest that this node can meet.
+struct Checked {
+    bytes: u64,
+    mapped: Vec<(Entry, Found)>,
+}
+
+impl Checked {
+    /// The files to fetch, and their positions in the manifest.
+    fn missing(self) -> Result<Vec<(usize, Entry)>, Refusal> {
+        let missing =
+            self.mapped.into_iter().enumerate().filter(|(_, (_, found))| *found == Found::Missing);
+        let missing: Vec<_> = missing.map(|(position, (entry, _))| (position, entry)).collect();
+        let sizes = missing.iter().filter_map(|(_, entry)| Some(entry.content?.size));
+        if sizes.fold(0, u64::saturating_add) <= SHIPPED_BYTES_MAX {
+            return Ok(missing);
+        }
+        Err(Refusal::new(format_args!(
+            "the target lacks more than {} GiB of the files that it maps, such as {}",
+            SHIPPED_BYTES_MAX >> 30,
+            missing[0].1.path.display()
+        )))
+    }
+}

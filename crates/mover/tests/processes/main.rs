@@ -1,0 +1,101 @@
+//! Moves real processes on one machine, with the real restorer and no cluster.
+//!
+//! Each program in `programs/` prints "ready", exercises one kind of state until a file named `stop`
+//! appears, checks itself throughout, and prints "ok".
+#![allow(unsafe_code)]
+
+mod damage;
+mod subject;
+mod verdicts;
+
+use std::process::Command;
+
+use subject::{Conditions, Subject};
+
+const MOVES: usize = 10;
+
+/// Moves a program with and without namespaces and root, through kernels with the same vdso and others.
+async fn survives_moves(source: &str) {
+    for (plain, unprivileged) in [(false, false), (false, true), (true, true)] {
+        let mut subject = Subject::new(unprivileged);
+        subject.conditions.plain = plain;
+        let mut command = Command::new(subject.compile(source));
+        if subject.keeps_ids().await {
+            command.env("KEEPS_IDS", "1");
+        }
+        subject.launch(command);
+        for round in 0..MOVES {
+            subject.conditions = Conditions { plain, other_kernel: round % 4 == 2 };
+            subject.relocate().await;
+        }
+        subject.finish();
+    }
+}
+
+#[tokio::test]
+async fn memory_of_every_kind_moves() {
+    survives_moves("memory.c").await;
+}
+
+#[tokio::test]
+async fn threads_keep_their_registers_and_locks() {
+    survives_moves("threads.c").await;
+}
+
+#[tokio::test]
+async fn files_pipes_and_buffered_output_move() {
+    survives_moves("files.c").await;
+}
+
+#[tokio::test]
+async fn handlers_timers_and_pending_signals_move() {
+    survives_moves("signals.c").await;
+}
+
+#[tokio::test]
+async fn no_sleep_is_cut_short() {
+    survives_moves("sleeps.c").await;
+}
+
+#[tokio::test]
+async fn fortran_units_and_openmp_move() {
+    survives_moves("units.f90").await;
+}
+
+#[tokio::test]
+async fn python_with_numpy_moves() {
+    let mut subject = Subject::new(false);
+    let mut command = Command::new("/usr/bin/python3");
+    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/programs/arrays.py"));
+    subject.launch(command);
+    for _ in 0..MOVES {
+        subject.relocate().await;
+    }
+    subject.finish();
+}
+
+#[tokio::test]
+async fn untouched_and_zero_pages_do_not_travel() {
+    let mut subject = Subject::running("memory.c", &[]);
+    // It has reserved 1 GB and filled 64 MB with zeros. Its stack and heap are under 16 MB.
+    assert!(subject.relocate().await.image_bytes < 24 << 20);
+    subject.finish();
+}
+
+#[tokio::test]
+async fn what_cannot_move_is_named_and_runs_on() {
+    for (obstacle, cause) in [
+        ("socket", "is a socket"),
+        ("child", "it has a child process"),
+        ("pipe", "is a pipe to another process"),
+        ("epoll", "anon_inode:[eventpoll]"),
+        ("lock", "it holds a lock on"),
+        ("shared", "it has shared memory"),
+        ("proc", "/proc/uptime"),
+    ] {
+        let mut subject = Subject::running("obstacles.c", &[obstacle]);
+        let refusal = subject.stage().await.unwrap_err().0;
+        assert!(refusal.contains(cause), "{obstacle}: {refusal}");
+        subject.finish();
+    }
+}

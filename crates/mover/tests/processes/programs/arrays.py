@@ -1,0 +1,31 @@
+"""Repeats one calculation on two threads, and requires the same bits each time."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy
+
+
+def calculate() -> bytes:
+    matrix = numpy.random.default_rng(1).random((120, 120))
+    return numpy.fft.fft2(numpy.linalg.inv(matrix) @ matrix).tobytes()
+
+
+def repeat(expected: bytes) -> None:
+    while not os.path.exists("stop"):
+        assert calculate() == expected
+        start = time.monotonic()
+        time.sleep(0.002)
+        assert time.monotonic() - start >= 0.002
+
+
+first = calculate()
+print("ready", flush=True)
+with ThreadPoolExecutor(2) as pool:
+    list(pool.map(repeat, [first, first]))
+# An extension module that was not loaded before the moves.
+import _decimal
+
+assert str(_decimal.Decimal(1) / 8) == "0.125"
+print("ok")

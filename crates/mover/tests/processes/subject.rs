@@ -1,0 +1,291 @@
+//! A program under `examples/movable.rs`, and just enough of an agent to move it.
+
+use std::cell::RefCell;
+use std::io::{self, BufRead, BufReader, IoSlice, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use causeway_mover::{Mover, Passage, Progress, Refusal, Restorer, Source, Target};
+use causeway_wire::local::{Question, TICKET_VARIABLE, ToRank};
+use causeway_wire::{AttemptId, JobId, MemberId, codec};
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// How long any wait may take before it counts as a hang.
+const PATIENCE: Duration = Duration::from_secs(120);
+const NOBODY: u32 = 65534;
+
+/// What the next target is like.
+#[derive(Clone, Copy, Default)]
+pub struct Conditions {
+    /// It forbids namespaces.
+    pub plain: bool,
+    /// Its kernel has another vdso.
+    pub other_kernel: bool,
+}
+
+pub struct Subject {
+    pub directory: tempfile::TempDir,
+    pub conditions: Conditions,
+    /// Whether to give up root, if the test has it.
+    unprivileged: bool,
+    mover: Mover,
+    listener: UnixListener,
+    connection: RefCell<Option<UnixStream>>,
+    process: Option<Child>,
+    arrival: RefCell<Option<Child>>,
+    lines: (mpsc::Sender<String>, mpsc::Receiver<String>),
+    attempt: AttemptId,
+}
+
+impl Subject {
+    pub fn new(unprivileged: bool) -> Subject {
+        let directory = tempfile::tempdir().unwrap();
+        let listener = UnixListener::bind(directory.path().join("agent")).unwrap();
+        set_socket_timeout(&listener, Timeout::Recv, Some(PATIENCE)).unwrap();
+        for path in [directory.path(), &directory.path().join("agent")] {
+            std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o777)).unwrap();
+        }
+        Subject {
+            mover: Mover::new(directory.path()).unwrap(),
+            directory,
+            conditions: Conditions::default(),
+            unprivileged,
+            listener,
+            connection: RefCell::default(),
+            process: None,
+            arrival: RefCell::default(),
+            lines: mpsc::channel(),
+            attempt: AttemptId(0),
+        }
+    }
+
+    /// Builds one of `programs/` in the subject's directory.
+    pub fn compile(&self, source: &str) -> PathBuf {
+        let programs = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/processes/programs");
+        let output = self.directory.path().join(source).with_extension("");
+        let compiler = if source.ends_with(".c") { "cc" } else { "gfortran" };
+        let mut command = Command::new(compiler);
+        command.args(["-O1", "-fopenmp", "-o"]).arg(&output).arg(programs.join(source)).arg("-lm");
+        assert!(command.status().unwrap().success());
+        output
+    }
+
+    /// Starts a command, and waits until it prints "ready".
+    pub fn launch(&mut self, mut command: Command) {
+        let build = std::env::current_exe().unwrap().ancestors().nth(2).unwrap().to_owned();
+        let library = self.directory.path().join("libmovable.so");
+        std::fs::copy(build.join("examples/libmovable.so"), &library)
+            .expect("run these tests without --test, so that cargo builds the example too");
+        command.env("LD_PRELOAD", library).envs(causeway_mover::launch_environment(None, |_| None));
+        self.process = Some(self.spawn(command).unwrap());
+        assert_eq!(self.line(), "ready");
+    }
+
+    pub fn running(source: &str, arguments: &[&str]) -> Subject {
+        let mut subject = Subject::new(false);
+        let mut command = Command::new(subject.compile(source));
+        command.args(arguments);
+        subject.launch(command);
+        subject
+    }
+
+    fn spawn(&self, mut command: Command) -> io::Result<Child> {
+        if self.unprivileged && rustix::process::getuid().is_root() {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        // A pipe that the test's own shell leaked would stop every move.
+        // SAFETY: the call is safe between fork and exec.
+        unsafe {
+            command.pre_exec(|| {
+                libc::close_range(4, u32::MAX, libc::CLOSE_RANGE_CLOEXEC as i32);
+                Ok(())
+            })
+        };
+        let mut child = command
+            .current_dir(self.directory.path())
+            .env(TICKET_VARIABLE, self.directory.path().join("agent"))
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()?;
+        let (output, lines) = (BufReader::new(child.stdout.take().unwrap()), self.lines.0.clone());
+        std::thread::spawn(move || output.lines().try_for_each(|line| lines.send(line.unwrap())));
+        let errors = BufReader::new(child.stderr.take().unwrap());
+        std::thread::spawn(|| errors.lines().for_each(|line| eprintln!("{}", line.unwrap())));
+        Ok(child)
+    }
+
+    pub fn line(&self) -> String {
+        self.lines.1.recv_timeout(PATIENCE).expect("the program prints a line")
+    }
+
+    pub fn has_printed(&self) -> bool {
+        self.lines.1.try_recv().is_ok()
+    }
+
+    pub async fn keeps_ids(&self) -> bool {
+        self.mover.keeps_ids().await && !self.conditions.plain
+    }
+
+    fn passage(&self) -> Passage {
+        Passage { job: JobId(1), attempt: self.attempt, member: MemberId(0) }
+    }
+
+    pub async fn stage(&mut self) -> Result<u64, Refusal> {
+        self.attempt = self.attempt.next();
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let stage = self.mover.stage(self.passage(), self, near);
+        tokio::join!(stage, self.mover.serve(self, far)).0
+    }
+
+    pub async fn prepare(&self) -> Result<Progress, Refusal> {
+        let (near, far) = tokio::io::duplex(1 << 20);
+        self.prepare_over(near, far).await
+    }
+
+    pub async fn prepare_over(
+        &self,
+        near: impl AsyncRead + AsyncWrite + Unpin,
+        far: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> Result<Progress, Refusal> {
+        let prepare = self.mover.prepare(self.passage(), self, near, |_| {});
+        tokio::join!(prepare, self.mover.serve(self, far)).0
+    }
+
+    pub fn commit(&mut self) {
+        std::mem::swap(&mut self.process, self.arrival.get_mut());
+        self.abort();
+    }
+
+    /// Kills the arrival, and releases the process.
+    pub fn abort(&mut self) {
+        end(self.arrival.take());
+        causeway_mover::release(self.pid(), self.attempt).unwrap();
+        self.agent();
+    }
+
+    pub async fn relocate(&mut self) -> Progress {
+        self.stage().await.unwrap();
+        let progress = self.prepare().await.unwrap();
+        self.commit();
+        progress
+    }
+
+    /// The connection from the program, which it makes again after each freeze.
+    pub fn agent(&self) -> UnixStream {
+        let mut connection = self.connection.borrow_mut();
+        let accept = || self.listener.accept().expect("the program connects").0;
+        connection.get_or_insert_with(accept).try_clone().unwrap()
+    }
+
+    pub fn wait(&mut self) -> ExitStatus {
+        self.process.take().unwrap().wait().unwrap()
+    }
+
+    /// Tells the program to check itself and end.
+    pub fn finish(&mut self) {
+        std::fs::write(self.directory.path().join("stop"), "").unwrap();
+        assert!(self.wait().success());
+        assert_eq!(self.line(), "ok");
+    }
+}
+
+fn end(process: Option<Child>) {
+    if let Some(mut process) = process {
+        process.kill().unwrap();
+        process.wait().unwrap();
+    }
+}
+
+impl Drop for Subject {
+    fn drop(&mut self) {
+        end(self.process.take());
+        end(self.arrival.take());
+    }
+}
+
+impl Source for Subject {
+    fn pid(&self) -> u32 {
+        self.process.as_ref().unwrap().id()
+    }
+
+    async fn survey(&self) -> io::Result<Vec<u8>> {
+        self.agent().write_all(&codec::encode(&ToRank::Ask(Question::Survey)))?;
+        codec::read(&mut self.agent())
+    }
+
+    async fn freeze(&self, image: OwnedFd) -> io::Result<()> {
+        let (descriptors, message) =
+            ([image.as_fd()], codec::encode(&ToRank::Freeze(self.attempt)));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        rustix::net::sendmsg(
+            self.agent(),
+            &[IoSlice::new(&message)],
+            &mut control,
+            SendFlags::empty(),
+        )?;
+        self.connection.take();
+        Ok(())
+    }
+
+    async fn note(&self) -> Vec<u8> {
+        b"note".to_vec()
+    }
+}
+
+impl Target for Subject {
+    async fn admit(&self, _: Passage) -> Result<(), String> {
+        Ok(())
+    }
+
+    async fn start(&self, _: Passage, mut restorer: Restorer, note: Vec<u8>) -> io::Result<()> {
+        assert_eq!(note, b"note");
+        if self.conditions.plain {
+            restorer.arguments[0] = "plain".into();
+        }
+        if self.conditions.other_kernel {
+            restorer.image = with_other_vdso_layout(restorer.image.into())?.into();
+        }
+        *self.arrival.borrow_mut() = Some(self.spawn(restorer_command(restorer))?);
+        Ok(())
+    }
+}
+
+pub fn restorer_command(restorer: Restorer) -> Command {
+    let mut command = Command::new(restorer.program);
+    command.args(restorer.arguments);
+    let image = rustix::io::fcntl_dupfd_cloexec(restorer.image, 4).unwrap();
+    // SAFETY: dup2 is safe between fork and exec.
+    unsafe {
+        command.pre_exec(move || match libc::dup2(image.as_raw_fd(), 3) {
+            -1 => Err(io::Error::last_os_error()),
+            _ => Ok(()),
+        })
+    };
+    command
+}
+
+/// Passes an image on, with the first data part of the vdso erased from its header.
+fn with_other_vdso_layout(mut agent: UnixStream) -> io::Result<UnixStream> {
+    let (mut ours, theirs) = UnixStream::pair()?;
+    let (mut answers, mut back) = (ours.try_clone()?, agent.try_clone()?);
+    std::thread::spawn(move || {
+        let mut header = [0; 80];
+        agent.read_exact(&mut header)?;
+        header[64..].fill(0);
+        io::copy(&mut header.chain(&agent), &mut ours)?;
+        io::copy(&mut answers, &mut back)
+    });
+    Ok(theirs)
+}

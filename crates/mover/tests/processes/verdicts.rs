@@ -1,0 +1,67 @@
+//! Which copy runs, and when.
+
+use std::os::unix::process::ExitStatusExt;
+use std::time::Duration;
+
+use causeway_mover::Source;
+use causeway_wire::AttemptId;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::AsyncReadExt;
+
+use crate::subject::Subject;
+
+fn signal(subject: &Subject, signal: Signal) {
+    kill_process(Pid::from_raw(subject.pid() as i32).unwrap(), signal).unwrap();
+}
+
+#[tokio::test]
+async fn neither_copy_runs_before_its_own_verdict() {
+    let mut subject = Subject::running("counter.c", &[]);
+    let counted = subject.directory.path().join("count");
+    for commit in [false, true, false, true] {
+        subject.stage().await.unwrap();
+        subject.prepare().await.unwrap();
+        let before = std::fs::read(&counted).unwrap();
+        causeway_mover::release(subject.pid(), AttemptId(0)).unwrap();
+        signal(&subject, Signal::URG);
+        signal(&subject, Signal::CONT);
+        std::thread::sleep(Duration::from_millis(100));
+        assert!(std::fs::read(&counted).unwrap() == before && !subject.has_printed());
+        if commit { subject.commit() } else { subject.abort() }
+    }
+    subject.finish();
+}
+
+#[tokio::test]
+async fn a_broken_stream_resumes_the_source_without_a_verdict() {
+    let mut subject = Subject::running("memory.c", &[]);
+    subject.stage().await.unwrap();
+    let (near, far) = tokio::io::duplex(4096);
+    let (reader, writer) = tokio::io::split(far);
+    assert!(
+        subject.prepare_over(near, tokio::io::join(reader.take(20_000), writer)).await.is_err()
+    );
+    subject.agent();
+    subject.abort();
+    subject.relocate().await;
+    subject.finish();
+}
+
+#[tokio::test]
+async fn signals_and_exit_status_pass_through_a_restorer() {
+    for (sent, code, fatal) in [(Signal::USR1, Some(7), None), (Signal::TERM, None, Some(15))] {
+        let mut subject = Subject::running("counter.c", &[]);
+        subject.relocate().await;
+        signal(&subject, sent);
+        let status = subject.wait();
+        assert_eq!((status.code(), status.signal()), (code, fatal));
+    }
+}
+
+#[tokio::test]
+async fn a_moved_process_dies_with_its_restorer() {
+    let mut subject = Subject::running("counter.c", &[]);
+    subject.relocate().await;
+    signal(&subject, Signal::KILL);
+    assert_eq!(std::io::Read::read(&mut subject.agent(), &mut [0]).unwrap(), 0);
+}

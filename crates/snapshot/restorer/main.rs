@@ -1,0 +1,80 @@
+//! The program that turns into a moved process.
+//!
+//!     restorer probe
+//!     restorer namespaces|plain GREETING_VARIABLE [PATH REPLACEMENT]...
+//!
+//! It reads an image from descriptor 3, unmaps everything but itself, rebuilds the image's memory
+//! and jumps into it. It has no C library, so there is no heap, TLS or rseq area to undo.
+#![no_std]
+#![no_main]
+
+mod linux;
+mod memory;
+mod namespaces;
+mod runtime;
+#[path = "../src/shared/mod.rs"]
+mod shared;
+mod vdso;
+
+use core::convert::Infallible;
+
+use runtime::Arguments;
+use shared::image::{ACCEPTED, Handoff, Header, Record, STREAM_DESCRIPTOR};
+use shared::sys::{self, MONOTONIC};
+use shared::text::{Failure, Text, failure};
+
+fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
+    sys::set_signal_mask(!0);
+    let keeps_ids = match arguments.get(1) {
+        Some(b"probe") => return namespaces::probe(),
+        Some(b"namespaces") => true,
+        Some(b"plain") => false,
+        _ => return Err(failure!("the restorer was started with wrong arguments")),
+    };
+    let greeting = arguments.get(2).and_then(|name| arguments.variable(name));
+    let greeting = greeting.ok_or_else(|| failure!("the restorer was started without a ticket"))?;
+
+    let mut stream = memory::Stream::default();
+    let mut header = Header::zeroed();
+    stream.read(header.bytes_mut())?;
+    header.check()?;
+    // SAFETY: every supported processor has XSAVE.
+    if header.vector_state & !unsafe { core::arch::x86_64::_xgetbv(0) } != 0 {
+        return Err(failure!("it holds data in vector registers that the target's CPU lacks"));
+    }
+
+    let mut handoff = Handoff {
+        keeps_ids,
+        borrowed_capabilities: false,
+        clock_step_nanoseconds: 0,
+        greeting: Text::from_bytes(greeting),
+    };
+    if keeps_ids {
+        handoff.borrowed_capabilities = namespaces::enter(&header)?;
+    } else {
+        handoff.clock_step_nanoseconds =
+            header.monotonic_nanoseconds - sys::clock_nanoseconds(MONOTONIC);
+    }
+
+    let own_vdso = vdso::park()?;
+    memory::unmap_all_but_the_restorer()?;
+    memory::map(&mut stream, |path| arguments.replacement(3, path))?;
+    memory::fill(&mut stream)?;
+    // Nothing of the image is trusted until the agent has checked all of it.
+    let mut verdict = [0];
+    stream.read(&mut verdict)?;
+    if verdict != [ACCEPTED] {
+        return Err(failure!("the image goes on past its end"));
+    }
+    vdso::place(own_vdso, &header.vdso)?;
+
+    // SAFETY: the image's memory is in place, and its header names this function.
+    let entry: extern "C" fn(&Handoff) -> ! = unsafe { core::mem::transmute(header.entry) };
+    entry(&handoff)
+}
+
+fn fail(failure: &Failure) -> ! {
+    // If the agent is gone there is nobody to tell.
+    let _ = sys::send(STREAM_DESCRIPTOR, failure.bytes());
+    sys::exit(125)
+}

@@ -1,0 +1,121 @@
+//! Rebuilds an image's address space.
+
+use crate::linux;
+use crate::shared::address::RESTORER;
+use crate::shared::image::{
+    ADDRESS_END, Fingerprint, Index, Mapping, READ, Record, STREAM_DESCRIPTOR, Span, WRITE,
+};
+use crate::shared::sys::{self, Attempt, File, PAGE, syscall};
+use crate::shared::text::{Failure, Lossy, PathText, failure};
+
+/// Below this, faulting pages in one at a time costs less than another system call.
+const PREFAULT_BYTES_MIN: usize = 4 * PAGE;
+
+#[derive(Default)]
+pub struct Stream {
+    position: usize,
+}
+
+impl Stream {
+    pub fn read(&mut self, buffer: &mut [u8]) -> Result<(), Failure> {
+        let count = sys::fill(STREAM_DESCRIPTOR, buffer).or_cannot("read the image")?;
+        self.position += count;
+        if count == buffer.len() { Ok(()) } else { Err(failure!("the image ended early")) }
+    }
+
+    fn skip_padding(&mut self) -> Result<(), Failure> {
+        self.read(&mut [0; PAGE][..self.position.next_multiple_of(PAGE) - self.position])
+    }
+}
+
+pub fn unmap_all_but_the_restorer() -> Result<(), Failure> {
+    for range in [0..RESTORER.start, RESTORER.end..ADDRESS_END] {
+        // SAFETY: the restorer's code, stack, arguments and vdso are all inside its own range.
+        unsafe { syscall!(linux::MUNMAP, range.start, range.len()) }.or_cannot("clear memory")?;
+    }
+    Ok(())
+}
+
+/// Makes each mapping of the image's table. `replacement` knows where shipped files are kept.
+pub fn map<'a>(
+    stream: &mut Stream,
+    replacement: impl Fn(&[u8]) -> Option<&'a [u8]>,
+) -> Result<(), Failure> {
+    // A library's mappings follow each other, so one open serves them all.
+    let mut last: Option<(PathText, File, Fingerprint)> = None;
+    loop {
+        let mut mapping = Mapping::zeroed();
+        stream.read(mapping.bytes_mut())?;
+        if mapping.kind == Mapping::END {
+            return stream.skip_padding();
+        }
+        mapping.check()?;
+        let mut descriptor = -1;
+        if mapping.has_file() {
+            let path = &mut [0; PAGE][..mapping.path_length];
+            stream.read(path)?;
+            let (_, file, fingerprint) = match last.take() {
+                Some(open) if open.0.bytes() == path => last.insert(open),
+                _ => {
+                    let local = PathText::from_bytes(replacement(path).unwrap_or(path));
+                    let (file, fingerprint) = Fingerprint::open(local.as_c_str())
+                        .or_cannot(format_args!("open {} on the target", Lossy(path)))?;
+                    last.insert((PathText::from_bytes(path), file, fingerprint))
+                }
+            };
+            if *fingerprint != mapping.fingerprint {
+                return Err(failure!("{} is a different file on the target", Lossy(path)));
+            }
+            descriptor = file.0;
+        }
+        let sharing = match mapping.kind {
+            Mapping::ANONYMOUS => linux::MAP_PRIVATE | linux::MAP_ANONYMOUS,
+            Mapping::STACK => linux::MAP_PRIVATE | linux::MAP_ANONYMOUS | linux::MAP_GROWSDOWN,
+            Mapping::PRIVATE_FILE => linux::MAP_PRIVATE,
+            _ => linux::MAP_SHARED,
+        };
+        // Address space that was reserved and never touched must not count against the target.
+        let flags = sharing | linux::MAP_FIXED_NOREPLACE | linux::MAP_NORESERVE;
+        let Mapping { span, protection, offset, .. } = mapping;
+        // SAFETY: the flags forbid replacing anything.
+        unsafe {
+            syscall!(linux::MMAP, span.start, span.length(), protection, flags, descriptor, offset)
+        }
+        .or_cannot(format_args!("map {} bytes at {:#x}", span.length(), span.start))?;
+    }
+}
+
+/// Reads the image's pages straight into place.
+pub fn fill(stream: &mut Stream) -> Result<(), Failure> {
+    let mut index = Index::zeroed();
+    loop {
+        stream.read(index.bytes_mut())?;
+        if index.count == 0 {
+            return Ok(());
+        }
+        for run in index.checked_runs()? {
+            let sealed = run.protection & WRITE == 0;
+            if sealed {
+                protect(run.span, READ | WRITE)?;
+            }
+            let (start, length) = (run.span.start, run.span.length());
+            if length >= PREFAULT_BYTES_MIN {
+                // SAFETY: this only faults pages in. Where it fails, the read does the same.
+                let _ =
+                    unsafe { syscall!(linux::MADVISE, start, length, linux::MADV_POPULATE_WRITE) };
+            }
+            // SAFETY: the span is clear of the restorer, and only the kernel touches it.
+            stream.read(unsafe { core::slice::from_raw_parts_mut(start as *mut u8, length) })?;
+            if sealed {
+                protect(run.span, run.protection)?;
+            }
+        }
+    }
+}
+
+/// `span` must be the image's.
+pub fn protect(span: Span, protection: usize) -> Result<(), Failure> {
+    // SAFETY: the restorer itself uses none of the image's memory.
+    let result = unsafe { syscall!(linux::MPROTECT, span.start, span.length(), protection) };
+    result.or_cannot("protect memory").map(drop)
+}

@@ -1,0 +1,179 @@
+//! Lets a moved process keep its ids and its clocks.
+//!
+//! Locks record their owner's thread id, and sleeps end at absolute times. So the process is rebuilt
+//! in pid and time namespaces of its own, with a /proc to match:
+//!
+//!     keeper ─ warden ─┬─ init     pid 1; exits when the warden does, which kills the rest
+//!                      └─ process  with its old pid
+//!
+//! The warden is the process that the keeper started. It passes signals in and the exit status out.
+
+use core::convert::Infallible;
+use core::ffi::CStr;
+use core::fmt;
+
+use crate::linux;
+use crate::shared::image::{Header, Record, STREAM_DESCRIPTOR};
+use crate::shared::sys::{self, Attempt, BOOTTIME, Errno, File, MONOTONIC, SignalInfo, syscall};
+use crate::shared::text::{Failure, Text, words};
+
+const SECOND: i64 = 1_000_000_000;
+
+/// Exits with status zero if this node allows all that [`enter`] does.
+pub fn probe() -> Result<Infallible, Failure> {
+    let mut header = Header::zeroed();
+    header.pid = 2;
+    header.monotonic_nanoseconds = SECOND;
+    header.boottime_nanoseconds = SECOND;
+    enter(&header)?;
+    sys::exit(0)
+}
+
+/// Returns in the process that will become the image, and says whether it has a new user namespace.
+pub fn enter(header: &Header) -> Result<bool, Failure> {
+    let borrowed_capabilities = unshare()?;
+    continue_clocks(header)?;
+    set_action(linux::SIGCHLD, linux::SIG_DFL);
+
+    let mut ends = [0i32; 2];
+    // SAFETY: the kernel writes two descriptors.
+    unsafe { syscall!(linux::PIPE, ends.as_mut_ptr()) }.or_cannot("make a pipe")?;
+    let [watch, lifeline] = ends.map(File);
+    let init = fork(None).or_cannot("start a pid namespace")?;
+    if init == 0 {
+        drop(lifeline);
+        be_init(&watch);
+    }
+    drop(watch);
+    let process = fork(Some(header.pid as i32))
+        .or_cannot(format_args!("take pid {} on the target (see kernel.pid_max)", header.pid))?;
+    if process != 0 {
+        be_warden(process, init, lifeline);
+    }
+
+    // SAFETY: the strings end in zeros, and the mounts are this namespace's own.
+    unsafe {
+        let _ = syscall!(linux::PRCTL, linux::PR_SET_PDEATHSIG, linux::SIGKILL);
+        syscall!(linux::MOUNT, 0, c"/".as_ptr(), 0, linux::MS_REC | linux::MS_SLAVE)
+            .or_cannot("make mounts private")?;
+        let proc = c"proc".as_ptr();
+        syscall!(linux::MOUNT, proc, c"/proc".as_ptr(), proc, linux::MS_NOSUID_NODEV_NOEXEC)
+            .or_cannot("mount /proc")?;
+    }
+    Ok(borrowed_capabilities)
+}
+
+/// A user namespace hides other users and groups, so it is made only if it is needed.
+fn unshare() -> Result<bool, Failure> {
+    let spaces = linux::CLONE_NEWPID | linux::CLONE_NEWNS | linux::CLONE_NEWTIME;
+    // SAFETY: none of these calls takes a pointer.
+    let (user, group) = unsafe {
+        if syscall!(linux::UNSHARE, spaces).is_ok() {
+            return Ok(false);
+        }
+        let ids = (syscall!(linux::GETEUID).unwrap_or(0), syscall!(linux::GETEGID).unwrap_or(0));
+        syscall!(linux::UNSHARE, spaces | linux::CLONE_NEWUSER).or_cannot("make namespaces")?;
+        ids
+    };
+    write(c"/proc/self/setgroups", format_args!("deny"))?;
+    write(c"/proc/self/uid_map", format_args!("{user} {user} 1"))?;
+    write(c"/proc/self/gid_map", format_args!("{group} {group} 1"))?;
+    Ok(true)
+}
+
+/// Makes the clocks go on from where the source's stood. The time that the image takes still counts.
+fn continue_clocks(header: &Header) -> Result<(), Failure> {
+    let mut offsets = [0; 2];
+    let mut places = offsets.iter_mut();
+    // Offsets count from the machine's clocks, and this process may have some already.
+    sys::each_line(format_args!("/proc/self/timens_offsets"), |line| {
+        let parse = |word| core::str::from_utf8(word).ok()?.parse::<i64>().ok();
+        let mut numbers = words(line).skip(1).filter_map(parse);
+        if let Some(place) = places.next() {
+            *place = numbers.next().unwrap_or(0) * SECOND + numbers.next().unwrap_or(0);
+        }
+        Ok(())
+    })?;
+    let clocks =
+        [(MONOTONIC, header.monotonic_nanoseconds), (BOOTTIME, header.boottime_nanoseconds)];
+    for ((clock, saved), present) in clocks.into_iter().zip(offsets) {
+        let offset = saved - sys::clock_nanoseconds(clock) + present;
+        let (seconds, nanoseconds) = (offset.div_euclid(SECOND), offset.rem_euclid(SECOND));
+        write(c"/proc/self/timens_offsets", format_args!("{clock} {seconds} {nanoseconds}\n"))?;
+    }
+    Ok(())
+}
+
+fn write(path: &CStr, content: fmt::Arguments) -> Result<(), Failure> {
+    let content = Text::<64>::format(content);
+    let written = File::open(path, File::WRITE_ONLY).and_then(|file| {
+        // SAFETY: the call only reads `content`.
+        unsafe { syscall!(linux::WRITE, file.0, content.bytes().as_ptr(), content.bytes().len()) }
+    });
+    written.or_cannot(format_args!("write {path:?}")).map(drop)
+}
+
+fn fork(pid: Option<i32>) -> Result<usize, Errno> {
+    const EXIT_SIGNAL: usize = 4;
+    const SET_TID: usize = 8;
+    let mut arguments = [0usize; 10];
+    arguments[EXIT_SIGNAL] = linux::SIGCHLD as usize;
+    if let Some(pid) = &pid {
+        arguments[SET_TID] = &raw const *pid as usize;
+        arguments[SET_TID + 1] = 1;
+    }
+    // SAFETY: this is a plain fork of a process with one thread.
+    unsafe { syscall!(linux::CLONE3, arguments.as_ptr(), size_of_val(&arguments)) }
+}
+
+fn set_action(signal: i32, handler: usize) {
+    let action = [handler, 0, 0, 0];
+    // SAFETY: `action` has the layout of the kernel's sigaction, and names no function.
+    let _ = unsafe { syscall!(linux::RT_SIGACTION, signal, action.as_ptr(), 0, 8) };
+}
+
+/// Readers of the process's output and of its stream must see their end when the process closes them.
+fn close_inherited_descriptors() {
+    for descriptor in 0..=STREAM_DESCRIPTOR {
+        // SAFETY: the caller uses none of them again.
+        let _ = unsafe { syscall!(linux::CLOSE, descriptor) };
+    }
+}
+
+fn be_init(watch: &File) -> ! {
+    close_inherited_descriptors();
+    // The kernel then reaps orphans by itself.
+    set_action(linux::SIGCHLD, linux::SIG_IGN);
+    let _ = watch.fill(&mut [0]);
+    sys::exit(0)
+}
+
+fn be_warden(process: usize, init: usize, lifeline: File) -> ! {
+    close_inherited_descriptors();
+    let mut status = 0i32;
+    // SAFETY: the only pointers are to `status` and `info`, which outlive the calls.
+    unsafe {
+        while syscall!(linux::WAIT4, process, &raw mut status, linux::WNOHANG) == Ok(0) {
+            let info = sys::wait_for_signal(!0);
+            let _ = match (info.signal, info.code) {
+                (linux::SIGCHLD, _) => continue,
+                (signal, SignalInfo::QUEUED) => {
+                    syscall!(linux::RT_SIGQUEUEINFO, process, signal, &raw const info)
+                }
+                (signal, _) => syscall!(linux::KILL, process, signal),
+            };
+        }
+        drop(lifeline);
+        let _ = syscall!(linux::WAIT4, init);
+
+        let signal = status & 0x7f;
+        if signal != 0 {
+            // A core of the warden would replace the process's.
+            let _ = syscall!(linux::PRCTL, linux::PR_SET_DUMPABLE, 0);
+            set_action(signal, linux::SIG_DFL);
+            let _ = syscall!(linux::KILL, syscall!(linux::GETPID).unwrap_or(0), signal);
+            sys::set_signal_mask(!sys::signal_bit(signal));
+        }
+    }
+    sys::exit(status >> 8 & 0xff)
+}

@@ -1,0 +1,102 @@
+//! The process's directory, limits and memory bounds.
+
+use std::os::fd::AsRawFd;
+
+use rustix::fs::{Mode, OFlags};
+
+use crate::procfs;
+use crate::shared::sys::{Attempt, File, each_line, syscall};
+use crate::shared::text::{Failure, PathText, number, words};
+
+const LIMITS: usize = 16;
+
+/// The kernel's `prctl_mm_map`.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+struct Bounds {
+    /// Code, data, the heap's start, the break, the stack, the arguments and the environment.
+    addresses: [u64; 11],
+    auxiliary_vector: usize,
+    auxiliary_bytes: u32,
+    executable: i32,
+}
+
+/// The field of /proc/self/stat that holds each address. The break has none.
+const STAT_FIELDS: [usize; 11] = [26, 27, 45, 46, 47, 0, 28, 48, 49, 50, 51];
+const BREAK: usize = 5;
+
+pub struct Attributes {
+    directory: PathText,
+    executable: PathText,
+    umask: Mode,
+    /// Soft and hard.
+    limits: [[u64; 2]; LIMITS],
+    bounds: Bounds,
+    auxiliary_vector: [u8; 512],
+}
+
+impl Attributes {
+    pub fn save() -> Result<Attributes, Failure> {
+        let mut bounds = Bounds::default();
+        each_line(format_args!("/proc/self/stat"), |line| {
+            // The second field is the name, in brackets, and may hold anything.
+            let after_name = line.rsplit(|&byte| byte == b')').next().unwrap_or_default();
+            for (address, field) in bounds.addresses.iter_mut().zip(STAT_FIELDS) {
+                let word = field.checked_sub(3).and_then(|at| words(after_name).nth(at));
+                *address = word.and_then(|word| number(word, 10)).unwrap_or(0);
+            }
+            Ok(())
+        })?;
+        // SAFETY: with zero the call only reports the break.
+        bounds.addresses[BREAK] = unsafe { syscall!(libc::SYS_brk, 0) }.unwrap_or(0) as u64;
+        let mut auxiliary_vector = [0; 512];
+        bounds.auxiliary_bytes = File::open(c"/proc/self/auxv", File::READ_ONLY)
+            .and_then(|file| file.fill(&mut auxiliary_vector))
+            .or_cannot("read the auxiliary vector")? as u32;
+        Ok(Attributes {
+            directory: procfs::directory()?,
+            executable: procfs::link(format_args!("/proc/self/exe")).unwrap_or(PathText::EMPTY),
+            umask: Mode::from_raw_mode(procfs::status("Umask:", 8).unwrap_or(0o22) as u32),
+            limits: std::array::from_fn(limit),
+            bounds,
+            auxiliary_vector,
+        })
+    }
+
+    pub fn restore(&self) -> Result<(), Failure> {
+        for (resource, [soft, hard]) in self.limits.into_iter().enumerate() {
+            // The target's hard limits stand.
+            let ceiling = limit(resource)[1];
+            let wanted = [soft.min(ceiling), hard.min(ceiling)];
+            // SAFETY: `wanted` has the layout of an rlimit.
+            let _ = unsafe { syscall!(libc::SYS_setrlimit, resource, wanted.as_ptr()) };
+        }
+        rustix::process::umask(self.umask);
+        rustix::process::chdir(self.directory.as_c_str())
+            .or_cannot(format_args!("enter {} on the target", self.directory))?;
+
+        // Without this the kernel's break is the restorer's, and the heap cannot grow.
+        let set = |executable, auxiliary_bytes| {
+            let auxiliary_vector = self.auxiliary_vector.as_ptr() as usize;
+            let bounds = Bounds { executable, auxiliary_vector, auxiliary_bytes, ..self.bounds };
+            let (map, size) = (&raw const bounds, size_of::<Bounds>());
+            // SAFETY: these are the bounds that the old kernel held, for the same memory.
+            unsafe { syscall!(libc::SYS_prctl, libc::PR_SET_MM, libc::PR_SET_MM_MAP, map, size) }
+        };
+        // Naming the executable needs a capability, and an older kernel has a shorter vector.
+        let executable =
+            rustix::fs::open(self.executable.as_c_str(), OFlags::CLOEXEC, Mode::empty());
+        set(executable.as_ref().map_or(-1, AsRawFd::as_raw_fd), self.bounds.auxiliary_bytes)
+            .or_else(|_| set(-1, self.bounds.auxiliary_bytes))
+            .or_else(|_| set(-1, 0))
+            .or_cannot("set the heap's bounds (the kernel needs CONFIG_CHECKPOINT_RESTORE)")
+            .map(drop)
+    }
+}
+
+fn limit(resource: usize) -> [u64; 2] {
+    let mut limit = [0; 2];
+    // SAFETY: `limit` has the layout of an rlimit.
+    let _ = unsafe { syscall!(libc::SYS_getrlimit, resource, limit.as_mut_ptr()) };
+    limit
+}

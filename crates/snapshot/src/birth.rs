@@ -1,0 +1,52 @@
+//! Facts about the process from when the library was loaded.
+
+use std::sync::Mutex;
+
+use rustix::fs::Stat;
+
+use crate::cpu::{BASELINE_VARIABLE, Cpu};
+
+/// A device and an inode.
+pub type Inode = (u64, u64);
+
+pub fn inode(status: &Stat) -> Inode {
+    (status.st_dev, status.st_ino)
+}
+
+/// The launcher's standard streams. A program may later redirect them, or keep them under other numbers.
+static STREAMS: Mutex<[Option<Inode>; 3]> = Mutex::new([None; 3]);
+static BASELINE: Mutex<Option<Cpu>> = Mutex::new(None);
+static CPU: Mutex<Option<Cpu>> = Mutex::new(None);
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = at_load;
+
+extern "C" fn at_load() {
+    note_streams();
+    *BASELINE.lock().unwrap() =
+        std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
+}
+
+/// Takes descriptors 0 to 2 to be the launcher's.
+pub fn note_streams() {
+    let streams = [rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr()];
+    *STREAMS.lock().unwrap() =
+        streams.map(|stream| rustix::fs::fstat(stream).ok().map(|s| inode(&s)));
+}
+
+/// Which of the launcher's streams a descriptor refers to. Two streams may be one pipe or socket.
+pub fn stream(descriptor: i32, inode: Inode) -> Option<usize> {
+    let streams = STREAMS.lock().unwrap();
+    let own = descriptor as usize;
+    [own, 1, 2, 0].into_iter().find(|&stream| streams.get(stream) == Some(&Some(inode)))
+}
+
+/// The features that the process may rely on. They are fixed before its first move, since a
+/// process that took on each host's features could never return to a lesser one.
+pub fn cpu() -> Cpu {
+    *CPU.lock().unwrap().get_or_insert_with(|| {
+        let first = Cpu::detect();
+        BASELINE.lock().unwrap().map_or(first, |baseline| baseline.common(first))
+    })
+}

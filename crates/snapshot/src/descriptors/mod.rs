@@ -1,0 +1,125 @@
+//! Open descriptors: what each one is, and whether it can move.
+
+mod saved;
+
+use std::os::fd::{BorrowedFd, RawFd};
+
+use rustix::fs::{FileType, OFlags};
+pub use saved::Descriptors;
+
+use crate::birth::{self, Inode};
+use crate::list::List;
+use crate::procfs::{self, DELETED};
+use crate::shared::text::{Failure, PathText, failure};
+
+/// Devices that hold no state, and are the same on every node.
+const PLAIN_DEVICES: [&[u8]; 5] =
+    [b"/dev/null", b"/dev/zero", b"/dev/full", b"/dev/random", b"/dev/urandom"];
+
+#[derive(Clone, Copy)]
+pub struct Descriptor {
+    pub number: RawFd,
+    pub size: u64,
+    inode: Inode,
+    file_type: FileType,
+    flags: OFlags,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// One of the launcher's three streams, which the target's launcher replaces.
+    Standard(usize),
+    /// A file or directory, which is opened again by its path.
+    Named,
+    Device,
+    /// A file without a name, whose content travels.
+    Deleted,
+    /// A pipe with both ends in this process, whose content travels.
+    Pipe,
+    Event,
+}
+
+/// The open descriptors, in ascending order, but for those in `ours`.
+pub fn list(ours: &[RawFd]) -> Result<List<Descriptor>, Failure> {
+    let mut descriptors = List::new();
+    for &number in procfs::descriptors()?.iter().filter(|number| !ours.contains(number)) {
+        let borrowed = borrow(number);
+        // A running process may have closed it since.
+        if let (Ok(status), Ok(flags)) =
+            (rustix::fs::fstat(borrowed), rustix::fs::fcntl_getfl(borrowed))
+        {
+            descriptors.push(Descriptor {
+                number,
+                size: status.st_size as u64,
+                inode: birth::inode(&status),
+                file_type: FileType::from_raw_mode(status.st_mode),
+                flags,
+            })?;
+        }
+    }
+    Ok(descriptors)
+}
+
+fn borrow(number: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: a survey only asks about the descriptor, and during a move no other thread runs.
+    unsafe { BorrowedFd::borrow_raw(number) }
+}
+
+impl Descriptor {
+    pub fn reads(&self) -> bool {
+        !self.flags.contains(OFlags::WRONLY)
+    }
+
+    pub fn writes(&self) -> bool {
+        self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
+    }
+
+    /// What /proc calls it, or nothing if it has been closed.
+    pub fn path(&self) -> Option<PathText> {
+        procfs::link(format_args!("/proc/self/fd/{}", self.number)).ok()
+    }
+
+    pub fn classify(&self, path: &PathText, all: &[Descriptor]) -> Result<Kind, Failure> {
+        let (number, name) = (self.number, path.bytes());
+        let same = || all.iter().filter(|other| other.inode == self.inode);
+        let stream = birth::stream(number, self.inode);
+        match (self.file_type, stream) {
+            (FileType::RegularFile | FileType::Directory, _) if name.starts_with(b"/") => {
+                self.classify_file(path)
+            }
+            (FileType::CharacterDevice, _) if PLAIN_DEVICES.contains(&name) => Ok(Kind::Device),
+            (_, Some(stream)) => Ok(Kind::Standard(stream)),
+            (FileType::Socket, _) => Err(failure!("descriptor {number} is a socket")),
+            (FileType::Fifo, _) if !name.starts_with(b"pipe:") => {
+                Err(failure!("descriptor {number} is the named pipe {path}"))
+            }
+            (FileType::Fifo, _) if same().any(Self::reads) && same().any(Self::writes) => {
+                Ok(Kind::Pipe)
+            }
+            (FileType::Fifo, _) => {
+                Err(failure!("descriptor {number} is a pipe to another process"))
+            }
+            _ if name == b"anon_inode:[eventfd]" => Ok(Kind::Event),
+            _ => Err(failure!("descriptor {number} is {path}, which belongs to its node")),
+        }
+    }
+
+    fn classify_file(&self, path: &PathText) -> Result<Kind, Failure> {
+        let (number, name) = (self.number, path.bytes());
+        // NFS keeps an open file that was deleted under such a name, until its last user closes it.
+        let hidden =
+            name.rsplit(|&byte| byte == b'/').next().is_some_and(|last| last.starts_with(b".nfs"));
+        let deleted = name.ends_with(DELETED) || hidden;
+        if name.starts_with(b"/proc/") || name.starts_with(b"/sys/") {
+            Err(failure!("descriptor {number} is {path}, which belongs to its node"))
+        } else if deleted && self.file_type == FileType::Directory {
+            Err(failure!("descriptor {number} is the directory {path}"))
+        } else if deleted {
+            Ok(Kind::Deleted)
+        } else if procfs::word(format_args!("/proc/self/fdinfo/{number}"), "lock:").is_some() {
+            Err(failure!("it holds a lock on {path}"))
+        } else {
+            Ok(Kind::Named)
+        }
+    }
+}

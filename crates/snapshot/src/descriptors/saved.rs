@@ -1,0 +1,270 @@
+//! Carries descriptors in the process's own memory, and opens them again.
+
+use std::ffi::CStr;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+
+use rustix::event::EventfdFlags;
+use rustix::fs::{self, MemfdFlags, Mode, OFlags, SeekFrom};
+use rustix::io::{self, FdFlags};
+use rustix::pipe::{self, PipeFlags, SpliceFlags};
+
+use super::{Descriptor, Kind, borrow};
+use crate::list::List;
+use crate::shared::sys::{self, Attempt, Errno, syscall};
+use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
+use crate::{birth, procfs};
+
+/// A part of the byte store.
+#[derive(Clone, Copy, Default)]
+struct Stored(usize, usize);
+
+impl From<Range<usize>> for Stored {
+    fn from(range: Range<usize>) -> Self {
+        Stored(range.start, range.end)
+    }
+}
+
+/// How to get a descriptor back.
+#[derive(Clone, Copy)]
+enum Recipe {
+    Standard(usize),
+    /// It shares its offset and flags with an earlier one.
+    Duplicate(RawFd),
+    /// It is another opening of an earlier one's pipe or deleted file.
+    Sibling(RawFd),
+    Named {
+        path: Stored,
+    },
+    Deleted {
+        path: Stored,
+        content: Stored,
+    },
+    Pipe {
+        capacity: usize,
+        content: Stored,
+    },
+    Event {
+        count: u64,
+        semaphore: bool,
+    },
+}
+
+#[derive(Clone, Copy)]
+struct Saved {
+    number: RawFd,
+    flags: OFlags,
+    on_exec: FdFlags,
+    offset: u64,
+    recipe: Recipe,
+}
+
+pub struct Descriptors {
+    saved: List<Saved>,
+    bytes: List<u8>,
+}
+
+impl Descriptors {
+    pub fn save(stream: RawFd) -> Result<Descriptors, Failure> {
+        let mut this = Descriptors { saved: List::new(), bytes: List::new() };
+        let all = super::list(&[stream])?;
+        for (at, descriptor) in all.iter().enumerate() {
+            let number = descriptor.number;
+            let path =
+                descriptor.path().ok_or_else(|| failure!("descriptor {number} has no name"))?;
+            let kind = descriptor.classify(&path, &all)?;
+            let recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
+            this.saved.push(Saved {
+                number,
+                flags: descriptor.flags,
+                on_exec: io::fcntl_getfd(borrow(number)).or_cannot("read a descriptor's flags")?,
+                offset: fs::tell(borrow(number)).unwrap_or(0),
+                recipe,
+            })?;
+        }
+        Ok(this)
+    }
+
+    fn recipe(
+        &mut self,
+        descriptor: &Descriptor,
+        kind: Kind,
+        path: &PathText,
+        earlier: &[Descriptor],
+    ) -> Result<Recipe, Failure> {
+        let number = descriptor.number;
+        let mut same = earlier.iter().filter(|other| other.inode == descriptor.inode);
+        if let Kind::Standard(stream) = kind {
+            return Ok(Recipe::Standard(stream));
+        }
+        if let Some(twin) = same.clone().find(|other| are_duplicates(descriptor, other)) {
+            return Ok(Recipe::Duplicate(twin.number));
+        }
+        Ok(match (kind, same.next()) {
+            (Kind::Deleted | Kind::Pipe, Some(sibling)) => Recipe::Sibling(sibling.number),
+            (Kind::Deleted, None) => {
+                let content = self.bytes.grow(descriptor.size as usize)?;
+                reopen(number, OFlags::RDONLY)
+                    .and_then(|file| sys::fill(file.as_raw_fd(), &mut self.bytes[content.clone()]))
+                    .or_cannot(format_args!("read {path}"))?;
+                Recipe::Deleted { path: self.store(path.bytes())?, content: content.into() }
+            }
+            (Kind::Pipe, None) => {
+                let (capacity, copy, length) = peek(number).or_cannot("read a pipe")?;
+                let content = self.bytes.grow(length)?;
+                sys::fill(copy.as_raw_fd(), &mut self.bytes[content.clone()])
+                    .or_cannot("read a pipe")?;
+                Recipe::Pipe { capacity, content: content.into() }
+            }
+            (Kind::Event, _) => {
+                let field =
+                    |name| procfs::field(format_args!("/proc/self/fdinfo/{number}"), name, 16);
+                let semaphore = field("eventfd-semaphore:") == Some(1);
+                Recipe::Event { count: field("eventfd-count:").unwrap_or(0), semaphore }
+            }
+            _ => {
+                if descriptor.writes() {
+                    flush(number).or_cannot(format_args!("write {path}"))?;
+                }
+                Recipe::Named { path: self.store(path.bytes())? }
+            }
+        })
+    }
+
+    fn store(&mut self, bytes: &[u8]) -> Result<Stored, Failure> {
+        let place = self.bytes.grow(bytes.len())?;
+        self.bytes[place.clone()].copy_from_slice(bytes);
+        Ok(place.into())
+    }
+
+    fn stored(&self, stored: Stored) -> &[u8] {
+        &self.bytes[stored.0..stored.1]
+    }
+
+    /// Moves a descriptor of the restorer's above all the numbers that the program uses.
+    pub fn set_aside(&self, number: RawFd) -> Result<OwnedFd, Failure> {
+        let free = self.saved.last().map_or(0, |last| last.number).max(3) + 1;
+        let copy = io::fcntl_dupfd_cloexec(borrow(number), free).or_cannot("copy a descriptor")?;
+        drop(sys::File(number));
+        Ok(copy)
+    }
+
+    pub fn restore(&self) -> Result<(), Failure> {
+        birth::note_streams();
+        let streams = [self.set_aside(0)?, self.set_aside(1)?, self.set_aside(2)?];
+        for saved in self.saved.iter() {
+            let opened = self.open(saved, &streams)?;
+            let number = saved.number;
+            if opened.as_raw_fd() == number {
+                let _ = opened.into_raw_fd();
+            } else {
+                // SAFETY: nothing has this number yet.
+                unsafe { syscall!(libc::SYS_dup2, opened.as_raw_fd(), number) }
+                    .or_cannot(format_args!("open descriptor {number}"))?;
+            }
+            io::fcntl_setfd(borrow(number), saved.on_exec).or_cannot("set a descriptor's flags")?;
+        }
+        Ok(())
+    }
+
+    fn open(&self, saved: &Saved, streams: &[OwnedFd; 3]) -> Result<OwnedFd, Failure> {
+        let creation = OFlags::CREATE | OFlags::EXCL | OFlags::TRUNC | OFlags::TMPFILE;
+        let flags = saved.flags - creation;
+        let like = |file: OwnedFd| reopen(file.as_raw_fd(), flags);
+        let opened = match saved.recipe {
+            Recipe::Standard(stream) => {
+                return io::dup(&streams[stream]).or_cannot("copy a stream");
+            }
+            Recipe::Duplicate(twin) => return io::dup(borrow(twin)).or_cannot("copy a descriptor"),
+            Recipe::Sibling(sibling) => reopen(sibling, flags).or_cannot("open a file again")?,
+            Recipe::Named { path } => {
+                let path = PathText::from_bytes(self.stored(path));
+                fs::open(path.as_c_str(), flags, Mode::empty())
+                    .or_cannot(format_args!("open {path} on the target"))?
+            }
+            Recipe::Deleted { path, content } => unnamed_file(self.stored(path))
+                .and_then(|file| write_all(file.as_fd(), self.stored(content)).and(like(file)))
+                .or_cannot(format_args!("write {} on the target", Lossy(self.stored(path))))?,
+            Recipe::Pipe { capacity, content } => {
+                let (reader, writer) = new_pipe(capacity).or_cannot("make a pipe")?;
+                write_all(writer.as_fd(), self.stored(content))
+                    .and(like(reader))
+                    .or_cannot("fill a pipe")?
+            }
+            Recipe::Event { count, semaphore } => {
+                let mut kind = EventfdFlags::empty();
+                kind.set(EventfdFlags::SEMAPHORE, semaphore);
+                kind.set(EventfdFlags::NONBLOCK, flags.contains(OFlags::NONBLOCK));
+                let event = rustix::event::eventfd(0, kind).or_cannot("make an eventfd")?;
+                write_all(event.as_fd(), &count.to_ne_bytes()).or_cannot("set an eventfd")?;
+                event
+            }
+        };
+        if saved.offset != 0 {
+            fs::seek(&opened, SeekFrom::Start(saved.offset)).or_cannot("seek in a file")?;
+        }
+        Ok(opened)
+    }
+}
+
+/// Whether changing one's flags changes the other's. Containers often forbid `kcmp`.
+fn are_duplicates(first: &Descriptor, second: &Descriptor) -> bool {
+    let (one, other) = (borrow(first.number), borrow(second.number));
+    if first.flags != second.flags || fs::fcntl_setfl(one, first.flags ^ OFlags::NONBLOCK).is_err()
+    {
+        return false;
+    }
+    let shared = fs::fcntl_getfl(other).is_ok_and(|flags| flags != second.flags);
+    let _ = fs::fcntl_setfl(one, first.flags);
+    shared
+}
+
+/// Network file systems send their buffered writes when any copy of a descriptor is closed.
+fn flush(number: RawFd) -> Result<(), Errno> {
+    let copy = io::dup(borrow(number))?.into_raw_fd();
+    // SAFETY: nothing else knows this copy.
+    unsafe { syscall!(libc::SYS_close, copy) }.map(drop)
+}
+
+fn reopen(number: RawFd, flags: OFlags) -> Result<OwnedFd, Errno> {
+    let path = Text::<32>::format(format_args!("/proc/self/fd/{number}"));
+    Ok(fs::open(path.as_c_str(), flags - OFlags::NOFOLLOW, Mode::empty())?)
+}
+
+fn new_pipe(capacity: usize) -> Result<(OwnedFd, OwnedFd), Errno> {
+    let (reader, writer) = pipe::pipe_with(PipeFlags::NONBLOCK)?;
+    pipe::fcntl_setpipe_size(&writer, capacity)?;
+    Ok((reader, writer))
+}
+
+/// A pipe's capacity, a copy of what it holds, and the length of that. The pipe keeps its content.
+fn peek(number: RawFd) -> Result<(usize, OwnedFd, usize), Errno> {
+    let original = reopen(number, OFlags::RDONLY | OFlags::NONBLOCK)?;
+    let capacity = pipe::fcntl_getpipe_size(&original)?;
+    let (reader, writer) = new_pipe(capacity)?;
+    match pipe::tee(&original, &writer, capacity, SpliceFlags::NONBLOCK) {
+        Err(io::Errno::AGAIN) => Ok((capacity, reader, 0)),
+        length => Ok((capacity, reader, length?)),
+    }
+}
+
+/// A file without a name: beside the old one if that is possible, or else in /tmp or in memory.
+fn unnamed_file(old_path: &[u8]) -> Result<OwnedFd, Errno> {
+    let create = |directory: &CStr| {
+        fs::open(directory, OFlags::TMPFILE | OFlags::RDWR, Mode::RUSR | Mode::WUSR)
+    };
+    let in_memory = || fs::memfd_create(c"moved", MemfdFlags::empty());
+    if old_path.starts_with(b"/memfd:") {
+        return Ok(in_memory()?);
+    }
+    let parent = old_path.iter().rposition(|&byte| byte == b'/').unwrap_or(0);
+    let beside = create(PathText::from_bytes(&old_path[..parent]).as_c_str());
+    Ok(beside.or_else(|_| create(c"/tmp")).or_else(|_| in_memory())?)
+}
+
+fn write_all(file: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
+    while !bytes.is_empty() {
+        bytes = &bytes[io::write(file, bytes)?..];
+    }
+    Ok(())
+}

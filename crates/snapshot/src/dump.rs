@@ -1,0 +1,178 @@
+//! Writes the calling process's image to a socket, straight from its memory.
+
+use std::os::fd::{OwnedFd, RawFd};
+
+use rustix::fs::{Mode, OFlags};
+
+use crate::mappings::{self, Kind, Region};
+use crate::shared::image::{Fingerprint, Header, Index, Mapping, READ, Record, Run, Span};
+use crate::shared::sys::{self, Attempt, Errno, PAGE, syscall};
+use crate::shared::text::{Failure, PathText};
+
+// Bits of a pagemap entry.
+const PRESENT: u64 = 1 << 63;
+const SWAPPED: u64 = 1 << 62;
+const FROM_FILE: u64 = 1 << 61;
+const GUARD: u64 = 1 << 58;
+
+/// An index is sent before its pages, so this much is examined before any of it leaves.
+const BATCH_BYTES_MAX: usize = 4 << 20;
+
+pub fn write(socket: RawFd, header: &Header) -> Result<(), Failure> {
+    write_table(socket, header)?;
+    let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
+    let pagemap = pagemap.or_cannot("open /proc/self/pagemap")?;
+    let mut pages = Pages { socket, pagemap, index: Index::zeroed(), bytes: 0 };
+    mappings::each(|region| match region.classify()? {
+        Kind::Kernel | Kind::File { shared: true } => Ok(()),
+        kind => pages.add_region(region, kind).or_cannot("send the image"),
+    })?;
+    let end = Index::zeroed();
+    pages.flush().and_then(|()| sys::send(socket, end.bytes())).or_cannot("send the image")
+}
+
+fn write_table(socket: RawFd, header: &Header) -> Result<(), Failure> {
+    let mut table = Table { socket, page: [0; PAGE], length: 0 };
+    table.push(header.bytes())?;
+    let mut last = (PathText::EMPTY, Fingerprint::default());
+    mappings::each(|region| {
+        let mut mapping = Mapping::zeroed();
+        (mapping.span, mapping.protection) = (region.span, region.protection);
+        mapping.kind = match region.classify()? {
+            Kind::Kernel => return Ok(()),
+            Kind::Anonymous | Kind::Copied => Mapping::ANONYMOUS,
+            Kind::Stack => Mapping::STACK,
+            Kind::File { shared: false } => Mapping::PRIVATE_FILE,
+            Kind::File { shared: true } => Mapping::SHARED_FILE,
+        };
+        if !mapping.has_file() {
+            return table.push(mapping.bytes());
+        }
+        if last.0.bytes() != region.name {
+            let path = PathText::from_bytes(region.name);
+            last = (
+                path,
+                Fingerprint::open(path.as_c_str()).or_cannot(format_args!("read {path}"))?.1,
+            );
+        }
+        let path = region.original_path();
+        (mapping.offset, mapping.fingerprint, mapping.path_length) =
+            (region.offset, last.1, path.len());
+        table.push(mapping.bytes())?;
+        table.push(path)
+    })?;
+    table.push(Mapping::zeroed().bytes())?;
+    table.push(&[0; PAGE][..(PAGE - table.length) % PAGE])
+}
+
+struct Table {
+    socket: RawFd,
+    page: [u8; PAGE],
+    length: usize,
+}
+
+impl Table {
+    fn push(&mut self, bytes: &[u8]) -> Result<(), Failure> {
+        for &byte in bytes {
+            self.page[self.length] = byte;
+            self.length = (self.length + 1) % PAGE;
+            if self.length == 0 {
+                sys::send(self.socket, &self.page).or_cannot("send the image")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Pages {
+    socket: RawFd,
+    pagemap: OwnedFd,
+    index: Index,
+    /// In the runs of the index.
+    bytes: usize,
+}
+
+impl Pages {
+    /// Pages are chosen by what the kernel says of them, never by protection: RELRO pages and even
+    /// inaccessible ones hold data.
+    fn add_region(&mut self, region: &Region, kind: Kind) -> Result<(), Errno> {
+        if region.protection & READ != 0 {
+            return self.add_readable_region(region, kind);
+        }
+        protect(region.span, READ)?;
+        let result = self.add_readable_region(region, kind).and_then(|()| self.flush());
+        protect(region.span, region.protection).and(result)
+    }
+
+    fn add_readable_region(&mut self, region: &Region, kind: Kind) -> Result<(), Errno> {
+        let mut buffer = [0; 2 * PAGE];
+        for first in region.span.range().step_by(buffer.len() / 8 * PAGE) {
+            let count = ((region.span.end - first) / PAGE).min(buffer.len() / 8);
+            let entries = &mut buffer[..count * 8];
+            if rustix::io::pread(&self.pagemap, &mut *entries, (first / PAGE * 8) as u64)?
+                != count * 8
+            {
+                return Err(Errno(libc::EIO));
+            }
+            for (page, &entry) in (first..).step_by(PAGE).zip(entries.as_chunks().0) {
+                let entry = u64::from_ne_bytes(entry);
+                let written = entry & (PRESENT | SWAPPED) != 0 && entry & (FROM_FILE | GUARD) == 0;
+                let wanted = match kind {
+                    Kind::File { .. } => written,
+                    Kind::Copied => is_backed(page, region) && !is_zero(page),
+                    _ => written && !is_zero(page),
+                };
+                if wanted {
+                    self.add_page(page, region.protection)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_page(&mut self, page: usize, protection: usize) -> Result<(), Errno> {
+        if self.index.count == Index::RUNS_MAX || self.bytes >= BATCH_BYTES_MAX {
+            self.flush()?;
+        }
+        self.bytes += PAGE;
+        match self.index.runs[..self.index.count].last_mut() {
+            Some(run) if run.span.end == page && run.protection == protection => {
+                run.span.end += PAGE
+            }
+            _ => {
+                let span = Span { start: page, end: page + PAGE };
+                self.index.runs[self.index.count] = Run { span, protection };
+                self.index.count += 1;
+            }
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<(), Errno> {
+        if self.index.count > 0 {
+            sys::send(self.socket, self.index.bytes())?;
+            for run in &self.index.runs[..self.index.count] {
+                sys::send_range(self.socket, run.span.start, run.span.length())?;
+            }
+            (self.index, self.bytes) = (Index::zeroed(), 0);
+        }
+        Ok(())
+    }
+}
+
+fn protect(span: Span, protection: usize) -> Result<(), Errno> {
+    // SAFETY: no other thread runs, and the old protection is back before any does.
+    unsafe { syscall!(libc::SYS_mprotect, span.start, span.length(), protection) }.map(drop)
+}
+
+/// Whether a page can be read. One past the end of its file cannot.
+fn is_backed(page: usize, region: &Region) -> bool {
+    // SAFETY: this only faults the page in.
+    let touch = || unsafe { syscall!(libc::SYS_madvise, page, PAGE, libc::MADV_POPULATE_READ) };
+    region.name == b"[vdso]" || touch() != Err(Errno(libc::EFAULT))
+}
+
+fn is_zero(page: usize) -> bool {
+    // SAFETY: the page is mapped and readable. The reads are volatile since it may be this very stack.
+    (0..PAGE / 8).all(|at| unsafe { (page as *const u64).add(at).read_volatile() } == 0)
+}

@@ -1,0 +1,148 @@
+//! One move, as the process sees it: stop, save, write the image, and wait for the verdict.
+//!
+//! From the stop to the verdict nothing here may use the heap or a lock of the C library, since a
+//! stopped thread may hold it.
+
+use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::net::Shutdown;
+
+use crate::attributes::Attributes;
+use crate::descriptors::Descriptors;
+use crate::parking::{self, Parking};
+use crate::shared::address::RESTORER;
+use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR};
+use crate::shared::sys::{self, Attempt, BOOTTIME, MONOTONIC};
+use crate::shared::text::{Failure, failure};
+use crate::signals::{RELEASE_SIGNAL, Signals};
+use crate::timers::Timers;
+use crate::{birth, clock, dump, mappings, survey, thread, vectors};
+
+static MOVED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn has_moved() -> bool {
+    MOVED.load(Ordering::Relaxed)
+}
+
+/// Which copy returned from [`freeze`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The old one: it could not be copied, its stream broke, or it was released.
+    Stayed,
+    /// The new one, with the text that its restorer was given.
+    Moved { greeting: String },
+}
+
+/// Stops every thread, writes an image to `stream`, a Unix socket, and returns in whichever copy is
+/// released with `token`. Only one thread may call this at a time.
+pub fn freeze(token: u32, stream: OwnedFd) -> Outcome {
+    birth::cpu();
+    // In a new copy this number means something else, so only the old one closes it.
+    let socket = stream.as_raw_fd();
+    let stream = std::mem::ManuallyDrop::new(stream);
+    let mask = sys::set_signal_mask(!0);
+    let result = stop_and_copy(token, &stream);
+    sys::set_signal_mask(mask);
+    match result {
+        Ok(Some(handoff)) => return Outcome::Moved { greeting: handoff.greeting.to_string() },
+        Ok(None) => {}
+        Err(failure) => {
+            let _ = sys::send(socket, &[&image::REFUSAL, failure.bytes()].concat());
+        }
+    }
+    drop(std::mem::ManuallyDrop::into_inner(stream));
+    Outcome::Stayed
+}
+
+/// The kernel's state, copied into the process's memory so that it travels with the rest.
+struct Carried {
+    attributes: Attributes,
+    descriptors: Descriptors,
+    timers: Timers,
+    signals: Signals,
+}
+
+fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failure> {
+    rustix::io::ioctl_fionbio(stream, false).or_cannot("use the image stream")?;
+    let vdso = mappings::vdso()?;
+    let parking = Parking::stop_all(vdso.code)?;
+
+    survey::check_process()?;
+    mappings::each(|region| region.classify().map(drop))?;
+    let vector_state = parking.threads().fold(0, |state, thread| state | thread.vector_state);
+    if !vectors::can_move(vector_state) {
+        return Err(failure!("a thread holds data in AMX tiles"));
+    }
+    // Timers come before signals, so that one which fires in between is not lost.
+    let carried = Carried {
+        attributes: Attributes::save()?,
+        descriptors: Descriptors::save(stream.as_raw_fd())?,
+        timers: Timers::save()?,
+        signals: Signals::save(&parking)?,
+    };
+    let header = Header {
+        magic: image::MAGIC,
+        entry: parking::entry as extern "C" fn(&Handoff) -> ! as usize,
+        pid: std::process::id() as usize,
+        monotonic_nanoseconds: sys::clock_nanoseconds(MONOTONIC),
+        boottime_nanoseconds: sys::clock_nanoseconds(BOOTTIME),
+        vector_state,
+        vdso,
+    };
+
+    let mut written = Ok(());
+    let handoff = parking.checkpoint(|| written = dump::write(stream.as_raw_fd(), &header));
+    if let Some(handoff) = &handoff {
+        finish_new_copy(&carried, &parking, handoff);
+        wait_for_release(token);
+        carried.timers.start();
+    } else {
+        written?;
+        if is_accepted(stream) {
+            wait_for_release(token);
+        }
+    }
+    Ok(handoff)
+}
+
+/// An agent accepts an image before it lets the target finish. So if the stream ends instead, no
+/// other copy can ever run, and this one may go on without a verdict.
+fn is_accepted(stream: &OwnedFd) -> bool {
+    let mut answer = [0];
+    rustix::net::shutdown(stream, Shutdown::Write).is_ok()
+        && sys::fill(stream.as_raw_fd(), &mut answer) == Ok(1)
+}
+
+fn wait_for_release(token: u32) {
+    while sys::wait_for_signal(sys::signal_bit(RELEASE_SIGNAL)).our_value() != Some(token.into()) {}
+}
+
+fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
+    MOVED.store(true, Ordering::Relaxed);
+    clock::step(handoff.clock_step_nanoseconds);
+    // SAFETY: every thread has left the restorer's code and stack.
+    let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };
+    let stream: RawFd = carried
+        .attributes
+        .restore()
+        .and_then(|()| carried.descriptors.set_aside(STREAM_DESCRIPTOR))
+        .unwrap_or_else(|failure| parking::abandon(STREAM_DESCRIPTOR, &failure))
+        .into_raw_fd();
+    thread::return_capabilities(handoff);
+
+    let new_id = |old| {
+        let thread = parking.threads().find(|thread| thread.id == old);
+        thread.map_or(old, |thread| thread.new_id.load(Ordering::Acquire))
+    };
+    carried.signals.restore(new_id);
+    let ready = carried
+        .descriptors
+        .restore()
+        .and_then(|()| carried.timers.restore(new_id))
+        .and_then(|()| sys::send(stream, &[image::READY]).or_cannot("reach the agent"));
+    if let Err(failure) = ready {
+        parking::abandon(stream, &failure);
+    }
+    drop(sys::File(stream));
+}

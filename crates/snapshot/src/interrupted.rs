@@ -1,0 +1,84 @@
+//! Makes a system call that the stop signal interrupted start again.
+//!
+//! Sleeps and waits fail with EINTR after any handler, whatever its flags, and the signal frame no
+//! longer says which call it was. The sender looks that up beforehand, and the handler checks it.
+
+use libc::{REG_RAX, REG_RCX, REG_RIP};
+
+use crate::shared::sys::{PAGE, each_line};
+use crate::shared::text::{number, words};
+
+const SYSCALL: [u8; 2] = [0x0f, 0x05];
+const MOV_EAX: u8 = 0xb8;
+const LOOK_BACK_BYTES: usize = 24;
+
+const WAITS: [i64; 11] = [
+    libc::SYS_nanosleep,
+    libc::SYS_clock_nanosleep,
+    libc::SYS_poll,
+    libc::SYS_ppoll,
+    libc::SYS_select,
+    libc::SYS_pselect6,
+    libc::SYS_pause,
+    libc::SYS_rt_sigsuspend,
+    libc::SYS_rt_sigtimedwait,
+    libc::SYS_futex,
+    libc::SYS_epoll_wait,
+];
+
+/// The call that a thread is blocked in and the address after it, packed to fit in a signal.
+pub fn hint(thread: i32) -> u64 {
+    let mut hint = 0;
+    // Without /proc/*/syscall there is no hint, and the handler reads the code instead.
+    let _ = each_line(format_args!("/proc/self/task/{thread}/syscall"), |line| {
+        let call = words(line).next().and_then(|word| number(word, 10));
+        let address = words(line).last().and_then(|word| number(word.strip_prefix(b"0x")?, 16));
+        if let (Some(call), Some(address)) = (call, address) {
+            hint = address << 16 | call & 0xffff;
+        }
+        Ok(())
+    });
+    hint
+}
+
+/// Rewinds a context that has just seen EINTR to the start of its call.
+pub fn restart(context: &mut libc::ucontext_t, hint: u64) {
+    let registers = &mut context.uc_mcontext.gregs;
+    let address = registers[REG_RIP as usize];
+    // The instruction leaves its return address in rcx.
+    if registers[REG_RAX as usize] != -i64::from(libc::EINTR)
+        || registers[REG_RCX as usize] != address
+    {
+        return;
+    }
+    let length = LOOK_BACK_BYTES.min((address as usize - SYSCALL.len()) % PAGE + SYSCALL.len());
+    // SAFETY: these bytes share their pages with the instruction that the thread has just run.
+    let code =
+        unsafe { std::slice::from_raw_parts((address as usize - length) as *const u8, length) };
+    let hinted = (hint >> 16 == address as u64).then_some((hint & 0xffff) as i64);
+    let call = hinted.filter(|&call| call != libc::SYS_restart_syscall).or_else(|| decode(code));
+    if let Some(call) = call.filter(|_| code.ends_with(&SYSCALL)) {
+        registers[REG_RAX as usize] = call;
+        registers[REG_RIP as usize] = address - SYSCALL.len() as i64;
+    }
+}
+
+/// The wait whose number `code` loads last, for a thread that entered it after the hint was taken.
+fn decode(code: &[u8]) -> Option<i64> {
+    let loads = code.windows(5).rev().filter(|bytes| bytes[0] == MOV_EAX);
+    loads
+        .map(|bytes| i64::from(u32::from_le_bytes(std::array::from_fn(|at| bytes[at + 1]))))
+        .find(|call| WAITS.contains(call))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_wait_is_read_from_the_code() {
+        let sleep = [0xb8, 0xe6, 0, 0, 0, 0x48, 0x89, 0xde, 0x0f, 0x05];
+        assert_eq!(decode(&sleep), Some(libc::SYS_clock_nanosleep));
+        assert_eq!(decode(&[0xb8, 3, 0, 0, 0, 0x0f, 0x05]), None);
+    }
+}

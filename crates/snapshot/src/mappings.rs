@@ -1,0 +1,106 @@
+//! The address space: what each mapping is, and whether it can move.
+
+use crate::procfs::DELETED;
+use crate::shared::address::RESTORER;
+use crate::shared::image::{self, ADDRESS_END, EXECUTE, READ, Span, Vdso, WRITE};
+use crate::shared::sys::each_line;
+use crate::shared::text::{Failure, Lossy, failure};
+
+/// A target keeps a file that it lacked at `…/causeway-shipped/<hash>/<the file's own path>`.
+pub const SHIPPED_DIRECTORY: &str = "causeway-shipped";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Anonymous,
+    Stack,
+    /// The target maps the same file, and gets only the pages that were written.
+    File {
+        shared: bool,
+    },
+    /// Nothing on the target can supply it, so every page travels.
+    Copied,
+    /// The target's kernel has its own.
+    Kernel,
+}
+
+pub struct Region<'a> {
+    pub span: Span,
+    pub protection: usize,
+    pub offset: usize,
+    pub name: &'a [u8],
+    shared: bool,
+}
+
+pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(), Failure> {
+    each_line(format_args!("/proc/self/maps"), |line| {
+        let (span, flags, offset, name) = image::parse_maps_line(line)
+            .ok_or_else(|| failure!("cannot understand the mapping {}", Lossy(line)))?;
+        let allowed =
+            [READ, WRITE, EXECUTE].into_iter().zip(flags).filter(|(_, flag)| **flag != b'-');
+        let protection = allowed.map(|(bit, _)| bit).sum();
+        visit(&Region { span, protection, offset, name, shared: flags[3] == b's' })
+    })
+}
+
+pub fn vdso() -> Result<Vdso, Failure> {
+    let mut vdso = Vdso::default();
+    each(|region| {
+        vdso.note(region.name, region.span);
+        Ok(())
+    })?;
+    Ok(vdso)
+}
+
+impl Region<'_> {
+    pub fn classify(&self) -> Result<Kind, Failure> {
+        let name = self.name;
+        let shown = Lossy(name.strip_suffix(DELETED).unwrap_or(name));
+        let segment = name.starts_with(b"/SYSV") || name.starts_with(b"/dev/");
+        if self.span.start >= ADDRESS_END || name.starts_with(b"[vvar") || name == b"[uprobes]" {
+            Ok(Kind::Kernel)
+        } else if self.span.start < RESTORER.end && RESTORER.start < self.span.end {
+            Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
+        } else if self.shared && (self.protection & WRITE != 0 || segment) {
+            Err(failure!("it has shared memory ({shown})"))
+        } else if name == b"[vdso]" || name.ends_with(DELETED) {
+            Ok(Kind::Copied)
+        } else if name == b"[stack]" {
+            Ok(Kind::Stack)
+        } else if matches!(name, b"" | b"[heap]" | b"/dev/zero") || name.starts_with(b"[anon:") {
+            Ok(Kind::Anonymous)
+        } else if name.starts_with(b"/") && (!segment || name.starts_with(b"/dev/shm/")) {
+            Ok(Kind::File { shared: self.shared })
+        } else {
+            Err(failure!("it maps {shown}, which belongs to its node"))
+        }
+    }
+
+    /// The path under which the program first mapped the file.
+    pub fn original_path(&self) -> &[u8] {
+        let mut rest = self.name;
+        let mut previous: &[u8] = &[];
+        while let Some(length) = rest.iter().skip(1).position(|&byte| byte == b'/') {
+            let (component, after) = rest.split_at(length + 1);
+            if previous == SHIPPED_DIRECTORY.as_bytes() {
+                return after;
+            }
+            (previous, rest) = (&component[1..], after);
+        }
+        self.name
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shipped_file_is_known_by_its_first_path() {
+        let original = |name: &'static str| {
+            let (span, name) = (Span::default(), name.as_bytes());
+            Region { span, protection: 0, offset: 0, name, shared: false }.original_path().to_vec()
+        };
+        assert_eq!(original("/state/causeway-shipped/12ab/usr/lib/a.so"), b"/usr/lib/a.so");
+        assert_eq!(original("/usr/lib/a.so"), b"/usr/lib/a.so");
+    }
+}

@@ -1,0 +1,77 @@
+//! Reads /proc without a heap.
+
+use std::ffi::CStr;
+use std::fmt;
+use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
+
+use rustix::fs::{CWD, Mode, OFlags, RawDir};
+
+use crate::list::List;
+use crate::shared::sys::{Attempt, Errno, PAGE, each_line};
+use crate::shared::text::{Failure, PathText, Text, number, words};
+
+/// What the kernel appends to the path of a file that has none any more.
+pub const DELETED: &[u8] = b" (deleted)";
+
+impl From<rustix::io::Errno> for Errno {
+    fn from(error: rustix::io::Errno) -> Self {
+        Errno(error.raw_os_error())
+    }
+}
+
+pub fn threads() -> Result<List<i32>, Failure> {
+    numbered_entries(c"/proc/self/task", false)
+}
+
+pub fn descriptors() -> Result<List<i32>, Failure> {
+    numbered_entries(c"/proc/self/fd", true)
+}
+
+fn numbered_entries(path: &CStr, lists_itself: bool) -> Result<List<i32>, Failure> {
+    let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let directory = rustix::fs::open(path, flags, Mode::empty()).or_cannot("list /proc/self")?;
+    let itself = lists_itself.then(|| directory.as_raw_fd());
+    let mut buffer = [MaybeUninit::uninit(); PAGE];
+    let mut entries = RawDir::new(&directory, &mut buffer);
+    let mut numbers = List::new();
+    while let Some(entry) = entries.next() {
+        let entry = entry.or_cannot("list /proc/self")?;
+        match number(entry.file_name().to_bytes(), 10) {
+            Some(number) if Some(number as i32) != itself => numbers.push(number as i32)?,
+            _ => {}
+        }
+    }
+    Ok(numbers)
+}
+
+/// The first word after `name` at the start of a line, if there is such a line.
+pub fn word(path: fmt::Arguments, name: &str) -> Option<Text<32>> {
+    let mut found = None;
+    let read = each_line(path, |line| {
+        if let Some(rest) = line.strip_prefix(name.as_bytes()) {
+            found.get_or_insert(Text::from_bytes(words(rest).next().unwrap_or_default()));
+        }
+        Ok(())
+    });
+    read.ok().and(found)
+}
+
+pub fn field(path: fmt::Arguments, name: &str, radix: u32) -> Option<u64> {
+    number(word(path, name)?.bytes(), radix)
+}
+
+pub fn status(name: &str, radix: u32) -> Option<u64> {
+    field(format_args!("/proc/self/status"), name, radix)
+}
+
+pub fn link(path: fmt::Arguments) -> Result<PathText, Errno> {
+    let mut buffer = [0; PAGE];
+    let length =
+        rustix::fs::readlinkat_raw(CWD, Text::<64>::format(path).as_c_str(), &mut buffer[..])?;
+    Ok(Text::from_bytes(&buffer[..length]))
+}
+
+pub fn directory() -> Result<PathText, Failure> {
+    link(format_args!("/proc/self/cwd")).or_cannot("read the working directory")
+}

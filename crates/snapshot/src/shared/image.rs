@@ -1,0 +1,247 @@
+//! The format of an image, and the few bytes that travel beside it.
+//!
+//! An image is a whole number of pages, so that a carrier can compress and compare them without
+//! knowing the format:
+//!
+//! 1. a [`Header`], then each [`Mapping`] followed by its path, then [`Mapping::END`], then padding;
+//! 2. batches, each an [`Index`] followed by the pages of its runs;
+//! 3. an empty index.
+//!
+//! A process that cannot be copied writes [`REFUSAL`] and its reason instead.
+
+use core::ffi::CStr;
+use core::ops::Range;
+
+use super::address::RESTORER;
+use super::sys::{Errno, File, PAGE, syscall};
+use super::text::{Failure, Text, failure};
+
+pub const MAGIC: [u8; 8] = *b"cwimage1";
+pub const REFUSAL: [u8; 8] = *b"cwrefuse";
+
+/// From an agent, after a whole image. The source then waits for a verdict, where the end of the
+/// stream would have resumed it. The restorer then runs the image's code.
+pub const ACCEPTED: u8 = b'+';
+/// From the new copy, once it is whole. Anything else that it writes is the reason why it is not.
+pub const READY: u8 = 0;
+/// Where the restorer finds its stream.
+pub const STREAM_DESCRIPTOR: i32 = 3;
+
+pub const ADDRESS_END: usize = 0x7fff_ffff_f000;
+
+pub const READ: usize = 1;
+pub const WRITE: usize = 2;
+pub const EXECUTE: usize = 4;
+
+/// A record whose memory is its encoding.
+///
+/// # Safety
+/// The type must have no padding, and every bit pattern must be a value of it.
+pub unsafe trait Record: Copy {
+    fn zeroed() -> Self {
+        // SAFETY: every bit pattern is a value.
+        unsafe { core::mem::zeroed() }
+    }
+
+    fn bytes(&self) -> &[u8] {
+        // SAFETY: there is no padding.
+        unsafe { core::slice::from_raw_parts((&raw const *self).cast(), size_of::<Self>()) }
+    }
+
+    fn bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: there is no padding, and every bit pattern is a value.
+        unsafe { core::slice::from_raw_parts_mut((&raw mut *self).cast(), size_of::<Self>()) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Span {
+    pub start: usize,
+    pub end: usize,
+}
+
+impl Span {
+    pub fn length(self) -> usize {
+        self.end - self.start
+    }
+
+    pub fn range(self) -> Range<usize> {
+        self.start..self.end
+    }
+
+    /// Whether this is some whole pages of a process, clear of the restorer.
+    fn is_usable(self) -> bool {
+        (self.start | self.end).is_multiple_of(PAGE)
+            && 0 < self.start
+            && self.start < self.end
+            && self.end <= ADDRESS_END
+            && (self.end <= RESTORER.start || RESTORER.end <= self.start)
+    }
+}
+
+/// The kernel's mappings for reading clocks. Their code finds their data by distance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Vdso {
+    pub code: Span,
+    /// Unused places are empty.
+    pub data: [Span; 3],
+}
+
+impl Vdso {
+    /// Takes note of a line of /proc/self/maps, and says whether it is one of ours.
+    pub fn note(&mut self, name: &[u8], span: Span) -> bool {
+        let place = match name {
+            b"[vdso]" => Some(&mut self.code),
+            _ if name.starts_with(b"[vvar") => self.data.iter_mut().find(|part| part.end == 0),
+            _ => None,
+        };
+        place.map(|place| *place = span).is_some()
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = Span> {
+        self.data.into_iter().chain([self.code]).filter(|part| part.end != 0)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Header {
+    pub magic: [u8; 8],
+    /// A function in the image that takes a [`Handoff`] and does not return.
+    pub entry: usize,
+    pub pid: usize,
+    pub monotonic_nanoseconds: i64,
+    pub boottime_nanoseconds: i64,
+    /// The XSAVE components in which some thread holds data.
+    pub vector_state: u64,
+    pub vdso: Vdso,
+}
+
+// SAFETY: eight-byte integers only.
+unsafe impl Record for Header {}
+
+impl Header {
+    pub fn check(&self) -> Result<(), Failure> {
+        let clocks = [self.monotonic_nanoseconds, self.boottime_nanoseconds];
+        let valid = self.magic == MAGIC
+            && (1..1 << 31).contains(&self.pid)
+            && clocks.iter().all(|clock| (0..1 << 62).contains(clock))
+            && self.vdso.parts().all(Span::is_usable);
+        if valid { Ok(()) } else { Err(failure!("the image is damaged or of another version")) }
+    }
+}
+
+/// What identifies a mapped file cheaply. An ELF file's first page holds its build id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Fingerprint {
+    size: usize,
+    first_page: u64,
+}
+
+impl Fingerprint {
+    pub fn open(path: &CStr) -> Result<(File, Fingerprint), Errno> {
+        const LSEEK: i64 = 8;
+        const FROM_END: usize = 2;
+        let file = File::open(path, File::READ_ONLY)?;
+        let mut page = [0; PAGE];
+        file.fill(&mut page)?;
+        // SAFETY: the call takes no pointer.
+        let size = unsafe { syscall!(LSEEK, file.0, 0, FROM_END) }?;
+        let fnv = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+        Ok((file, Fingerprint { size, first_page: page.iter().fold(0xcbf2_9ce4_8422_2325, fnv) }))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Mapping {
+    pub span: Span,
+    pub protection: usize,
+    pub kind: usize,
+    pub offset: usize,
+    pub fingerprint: Fingerprint,
+    pub path_length: usize,
+}
+
+// SAFETY: eight-byte integers only.
+unsafe impl Record for Mapping {}
+
+impl Mapping {
+    pub const END: usize = 0;
+    pub const ANONYMOUS: usize = 1;
+    pub const STACK: usize = 2;
+    pub const PRIVATE_FILE: usize = 3;
+    pub const SHARED_FILE: usize = 4;
+
+    pub fn has_file(&self) -> bool {
+        self.kind >= Self::PRIVATE_FILE
+    }
+
+    pub fn check(&self) -> Result<(), Failure> {
+        let valid = self.span.is_usable()
+            && self.protection <= READ | WRITE | EXECUTE
+            && self.kind <= Self::SHARED_FILE
+            && (self.kind != Self::SHARED_FILE || self.protection & WRITE == 0)
+            && self.has_file() == (self.path_length > 0)
+            && self.path_length < PAGE;
+        if valid { Ok(()) } else { Err(failure!("the image holds a damaged mapping")) }
+    }
+}
+
+/// Consecutive pages of one mapping.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Run {
+    pub span: Span,
+    pub protection: usize,
+}
+
+/// One page that says where the pages after it go.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Index {
+    pub count: usize,
+    pub runs: [Run; Index::RUNS_MAX],
+    padding: usize,
+}
+
+// SAFETY: eight-byte integers only.
+unsafe impl Record for Index {}
+const _: () = assert!(size_of::<Index>() == PAGE);
+
+impl Index {
+    pub const RUNS_MAX: usize = 170;
+
+    pub fn checked_runs(&self) -> Result<&[Run], Failure> {
+        let valid = |run: &Run| run.span.is_usable() && run.protection <= READ | WRITE | EXECUTE;
+        let runs = self.runs.get(..self.count).filter(|runs| runs.iter().all(valid));
+        runs.ok_or_else(|| failure!("the image holds a damaged index"))
+    }
+}
+
+/// What the restorer tells the code in the image.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Handoff {
+    /// The process has a pid namespace of its own, and may choose its threads' ids.
+    pub keeps_ids: bool,
+    /// It has a user namespace of its own too, and must drop the capabilities that came with that.
+    pub borrowed_capabilities: bool,
+    /// What to add to the monotonic clock here, to continue from the source's.
+    pub clock_step_nanoseconds: i64,
+    pub greeting: Text<512>,
+}
+
+/// Splits a line of /proc/self/maps into its range, its flags, its offset and its name.
+pub fn parse_maps_line(line: &[u8]) -> Option<(Span, &[u8], usize, &[u8])> {
+    let hexadecimal = |digits| super::text::number(digits, 16).map(|number| number as usize);
+    let mut fields = line.splitn(6, |&byte| byte == b' ');
+    let mut bounds = fields.next()?.split(|&byte| byte == b'-');
+    let span = Span { start: hexadecimal(bounds.next()?)?, end: hexadecimal(bounds.next()?)? };
+    let flags = fields.next().filter(|flags| flags.len() == 4)?;
+    let offset = hexadecimal(fields.next()?)?;
+    Some((span, flags, offset, fields.nth(2).unwrap_or_default().trim_ascii_start()))
+}

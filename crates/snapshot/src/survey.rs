@@ -1,0 +1,146 @@
+//! Says what a move would carry and what would stop it, while the process runs.
+
+use std::ffi::{OsStr, OsString};
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::shared::text::{Failure, failure};
+use crate::timers::Timers;
+use crate::{Cpu, birth, descriptors, mappings, procfs};
+
+/// More would not help the user.
+const OBSTACLES_MAX: usize = 8;
+
+/// What a move of this process would carry, and what would stop it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    /// The memory that an image would hold, before zero pages are dropped.
+    pub bytes: u64,
+    /// The features that it may rely on.
+    pub cpu: Cpu,
+    /// Why the process cannot move, each as a clause such as "descriptor 7 is a socket".
+    pub obstacles: Vec<String>,
+    pub directory: OsString,
+    /// Its pid, unless it has moved before. A restorer passes everything on to the process.
+    pub first_pid: Option<u32>,
+    pub mapped: Vec<MappedFile>,
+    pub open: Vec<OpenFile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MappedFile {
+    /// The name that an image gives it.
+    pub path: OsString,
+    /// Where it is on this node, which differs if it was shipped here.
+    pub local_path: OsString,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OpenFile {
+    pub path: OsString,
+    pub written: bool,
+}
+
+/// Looks at the calling process, which runs on. The descriptors and address ranges given are the
+/// caller's own, which it will have dropped before a [`freeze`](crate::freeze).
+pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey {
+    let kilobytes = ["RssAnon:", "VmSwap:"].map(|name| procfs::status(name, 10).unwrap_or(0));
+    let mut survey = Survey {
+        bytes: kilobytes.iter().sum::<u64>() * 1024,
+        cpu: birth::cpu(),
+        first_pid: (!crate::freeze::has_moved()).then(std::process::id),
+        ..Survey::default()
+    };
+    let outcomes = [
+        check_process(),
+        Timers::save().map(drop),
+        survey.add_descriptors(our_descriptors),
+        survey.add_mappings(our_ranges),
+        procfs::directory().map(|directory| survey.directory = owned(directory.bytes())),
+    ];
+    for failure in outcomes.into_iter().filter_map(Result::err) {
+        survey.add_obstacle(&failure);
+    }
+    survey
+}
+
+/// Looks for the obstacles that are neither descriptors nor mappings. It needs no heap.
+pub(crate) fn check_process() -> Result<(), Failure> {
+    for id in procfs::threads()?.iter() {
+        if let Some(child) = procfs::field(format_args!("/proc/self/task/{id}/children"), "", 10) {
+            let name = procfs::word(format_args!("/proc/{child}/comm"), "");
+            return Err(name.map_or(failure!("it has a child process"), |name| {
+                failure!("it has a child process ({name})")
+            }));
+        }
+    }
+    let says = |name, value: &[u8]| {
+        procfs::word(format_args!("/proc/self/status"), name)
+            .is_some_and(|word| word.bytes() == value)
+    };
+    if says("State:", b"Z") {
+        Err(failure!("its main thread has exited"))
+    } else if says("x86_Thread_features:", b"shstk") {
+        Err(failure!("it uses a shadow stack"))
+    } else if procfs::directory()?.bytes().ends_with(procfs::DELETED) {
+        Err(failure!("its working directory has been deleted"))
+    } else {
+        Ok(())
+    }
+}
+
+impl Survey {
+    fn add_obstacle(&mut self, failure: &Failure) {
+        let text = failure.to_string();
+        if self.obstacles.len() < OBSTACLES_MAX && !self.obstacles.contains(&text) {
+            self.obstacles.push(text);
+        }
+    }
+
+    fn add_descriptors(&mut self, ours: &[RawFd]) -> Result<(), Failure> {
+        let all = descriptors::list(ours)?;
+        for descriptor in all.iter() {
+            let Some(path) = descriptor.path() else { continue };
+            match descriptor.classify(&path, &all) {
+                Ok(descriptors::Kind::Named) => {
+                    self.open
+                        .push(OpenFile { path: owned(path.bytes()), written: descriptor.writes() });
+                }
+                Ok(descriptors::Kind::Deleted) => self.bytes += descriptor.size,
+                Ok(_) => {}
+                Err(failure) => self.add_obstacle(&failure),
+            }
+        }
+        self.open.sort();
+        self.open.dedup();
+        Ok(())
+    }
+
+    fn add_mappings(&mut self, ours: &[Range<usize>]) -> Result<(), Failure> {
+        mappings::each(|region| {
+            if ours.iter().any(|range| range.contains(&region.span.start)) {
+                return Ok(());
+            }
+            match region.classify() {
+                Ok(mappings::Kind::File { .. }) => self.mapped.push(MappedFile {
+                    path: owned(region.original_path()),
+                    local_path: owned(region.name),
+                }),
+                Ok(mappings::Kind::Copied) => self.bytes += region.span.length() as u64,
+                Ok(_) => {}
+                Err(failure) => self.add_obstacle(&failure),
+            }
+            Ok(())
+        })?;
+        self.mapped.sort();
+        self.mapped.dedup();
+        Ok(())
+    }
+}
+
+fn owned(path: &[u8]) -> OsString {
+    OsStr::from_bytes(path).to_owned()
+}
