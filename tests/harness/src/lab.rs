@@ -167,6 +167,16 @@ impl Lab {
         self.handle.resume(host).unwrap();
     }
 
+    /// Signals the processes of this name on one host, and says whether there were any. The host's
+    /// `/proc` shows no others.
+    #[track_caller]
+    pub fn signal_named(&self, host: &str, name: &str, signal: &str) -> bool {
+        let listed = self.exec(host, &format!("sh -c 'grep -lsx {name} /proc/[0-9]*/comm'")).stdout;
+        let numbers: Vec<_> = listed.lines().filter_map(|path| path.split('/').nth(2)).collect();
+        !numbers.is_empty()
+            && self.exec(host, &format!("sh -c 'kill -{signal} {}'", numbers.join(" "))).code == 0
+    }
+
     /// Starts a host's daemon again, and does not wait until it is ready.
     #[track_caller]
     pub fn start(&self, host: &str) {

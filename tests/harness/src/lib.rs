@@ -19,6 +19,7 @@ mod lab;
 mod process;
 mod programs;
 mod resize;
+mod witness;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -28,6 +29,7 @@ pub use process::{Finished, Process};
 pub use programs::{Program, compile, compile_with, example, repository};
 pub use resize::{Resize, Seat};
 pub use rustix::process::Signal;
+pub use witness::{Testimony, Witness};
 
 /// How long any wait may take before it counts as a hang. It is no claim about speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);
