@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use causeway_control::Client;
-use causeway_membership::{Job, NodeInfo};
+use causeway_membership::Job;
 use causeway_mesh::{LinkStatistics, Mesh};
-use causeway_placement::{Link, Links, Node, Observation, Pool, Profile, Workload};
+use causeway_placement::{Link, Links, Observation, Pool, Profile, Workload};
 use causeway_snapshot::{Cpu, Survey};
 use causeway_wire::inquiry::{self, Answers, Inquiry};
 use causeway_wire::local::Question;
@@ -58,17 +58,11 @@ impl<'a> Scene<'a> {
         let (domains, links) = tokio::join!(client.domains(&wanted), mesh.all_links(LINKS_WAIT));
         let domains = domains?;
 
-        let nodes = || domains.iter().flat_map(|domain| &domain.nodes);
-        let processors = nodes()
+        let nodes = domains.iter().flat_map(|domain| &domain.nodes);
+        let processors = nodes
             .filter_map(|node| Some((node.id, codec::decode(&node.cpu_features).ok()?)))
             .collect();
-        let nodes = nodes().cloned().map(|NodeInfo { id, name, cores, memory_bytes, .. }| Node {
-            id,
-            name,
-            cores,
-            memory_bytes,
-        });
-        let pool = Pool::new(domains.iter().map(|domain| (domain.id, domain.name.clone())), nodes);
+        let pool = crate::run::pool(&domains);
         let scene = Self { mesh, options, client, job, pool, links, processors };
         match domains.iter().find(|domain| wanted.contains(&domain.id) && !domain.is_reachable()) {
             Some(domain) => refuse(scene.cut_off(domain.id)),
