@@ -1,0 +1,188 @@
+//! Some ranks and the network between them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_delivery::{
+    Completion, Delivery, Label, Limits, Mode, Network, Pattern, Returned, Route, TICK, Token,
+};
+use causeway_wire::{
+    Change, DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings, Seat, WorldId,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+/// What the network does to frames. Times are in milliseconds.
+#[derive(Clone, Copy, Default)]
+pub struct Weather {
+    pub delay: u64,
+    pub jitter: u64,
+    pub loss: f64,
+    pub repeats: f64,
+    pub refusals: f64,
+}
+
+pub struct Wire {
+    pub weather: Weather,
+    pub random: StdRng,
+    pub now: u64,
+    pub frames: u64,
+    pub bytes: usize,
+    pub from: MemberId,
+    /// By the time of arrival, then by the order of sending.
+    pub flying: BTreeMap<(u64, u64), (MemberId, MemberId, Vec<u8>)>,
+}
+
+impl Network for Wire {
+    fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
+        assert!(length <= causeway_wire::FRAME_BYTES_MAX);
+        if self.random.random_bool(self.weather.refusals) {
+            return false;
+        }
+        let mut frame = vec![0xee; length];
+        write(&mut frame);
+        self.bytes += length;
+        for _ in 0..=u8::from(self.random.random_bool(self.weather.repeats)) {
+            self.frames += 1;
+            let at =
+                self.now + self.weather.delay + self.random.random_range(0..=self.weather.jitter);
+            if !self.random.random_bool(self.weather.loss) {
+                self.flying.insert((at, self.frames), (self.from, route.to, frame.clone()));
+            }
+        }
+        true
+    }
+}
+
+pub struct Rank {
+    pub delivery: Delivery<Vec<u8>>,
+    pub alive: bool,
+    pub completions: BTreeMap<Token, Completion<Vec<u8>>>,
+    pub returned: Vec<Returned>,
+}
+
+pub struct Group {
+    pub ranks: Vec<Rank>,
+    pub wire: Wire,
+    pub map: Arc<RankMap>,
+    tokens: Token,
+}
+
+pub fn label(tag: i32) -> Label {
+    Label { context: 7, tag }
+}
+
+pub fn member(rank: usize) -> MemberId {
+    MemberId(rank as u32)
+}
+
+impl Group {
+    /// A rank in each of `domains`, on a clean network.
+    pub fn new(domains: &[u8], settings: &RankSettings, limits: &Limits, seed: u64) -> Self {
+        let seat = |(rank, &domain)| Seat {
+            member: member(rank),
+            node: NodeId::new(DomainId(domain), "node"),
+            world: WorldId(0),
+            program: ProgramId(0),
+        };
+        let map = Arc::new(RankMap::first(domains.iter().enumerate().map(seat).collect()).unwrap());
+        let rank = |rank| {
+            let mut delivery = Delivery::new(member(rank), settings.clone(), limits.clone());
+            delivery.adopt(Duration::ZERO, map.clone(), None);
+            Rank { delivery, alive: true, completions: BTreeMap::new(), returned: Vec::new() }
+        };
+        let wire = Wire {
+            weather: Weather { delay: 30, ..Weather::default() },
+            random: StdRng::seed_from_u64(seed),
+            now: 0,
+            frames: 0,
+            bytes: 0,
+            from: member(0),
+            flying: BTreeMap::new(),
+        };
+        Self { ranks: (0..domains.len()).map(rank).collect(), wire, map, tokens: 0 }
+    }
+
+    pub fn plain(domains: &[u8]) -> Self {
+        Self::new(domains, &RankSettings::default(), &Limits::default(), 0)
+    }
+
+    pub fn now(&self) -> Duration {
+        Duration::from_millis(self.wire.now)
+    }
+
+    pub fn send(
+        &mut self,
+        from: usize,
+        to: usize,
+        tag: i32,
+        payload: Vec<u8>,
+        mode: Mode,
+    ) -> Token {
+        self.tokens += 1;
+        self.wire.from = member(from);
+        let (rank, address) = (&mut self.ranks[from], (member(to), label(tag)));
+        let completion = rank.delivery.send(&mut self.wire, address, payload, mode, self.tokens);
+        rank.completions.extend(completion.map(|completion| (self.tokens, completion)));
+        self.tokens
+    }
+
+    pub fn receive(
+        &mut self,
+        at: usize,
+        from: Option<usize>,
+        tag: Option<i32>,
+        room: usize,
+    ) -> Token {
+        self.tokens += 1;
+        let pattern = Pattern { source: from.map(member), context: 7, tag };
+        let completion = self.ranks[at].delivery.receive(pattern, vec![0; room], self.tokens);
+        self.ranks[at].completions.extend(completion.map(|completion| (self.tokens, completion)));
+        self.tokens
+    }
+
+    pub fn completion(&self, token: Token) -> Option<&Completion<Vec<u8>>> {
+        self.ranks.iter().find_map(|rank| rank.completions.get(&token))
+    }
+
+    /// Makes the next epoch, which no rank has adopted yet.
+    pub fn decide(&mut self, change: &Change) {
+        self.map = Arc::new(self.map.apply(change).unwrap());
+    }
+
+    pub fn change(&mut self, change: &Change) {
+        self.decide(change);
+        let now = self.now();
+        for rank in &mut self.ranks {
+            rank.delivery.adopt(now, self.map.clone(), Some(change));
+        }
+    }
+
+    pub fn run(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.wire.now += 1;
+            while let Some(entry) = self.wire.flying.first_entry()
+                && entry.key().0 <= self.wire.now
+            {
+                let (from, to, frame) = entry.remove();
+                if self.ranks[to.index()].alive {
+                    self.ranks[to.index()].delivery.on_frame(from, &frame).unwrap();
+                }
+            }
+            let now = self.now();
+            for (number, rank) in self.ranks.iter_mut().enumerate().filter(|(_, rank)| rank.alive) {
+                if now.as_millis().is_multiple_of(TICK.as_millis()) && rank.delivery.needs_tick() {
+                    rank.delivery.tick(now);
+                }
+                self.wire.from = member(number);
+                rank.delivery.unblock();
+                rank.delivery.transmit(&mut self.wire);
+                while let Some(completion) = rank.delivery.next_completion() {
+                    assert!(rank.completions.insert(completion.token, completion).is_none());
+                }
+                rank.returned.extend(std::iter::from_fn(|| rank.delivery.next_returned()));
+            }
+        }
+    }
+}
