@@ -192,7 +192,7 @@ impl LocalJob {
             Action::PrepareMove(transfer) => self.prepare_move(transfer),
             Action::EndMove(_) => drop(self.moving.take()),
             Action::Forget(copy) => {
-                drop(self.with_process(copy, |process| process.forgotten = true))
+                self.with_process(copy, |process| process.forgotten = true);
             }
             Action::Release(copy) => return self.release(copy),
             Action::Kill(copy) => {

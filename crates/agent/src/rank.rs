@@ -1,6 +1,6 @@
 //! The agent's end of its conversation with each rank.
 
-use std::collections::BTreeSet;
+
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use causeway_membership::{CopyId, Job};
-use causeway_mesh::MessageReader;
+use causeway_mesh::{MessageReader, Reach};
 use causeway_wire::local::{Notice, Question, RankState, ToAgent, ToRank, Welcome};
-use causeway_wire::{DomainId, Epoch, MemberId, codec};
+use causeway_wire::{ Epoch, MemberId, codec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
@@ -32,7 +32,7 @@ pub struct Link {
     version: u64,
     notice: Notice,
     neighbours: Vec<(MemberId, u32)>,
-    cut: BTreeSet<DomainId>,
+    reach: Reach,
     /// It was told to freeze, so this connection says nothing about whether it runs.
     pub frozen: bool,
 }
@@ -48,16 +48,17 @@ impl Link {
         job: &Job,
         member: MemberId,
         neighbours: &[(MemberId, u32)],
-        cut: &BTreeSet<DomainId>,
+        reach: &Reach,
     ) {
         if self.neighbours != neighbours {
             self.neighbours = neighbours.to_vec();
             self.send(ToRank::Neighbours(neighbours.to_vec()), None);
         }
-        if self.cut != *cut {
-            self.cut = cut.clone();
-            self.send(ToRank::Cut(cut.iter().copied().collect()), None);
-        }
+        if self.reach.unreachable != reach.unreachable {
+self.send(ToRank::Cut(reach.unreachable.iter().copied().collect()), None);
+}
+if self.reach.disruptions < reach.disruptions { self.send(ToRank::Disrupted, None); }
+self.reach.clone_from(reach);
         // A moved rank can know an epoch that has not reached this node yet.
         if self.version == job.version() || self.epoch > Some(job.epoch()) {
             return;
@@ -111,13 +112,11 @@ impl LocalJob {
     /// Tells each rank what is new to it.
     pub fn inform_ranks(&self, job: &Job) {
         let neighbours = self.node.switch.neighbours(self.id);
-        let mut cut = self.node.mesh.reach().borrow().unreachable.clone();
-        let used = job.domains();
-        cut.retain(|domain| used.contains(domain));
+        let reach = self.node.mesh.reach().borrow().clone();
         for (copy, Process { link, spawns, unasked, .. }) in self.processes.borrow_mut().iter_mut()
         {
             let Some(link) = link.as_mut().filter(|link| !link.frozen) else { continue };
-            link.inform(job, copy.member, &neighbours, &cut);
+            link.inform(job, copy.member, &neighbours, &reach);
             spawns.retain(|request| {
                 let Some(outcome) = job.spawned(copy.member, request.serial).cloned() else {
                     return true;
@@ -177,7 +176,7 @@ impl LocalJob {
             version: 0,
             notice: Notice::default(),
             neighbours: Vec::new(),
-            cut: BTreeSet::new(),
+            reach: Reach::default(),
             frozen: false,
         };
         let welcome = Welcome {
