@@ -21,6 +21,8 @@ const SECOND: i64 = 1_000_000_000;
 
 /// Exits with status zero if this node allows all that [`enter`] does.
 pub fn probe() -> Result<Infallible, Failure> {
+    // It stands in for the stream, whose number `enter` takes to be in use.
+    let _stream = File::open(c"/", File::READ_ONLY).or_cannot("open /")?;
     let mut header = Header::zeroed();
     header.pid = 2;
     header.monotonic_nanoseconds = SECOND;

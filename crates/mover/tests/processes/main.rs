@@ -20,7 +20,8 @@ async fn survives_moves(source: &str) {
         let mut subject = Subject::new(unprivileged);
         subject.conditions.plain = plain;
         let mut command = Command::new(subject.compile(source));
-        if subject.keeps_ids().await {
+        if !plain {
+            assert!(subject.mover.keeps_ids().await, "these tests need user namespaces");
             command.env("KEEPS_IDS", "1");
         }
         subject.launch(command);

@@ -37,7 +37,7 @@ pub struct Subject {
     pub conditions: Conditions,
     /// Whether to give up root, if the test has it.
     unprivileged: bool,
-    mover: Mover,
+    pub mover: Mover,
     listener: UnixListener,
     connection: RefCell<Option<UnixStream>>,
     process: Option<Child>,
@@ -130,10 +130,6 @@ impl Subject {
 
     pub fn has_printed(&self) -> bool {
         self.lines.1.try_recv().is_ok()
-    }
-
-    pub async fn keeps_ids(&self) -> bool {
-        self.mover.keeps_ids().await && !self.conditions.plain
     }
 
     fn passage(&self) -> Passage {

@@ -1,0 +1,90 @@
+//! Moves of live MPI ranks on a real lab. What one process carries is tested in `crates/mover`.
+
+mod refusals;
+
+use causeway_harness::{Lab, Process, Program, compile_with, example};
+
+fn program(name: &str) -> Program {
+    compile_with(&format!("tests/moves/programs/{name}.c"), &["-pthread"])
+}
+
+fn finish(lab: &Lab, job: &Process) -> String {
+    lab.write("stop", "");
+    let stdout = job.wait().succeeded().said("ok").stdout;
+    lab.assert_daemons_survived();
+    stdout
+}
+
+#[test]
+fn unfinished_operations_and_a_rank_outside_mpi_move() {
+    let lab = Lab::up("--domain home:2 --domain east:2 --rtt-ms 10");
+    let job = lab.run(&format!("--name j -n 4 {}", program("unfinished")));
+    job.wait_for("ready");
+    for moves in ["0-1:east", "0:home 2-3:east", "1-3:home", "0-3:east"] {
+        lab.resize(&format!("move j {moves}")).done();
+    }
+    finish(&lab, &job);
+}
+
+#[test]
+fn output_input_logs_and_clocks_go_on_through_ten_moves() {
+    let lab = Lab::up("--domain home:1 --domain east:2 --rtt-ms 10 --uptime-skew 86400");
+    let job = lab.run(&format!("--name j -n 3 {}", program("streams")));
+    job.wait_for("ready");
+    for (round, domain) in ["east", "home"].repeat(5).into_iter().enumerate() {
+        job.write_input(&format!("{round} before\n{round} "));
+        lab.resize(&format!("move j 0-2:{domain}")).done();
+        job.write_input("across\n");
+    }
+    let stdout = job.wait().succeeded().stdout;
+
+    let lines =
+        |start: &str| -> Vec<_> { stdout.lines().filter(|line| line.starts_with(start)).collect() };
+    let echoes =
+        (0..10).flat_map(|round| ["before", "across"].map(|word| format!("echo {round} {word}")));
+    assert_eq!(lines("echo"), echoes.collect::<Vec<_>>());
+    for rank in 0..3 {
+        let printed = lines(&format!("rank {rank}"));
+        assert!(!printed.is_empty());
+        assert!(
+            printed.iter().zip(0..).all(|(line, at)| *line == format!("rank {rank} line {at}"))
+        );
+        assert_eq!(lab.read(&format!("log-{rank}")).lines().collect::<Vec<_>>(), printed);
+    }
+}
+
+#[test]
+fn the_coupled_model_ends_with_the_bits_of_an_unmoved_run() {
+    let lab = Lab::up("--domain home:2 --domain east:2 --rtt-ms 10");
+    let model = example("coupled");
+    let job = lab.run(&format!("--name j -n 4 {model} --ocean 2 --history moved --stop-file stop"));
+    for domain in ["east", "home"].repeat(3) {
+        job.wait_for_more("step ", 1);
+        lab.resize(&format!("move j 2-3:{domain}")).done();
+    }
+    let moved = finish(&lab, &job);
+
+    let result = moved.lines().find(|line| line.contains("coupled: ok")).unwrap();
+    let steps = result.split_whitespace().nth(3).unwrap();
+    let unmoved = lab.run(&format!("-n 4 {model} --ocean 2 --history unmoved --steps {steps}"));
+    unmoved.wait().succeeded().said(result);
+    assert!(
+        std::fs::read(lab.path("moved")).unwrap() == std::fs::read(lab.path("unmoved")).unwrap()
+    );
+}
+
+#[test]
+fn a_mapped_file_that_the_target_lacks_travels() {
+    let private = tempfile::tempdir().unwrap();
+    let (folder, table) = (private.path().display(), private.path().join("table"));
+    std::fs::write(&table, "from home").unwrap();
+    let lab = Lab::up(&format!(
+        "--domain home:1 --domain east:1 --domain west:1 --rtt-ms 10 --private-files {folder}"
+    ));
+    let job = lab.run(&format!("--name j -n 1 {} map:{}", program("holder"), table.display()));
+    job.wait_for("ready");
+    for domain in ["east", "west", "home", "east"] {
+        lab.resize(&format!("move j 0:{domain}")).done();
+    }
+    assert!(finish(&lab, &job).contains("mapped from home"));
+}
