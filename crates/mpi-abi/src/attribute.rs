@@ -4,10 +4,11 @@ use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
 use causeway_mpi::attribute::{self, Attributes, Form, INVALID_KEY, Value};
-use causeway_mpi::handler::Kind;
-use causeway_mpi::{Result, lifecycle};
+use causeway_mpi::handler::{Kind, Scope};
+use causeway_mpi::{Result, datatype, lifecycle};
 
-use crate::argument::{Comm, Out};
+use crate::argument::{Comm, Out, Type};
+use crate::table::Handled;
 
 type CopyFunction = unsafe extern "C" fn(i32, i32, usize, isize, *mut isize, *mut i32) -> i32;
 type DeleteFunction = unsafe extern "C" fn(i32, i32, isize, usize) -> i32;
@@ -132,6 +133,21 @@ impl Attributed for Comm {
     }
 }
 
+impl Attributed for Type {
+    const KIND: Kind = Kind::Datatype;
+
+    fn with<R>(self, visit: impl FnOnce(&Attributes, i32) -> Result<R>) -> Result<R> {
+        visit(&*datatype::attributes(self.0)?, self.0)
+    }
+}
+
+/// A datatype has no handler of its own.
+impl Handled for Type {
+    fn scope(&self) -> Option<Scope> {
+        None
+    }
+}
+
 fn create_key(
     kind: Kind,
     copy: Option<CopyFunction>,
@@ -204,8 +220,10 @@ macro_rules! fortran_calls {
 attribute_calls! {
     Comm: Comm_create_keyval Comm_free_keyval Comm_set_attr Comm_get_attr Comm_delete_attr;
     Comm: Keyval_create Keyval_free Attr_put Attr_get Attr_delete;
+    Type: Type_create_keyval Type_free_keyval Type_set_attr Type_get_attr Type_delete_attr;
 }
 
 fortran_calls! {
     Comm: Comm_set_attr Comm_get_attr;
+    Type: Type_set_attr Type_get_attr;
 }
