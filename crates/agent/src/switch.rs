@@ -101,10 +101,8 @@ impl Switch {
         for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
             let number = job.id().0.to_le_bytes();
             let taken = hub.drain(|parcel| {
-                let node = job
-                    .seat(parcel.address.to)
-                    .map(|seat| seat.node.0)
-                    .filter(|&node| node != mesh.id());
+                // For a rank of this node that has not attached yet, the mesh loops back to the hub.
+                let node = job.seat(parcel.address.to).map(|seat| seat.node.0);
                 node.is_none_or(|node| {
                     mesh.try_send(node, parcel.address.lane, &[&number, parcel.bytes()]).is_ok()
                 })

@@ -79,9 +79,10 @@ impl<B: Buffer> Pair<B> {
         }
     }
 
-    /// The sender's side. The frame that brought the ledger confirmed all that the leaver accepted, and
-    /// the returns came before it. So what is unconfirmed comes back, and the rest was delivered.
-    pub fn on_ledger(&mut self, common: &mut Common<B>) {
+    /// The sender's side. The frame that told of the seal confirmed every message that the leaver
+    /// accepted, so those that are unconfirmed come back.
+    pub fn take_back_unaccepted(&mut self, common: &mut Common<B>) {
+        let mut buried = false;
         for number in self.records.channel.unconfirmed() {
             let waiting = self.waiting.pop_front_if(|waiting| waiting.number == number);
             let unaccepted = match (waiting, self.records.record(number)) {
@@ -97,9 +98,17 @@ impl<B: Buffer> Pair<B> {
                 return_to_sender(envelope, source, common);
                 // The records behind it must still get through.
                 self.records.bury(number, 0);
+                buried = true;
             }
         }
-        self.records.channel.rewind();
+        if buried {
+            self.records.channel.rewind();
+        }
+    }
+
+    /// The sender's side. The returns came before the ledger, so what else was accepted was delivered.
+    pub fn on_ledger(&mut self, common: &mut Common<B>) {
+        self.take_back_unaccepted(common);
         for message in self.outbound_numbers() {
             if let Some((envelope, Source::Open(send))) = self.take_outbound(message, common) {
                 common.complete(send.token, send.buffer, Ok(envelope));

@@ -29,6 +29,7 @@ const CHUNK: u8 = 7;
 const CONFIRM: u8 = 8;
 const PROBE: u8 = 9;
 const STATUS: u8 = 10;
+const SEALED: u8 = 11;
 
 /// The low halves of three counters. Windows keep the true values near those that the peer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,6 +203,9 @@ impl Piece {
 pub enum Signal {
     /// Only the head.
     Confirm,
+    /// A sealed leaver's `Confirm`: it accepts no further message. Its ledger says the same, but two
+    /// leavers' ledgers would each wait behind a message that the other refuses.
+    Sealed,
     /// Asks which numbers below `before` are missing. It queues behind them, on their lane.
     Probe { lane: Lane, round: u32, before: u64 },
     /// Answers the probe of a round. Round zero is a gap that the receiver reports unasked.
@@ -211,7 +215,7 @@ pub enum Signal {
 impl Signal {
     pub fn length(&self) -> usize {
         match self {
-            Signal::Confirm => 1,
+            Signal::Confirm | Signal::Sealed => 1,
             Signal::Probe { .. } => 14,
             Signal::Status { missing, .. } => 6 + 16 * missing.len(),
         }
@@ -221,6 +225,7 @@ impl Signal {
         let mut writer = Writer(body);
         match self {
             Signal::Confirm => writer.put([CONFIRM]),
+            Signal::Sealed => writer.put([SEALED]),
             Signal::Probe { lane, round, before } => {
                 writer.put([PROBE, (*lane == Lane::Bulk).into()]);
                 writer.put(round.to_le_bytes());
@@ -283,6 +288,7 @@ impl<'a> Body<'a> {
                 Body::Chunk(Piece { message, offset, length, charged }, reader.0)
             }
             CONFIRM => Body::Signal(Signal::Confirm),
+            SEALED => Body::Signal(Signal::Sealed),
             PROBE => Body::Signal(Signal::Probe {
                 lane: reader.lane()?,
                 round: reader.u32()?,

@@ -282,7 +282,8 @@ impl<B: Buffer> Pair<B> {
             }
             self.chunks_in.answered();
         }
-        self.owed == Owed::Nothing || self.signal(Signal::Confirm, common, network)
+        let confirmation = if common.sealed { Signal::Sealed } else { Signal::Confirm };
+        self.owed == Owed::Nothing || self.signal(confirmation, common, network)
     }
 
     fn signal(
@@ -294,7 +295,7 @@ impl<B: Buffer> Pair<B> {
         let route = match signal {
             Signal::Confirm => self.route(Lane::Small, self.owed == Owed::Urgently),
             Signal::Probe { lane, .. } => self.route(lane, true),
-            Signal::Status { .. } => self.route(Lane::Small, true),
+            Signal::Sealed | Signal::Status { .. } => self.route(Lane::Small, true),
         };
         let head = self.head(self.chunks_in.accepted());
         let write = |frame: &mut [u8]| signal.write(head.write(frame));

@@ -84,6 +84,7 @@ impl<B: Buffer> Pair<B> {
         self.on_chunks_confirmed(chunks_confirmed, common);
         match signal {
             Signal::Confirm => return,
+            Signal::Sealed => self.take_back_unaccepted(common),
             Signal::Probe { lane: Lane::Bulk, round, before } => {
                 self.chunks_in.on_probe(round, before)
             }
@@ -100,7 +101,7 @@ impl<B: Buffer> Pair<B> {
     fn on_record(&mut self, low: u32, record: Record<'_>, bytes: &[u8], common: &mut Common<B>) {
         // After the seal a message counts as lost, so that every confirmation stays true.
         if common.sealed && record.is_message() && !planted(Bug::ConfirmAfterSeal) {
-            return;
+            return self.owe(Owed::Urgently, common);
         }
         match self.records_in.classify(low, common.limits.window_records) {
             Arrival::Next => self.accept(record, common),

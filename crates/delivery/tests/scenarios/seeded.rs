@@ -177,16 +177,6 @@ impl Run {
     }
 
     fn check(&self) {
-        eprintln!(
-            "{:?} {:?} {:?}",
-            self.leavers,
-            self.dead,
-            self.group
-                .ranks
-                .iter()
-                .map(|r| (r.alive, r.delivery.is_flushed(), r.delivery.counters()))
-                .collect::<Vec<_>>()
-        ); //DBG
         let identify = |bytes: &[u8], from, to| {
             let number = u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize;
             let sent = &self.sent[number];
