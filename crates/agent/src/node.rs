@@ -45,12 +45,15 @@ pub struct Node {
 }
 
 /// Runs an agent until its process is killed, and calls `started` once it is on the mesh. It needs a local runtime.
-pub async fn run(options: Options, started: impl AsyncFnOnce(&Mesh, &Follower) -> anyhow::Result<()>) -> anyhow::Result<()> {
+pub async fn run(
+    options: Options,
+    started: impl AsyncFnOnce(&Mesh, &Follower) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let node = Rc::new(Node::start(options).await?);
     started(&node.mesh, &node.follower).await?;
-for (job, kept) in node.state.keepers()? {
+    for (job, kept) in node.state.keepers()? {
         match kept {
             Kept::Rank(copy) => node.job(job).recover(copy),
             Kept::Mount => node.job(job).recover_mount()?,

@@ -1,6 +1,5 @@
 //! The agent's end of its conversation with each rank.
 
-
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
@@ -11,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use causeway_membership::{CopyId, Job};
 use causeway_mesh::{MessageReader, Reach};
 use causeway_wire::local::{Notice, Question, RankState, ToAgent, ToRank, Welcome};
-use causeway_wire::{ Epoch, MemberId, codec};
+use causeway_wire::{Epoch, MemberId, codec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
@@ -55,10 +54,12 @@ impl Link {
             self.send(ToRank::Neighbours(neighbours.to_vec()), None);
         }
         if self.reach.unreachable != reach.unreachable {
-self.send(ToRank::Cut(reach.unreachable.iter().copied().collect()), None);
-}
-if self.reach.disruptions < reach.disruptions { self.send(ToRank::Disrupted, None); }
-self.reach.clone_from(reach);
+            self.send(ToRank::Cut(reach.unreachable.iter().copied().collect()), None);
+        }
+        if self.reach.disruptions < reach.disruptions {
+            self.send(ToRank::Disrupted, None);
+        }
+        self.reach.clone_from(reach);
         // A moved rank can know an epoch that has not reached this node yet.
         if self.version == job.version() || self.epoch > Some(job.epoch()) {
             return;

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use causeway_control::Follower;
-use causeway_mesh::metrics::Metrics;
 use causeway_files::MountPlan;
 use causeway_mesh::Cluster;
+use causeway_mesh::metrics::Metrics;
 use causeway_wire::JobId;
 
 use crate::Globals;
@@ -48,8 +48,8 @@ pub struct Agent {
     /// The cores to offer [default: all that the agent may use]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     cores: Option<u32>,
-#[command(flatten)]
-metrics: MetricsOption,
+    #[command(flatten)]
+    metrics: MetricsOption,
 }
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
@@ -80,9 +80,9 @@ impl Agent {
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let agent = causeway_agent::run(options, async |mesh, follower| {
-let follower = follower.clone();
-self.metrics.serve(mesh, &self.state, move |metrics| measure(&follower, metrics)).await
-});
+            let follower = follower.clone();
+            self.metrics.serve(mesh, &self.state, move |metrics| measure(&follower, metrics)).await
+        });
         tokio::task::LocalSet::new().block_on(&runtime, agent)
     }
 }
@@ -92,6 +92,11 @@ fn measure(follower: &Follower, metrics: &mut Metrics) {
         let labels = [("job", job.spec().name.as_str())];
         let ranks = job.map().seats().iter().filter(|seat| seat.node == follower.node()).count();
         metrics.add("node_ranks", "The job's ranks on this node", &labels, ranks as f64);
-        metrics.add("node_epoch", "The job's epoch, as this node knows it", &labels, job.epoch().0.into());
+        metrics.add(
+            "node_epoch",
+            "The job's epoch, as this node knows it",
+            &labels,
+            job.epoch().0.into(),
+        );
     }
 }

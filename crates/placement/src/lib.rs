@@ -19,7 +19,7 @@ mod workload;
 pub use forecast::{Forecast, Link, Links, Transfer};
 pub use planner::{Cargo, GAIN_MIN, Situation};
 pub use pool::{Node, Pool};
-pub use profile::{Group, Peer, Profile, Profiler, Tally};
+pub use profile::{Group, Peer, Profile, Profiler, READING_GAP_MAX, Tally};
 pub use request::{Leaver, Ranks, Relocation, Share};
 pub use workload::{Observation, Workload};
 

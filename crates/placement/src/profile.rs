@@ -3,7 +3,10 @@
 //! Every counter only grows; a planner reads them twice and subtracts. Events are stamped with the
 //! rank's *work clock*, which stands still while the rank waits. Those stamps follow from the program's
 //! logic, and hardly from where it runs now, so they can predict how it would run elsewhere.
+//!
+//! Reading the clock would be most of the cost, so events are stamped only for a while after a reading.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use causeway_wire::MemberId;
@@ -13,6 +16,12 @@ use serde::{Deserialize, Serialize};
 /// The most peers and groups in a [`Profile`]; the busiest are kept.
 pub(crate) const PEERS_MAX: usize = 64;
 const GROUPS_MAX: usize = 32;
+
+/// The most communicators that are counted during one watch.
+const GROUPS_COUNTED_MAX: usize = 4096;
+
+/// Two readings can be compared only if they are at most this far apart.
+pub const READING_GAP_MAX: Duration = Duration::from_secs(30);
 
 /// A count of events, and the sum of the work clock's readings at each, in microseconds. The sum wraps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +78,7 @@ pub struct Profile {
 /// The counters of one rank. `now` never goes back, also across a move.
 #[derive(Debug, Default)]
 pub struct Profiler {
+    watched_until: Cell<Option<Duration>>,
     waited: Duration,
     waiting_since: Duration,
     waiters: u32,
@@ -101,8 +111,8 @@ impl Profiler {
     }
 
     /// The rank posts a send. Resends do not count.
-    pub fn sent(&mut self, to: MemberId, bytes: usize, now: Duration) {
-        let stamp = self.worked(now).as_micros() as u64;
+    pub fn sent(&mut self, to: MemberId, bytes: usize, now: impl FnOnce() -> Duration) {
+        let stamp = self.stamp(now).unwrap_or(0);
         let (peer, _) = self.peers.entry(to).or_default();
         peer.sent.add(stamp);
         peer.bytes_sent += bytes as u64;
@@ -110,8 +120,8 @@ impl Profiler {
     }
 
     /// The program learns that a send is complete: a blocking send returns, or a wait or test says so.
-    pub fn send_collected(&mut self, to: MemberId, now: Duration) {
-        let stamp = self.worked(now).as_micros() as u64;
+    pub fn send_collected(&mut self, to: MemberId, now: impl FnOnce() -> Duration) {
+        let stamp = self.stamp(now).unwrap_or(0);
         let (peer, turns) = self.peers.entry(to).or_default();
         peer.collected.add(stamp);
         peer.send_turns += u64::from(turns.send.replace(self.sends) != Some(self.sends));
@@ -119,8 +129,8 @@ impl Profiler {
 
     /// The program learns that a receive is complete. An earlier moment, such as the match, only makes
     /// the pair look more tightly coupled than it is.
-    pub fn received(&mut self, from: MemberId, now: Duration) {
-        let stamp = self.worked(now).as_micros() as u64;
+    pub fn received(&mut self, from: MemberId, now: impl FnOnce() -> Duration) {
+        let stamp = self.stamp(now).unwrap_or(0);
         let (peer, turns) = self.peers.entry(from).or_default();
         peer.received.add(stamp);
         peer.receive_turns += u64::from(turns.receive.replace(self.sends) != Some(self.sends));
@@ -128,15 +138,14 @@ impl Profiler {
 
     /// The rank enters a collective call, to which it gives `bytes`. The call's own messages are not
     /// counted as sends and receives, since their pattern changes with the placement.
-    pub fn collective(&mut self, communicator: u64, bytes: usize) {
-        let group = self.groups.entry(communicator).or_default();
-        group.calls += 1;
-        group.bytes += bytes as u64;
-    }
-
-    /// Drops the counters of a freed communicator.
-    pub fn forget_group(&mut self, communicator: u64) {
-        self.groups.remove(&communicator);
+    pub fn collective(&mut self, communicator: u64, bytes: usize, now: impl FnOnce() -> Duration) {
+        if self.stamp(now).is_some()
+            && (self.groups.len() < GROUPS_COUNTED_MAX || self.groups.contains_key(&communicator))
+        {
+            let group = self.groups.entry(communicator).or_default();
+            group.calls += 1;
+            group.bytes += bytes as u64;
+        }
     }
 
     /// Drops the counters of a member that has left.
@@ -147,6 +156,7 @@ impl Profiler {
     /// `processor` is the reading of `CLOCK_PROCESS_CPUTIME_ID`, and `queued` is the second field of
     /// `/proc/self/schedstat`, or zero if the kernel has none.
     pub fn profile(&self, now: Duration, processor: Duration, queued: Duration) -> Profile {
+        self.watched_until.set(Some(now + READING_GAP_MAX));
         let peers = self.peers.iter().map(|(&member, &(peer, _))| (member, peer));
         let groups = self.groups.iter().map(|(&key, &group)| (key, group));
         Profile {
@@ -157,6 +167,18 @@ impl Profiler {
             peers: busiest(peers, PEERS_MAX, |peer| peer.sent.count + peer.received.count),
             groups: busiest(groups, GROUPS_MAX, |group| group.calls),
         }
+    }
+
+    /// The work clock, if anybody watches.
+    #[inline]
+    fn stamp(&mut self, now: impl FnOnce() -> Duration) -> Option<u64> {
+        let until = self.watched_until.get()?;
+        let now = now();
+        if now > until {
+            self.watched_until.set(None);
+            self.groups.clear();
+        }
+        Some(self.worked(now).as_micros() as u64)
     }
 
     fn worked(&self, now: Duration) -> Duration {

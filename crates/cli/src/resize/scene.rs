@@ -8,7 +8,7 @@ use anyhow::Context;
 use causeway_control::Client;
 use causeway_membership::Job;
 use causeway_mesh::{LinkStatistics, Mesh};
-use causeway_placement::{Link, Links, Observation, Pool, Profile, Workload};
+use causeway_placement::{Link, Links, Observation, Pool, Profile, READING_GAP_MAX, Workload};
 use causeway_snapshot::{Cpu, Survey};
 use causeway_wire::inquiry::{self, Answers, Inquiry};
 use causeway_wire::local::Question;
@@ -125,8 +125,12 @@ impl<'a> Scene<'a> {
         let began = Instant::now();
         let Some(before) = self.profiles().await? else { return Ok(None) };
         loop {
-            tokio::time::sleep_until((began + period).into()).await;
+            let reading_at = (began + period).min(Instant::now() + READING_GAP_MAX / 2);
+            tokio::time::sleep_until(reading_at.into()).await;
             let Some(after) = self.profiles().await? else { return Ok(None) };
+            if reading_at < began + period {
+                continue;
+            }
             let observations: Vec<_> = (before.iter().cloned().zip(after))
                 .map(|(before, after)| Observation { before, after })
                 .collect();

@@ -23,16 +23,16 @@ impl Actor {
     }
 
     fn send(&mut self, to: usize) {
-        self.profiler.sent(MemberId(to as u32), 8000, self.now);
+        self.profiler.sent(MemberId(to as u32), 8000, || self.now);
     }
 
     fn finish(&mut self, to: usize, from: usize) {
-        self.profiler.send_collected(MemberId(to as u32), self.now);
-        self.profiler.received(MemberId(from as u32), self.now);
+        self.profiler.send_collected(MemberId(to as u32), || self.now);
+        self.profiler.received(MemberId(from as u32), || self.now);
     }
 
     fn reduce(&mut self, group: usize, times: usize) {
-        (0..times).for_each(|_| self.profiler.collective(group as u64, 8));
+        (0..times).for_each(|_| self.profiler.collective(group as u64, 8, || self.now));
     }
 }
 
@@ -180,10 +180,10 @@ fn blocking_sends_in_one_direction_tie_a_pair() {
                     actor.send(1);
                 }
                 if rank == 0 && blocking {
-                    actor.profiler.send_collected(MemberId(1), actor.now);
+                    actor.profiler.send_collected(MemberId(1), || actor.now);
                 }
                 if rank == 1 {
-                    actor.profiler.received(MemberId(0), actor.now);
+                    actor.profiler.received(MemberId(0), || actor.now);
                 }
                 actor.compute(10);
             }
