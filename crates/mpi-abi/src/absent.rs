@@ -1,6 +1,10 @@
 //! Calls that MPICH exports and Causeway does not implement. Each fails with its own name.
 
 absent! {
+    MPI_Abi_get_fortran_booleans MPI_Abi_set_fortran_booleans MPI_Abi_set_fortran_info MPI_Comm_join
+    MPIX_Comm_agree MPIX_Comm_failure_ack MPIX_Comm_failure_get_acked MPIX_Comm_get_failed
+    MPIX_Comm_revoke MPIX_Comm_shrink MPIX_Grequest_class_allocate MPIX_Grequest_class_create
+    MPIX_Grequest_start MPIX_Request_is_complete
     MPIX_Allreduce_enqueue MPIX_Allreduce_enqueue_c MPIX_Async_get_state MPIX_Async_spawn
     MPIX_Async_start MPIX_Comm_create_errhandler_x MPIX_Comm_get_stream MPIX_Comm_test_threadcomm
     MPIX_File_create_errhandler_x MPIX_Info_set_hex MPIX_Irecv_enqueue MPIX_Irecv_enqueue_c

@@ -87,6 +87,11 @@ pub fn detach<T: Copy + From<i16> + TryFrom<usize>>(
     size.set_number(attached.1)
 }
 
+/// Buffered messages are copied to the heap, so the attached buffer is free at once.
+pub fn start_flush(request: Out<i32>) -> Result<()> {
+    request.checked()?.set(request::post(|engine| Ok(engine.requests.finished(Outcome::EMPTY)))?)
+}
+
 calls! {
     fn Recv[c](
         buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, status: StatusOut,
@@ -194,6 +199,14 @@ calls! {
 
     fn Comm_detach_buffer[c](comm: Comm, address: Out<isize>, size: Out<Count>) on comm {
         detach(comm.get()?.handle(), address, size)
+    }
+
+    fn Buffer_iflush(request: Out<i32>) {
+        start_flush(request)
+    }
+
+    fn Comm_iflush_buffer(comm: Comm, request: Out<i32>) on comm {
+        comm.get().and_then(|_| start_flush(request))
     }
 
     fn Comm_flush_buffer(comm: Comm) on comm {

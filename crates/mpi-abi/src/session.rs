@@ -91,6 +91,10 @@ calls! {
         crate::point::detach(session.checked()?, address, size)
     }
 
+    fn Session_iflush_buffer(session: Session, request: Out<i32>) on session {
+        session.checked().and_then(|_| crate::point::start_flush(request))
+    }
+
     fn Session_flush_buffer(session: Session) on session {
         session.checked().and_then(|_| point::flush_buffers())
     }

@@ -1,0 +1,145 @@
+"""Each outside suite: what it needs installed, its tests, and how a pass is told."""
+
+import re
+import shutil
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from launch import Failed, Job, Launcher
+
+HERE = Path(__file__).resolve().parent
+
+
+@dataclass
+class Test:
+    name: str
+    # Runs in an empty folder. It raises Failed, or gives a remark.
+    run: Callable[[Launcher, Path], str | None]
+
+
+@dataclass
+class Suite:
+    needs: list[str]
+    tests: Callable[[Path], Iterator[Test]]
+
+
+def require(pattern: str, text: str) -> re.Match[str]:
+    if match := re.search(pattern, text):
+        return match
+    raise Failed(f"the output lacks /{pattern}/")
+
+
+def run_mpich(program: Path, job: Job, using: Launcher, folder: Path) -> None:
+    if not program.exists():
+        raise Failed("it did not compile")
+    # Spawning tests start themselves, or a neighbour, from the working directory.
+    if "spawn" in program.parts:
+        for neighbour in program.parent.iterdir():
+            (folder / neighbour.name).symlink_to(neighbour)
+    lines = set(using.run(job, folder).lower().split("\n"))
+    if {line.strip() for line in lines} - {""} != {"no errors"}:
+        raise Failed("it did not print only 'No Errors'")
+
+
+def mpich_test(tree: Path, name: str, ranks: str, arguments: list[str]) -> Test:
+    job = Job([(int(ranks), [str(tree / name), *arguments])])
+    return Test(name, partial(run_mpich, tree / name, job))
+
+
+def mpich_core(root: Path) -> Iterator[Test]:
+    for line in (HERE / "mpich-core.txt").read_text().splitlines():
+        name, ranks, *arguments = line.split()
+        yield mpich_test(root / "mpich/source/test/mpi", name, ranks, arguments)
+
+
+def mpich_group(group: str, root: Path) -> Iterator[Test]:
+    """The first run of each program in MPICH's own lists. Later ones mostly set MPICH's tuning."""
+    tree, seen = root / "mpich/source/test/mpi", set()
+    for line in (tree / group / "testlist").read_text().splitlines():
+        words = line.partition("#")[0].split()
+        if len(words) == 1 and (tree / group / words[0] / "testlist").exists():
+            yield from mpich_group(f"{group}/{words[0]}", root)
+        elif len(words) > 1 and words[0] not in seen and not re.search("resultTest=|xfail=", line):
+            seen.add(words[0])
+            arguments = [word.removeprefix("arg=") for word in words if word.startswith("arg=")]
+            if (tree / group / words[0]).exists():
+                yield mpich_test(tree, f"{group}/{words[0]}", words[1], arguments)
+
+
+def run_mpi4py(home: Path, module: str, using: Launcher, folder: Path) -> str:
+    command = [str(home / "environment/bin/python"), str(home / "test/main.py"), "-v", module]
+    using.run(Job([(3, command)]), folder)
+    report = (folder / "stderr").read_text(errors="replace")
+    skipped = re.search(r"skipped=(\d+)", report)
+    ran = require(r"Ran (\d+) test", report)[1]
+    return f"({ran} tests, {skipped[1] if skipped else 0} skipped)"
+
+
+def mpi4py(root: Path) -> Iterator[Test]:
+    for file in sorted((root / "mpi4py/test").glob("test_*.py")):
+        yield Test(f"mpi4py/{file.stem}", partial(run_mpi4py, root / "mpi4py", file.stem))
+
+
+def scalapack_job(root: Path, program: str, folder: Path) -> Job:
+    usr = root / "scalapack/usr"
+    for data in (usr / "share/scalapack").glob("*.dat"):
+        shutil.copy(data, folder)
+    libraries = usr / "lib/x86_64-linux-gnu"
+    path = ":".join(str(libraries / part) for part in ["", "blas", "lapack"])
+    return Job([(4, [str(libraries / "scalapack/mpich-tests" / program)])], {"LD_LIBRARY_PATH": path})
+
+
+def run_scalapack(root: Path, program: str, using: Launcher, folder: Path) -> str:
+    output = using.run(scalapack_job(root, program, folder), folder)
+    require(r"\b0 tests completed and failed", output)
+    return "(" + require(r"[1-9]\d* tests", require(r".* completed and passed", output)[0])[0] + ")"
+
+
+def scalapack(root: Path) -> Iterator[Test]:
+    for program in ["xdlu", "xslu", "xzlu", "xdqr", "xdinv", "xdls", "xdhrd", "xdtrd", "xdbrd", "xdgblu"]:
+        yield Test(f"scalapack/{program}", partial(run_scalapack, root, program))
+
+
+def netpipe(root: Path) -> Iterator[Test]:
+    def run(using: Launcher, folder: Path) -> None:
+        command = [str(root / "netpipe/usr/bin/NPmpich2"), "-i", "-u", "65536", "-n", "20"]
+        using.run(Job([(2, command)]), folder)
+        report = (folder / "stderr").read_text()
+        require(r"49153 bytes.*Integrity check passed", report)
+        if "failed" in report:
+            raise Failed("an integrity check failed")
+
+    yield Test("netpipe/integrity", run)
+
+
+def conda(root: Path) -> Iterator[Test]:
+    prefix = root / "conda/environment"
+    python = str(prefix / "bin/python")
+
+    def regrid(using: Launcher, folder: Path) -> str:
+        tests = str(next(prefix.glob("lib/python*/site-packages/esmpy/test/test_api/test_regrid.py")))
+        command = [python, "-m", "pytest", "-q", "-p", "no:cacheprovider", tests, "-k", "not ndbounds"]
+        job = Job([(4, command)], {"ESMFMKFILE": str(prefix / "lib/esmf.mk")})
+        return "(" + require(r"\d+ passed", using.run(job, folder))[0] + ")"
+
+    def netcdf(layout: str, using: Launcher, folder: Path) -> None:
+        require("netcdf: ok", using.run(Job([(6, [python, str(HERE / "netcdf.py"), layout])]), folder))
+
+    yield Test("esmpy/regrid", regrid)
+    yield Test("netcdf/hdf5", partial(netcdf, "NETCDF4"))
+    yield Test("netcdf/pnetcdf", partial(netcdf, "NETCDF3_64BIT_DATA"))
+
+
+SUITES = {
+    "mpich": Suite(["mpich"], mpich_core),
+    **{
+        f"mpich-{group}": Suite(["mpich", "mpich_groups"], partial(mpich_group, group))
+        for group in ["io", "rma", "spawn", "threads", "f08", "errors", "part"]
+    },
+    "mpi4py": Suite(["mpi4py"], mpi4py),
+    "scalapack": Suite(["scalapack"], scalapack),
+    "netpipe": Suite(["netpipe"], netpipe),
+    "conda": Suite(["conda"], conda),
+}
