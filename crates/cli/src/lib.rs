@@ -9,11 +9,12 @@ mod resize;
 mod run;
 mod site;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 /// Run an unmodified MPI job across firewalled clusters, and grow or shrink it while it runs.
 #[derive(Parser)]
@@ -63,6 +64,8 @@ enum Command {
     Registrar(registrar::Command),
     #[command(flatten)]
     Lab(lab::Command),
+    /// Print a shell's completions for this command
+    Completions { shell: clap_complete::Shell },
 }
 
 /// Runs the command that the process's arguments name. No thread exists yet when a command starts,
@@ -80,11 +83,19 @@ pub fn main() -> ExitCode {
         Command::Node(command) => node::execute(command, &globals),
         Command::Registrar(command) => registrar::execute(command, &globals),
         Command::Lab(command) => lab::execute(command, &globals),
+        Command::Completions { shell } => print_completions(shell),
     };
     result.unwrap_or_else(|error| {
         eprintln!("causeway: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "causeway", &mut script);
+    std::io::stdout().write_all(&script)?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn start_logging() {

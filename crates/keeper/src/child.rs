@@ -114,9 +114,8 @@ pub fn kill_descendants() {
         for &pid in &children {
             let _ = rustix::process::kill_process(pid, Signal::KILL);
         }
-        for &pid in &children {
-            let _ = rustix::process::waitpid(Some(pid), WaitOptions::empty());
-        }
+        // Any child, not each in turn: a namespace's first process ends only after its others are reaped.
+        let _ = rustix::process::wait(WaitOptions::empty());
     }
 }
 
