@@ -9,6 +9,7 @@ use causeway_mpi::{Result, datatype, lifecycle};
 
 use crate::argument::{Comm, Out, Type};
 use crate::table::Handled;
+use crate::window::Win;
 
 type CopyFunction = unsafe extern "C" fn(i32, i32, usize, isize, *mut isize, *mut i32) -> i32;
 type DeleteFunction = unsafe extern "C" fn(i32, i32, isize, usize) -> i32;
@@ -137,7 +138,7 @@ impl Attributed for Type {
     const KIND: Kind = Kind::Datatype;
 
     fn with<R>(self, visit: impl FnOnce(&Attributes, i32) -> Result<R>) -> Result<R> {
-        visit(&*datatype::attributes(self.0)?, self.0)
+        visit(&datatype::object(self.0)?.attributes, self.0)
     }
 }
 
@@ -221,9 +222,11 @@ attribute_calls! {
     Comm: Comm_create_keyval Comm_free_keyval Comm_set_attr Comm_get_attr Comm_delete_attr;
     Comm: Keyval_create Keyval_free Attr_put Attr_get Attr_delete;
     Type: Type_create_keyval Type_free_keyval Type_set_attr Type_get_attr Type_delete_attr;
+    Win: Win_create_keyval Win_free_keyval Win_set_attr Win_get_attr Win_delete_attr;
 }
 
 fortran_calls! {
     Comm: Comm_set_attr Comm_get_attr;
     Type: Type_set_attr Type_get_attr;
+    Win: Win_set_attr Win_get_attr;
 }

@@ -10,7 +10,9 @@ use causeway_mpi::handle::locked;
 use causeway_mpi::handler::{self, Kind, Slot};
 
 use crate::argument::{Comm, Out, Text};
+use crate::file::FileHandle as File;
 use crate::session::Session;
+use crate::window::Win;
 
 /// `MPI_MAX_ERROR_STRING`.
 const TEXT_BYTES: usize = 512;
@@ -83,6 +85,8 @@ macro_rules! handler_calls {
 handler_calls! {
     Comm: Comm_create_errhandler Comm_set_errhandler Comm_get_errhandler Comm_call_errhandler;
     Comm: Errhandler_create Errhandler_set Errhandler_get;
+    File: File_create_errhandler File_set_errhandler File_get_errhandler File_call_errhandler;
+    Win: Win_create_errhandler Win_set_errhandler Win_get_errhandler Win_call_errhandler;
     Session: Session_create_errhandler Session_set_errhandler Session_get_errhandler Session_call_errhandler;
 }
 

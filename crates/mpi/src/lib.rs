@@ -14,6 +14,7 @@ pub mod datatype;
 pub mod dynamic;
 pub mod elastic;
 pub mod engine;
+pub mod file;
 pub mod group;
 pub mod handle;
 pub mod handler;
@@ -30,6 +31,7 @@ pub mod runtime;
 mod status;
 pub mod task;
 pub mod topology;
+pub mod window;
 
 pub use causeway_datatype::{Buffer, Datatype};
 pub use communicator::Communicator;

@@ -19,7 +19,7 @@ pub use self::state::State;
 use crate::communicator::Context;
 use crate::engine::{Engine, RequestId};
 use crate::op::Reducer;
-use crate::{Buffer, Communicator, Group, Result, request, runtime};
+use crate::{Buffer, Class, Communicator, Error, Group, Result, request, runtime};
 
 /// Makes a blocking call.
 pub fn run(communicator: &Arc<Communicator>, call: Call) -> Result<()> {
@@ -119,6 +119,21 @@ pub fn maximum(communicator: &Arc<Communicator>, value: u64) -> Result<u64> {
     Ok(first_word(&value))
 }
 
+/// A barrier that fails on all ranks if `result` is an error on any.
+pub(crate) fn agree<T>(communicator: &Arc<Communicator>, result: Result<T>) -> Result<T> {
+    let own = result
+        .as_ref()
+        .err()
+        .map_or(0, |error| (communicator.rank as u64) << 8 | error.class() as u64);
+    let worst = maximum(communicator, own)?;
+    match Class::from_number(worst as u8 as i32) {
+        Some(class) if result.is_ok() => {
+            Err(Error::new(class, format!("the call failed on rank {}", worst >> 8)))
+        }
+        _ => result,
+    }
+}
+
 /// Starts an allreduce, in place, of the maximum of native `u64`s. It carries a ballot as a
 /// blocking call does, so no member may make another call on `communicator` until it has ended.
 pub fn start_maximum(
@@ -139,11 +154,11 @@ fn maximum_call(output: Buffer) -> Call {
     }
 }
 
-fn words(words: &[u64]) -> Buffer {
+pub(crate) fn words(words: &[u64]) -> Buffer {
     Buffer::from_vec(words.iter().flat_map(|word| word.to_ne_bytes()).collect())
 }
 
-fn first_word(buffer: &Buffer) -> u64 {
+pub(crate) fn first_word(buffer: &Buffer) -> u64 {
     let mut bytes = [0; 8];
     buffer.read(0, &mut bytes);
     u64::from_ne_bytes(bytes)

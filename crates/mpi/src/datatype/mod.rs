@@ -32,7 +32,7 @@ struct Entry {
 
 /// What a program can learn of a type beyond its layout.
 pub struct Object {
-    attributes: Arc<Attributes>,
+    pub attributes: Attributes,
     pub recipe: Recipe,
     name: Mutex<Vec<u8>>,
     /// How often the program has still to free the handle. The table counts the library's own
@@ -46,7 +46,7 @@ static PREDEFINED: Mutex<BTreeMap<i32, Arc<Object>>> = Mutex::new(BTreeMap::new(
 impl Object {
     fn new(recipe: Recipe, name: &str) -> Arc<Object> {
         Arc::new(Object {
-            attributes: Arc::new(Attributes::new(Kind::Datatype)),
+            attributes: Attributes::new(Kind::Datatype),
             recipe,
             name: Mutex::new(name.into()),
             program_references: AtomicU32::new(1),
@@ -84,10 +84,6 @@ pub fn object(handle: i32) -> Result<Arc<Object>> {
     };
     let mut objects = locked(&PREDEFINED);
     Ok(objects.entry(handle).or_insert_with(|| Object::new(Recipe::default(), row.name)).clone())
-}
-
-pub fn attributes(handle: i32) -> Result<Arc<Attributes>> {
-    Ok(object(handle)?.attributes.clone())
 }
 
 fn register(datatype: Datatype, recipe: Recipe, committed: bool) -> i32 {

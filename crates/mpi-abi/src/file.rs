@@ -1,0 +1,222 @@
+//! MPI-IO.
+
+use std::ffi::c_char;
+use std::sync::Arc;
+
+use causeway_mpi::file::{self, Direction, File, Position, Transfer, View};
+use causeway_mpi::handler::{Kind, Scope, Slot};
+use causeway_mpi::{Result, Status, datatype, group, info, request};
+
+use crate::argument::{Address, Comm, Out, StatusOut, Text, Type};
+use crate::handler::HasHandler;
+use crate::table::Handled;
+
+/// `MPI_MAX_DATAREP_STRING`.
+const REPRESENTATION_BYTES: usize = 128;
+
+/// `MPI_File`, which is as wide as a pointer.
+#[repr(transparent)]
+#[derive(Clone, Copy)]
+pub struct FileHandle(usize);
+
+impl FileHandle {
+    const NULL: FileHandle = FileHandle::new(file::NULL);
+
+    const fn new(handle: i32) -> Self {
+        Self(handle as u32 as usize)
+    }
+
+    fn get(self) -> Result<Arc<File>> {
+        file::get(self.0 as i32)
+    }
+}
+
+/// Errors on a handle that is not valid go where `MPI_FILE_NULL`'s do.
+impl Handled for FileHandle {
+    fn scope(&self) -> Option<Scope> {
+        self.with_handler(Slot::scope).or_else(|_| Self::NULL.with_handler(Slot::scope)).ok()
+    }
+}
+
+impl HasHandler for FileHandle {
+    const KIND: Kind = Kind::File;
+
+    fn with_handler<R>(self, visit: impl FnOnce(&Slot, isize) -> R) -> Result<R> {
+        Ok(visit(&*file::handler(self.0 as i32)?, self.0 as isize))
+    }
+}
+
+/// Sends an error to a handler that the call's arguments do not name, or no longer do.
+fn raised_on(scope: Option<Scope>, call: impl FnOnce() -> Result<()>) -> Result<()> {
+    call().map_err(|error| error.on(scope.unwrap_or(Scope::Return)))
+}
+
+/// The count is left out for `MPI_STATUS_IGNORE`, and for the null that stock MPICH lets pass too.
+fn report(status: StatusOut, outcome: Status) -> Result<()> {
+    status.set(outcome).or(Ok(()))
+}
+
+/// The calls that move data from one kind of position. A non-blocking or split call does all its
+/// work at once; a non-blocking collective one waits for no other rank, and so works alone.
+macro_rules! transfers {
+    ($($direction:ident ($($offset:ident)?) $position:expr, $together:literal:
+        $blocking:ident $(, $immediate:ident)? $(; $begin:ident $end:ident)?.)*) => {$(
+        const _: () = {
+            fn transfer(
+                file: FileHandle, $($offset: i64,)? data: Address, count: impl Into<i64>, datatype: Type, may_wait: bool,
+            ) -> Result<Status> {
+                let (file, data, datatype) = (file.get()?, data.buffer(count, datatype)?, datatype.committed()?);
+                let (direction, together) = (Direction::$direction, $together && may_wait);
+                file.transfer(Transfer { direction, position: $position, together, data, datatype })
+            }
+            transfers!(@forms ($($offset)?) $blocking [$($immediate)?] [$($begin $end)?]);
+        };
+    )*};
+    (@forms $offset:tt $blocking:ident [$($immediate:ident)?] [$($begin:ident $end:ident)?]) => {
+        transfers!(@blocking $offset $blocking);
+        $(transfers!(@immediate $offset $immediate);)?
+        $(transfers!(@split $offset $begin $end);)?
+    };
+    (@blocking ($($offset:ident)?) $name:ident) => {calls! {
+        fn $name[c](file: FileHandle, $($offset: i64,)? data: Address, count: Count, datatype: Type, status: StatusOut) on file {
+            report(status, transfer(file, $($offset,)? data, count, datatype, true)?)
+        }
+    }};
+    (@immediate ($($offset:ident)?) $name:ident) => {calls! {
+        fn $name[c](file: FileHandle, $($offset: i64,)? data: Address, count: Count, datatype: Type, handle: Out<i32>) on file {
+            let (handle, status) = (handle.checked()?, transfer(file, $($offset,)? data, count, datatype, false)?);
+            handle.set(request::post(|engine| Ok(engine.requests.finished(Ok(status))))?)
+        }
+    }};
+    (@split ($($offset:ident)?) $begin:ident $end:ident) => {calls! {
+        fn $begin[c](file: FileHandle, $($offset: i64,)? data: Address, count: Count, datatype: Type) on file {
+            file.get()?.begin_split(|| transfer(file, $($offset,)? data, count, datatype, true))
+        }
+
+        fn $end(file: FileHandle, _data: usize, status: StatusOut) on file {
+            report(status, file.get()?.end_split()?)
+        }
+    }};
+}
+
+transfers! {
+    Read (offset) Position::At(offset), false: File_read_at, File_iread_at.
+    Read (offset) Position::At(offset), true: File_read_at_all, File_iread_at_all; File_read_at_all_begin File_read_at_all_end.
+    Read () Position::Individual, false: File_read, File_iread.
+    Read () Position::Individual, true: File_read_all, File_iread_all; File_read_all_begin File_read_all_end.
+    Read () Position::Shared, false: File_read_shared, File_iread_shared.
+    Read () Position::Ordered, false: File_read_ordered; File_read_ordered_begin File_read_ordered_end.
+    Write (offset) Position::At(offset), false: File_write_at, File_iwrite_at.
+    Write (offset) Position::At(offset), true: File_write_at_all, File_iwrite_at_all; File_write_at_all_begin File_write_at_all_end.
+    Write () Position::Individual, false: File_write, File_iwrite.
+    Write () Position::Individual, true: File_write_all, File_iwrite_all; File_write_all_begin File_write_all_end.
+    Write () Position::Shared, false: File_write_shared, File_iwrite_shared.
+    Write () Position::Ordered, false: File_write_ordered; File_write_ordered_begin File_write_ordered_end.
+}
+
+calls! {
+    fn File_open(comm: Comm, name: Text, mode: i32, hints: i32, file: Out<FileHandle>) {
+        raised_on(FileHandle::NULL.scope(), || {
+            file.set(FileHandle::NULL)?;
+            file.set(FileHandle::new(file::open(&comm.get()?, name.bytes()?, mode, &info::hints(hints)?)?))
+        })
+    }
+
+    fn File_close(file: Out<FileHandle>) {
+        raised_on(file.get().unwrap_or(FileHandle::NULL).scope(), || {
+            let handle = file.get()?;
+            handle.get()?;
+            file.set(FileHandle::NULL)?;
+            file::close(handle.0 as i32)
+        })
+    }
+
+    fn File_delete(name: Text, _hints: i32) {
+        raised_on(FileHandle::NULL.scope(), || file::delete(name.bytes()?))
+    }
+
+    fn File_get_size(file: FileHandle, size: Out<u64>) on file {
+        size.set(file.get()?.size()?)
+    }
+
+    fn File_set_size(file: FileHandle, size: i64) on file {
+        file.get()?.resize(size, false)
+    }
+
+    fn File_preallocate(file: FileHandle, size: i64) on file {
+        file.get()?.resize(size, true)
+    }
+
+    fn File_sync(file: FileHandle) on file {
+        file.get()?.sync()
+    }
+
+    fn File_get_amode(file: FileHandle, mode: Out<i32>) on file {
+        mode.set(file.get()?.mode)
+    }
+
+    fn File_get_group(file: FileHandle, members: Out<i32>) on file {
+        members.checked()?.set(group::register(file.get()?.communicator().local.clone()))
+    }
+
+    fn File_get_info(file: FileHandle, hints: Out<i32>) on file {
+        hints.checked()?.set(info::register(file.get()?.hints()))
+    }
+
+    fn File_set_info(file: FileHandle, hints: i32) on file {
+        file.get()?.set_hints(&info::hints(hints)?)
+    }
+
+    fn File_get_atomicity(file: FileHandle, atomic: Out<i32>) on file {
+        atomic.set(file.get()?.is_atomic().into())
+    }
+
+    fn File_set_atomicity(file: FileHandle, atomic: i32) on file {
+        file.get()?.set_atomic(atomic != 0)
+    }
+
+    fn File_set_view(file: FileHandle, displacement: i64, elementary: i32, tile: i32, representation: Text, hints: i32) on file {
+        let view = |displacement| View::new(displacement, elementary, tile, representation.bytes()?);
+        file.get()?.set_view(displacement, view, &info::hints(hints)?)
+    }
+
+    fn File_get_view(
+        file: FileHandle, displacement: Out<u64>, elementary: Out<i32>, tile: Out<i32>, representation: Out<c_char>,
+    ) on file {
+        let view = file.get()?.view();
+        displacement.set(view.displacement)?;
+        representation.set_text(view.representation_name.as_bytes(), REPRESENTATION_BYTES)?;
+        elementary.checked()?.set(view.elementary.share()?)?;
+        tile.checked()?.set(view.tile.share()?)
+    }
+
+    fn File_get_type_extent[c](file: FileHandle, handle: i32, extent: Out<i64>) on file {
+        extent.set(file.get()?.view().extent(&datatype::get(handle)?))
+    }
+
+    fn File_get_byte_offset(file: FileHandle, position: i64, offset: Out<u64>) on file {
+        ensure!(position >= 0, Arg, "position {position} is negative");
+        offset.set(file.get()?.view().byte_offset(position as u64)?)
+    }
+
+    fn File_get_position(file: FileHandle, position: Out<u64>) on file {
+        position.set(file.get()?.position()?)
+    }
+
+    fn File_get_position_shared(file: FileHandle, position: Out<u64>) on file {
+        position.set(file.get()?.shared_position()?)
+    }
+
+    fn File_seek(file: FileHandle, offset: i64, whence: i32) on file {
+        file.get()?.seek(offset, whence)
+    }
+
+    fn File_seek_shared(file: FileHandle, offset: i64, whence: i32) on file {
+        file.get()?.seek_shared(offset, whence)
+    }
+}
+
+twins!("MPI_File_c2f", fn(file: FileHandle) -> i32 { file.0 as i32 });
+twins!("MPI_File_toint", fn(file: FileHandle) -> i32 { file.0 as i32 });
+twins!("MPI_File_f2c", fn(handle: i32) -> FileHandle { FileHandle::new(handle) });
+twins!("MPI_File_fromint", fn(handle: i32) -> FileHandle { FileHandle::new(handle) });

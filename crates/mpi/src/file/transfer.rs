@@ -1,0 +1,213 @@
+//! Reads, writes and the two file pointers.
+
+use super::{File, READ_ONLY, VISIBILITY_HINT, View, WRITE_ONLY, aggregate, agree};
+use crate::datatype::pack::Representation;
+use crate::handle::locked;
+use crate::window::{Action, Place};
+use crate::{Buffer, Datatype, Result, Status, collective};
+
+/// Scattered data is packed, and its runs are listed, this much at a time.
+pub(super) const CHUNK_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy)]
+pub enum Position {
+    At(i64),
+    Individual,
+    Shared,
+    /// The shared pointer, in the order of ranks.
+    Ordered,
+}
+
+pub struct Transfer {
+    pub direction: Direction,
+    pub position: Position,
+    /// Whether all ranks make the call and may wait for each other.
+    pub together: bool,
+    pub data: Buffer,
+    pub datatype: Datatype,
+}
+
+impl File {
+    pub fn transfer(&self, transfer: Transfer) -> Result<Status> {
+        let Transfer { direction, position, together, data, datatype } = transfer;
+        let view = self.view();
+        let converts = view.representation == Representation::External32;
+        let stored = match direction {
+            _ if !converts => data.clone(),
+            Direction::Write => Buffer::from_vec(datatype.to_external(&data.bytes())),
+            Direction::Read => Buffer::zeroed(
+                data.len().checked_div(datatype.size()).unwrap_or(0) * datatype.external_size(),
+            ),
+        };
+        let visible =
+            self.advance(position, self.check_access(direction).and(view.units(stored.len())));
+        let visible = visible
+            .and_then(|position| view.range(position, stored.len()))
+            .map(|range| range.start);
+        let mut bytes = if together && direction == Direction::Write && !self.is_atomic() {
+            self.write_together(&view, visible, &stored)?
+        } else if self.is_atomic() && self.communicator().size() > 1 {
+            let _alone = locked(&self.window_user);
+            self.window.exclusively(0, || self.move_bytes(direction, &view, visible?, &stored))?
+        } else {
+            self.move_bytes(direction, &view, visible?, &stored)?
+        };
+        if converts && bytes > 0 {
+            bytes = bytes / datatype.external_size() * datatype.size();
+            if direction == Direction::Read {
+                data.write(0, &datatype.from_external(&stored.bytes())[..bytes]);
+            }
+        }
+        let mut status = Status::EMPTY;
+        status.set_bytes(bytes);
+        Ok(status)
+    }
+
+    fn check_access(&self, direction: Direction) -> Result<()> {
+        ensure!(
+            direction == Direction::Write || self.mode & WRITE_ONLY == 0,
+            Access,
+            "the file was opened for writing only"
+        );
+        if direction == Direction::Write { self.check_writable() } else { Ok(()) }
+    }
+
+    /// Moves a pointer on by `units`, and gives where it was. An ordered call is collective, and so
+    /// goes through even where this rank's arguments are bad.
+    fn advance(&self, position: Position, units: Result<u64>) -> Result<u64> {
+        match position {
+            Position::At(offset) => self.check_seekable().and(units).and(offset_of(0, offset)),
+            Position::Individual => {
+                let units = self.check_seekable().and(units)?;
+                let position = &mut locked(&self.state).position;
+                Ok(std::mem::replace(position, position.saturating_add(units)))
+            }
+            Position::Shared => {
+                units.and_then(|units| self.update_shared(|old| Ok(old.saturating_add(units))))
+            }
+            Position::Ordered => {
+                let communicator = self.communicator();
+                let all =
+                    collective::allgather(communicator, &units.clone().unwrap_or(0).to_ne_bytes())?;
+                let sum = |ranks| {
+                    all.as_chunks()
+                        .0
+                        .iter()
+                        .take(ranks)
+                        .map(|&word| u64::from_ne_bytes(word))
+                        .sum::<u64>()
+                };
+                let start = match communicator.rank {
+                    0 => {
+                        self.update_shared(|old| Ok(old.saturating_add(sum(communicator.size()))))?
+                    }
+                    _ => 0,
+                };
+                units.and(Ok(collective::maximum(communicator, start)? + sum(communicator.rank)))
+            }
+        }
+    }
+
+    /// Changes the shared pointer, and gives where it was.
+    pub(super) fn update_shared(&self, change: impl FnOnce(u64) -> Result<u64>) -> Result<u64> {
+        let place = || Place { rank: 0, displacement: 0, count: 8, datatype: Datatype::byte() };
+        let _alone = locked(&self.window_user);
+        self.window.exclusively(0, || {
+            let word = Buffer::zeroed(8);
+            self.window.access(place(), Action::Get(word.clone()))?;
+            self.window.flush(Some(0), false)?;
+            let old = collective::first_word(&word);
+            self.window.access(place(), Action::Put(collective::words(&[change(old)?])))?;
+            Ok(old)
+        })
+    }
+
+    pub fn position(&self) -> Result<u64> {
+        self.check_seekable().map(|()| locked(&self.state).position)
+    }
+
+    pub fn shared_position(&self) -> Result<u64> {
+        self.update_shared(Ok)
+    }
+
+    pub fn seek(&self, offset: i64, whence: i32) -> Result<()> {
+        let position = self.sought(self.position()?, offset, whence)?;
+        locked(&self.state).position = position;
+        Ok(())
+    }
+
+    pub fn seek_shared(&self, offset: i64, whence: i32) -> Result<()> {
+        agree(self.communicator(), self.check_seekable())?;
+        self.on_first_rank(|| self.update_shared(|old| self.sought(old, offset, whence)).map(drop))
+    }
+
+    fn sought(&self, current: u64, offset: i64, whence: i32) -> Result<u64> {
+        match whence {
+            600 => offset_of(0, offset),
+            602 => offset_of(current, offset),
+            604 => offset_of(self.view().end(self.size()?), offset),
+            _ => Err(error!(Arg, "{whence} is not an MPI_SEEK constant")),
+        }
+    }
+
+    /// HDF5 and PnetCDF expect a write to be visible after a barrier, as on a local disk. A file
+    /// that is served from afar gives that only across a sync.
+    fn syncs_each_access(&self) -> Result<bool> {
+        let state = locked(&self.state);
+        let wanted = state.atomic || state.hints.text(VISIBILITY_HINT) != Some("sync");
+        drop(state);
+        Ok(wanted
+            && self.mode & READ_ONLY == 0
+            && self.communicator().size() > 1
+            && self.descriptor.is_remote()?)
+    }
+
+    fn publish(&self) -> Result<()> {
+        if self.syncs_each_access()? { self.descriptor.flush() } else { Ok(()) }
+    }
+
+    fn move_bytes(
+        &self,
+        direction: Direction,
+        view: &View,
+        visible: usize,
+        data: &Buffer,
+    ) -> Result<usize> {
+        if direction == Direction::Read && !data.is_empty() && self.syncs_each_access()? {
+            self.descriptor.sync()?;
+        }
+        for start in (0..data.len()).step_by(CHUNK_BYTES) {
+            let chunk = data.slice(start, CHUNK_BYTES.min(data.len() - start));
+            let runs = view.runs(visible + start..visible + start + chunk.len());
+            if direction == Direction::Write {
+                self.descriptor.write(&runs, &chunk.bytes())?;
+                continue;
+            }
+            let read = chunk.modify(|bytes| self.descriptor.read(&runs, bytes))?;
+            if read < chunk.len() {
+                return Ok(start + read);
+            }
+        }
+        self.publish().map(|()| data.len())
+    }
+
+    fn write_together(&self, view: &View, visible: Result<usize>, data: &Buffer) -> Result<usize> {
+        let given = visible.as_ref().map_or((0, Buffer::default()), |&start| (start, data.clone()));
+        match aggregate::write(self.communicator(), &self.descriptor, view, given.0, &given.1)? {
+            Some(written) => agree(self.communicator(), visible.and(written).and(self.publish()))
+                .map(|()| data.len()),
+            None => self.move_bytes(Direction::Write, view, visible?, data),
+        }
+    }
+}
+
+fn offset_of(base: u64, offset: i64) -> Result<u64> {
+    base.checked_add_signed(offset)
+        .ok_or_else(|| error!(Arg, "an offset of {offset} is before the file's start"))
+}

@@ -1,0 +1,141 @@
+//! Which bytes of a file a rank sees.
+
+use std::ops::Range;
+
+use super::descriptor::Run;
+use crate::datatype::pack::Representation;
+use crate::datatype::{self, Held};
+use crate::{Datatype, Result};
+
+pub struct View {
+    pub displacement: u64,
+    pub elementary: Held,
+    pub tile: Held,
+    pub representation: Representation,
+    /// The name that the program gave the representation.
+    pub representation_name: &'static str,
+    /// The bytes of one elementary type in the file.
+    unit: usize,
+    layout: Datatype,
+}
+
+impl View {
+    pub(super) fn of_bytes() -> Result<View> {
+        View::new(0, datatype::BYTE, datatype::BYTE, b"native")
+    }
+
+    pub fn new(displacement: u64, elementary: i32, tile: i32, name: &[u8]) -> Result<View> {
+        let known = [
+            ("native", Representation::Native),
+            ("internal", Representation::Native),
+            ("external32", Representation::External32),
+        ];
+        let known = known.into_iter().find(|known| known.0.as_bytes().eq_ignore_ascii_case(name));
+        let (representation_name, representation) = known.ok_or_else(|| {
+            error!(UnsupportedDatarep, "\"{}\" is not known", name.escape_ascii())
+        })?;
+        let (unit, mut layout) = (datatype::committed(elementary)?, datatype::committed(tile)?);
+        let whole = layout.size() == 0 || layout.size().checked_rem(unit.size()) == Some(0);
+        ensure!(whole, Arg, "the filetype is not made of etypes");
+        let forward =
+            layout.true_bounds().start >= 0 && (layout.extent() > 0 || layout.size() == 0);
+        ensure!(forward, Io, "a filetype's displacements and extent may not be negative");
+        if representation.size(&layout) != layout.size() {
+            ensure!(
+                layout.is_packed(),
+                UnsupportedDatarep,
+                "external32 cannot place gaps between `long`s or `wchar_t`s"
+            );
+            layout = Datatype::byte();
+        }
+        let (elementary, tile, unit) =
+            (Held::new(elementary)?, Held::new(tile)?, representation.size(&unit).max(1));
+        Ok(View {
+            displacement,
+            elementary,
+            tile,
+            representation,
+            representation_name,
+            unit,
+            layout,
+        })
+    }
+
+    /// The extent of a type in the file.
+    pub fn extent(&self, datatype: &Datatype) -> i64 {
+        if datatype.is_packed() {
+            self.representation.size(datatype) as i64
+        } else {
+            datatype.extent()
+        }
+    }
+
+    /// How many elementary types `bytes` in the file are.
+    pub(super) fn units(&self, bytes: usize) -> Result<u64> {
+        ensure!(
+            bytes.is_multiple_of(self.unit),
+            Io,
+            "{bytes} bytes are not a whole number of etypes"
+        );
+        Ok((bytes / self.unit) as u64)
+    }
+
+    /// The visible bytes that `length` bytes from a position are.
+    pub(super) fn range(&self, position: u64, length: usize) -> Result<Range<usize>> {
+        if length == 0 {
+            return Ok(0..0);
+        }
+        ensure!(self.layout.size() > 0, Io, "the view has no data");
+        let start = (position as usize).checked_mul(self.unit);
+        let range = start.and_then(|start| Some(start..start.checked_add(length)?));
+        let reachable = |range: &Range<usize>| {
+            let tiles =
+                ((range.end - 1) / self.layout.size()) as i128 * i128::from(self.layout.extent());
+            i64::try_from(
+                tiles + i128::from(self.displacement) + i128::from(self.layout.true_bounds().end),
+            )
+            .is_ok()
+        };
+        range
+            .filter(reachable)
+            .ok_or_else(|| error!(Arg, "position {position} is beyond the largest file"))
+    }
+
+    /// Where some visible bytes are in the file.
+    pub(super) fn runs(&self, visible: Range<usize>) -> Vec<Run> {
+        let mut all: Vec<Run> = Vec::new();
+        self.layout.walk(visible, |runs| {
+            for run in 0..runs.count as i64 {
+                let offset = self.displacement.wrapping_add_signed(runs.offset + run * runs.stride);
+                match all.last_mut() {
+                    Some((start, length)) if *start + *length as u64 == offset => {
+                        *length += runs.length
+                    }
+                    _ => all.push((offset, runs.length)),
+                }
+            }
+        });
+        all
+    }
+
+    pub fn byte_offset(&self, position: u64) -> Result<u64> {
+        if self.layout.size() == 0 {
+            return Ok(self.displacement);
+        }
+        Ok(self.runs(self.range(position, 1)?)[0].0)
+    }
+
+    /// The first position at or after the end of a file of `size` bytes.
+    pub(super) fn end(&self, size: u64) -> u64 {
+        let (mut low, mut high) = (0, if self.layout.size() == 0 { 0 } else { size });
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.byte_offset(middle).is_ok_and(|offset| offset < size) {
+                low = middle + 1
+            } else {
+                high = middle
+            }
+        }
+        low
+    }
+}
