@@ -50,6 +50,7 @@ impl Execution {
     ) -> RequestId {
         let Prepared { plan, mut buffers, reducer, balloted, manner, label, epoch, summary } =
             prepared;
+        engine.endpoint.profiler().collective(label.context, summary.bytes, causeway_endpoint::now);
         // Members may start persistent requests in different orders, so each has its own history.
         let series = if manner == Manner::Persistent { (label.tag as u64) << 3 } else { 0 };
         let members = std::iter::once_with(|| everyone(&communicator)).flatten();
