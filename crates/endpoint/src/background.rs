@@ -14,7 +14,7 @@ use parking_lot::MutexGuard;
 use crate::conversation::{Conversation, Request};
 use crate::runtime::Bells;
 use crate::waiting::sleep_on;
-use crate::{Layer, Locked, Runtime, clock, moving, now};
+use crate::{Layer, Locked, Runtime, moving, now};
 
 pub fn start<L: Layer>(
     runtime: &'static Runtime<L>,
@@ -135,7 +135,7 @@ impl<L: Layer> Background<L> {
         }
         locked.endpoint.paths.detach();
         conversation.hang_up(&mut locked.endpoint);
-        if let Some(ticket) = clock::across_move(|| moving::freeze(attempt, image)) {
+        if let Some(ticket) = moving::freeze(attempt, image) {
             conversation.ticket = ticket;
         }
         conversation.reconnect_at = Duration::ZERO;

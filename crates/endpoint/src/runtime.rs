@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::conversation::Conversation;
 use crate::waiting::Patience;
-use crate::{Endpoint, background, clock};
+use crate::{Endpoint, background};
 
 /// The state above the endpoint. It lives under the same lock.
 pub trait Layer: Send + 'static {
@@ -91,7 +91,6 @@ impl<L: Layer> Runtime<L> {
             text.to_str().and_then(Ticket::from_text).ok_or(StartError(malformed))
         };
         let ticket = std::env::var_os(TICKET_VARIABLE).map(parse).transpose()?;
-        clock::start();
         Self::start_with(ticket, build)
     }
 

@@ -216,3 +216,6 @@ impl<M: Memory> Reader<M> {
         drained
     }
 }
+
+#[cfg(test)]
+mod tests;
