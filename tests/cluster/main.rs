@@ -1,9 +1,8 @@
 //! The whole system on a real lab, with one plain test for each thing that the main job relies on.
 
-use causeway_harness::{Lab, Witness, compile, eventually, example};
+use causeway_harness::{Lab, Witness, compile, example};
 
 const THREE_DOMAINS: &str = "--domain home:2 --domain east:2 --domain west:2";
-const NODES: [&str; 6] = ["home-0", "home-1", "east-0", "east-1", "west-0", "west-1"];
 
 fn lab() -> Lab {
     Lab::up(&format!("{THREE_DOMAINS} --rtt-ms 20 --loss-percent 0.1"))
@@ -144,6 +143,6 @@ fn a_killed_rank_ends_a_fixed_size_job_and_leaves_no_process() {
     let witness = Witness::start(&lab, "job", "--on home:2,east:2,west:2 -n 6");
     lab.signal_named("east-1", "witness", "KILL");
     witness.job.wait().failed().said("east-1");
-    eventually("every node is empty", || NODES.iter().all(|node| lab.processes(node) == 0));
+    lab.wait_until_nodes_are_empty();
     witness.end();
 }

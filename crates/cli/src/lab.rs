@@ -1,5 +1,6 @@
 //! `causeway lab`: a whole cluster on one machine.
 
+mod phases;
 mod ready;
 mod status;
 
@@ -9,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use causeway_lab::{Adjustment, Directory, Lab, Options, Plan, Target};
+use causeway_mesh::Cluster;
 use rustix::process::Pid;
 
 use crate::Globals;
@@ -79,6 +81,8 @@ pub enum Action {
     },
     /// Show the hosts, and each link's conditions and traffic
     Status { dir: PathBuf },
+    /// Print each phase of a job's resizes as it begins, to time a fault by. Run it on a host
+    Phases { job: String },
     /// End a lab and remove its files
     Down {
         dir: PathBuf,
@@ -135,6 +139,7 @@ pub fn execute(Command::Lab(action): Command, globals: &Globals) -> anyhow::Resu
         Action::Resume { dir, host } => Lab::open(&dir)?.resume(&host),
         Action::Start { dir, host, wipe } => Lab::open(&dir)?.start(&host, wipe),
         Action::Status { dir } => status::show(&Lab::open(&dir)?, globals.json),
+        Action::Phases { job } => phases::follow(&Cluster::load(globals.cluster_file()?)?, &job),
         Action::Down { dir, keep_files: true } => Lab::open(&dir)?.stop(),
         Action::Down { dir, keep_files: false } => Lab::open(&dir)?.down(),
         Action::Supervise { dir, owned } => {

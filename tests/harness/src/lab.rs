@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{self, Child, Command, Stdio};
 use std::{env, fs, thread};
 
-use causeway_lab::{Directory, Plan, Target};
+use causeway_lab::{Directory, HostKind, Plan, Target};
 
 use crate::{Finished, Process, causeway, words};
 
@@ -85,7 +85,10 @@ impl Lab {
     /// `causeway lab ACTION DIR`, to which a test adds the rest.
     pub fn lab_command(&self, action: &str) -> Command {
         let inherited = env::var_os("PATH").unwrap_or_default();
-        let folders = [crate::build_directory()].into_iter().chain(env::split_paths(&inherited));
+        let folders = [crate::build_directory()]
+            .into_iter()
+            .chain(env::split_paths(&inherited))
+            .chain(["/usr/sbin".into()]);
         let mut command = Command::new(causeway());
         command.args(["lab", action]).arg(self.directory().path());
         command.current_dir(self.path("")).env("PATH", env::join_paths(folders).unwrap());
@@ -189,6 +192,16 @@ impl Lab {
         let mut command = self.command(&self.plan().login_host(), "causeway lab await");
         command.arg(self.directory().path());
         Process::start(command).wait().succeeded();
+    }
+
+    /// Waits until no node runs anything but its agent.
+    #[track_caller]
+    pub fn wait_until_nodes_are_empty(&self) {
+        for node in self.plan().hosts.iter().filter(|host| host.kind == HostKind::Node) {
+            crate::eventually(&format!("{} is empty", node.name), || {
+                self.processes(&node.name) == 0
+            });
+        }
     }
 
     /// The processes on a host besides its daemon: ranks, their keepers, and commands.
