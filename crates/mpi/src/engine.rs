@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use causeway_endpoint::{Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Token};
+use causeway_endpoint::{Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Token, now};
 use causeway_history::rank as history;
 use causeway_history::{Fingerprint, Operation, SendOutcome};
 use causeway_wire::{DomainId, MemberId};
@@ -85,6 +85,14 @@ pub(crate) struct Request {
     pub partner: Option<RequestId>,
     /// The bytes that it holds of the allowance for buffered sends.
     pub buffered_bytes: usize,
+    traffic: Option<Traffic>,
+}
+
+/// What the profiler is told when the program collects a request.
+#[derive(Clone, Copy)]
+enum Traffic {
+    To(MemberId),
+    From(MemberId),
 }
 
 #[derive(Default)]
@@ -101,8 +109,14 @@ pub struct Requests {
 
 impl Requests {
     pub(crate) fn insert(&mut self, work: Work) -> RequestId {
-        let request =
-            Request { work, detached: false, abandoned: false, partner: None, buffered_bytes: 0 };
+        let request = Request {
+            work,
+            detached: false,
+            abandoned: false,
+            partner: None,
+            buffered_bytes: 0,
+            traffic: None,
+        };
         RequestId(self.table.insert(request))
     }
 
@@ -220,6 +234,34 @@ impl Engine<'_> {
         buffer: Buffer,
         mode: Mode,
     ) -> RequestId {
+        self.endpoint.profiler().sent(to, buffer.len(), now);
+        let id = self.post(communicator, to, label, buffer, mode);
+        self.requests.table[id.0].traffic = Some(Traffic::To(to));
+        id
+    }
+
+    /// Removes a request for the program, if it is done.
+    pub(crate) fn collect(&mut self, id: RequestId) -> Option<Outcome> {
+        let mut next = self.requests.is_done(id).then_some(id);
+        while let Some(request) = next.map(|id| &self.requests.table[id.0]) {
+            match request.traffic {
+                Some(Traffic::To(peer)) => self.endpoint.profiler().send_collected(peer, now),
+                Some(Traffic::From(peer)) => self.endpoint.profiler().received(peer, now),
+                None => {}
+            }
+            next = request.partner;
+        }
+        self.requests.take(id)
+    }
+
+    fn post(
+        &mut self,
+        communicator: Arc<Communicator>,
+        to: MemberId,
+        label: Label,
+        buffer: Buffer,
+        mode: Mode,
+    ) -> RequestId {
         if !history::recording()
             && buffer
                 .contiguous()
@@ -297,7 +339,8 @@ impl Engine<'_> {
             return;
         };
         let id = RequestId::of(token);
-        let (mut outcome, communicator) = match &mut self.requests.table[id.0].work {
+        let request = &mut self.requests.table[id.0];
+        let (mut outcome, communicator) = match &mut request.work {
             Work::Send { communicator, to, tag, operation } => {
                 let label = communicator.label(*tag);
                 match outcome {
@@ -309,6 +352,7 @@ impl Engine<'_> {
             }
             Work::Receive { communicator, pattern, operation } => {
                 if let Ok(Envelope { peer, label, length }) = outcome {
+                    request.traffic = Some(Traffic::From(peer));
                     history::received(
                         *operation,
                         recorded(peer, label),

@@ -81,9 +81,9 @@ impl Requests {
 impl Library {
     /// Waits for a send, a receive or a task, and removes it.
     pub fn wait(&mut self, id: RequestId) -> Outcome {
-        match self.engine().requests.take(id) {
+        match self.engine().collect(id) {
             Some(outcome) => outcome,
-            None => self.wait_until(|engine| engine.requests.take(id)),
+            None => self.wait_until(|engine| engine.collect(id)),
         }
     }
 
@@ -108,7 +108,9 @@ impl Library {
                 id
             }
         };
-        requests.take(ended).ok_or_else(|| error!(Request, "two threads completed one request"))
+        self.engine()
+            .collect(ended)
+            .ok_or_else(|| error!(Request, "two threads completed one request"))
     }
 }
 
