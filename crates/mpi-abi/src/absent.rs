@@ -1,6 +1,7 @@
 //! Calls that MPICH exports and Causeway does not implement. Each fails with its own name.
 
 absent! {
+    MPI_Register_datarep MPI_Register_datarep_c
     MPI_Abi_get_fortran_booleans MPI_Abi_set_fortran_booleans MPI_Abi_set_fortran_info MPI_Comm_join
     MPIX_Comm_agree MPIX_Comm_failure_ack MPIX_Comm_failure_get_acked MPIX_Comm_get_failed
     MPIX_Comm_revoke MPIX_Comm_shrink MPIX_Grequest_class_allocate MPIX_Grequest_class_create
