@@ -1,5 +1,6 @@
 //! The resize commands. Each looks at the job, makes a plan, asks for one epoch and reports the outcome.
 
+pub mod advice;
 mod plan;
 mod progress;
 mod report;
@@ -18,6 +19,7 @@ use causeway_placement::{Leaver, Relocation, Share};
 use self::plan::Plan;
 use self::report::Report;
 use self::scene::Scene;
+pub use self::scene::inquire;
 use crate::Globals;
 
 #[derive(clap::Subcommand)]

@@ -144,19 +144,20 @@ impl Pool {
         self.nodes().iter().filter(|node| open(node) && !released.contains(&node.id)).collect()
     }
 
-    /// Moves that leave all ranks in even blocks over the job's nodes and those offered.
+    /// Moves that leave the ranks in even blocks over the job's nodes and those offered, around the
+    /// ranks (by position in `map`) that must stay.
     pub fn spread(
         &self,
         map: &RankMap,
         offered: &[NodeId],
-    ) -> Result<Vec<(MemberId, NodeId)>, PlacementError> {
+        stays: impl Fn(usize) -> bool,
+    ) -> Vec<(MemberId, NodeId)> {
         let nodes = self.usable(map, offered, &[]);
-        if nodes.is_empty() {
-            return Err(PlacementError::NowhereLeft);
-        }
-        let targets = fill(&nodes, &mut Loads::default(), map.seats().len());
-        let moves = map.seats().iter().zip(targets).filter(|(seat, target)| seat.node != *target);
-        Ok(moves.map(|(seat, target)| (seat.member, target)).collect())
+        let (fixed, free): (Vec<_>, Vec<_>) =
+            map.seats().iter().enumerate().partition(|&(at, _)| nodes.is_empty() || stays(at));
+        let targets = fill(&nodes, &mut loads(fixed.iter().map(|(_, seat)| seat.node)), free.len());
+        let moves = free.iter().zip(targets).filter(|((_, seat), target)| seat.node != *target);
+        moves.map(|((_, seat), target)| (seat.member, target)).collect()
     }
 
     /// Moves that empty `released`, and disturb no other rank. A rank stays in its domain if the job
@@ -270,7 +271,7 @@ mod tests {
         let pool = pool(&[2, 2, 2], 1);
         let first = start(&pool, "home", 12);
         let offered = pool.offered(&first, &words("east west")).unwrap();
-        let burst = first.apply(&Change::Move(pool.spread(&first, &offered).unwrap())).unwrap();
+        let burst = first.apply(&Change::Move(pool.spread(&first, &offered, |_| false))).unwrap();
         assert_eq!(
             layout(&pool, &burst),
             "home-0 0-1, home-1 2-3, east-0 4-5, east-1 6-7, west-0 8-9, west-1 10-11"

@@ -49,11 +49,16 @@ struct Waits {
     overlap: f64,
 }
 
+impl Waits {
+    fn stall(&self, round_trip: f64, compute: f64) -> f64 {
+        self.round_trips * round_trip - self.overlap * compute
+    }
+}
+
 impl Bond {
     /// The time that the ranks would lose with a link between them, if they compute for `compute`.
     pub fn stall(&self, round_trip: f64, compute: f64) -> f64 {
-        let stall = |waits: &Waits| waits.round_trips * round_trip - waits.overlap * compute;
-        self.waits.iter().map(stall).fold(0.0, f64::max)
+        self.waits.iter().map(|waits| waits.stall(round_trip, compute)).fold(0.0, f64::max)
     }
 }
 
@@ -105,6 +110,17 @@ impl Observation {
         let ages = count.wrapping_mul(end).wrapping_sub(after.stamps.wrapping_sub(before.stamps));
         let mean = (ages as f64 / end.saturating_sub(start).max(1) as f64).min(count as f64);
         Flow { count: count as f64, mean: before.count as f64 + mean }
+    }
+
+    /// The share of its time for which the rank waits for its own sends to be confirmed, given the round
+    /// trip to each peer that is in another domain. Waits for different peers are taken to overlap.
+    pub fn confirmation_share(&self, round_trip: impl Fn(MemberId) -> Option<Duration>) -> f64 {
+        let worked = self.share(|profile| profile.worked);
+        let stall = |(member, peer): &(MemberId, Peer)| {
+            let waits = confirmation_waits(&self.side(*member, peer)?)?;
+            Some(waits.stall(round_trip(*member)?.as_secs_f64(), worked))
+        };
+        self.after.peers.iter().filter_map(stall).fold(0.0, f64::max).min(1.0 - worked)
     }
 
     /// A peer that is in one reading alone was either new or crowded out, and says nothing reliable,

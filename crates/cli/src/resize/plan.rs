@@ -39,9 +39,7 @@ impl Plan {
                 grow(scene, fits(pool.offered(map, nodes))?).await
             }
             Command::Grow { nodes, spread: true, .. } => {
-                let offer = fits(pool.offered(map, nodes))?;
-                let plan = ordered(scene, fits(pool.spread(map, &offer))?).await?;
-                Ok(Self { offer, ..plan })
+                spread(scene, fits(pool.offered(map, nodes))?).await
             }
             Command::Shrink { nodes, .. } => shrink(scene, nodes).await,
             Command::Move { moves, .. } => ordered(scene, fits(pool.relocate(map, moves))?).await,
@@ -177,6 +175,18 @@ async fn ordered(scene: &Scene<'_>, moves: Moves) -> anyhow::Result<Plan> {
     Ranks::ask(scene, &sources.collect(), scene.options.dry_run).await?.plan(moves)
 }
 
+async fn spread(scene: &Scene<'_>, offer: Vec<NodeId>) -> anyhow::Result<Plan> {
+    let ranks = Ranks::ask(scene, &scene.nodes_in_use(), scene.options.dry_run).await?;
+    let stays = |rank: usize| !ranks.surveys[rank].obstacles.is_empty();
+    let moves = scene.pool.spread(scene.job.map(), &offer, stays);
+    match ranks.obstacle(|_| true) {
+        Some(obstacle) if moves.is_empty() => return refuse(obstacle),
+        Some(obstacle) => eprintln!("causeway: {obstacle}; the others are spread around it"),
+        None => {}
+    }
+    Ok(Plan { offer, ..ranks.plan(moves)? })
+}
+
 async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
     let ranks = Ranks::ask(scene, &scene.nodes_in_use(), true).await?;
     let Some(workload) = &ranks.workload else {
@@ -186,7 +196,7 @@ async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
     };
     let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
     let (moves, spread_gain) = ranks.consider(|situation| {
-        let spread = scene.pool.spread(scene.job.map(), &offered).unwrap_or_default();
+        let spread = scene.pool.spread(scene.job.map(), &offered, |_| false);
         (
             situation.plan(workload, &usable).unwrap_or_default(),
             situation.forecast(workload, &spread).gain,

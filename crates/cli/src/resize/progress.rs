@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use causeway_mesh::{LinkStatistics, Mesh};
-use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
 /// How long a relay may take to give its counts. A dead one must not hold a command up.
 pub const LINKS_WAIT: Duration = Duration::from_millis(400);
@@ -27,7 +27,7 @@ pub async fn show(mesh: &Mesh, before: &[LinkStatistics], expected_bytes: u64) -
         return std::future::pending().await;
     }
     let style = ProgressStyle::with_template(
-        "moving {wide_bar} {bytes} of about {total_bytes}, {eta} left",
+        "moving {wide_bar} {decimal_bytes} of about {decimal_total_bytes}, {eta} left",
     );
     let bar = ProgressBar::new(expected_bytes).with_style(style.expect("the template is valid"));
     let mut logged = Instant::now();
@@ -35,8 +35,8 @@ pub async fn show(mesh: &Mesh, before: &[LinkStatistics], expected_bytes: u64) -
         tokio::time::sleep(POLL_EVERY).await;
         let bytes = bytes_since(mesh, before).await;
         bar.set_position(bytes.min(expected_bytes));
-        if bar.is_hidden() && logged.elapsed() >= LOG_EVERY {
-            eprintln!("moved {} of about {}", HumanBytes(bytes), HumanBytes(expected_bytes));
+        if bar.is_hidden() && bytes < expected_bytes && logged.elapsed() >= LOG_EVERY {
+            eprintln!("moved {} of about {}", DecimalBytes(bytes), DecimalBytes(expected_bytes));
             logged = Instant::now();
         }
     }

@@ -12,7 +12,7 @@ use causeway_placement::{Link, Links, Observation, Pool, Profile, READING_GAP_MA
 use causeway_snapshot::{Cpu, Survey};
 use causeway_wire::inquiry::{self, Answers, Inquiry};
 use causeway_wire::local::Question;
-use causeway_wire::{DomainId, Lane, NodeId, SendMode, codec};
+use causeway_wire::{DomainId, JobId, Lane, NodeId, SendMode, codec};
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 
@@ -31,6 +31,18 @@ const WATCH_MAX: Duration = Duration::from_secs(8);
 /// What a link is taken to be until the relays know better.
 const LINK_ASSUMED: Link =
     Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 / 8.0 };
+
+/// Puts a question to all of a job's ranks on one node. It waits for as long as the node is silent.
+pub async fn inquire(
+    mesh: &Mesh,
+    job: JobId,
+    node: NodeId,
+    question: Question,
+) -> std::io::Result<Answers> {
+    let (mut reader, mut writer) = mesh.connect(node.0, inquiry::SERVICE, Lane::Control).messages();
+    writer.send(&Inquiry { job, question }).await?;
+    reader.expect().await
+}
 
 pub struct Scene<'a> {
     mesh: &'a Mesh,
@@ -164,12 +176,7 @@ impl<'a> Scene<'a> {
     }
 
     async fn ask_node(&self, node: NodeId, question: Question) -> anyhow::Result<Answers> {
-        let (mut reader, mut writer) =
-            self.mesh.connect(node.0, inquiry::SERVICE, Lane::Control).messages();
-        let exchange = async {
-            writer.send(&Inquiry { job: self.job.id(), question }).await?;
-            reader.expect().await
-        };
+        let exchange = inquire(self.mesh, self.job.id(), node, question);
         let cut = async {
             tokio::time::sleep(REACH_WAIT).await;
             self.mesh
