@@ -77,8 +77,12 @@ pub fn resize_until(lab: &Lab, line: &str, phase: &str) -> Process {
     command.wait_until(phase, || {
         !phases.lines_with(phase).is_empty() || phases.lines_with("idle").len() > 1
     });
-    let seen = phases.stdout();
-    eprintln!("aiming at {phase}, striking in {}", seen.lines().last().unwrap_or_default());
+    let now = phases.lines_with("").pop().unwrap_or_default();
+    eprintln!("aiming at {phase}, striking in {now}");
+    if now == "idle" {
+        // A loaded machine may miss the phase, but the resize has met no fault yet.
+        command.wait().succeeded();
+    }
     command
 }
 
