@@ -38,29 +38,20 @@ impl Mover {
     ) -> io::Result<Served> {
         let Opening { phase, passage, manifest } = protocol::read(&mut stream).await?;
         let checked = self.check(target, passage, manifest).await;
-        let served = match phase {
-            Phase::Stage => {
-                self.answer_stage(passage, checked, &mut stream).await?;
-                Served::Checked
-            }
-            Phase::Prepare => {
-                let outcome: Outcome = match checked {
-                    Ok(mapped) => self.restore(target, passage, mapped, &mut stream).await,
-                    Err(refusal) => Err(refusal),
-                };
-                // Whether the source hears this changes nothing about the copy here.
-                let _ = protocol::write(&mut stream, &outcome).await;
-                outcome
-                    .map_or_else(|why| Served::Failed(passage, why), |()| Served::Arrived(passage))
-            }
+        if phase == Phase::Stage {
+            self.answer_stage(passage, checked, &mut stream).await?;
+            take_leave(stream).await;
+            return Ok(Served::Checked);
+        }
+        let outcome: Outcome = match checked {
+            Ok(checked) => self.restore(target, passage, checked, &mut stream).await,
+            Err(refusal) => Err(refusal),
         };
-        // Dropping a stream with input unread may discard the answer too.
-        let _ = tokio::time::timeout(FAREWELL, async {
-            stream.shutdown().await?;
-            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-        })
-        .await;
-        Ok(served)
+        // Whether the source hears this changes nothing about the copy here.
+        let _ = protocol::write(&mut stream, &outcome).await;
+        let Err(refusal) = outcome else { return Ok(Served::Arrived(passage)) };
+        take_leave(stream).await;
+        Ok(Served::Failed(passage, refusal))
     }
 
     async fn check(
@@ -169,6 +160,15 @@ impl Mover {
             (_, reason) => Err(Refusal::new(String::from_utf8_lossy(reason))),
         }
     }
+}
+
+/// Lets a source that may still be sending read its answer, which dropping the stream could discard.
+async fn take_leave(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    let drain = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    let _ = tokio::time::timeout(FAREWELL, drain).await;
 }
 
 /// A manifest that this node can meet.

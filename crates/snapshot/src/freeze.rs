@@ -15,7 +15,7 @@ use crate::shared::address::RESTORER;
 use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR};
 use crate::shared::sys::{self, Attempt, BOOTTIME, MONOTONIC};
 use crate::shared::text::{Failure, failure};
-use crate::signals::{RELEASE_SIGNAL, Signals};
+use crate::signals::{Actions, RELEASE_SIGNAL};
 use crate::timers::Timers;
 use crate::{birth, clock, dump, mappings, survey, thread, vectors};
 
@@ -60,7 +60,7 @@ struct Carried {
     attributes: Attributes,
     descriptors: Descriptors,
     timers: Timers,
-    signals: Signals,
+    actions: Actions,
 }
 
 fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failure> {
@@ -74,12 +74,12 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     if !vectors::can_move(vector_state) {
         return Err(failure!("a thread holds data in AMX tiles"));
     }
-    // Timers come before signals, so that one which fires in between is not lost.
+    // The checkpoint notes pending signals after this, so a timer that fires in between is not lost.
     let carried = Carried {
         attributes: Attributes::save()?,
         descriptors: Descriptors::save(stream.as_raw_fd())?,
         timers: Timers::save()?,
-        signals: Signals::save(&parking)?,
+        actions: Actions::save(),
     };
     let header = Header {
         magic: image::MAGIC,
@@ -135,7 +135,7 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
         let thread = parking.threads().find(|thread| thread.id == old);
         thread.map_or(old, |thread| thread.new_id.load(Ordering::Acquire))
     };
-    carried.signals.restore(new_id);
+    carried.actions.restore();
     let ready = carried
         .descriptors
         .restore()

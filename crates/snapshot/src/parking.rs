@@ -12,7 +12,7 @@ use rustix::thread::futex;
 use crate::shared::image::{Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, SignalInfo, syscall};
 use crate::shared::text::{Failure, failure};
-use crate::signals::Action;
+use crate::signals::{Action, Pending};
 use crate::thread::{self, Rseq, Thread};
 use crate::vectors::{self, Area, Layout};
 use crate::{clock, context, interrupted, procfs};
@@ -26,12 +26,16 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 const OPEN: u32 = 0;
 const CLOSED: u32 = 1;
+/// Closed, and each thread is to note its pending signals.
+const SEALED: u32 = 2;
 
 static GATE: AtomicU32 = AtomicU32::new(OPEN);
 /// Threads in the handler. Their records are valid until this is zero.
 static INSIDE: AtomicU32 = AtomicU32::new(0);
-/// Threads whose registers are saved, and then those that have settled in a new copy.
+/// Threads that have saved their registers, that have noted their signals, and that have settled
+/// in a new copy.
 static PARKED: AtomicU32 = AtomicU32::new(0);
+static NOTED: AtomicU32 = AtomicU32::new(0);
 static SETTLED: AtomicU32 = AtomicU32::new(0);
 static LAST: AtomicPtr<Link> = AtomicPtr::new(ptr::null_mut());
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
@@ -113,6 +117,9 @@ impl Parking {
     /// Runs `work`, which may copy the process. Returns the restorer's handoff in such a copy, once
     /// every thread is there and parked again.
     pub fn checkpoint(&self, mut work: impl FnMut()) -> Option<Handoff> {
+        GATE.store(SEALED, SeqCst);
+        wake(&GATE);
+        wait_until(&NOTED, None, |count| count == PARKED.load(SeqCst));
         let link = Link { thread: Thread::current(0), previous: AtomicPtr::new(LAST.load(SeqCst)) };
         LAST.store((&raw const link).cast_mut(), SeqCst);
         let moved = context::save(&link.thread.stack, &mut work);
@@ -132,8 +139,7 @@ impl Drop for Parking {
         wake(&GATE);
         wait_until(&INSIDE, None, |count| count == 0);
         LAST.store(ptr::null_mut(), SeqCst);
-        PARKED.store(0, SeqCst);
-        SETTLED.store(0, SeqCst);
+        [&PARKED, &NOTED, &SETTLED].iter().for_each(|counter| counter.store(0, SeqCst));
     }
 }
 
@@ -191,12 +197,20 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
 #[inline(never)]
 fn park(vector_state: u64) -> bool {
     let link = Link { thread: Thread::current(vector_state), previous: AtomicPtr::default() };
+    let mut pending = Pending::NONE;
     let moved = context::save(&link.thread.stack, || {
         let _ = LAST.fetch_update(SeqCst, SeqCst, |last| {
             link.previous.store(last, SeqCst);
             Some((&raw const link).cast_mut())
         });
         count(&PARKED);
+        wait_until(&GATE, None, |gate| gate != CLOSED);
+        if GATE.load(SeqCst) == SEALED {
+            pending = Pending::peek();
+            // The image must hold the list, though this copy never reads it.
+            std::hint::black_box(&pending);
+            count(&NOTED);
+        }
         wait_until(&GATE, None, |gate| gate == OPEN);
     });
     if moved {
@@ -204,6 +218,7 @@ fn park(vector_state: u64) -> bool {
         facts().handoff.iter().for_each(thread::return_capabilities);
         count(&SETTLED);
         wait_until(&GATE, None, |gate| gate == OPEN);
+        pending.raise();
     }
     moved
 }

@@ -4,13 +4,16 @@ use std::arch::naked_asm;
 use std::ffi::{c_int, c_void};
 
 use crate::list::List;
-use crate::parking::{Parking, STOP_SIGNAL};
+use crate::parking::STOP_SIGNAL;
 use crate::procfs;
-use crate::shared::sys::{Errno, SignalInfo, signal_bit, syscall};
-use crate::shared::text::Failure;
+use crate::shared::sys::{self, Errno, SignalInfo, signal_bit, syscall};
 
 /// Carries a verdict. It is ignored by default, so one that comes late or twice does no harm.
 pub const RELEASE_SIGNAL: i32 = libc::SIGURG;
+
+/// A signal below this is pending once at most.
+const FIRST_QUEUED_SIGNAL: i32 = 32;
+const TIMER_SIGNALS_MAX: usize = 32;
 
 pub type Handler = extern "C" fn(c_int, *mut SignalInfo, *mut c_void);
 
@@ -53,48 +56,73 @@ impl Action {
     }
 }
 
-pub struct Signals {
-    actions: [Action; 64],
-    pending: u64,
-    /// By old thread id.
-    pending_for_threads: List<(i32, u64)>,
-}
+/// The action of every signal.
+pub struct Actions([Action; 64]);
 
-impl Signals {
-    pub fn save(parking: &Parking) -> Result<Signals, Failure> {
-        let mut pending_for_threads = List::new();
-        for id in parking.threads().map(|thread| thread.id) {
-            let pending = procfs::field(format_args!("/proc/self/task/{id}/status"), "SigPnd:", 16);
-            pending_for_threads.push((id, pending.unwrap_or(0)))?;
-        }
-        Ok(Signals {
-            actions: std::array::from_fn(|at| Action::get(at as i32 + 1)),
-            pending: procfs::status("ShdPnd:", 16).unwrap_or(0),
-            pending_for_threads,
-        })
+impl Actions {
+    pub fn save() -> Actions {
+        Actions(std::array::from_fn(|at| Action::get(at as i32 + 1)))
     }
 
-    pub fn restore(&self, new_id: impl Fn(i32) -> i32) {
-        for (signal, action) in (1..).zip(&self.actions) {
+    pub fn restore(&self) {
+        for (signal, action) in (1..).zip(&self.0) {
             // Only SIGKILL and SIGSTOP refuse.
             let _ = action.set(signal);
         }
-        let pid = std::process::id();
-        for signal in members(self.pending) {
-            // SAFETY: the call takes no pointer.
-            let _ = unsafe { syscall!(libc::SYS_kill, pid, signal) };
+    }
+}
+
+/// The signals that wait for one thread and, if that is the leader, for the whole process. Only
+/// their receiver can read their details, or queue them again under the sender's name.
+pub struct Pending {
+    for_thread: List<SignalInfo>,
+    for_process: List<SignalInfo>,
+}
+
+impl Pending {
+    pub const NONE: Pending = Pending { for_thread: List::new(), for_process: List::new() };
+
+    /// Copies the calling thread's, which go on waiting.
+    pub fn peek() -> Pending {
+        let mut pending = Pending::NONE;
+        // The kernel hands out a thread's own signals first, so this order tells the two apart.
+        take_all("SigPnd:", &mut pending.for_thread);
+        if rustix::thread::gettid() == rustix::process::getpid() {
+            take_all("ShdPnd:", &mut pending.for_process);
         }
-        for &(id, pending) in self.pending_for_threads.iter() {
-            for signal in members(pending) {
-                // SAFETY: the call takes no pointer.
-                let _ = unsafe { syscall!(libc::SYS_tgkill, pid, new_id(id), signal) };
+        pending.raise();
+        pending
+    }
+
+    pub fn raise(&self) {
+        let (pid, id) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero().get());
+        // SAFETY: each is a whole siginfo.
+        unsafe {
+            for info in self.for_thread.iter() {
+                let _ =
+                    syscall!(libc::SYS_rt_tgsigqueueinfo, pid, id, info.signal, &raw const *info);
+            }
+            for info in self.for_process.iter() {
+                let _ = syscall!(libc::SYS_rt_sigqueueinfo, pid, info.signal, &raw const *info);
             }
         }
     }
 }
 
-/// The program's signals in a mask.
-fn members(mask: u64) -> impl Iterator<Item = i32> {
-    let mask = mask & !signal_bit(STOP_SIGNAL) & !signal_bit(RELEASE_SIGNAL);
-    (1..=64).filter(move |&signal| mask & signal_bit(signal) != 0)
+/// Takes the program's signals from the queue that a line of the thread's status shows.
+fn take_all(queue: &str, taken: &mut List<SignalInfo>) {
+    let mut wanted = !(signal_bit(STOP_SIGNAL) | signal_bit(RELEASE_SIGNAL));
+    while let Some(waiting) = procfs::field(format_args!("/proc/thread-self/status"), queue, 16)
+        && let Some(info) = sys::take_signal(waiting & wanted, Some([0, 0]))
+        && taken.push(info).is_ok()
+    {
+        // A timer starts again when its signal is taken, and a fast one would never let this end.
+        let same =
+            |other: &&SignalInfo| other.signal == info.signal && other.code == libc::SI_TIMER;
+        if info.signal < FIRST_QUEUED_SIGNAL
+            || taken.iter().filter(same).count() >= TIMER_SIGNALS_MAX
+        {
+            wanted &= !signal_bit(info.signal);
+        }
+    }
 }

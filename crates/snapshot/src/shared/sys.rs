@@ -226,12 +226,21 @@ impl SignalInfo {
     }
 }
 
-/// Waits for one of the blocked signals in `mask`.
-pub fn wait_for_signal(mask: u64) -> SignalInfo {
+/// Takes one of the blocked signals in `mask`, waiting for at most these seconds and nanoseconds.
+pub fn take_signal(mask: u64, patience: Option<[i64; 2]>) -> Option<SignalInfo> {
     let mut info = SignalInfo::default();
-    // SAFETY: `info` has the size of a siginfo_t.
-    while unsafe { syscall!(RT_SIGTIMEDWAIT, &raw const mask, &raw mut info, 0, 8) }.is_err() {}
-    info
+    let patience = patience.as_ref().map_or(core::ptr::null(), |time| time.as_ptr());
+    // SAFETY: `info` has the size of a siginfo_t, and `patience` the layout of a timespec.
+    let taken = unsafe { syscall!(RT_SIGTIMEDWAIT, &raw const mask, &raw mut info, patience, 8) };
+    taken.ok().map(|_| info)
+}
+
+pub fn wait_for_signal(mask: u64) -> SignalInfo {
+    loop {
+        if let Some(info) = take_signal(mask, None) {
+            return info;
+        }
+    }
 }
 
 pub fn exit(status: i32) -> ! {
