@@ -12,7 +12,7 @@ const NAMES: [&str; 2] = ["mpiexec", "mpirun"];
 /// The command line as `causeway` itself would be given it. Only a call by one of the other names changes.
 pub fn as_mpiexec(mut words: Vec<OsString>) -> Vec<OsString> {
     let is_alias = |word: &OsString| {
-        Path::new(word).file_name().is_some_and(|name| NAMES.iter().any(|alias| name == *alias))
+        Path::new(word).file_stem().is_some_and(|name| NAMES.iter().any(|alias| name == *alias))
     };
     let Some(at) = words.iter().take(2).position(is_alias) else { return words };
     let mut words = words.split_off(at + 1).into_iter();

@@ -115,6 +115,7 @@ async fn run(
     };
     let signals = supervise::Signals::catch()?;
     let job = create(&client, spec, seats, options.name.is_none()).await?;
+    tokio::spawn(crate::resize::advice::watch(client.mesh().clone(), client.watch(job.clone())));
     let status = match supervise::until_closed(&client, job, &console, signals).await? {
         0 if write_failed.load(Ordering::Relaxed) => 1,
         status => status,
