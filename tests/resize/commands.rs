@@ -1,0 +1,74 @@
+//! What each command does, prints and exits with.
+
+use causeway_harness::{Lab, example};
+
+use crate::{assert_same_bits, domains};
+
+#[test]
+fn a_model_bursts_loses_a_relay_and_comes_home_with_the_same_bits() {
+    let lab = Lab::up(
+        "--domain home:2 --domain east:2 --domain west:2 --rtt-ms 20 --loss-percent 0.1 --private-files .",
+    );
+    let model = format!("-n 6 {} --work 4 --iterations 4 --memory 4", example("coupled"));
+    let job =
+        lab.run(&format!("--name model --history record {model} --history burst --stop-file stop"));
+    job.wait_for("step 3");
+
+    let grown = lab.resize("grow model east west --spread");
+    assert!(grown.0.json()["wide_area_bytes"].as_u64() > Some(4 * 4_000_000), "{}", grown.0);
+    assert_eq!((grown.done(), domains(&lab, "model").as_str()), (1, "hheeww"));
+    lab.kill("east-relay-0");
+    job.wait_for_more("step", 2);
+
+    assert_eq!(lab.resize("shrink model east west").done(), 2);
+    ["east-0", "east-1", "west-0", "west-1"].into_iter().for_each(|node| lab.kill(node));
+    assert_eq!(domains(&lab, "model"), "hhhhhh");
+    job.wait_for_more("step", 2);
+    assert_same_bits(&lab, &job, &format!("{model} --history undisturbed"));
+    assert_eq!(lab.read("burst"), lab.read("undisturbed"));
+    lab.check("record");
+}
+
+#[test]
+fn dry_runs_mistakes_and_refusals_change_nothing() {
+    let lab = Lab::up("--domain home:1 --domain east:2 --domain west:0 --rtt-ms 20");
+    let model = format!("-n 2 {} --work 4 --memory 20", example("coupled"));
+    let job = lab.run(&format!("--name model {model} --stop-file stop"));
+    job.wait_for("step 3");
+
+    let planned = lab.resize("move model 1:east --dry-run --link-mbit 16").0.succeeded().json();
+    assert_eq!((&planned["outcome"], &planned["plan"]["ranks"]), (&"planned".into(), &1.into()));
+    assert!(planned["plan"]["stall_seconds"].as_f64() > Some(10.0), "{planned}");
+    assert!(planned["plan"]["gain"].is_f64(), "{planned}");
+
+    lab.causeway("move model east").exited(2).said("RANKS:DOMAIN");
+    lab.causeway("shrink model east --deadline -1").exited(2);
+    lab.causeway("move model 2:east").exited(1).said("no rank 2");
+    lab.causeway("grow model north").exited(1).said("home, east, west");
+    lab.causeway("grow other east").exited(1).said("other");
+    lab.resize("grow model west").refused().said("no live node");
+    lab.resize("grow model east:3").refused().said("has 2");
+    lab.resize("shrink model home").refused().said("no node would be left");
+    lab.resize("join model east:1").refused().said("--elastic");
+    lab.resize("move model 0-1:east --deadline 60 --link-mbit 1").refused().said("cannot be met");
+    assert_eq!(lab.epochs("model").len(), 1);
+    assert_same_bits(&lab, &job, &model);
+}
+
+#[test]
+fn ranks_join_and_leave_by_domain_and_by_number() {
+    let lab = Lab::up("--domain home:1 --domain east:2 --domain west:1 --rtt-ms 20");
+    let job =
+        lab.run(&format!("--name ring --elastic -n 2 {} --stop-file stop", example("elastic")));
+    job.wait_for("ranks 2");
+    lab.resize("join ring east:3 west:2").done();
+    assert_eq!(domains(&lab, "ring"), "hheeeww");
+    job.wait_for("ranks 7");
+    lab.resize("leave ring 0 east:1").done();
+    assert_eq!(domains(&lab, "ring"), "heeww");
+    lab.causeway("leave ring home east west").exited(1).said("causeway cancel");
+    lab.resize("leave ring east").done();
+    lab.write("stop", "");
+    job.wait_for("elastic: ok");
+    job.wait().succeeded().said("ranks 3");
+}

@@ -1,0 +1,49 @@
+//! `grow` and `shrink` choose by themselves. Two pinned nodes fit a machine of two cores.
+
+use causeway_harness::{Lab, example};
+
+use crate::{assert_same_bits, domains};
+
+const TWO_NODES: &str = "--domain home:1 --domain east:1 --cores-per-node 1 --rtt-ms 60";
+
+#[test]
+fn grow_parts_interleaved_components_and_nothing_else() {
+    let lab = Lab::up(TWO_NODES);
+    let model = format!("-n 6 {} --interleave --work 15", example("coupled"));
+    let job = lab.run(&format!("--name model {model} --stop-file stop"));
+    job.wait_for("step 2");
+    lab.resize("grow model east").done();
+    assert_eq!(domains(&lab, "model"), "hehehe");
+    job.wait_for_more("step", 2);
+    assert_same_bits(&lab, &job, &model);
+}
+
+#[test]
+fn grow_refuses_to_split_one_tight_group() {
+    let lab = Lab::up(&TWO_NODES.replace("60", "400"));
+    let job = lab.run(&format!(
+        "--name grid -n 4 {} --pattern stencil --work 5 --stop-file stop",
+        example("patterns")
+    ));
+    job.wait_for("step 2");
+    lab.resize("grow grid east").refused().said("wait for each other too often");
+    assert_eq!(lab.epochs("grid").len(), 1);
+    lab.write("stop", "");
+    job.wait().succeeded();
+}
+
+#[test]
+fn shrink_keeps_a_group_whole_when_other_domains_remain() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --domain west:1 --rtt-ms 100");
+    let ensemble = format!("-n 6 {} --groups 3 --work 5", example("patterns"));
+    let job =
+        lab.run(&format!("--name members --on home:2,east:2,west:2 {ensemble} --stop-file stop"));
+    job.wait_for("step 2");
+    lab.resize("shrink members west").done();
+    let domains = domains(&lab, "members");
+    assert!(
+        domains.as_bytes().chunks(2).all(|pair| pair[0] == pair[1] && pair[0] != b'w'),
+        "{domains}"
+    );
+    assert_same_bits(&lab, &job, &ensemble);
+}
