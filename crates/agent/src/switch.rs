@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::OwnedFd;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use causeway_membership::Job;
 use causeway_mesh::{Mesh, Receiver};
@@ -22,6 +23,7 @@ pub struct Switch(Arc<Shared>);
 struct Shared {
     ports: Mutex<BTreeMap<JobId, Port>>,
     rung: Notify,
+    address: OnceLock<IpAddr>,
 }
 
 struct Port {
@@ -81,8 +83,16 @@ impl Switch {
         self.0.ports.lock().unwrap().remove(&job);
     }
 
+    /// Where the other nodes of the domain reach this one, if that is known.
+    pub fn address(&self) -> Option<IpAddr> {
+        self.0.address.get().copied()
+    }
+
     pub async fn pump(self, mesh: Mesh) {
         mesh.set_receiver(self.clone());
+        if let Some(address) = own_address(&mesh).await {
+            self.0.address.get_or_init(|| address);
+        }
         loop {
             if self.drain(&mesh) {
                 tokio::task::yield_now().await;
@@ -112,6 +122,18 @@ impl Switch {
         }
         busy
     }
+}
+
+/// The address from which this node reaches its relays, which is the one that they give other agents.
+/// Connecting a datagram socket sends nothing.
+async fn own_address(mesh: &Mesh) -> Option<IpAddr> {
+    let relay = mesh.cluster().domain(mesh.id().domain())?.relays.first()?.address.clone();
+    let relay = tokio::net::lookup_host(relay).await.ok()?.next()?;
+    let any: IpAddr =
+        if relay.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    socket.connect(relay).ok()?;
+    Some(socket.local_addr().ok()?.ip())
 }
 
 impl Receiver for Switch {

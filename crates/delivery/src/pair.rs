@@ -18,7 +18,10 @@ use crate::records::Records;
 use crate::sending::{Outbound, Waiting};
 
 /// A confirmation waits for other traffic, or for a tick, until it covers this many records.
-pub const CONFIRM_AFTER_RECORDS: u64 = 128;
+pub const CONFIRM_AFTER_RECORDS: u64 = 64;
+/// What a pair may have in flight and still count as light.
+const LIGHT_RECORDS: u64 = 96;
+const LIGHT_BYTES: u64 = 64 << 10;
 /// In a long payload, every so many chunks ask to be confirmed.
 const PROMPT_EVERY_CHUNKS: u64 = 16;
 
@@ -31,6 +34,10 @@ pub struct Route {
     pub lane: Lane,
     /// The receiver should act on it even while its program computes.
     pub urgent: bool,
+    /// It stays in the domain, and its pair has so little in flight that it needs no congestion control.
+    pub light: bool,
+    /// It was sent before, and lost.
+    pub resent: bool,
 }
 
 /// Whatever lies between two ranks. It may drop, repeat and reorder frames, but not change them.
@@ -188,7 +195,7 @@ impl<B: Buffer> Pair<B> {
 
     #[inline]
     fn route(&self, lane: Lane, urgent: bool) -> Route {
-        Route { to: self.peer, domain: self.domain, lane, urgent }
+        Route { to: self.peer, domain: self.domain, lane, urgent, light: false, resent: false }
     }
 
     /// A head has gone on the small lane. One on the bulk lane may be slow, and does not count.
@@ -205,8 +212,13 @@ impl<B: Buffer> Pair<B> {
     fn transmit_records(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {
         while let Some(number) = self.records.channel.due(common.limits.window_records) {
             let (head, mut route) = (self.head(number), self.route(Lane::Small, false));
+            route.resent = self.records.channel.was_sent(number);
+            let (records, bytes) = self.records.unconfirmed_before(number);
             let body = self.records.body(number);
             route.urgent = body[0] & PROMPT != 0;
+            route.light = !(self.far || route.urgent || route.resent)
+                && records < LIGHT_RECORDS
+                && bytes < LIGHT_BYTES;
             let write = |frame: &mut [u8]| head.write(frame).copy_from_slice(body);
             if !network.send(route, HEAD_BYTES + body.len(), write) {
                 return false;

@@ -50,6 +50,12 @@ impl Records {
         &mut self.bytes[(kept.position - self.origin) as usize..][..kept.length as usize]
     }
 
+    /// How many unconfirmed records come before this one, and their bytes.
+    #[inline]
+    pub fn unconfirmed_before(&mut self, number: u64) -> (u64, u64) {
+        (number - self.channel.unconfirmed().start, self.channel.get(number).position - self.start)
+    }
+
     pub fn record(&mut self, number: u64) -> Option<Record<'_>> {
         match Body::read(self.body(number))? {
             Body::Record(record) => Some(record),

@@ -93,6 +93,7 @@ impl<L: Layer> Background<L> {
         if self.tick_at.is_some_and(|at| now >= at) {
             self.tick_at = None;
             locked.endpoint.delivery.tick(now);
+            locked.endpoint.paths.direct.tick();
             changed |= locked.advance(true);
         }
         while locked.endpoint.changed || locked.endpoint.delivery.has_completions() {
@@ -134,6 +135,7 @@ impl<L: Layer> Background<L> {
             self.runtime.turn.wait(locked);
         }
         locked.endpoint.paths.detach();
+        locked.endpoint.paths.direct.set_address(None);
         conversation.hang_up(&mut locked.endpoint);
         if let Some(ticket) = moving::freeze(attempt, image) {
             conversation.ticket = ticket;

@@ -17,6 +17,9 @@ use crate::{Endpoint, Layer, Locked, clock, moving, now};
 const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(60);
 const RECONNECT_GAP: Duration = Duration::from_millis(50);
 
+/// Set to `off`, it keeps all traffic between nodes with the agents.
+const DIRECT_VARIABLE: &str = "CAUSEWAY_DIRECT";
+
 pub struct Conversation {
     pub ticket: Ticket,
     pub connection: Option<Connection>,
@@ -101,6 +104,7 @@ impl Conversation {
                 let bells =
                     threads.bells.iter().flat_map(|bells| [&bells.waiter, &bells.background]);
                 descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));
+                descriptors.extend(endpoint.paths.direct.socket().map(|socket| socket.as_raw_fd()));
                 descriptors.extend(self.connection.as_ref().map(|open| open.stream.as_raw_fd()));
                 moving::survey(&descriptors, &ranges)
             }
@@ -165,6 +169,10 @@ fn obey<B: Buffer>(
         ToRank::Notice(notice) => endpoint.on_notice(notice),
         ToRank::Neighbours(neighbours) => endpoint.on_neighbours(neighbours),
         ToRank::Cut(domains) => endpoint.delivery.set_cut(now(), domains),
+        ToRank::Address(address) => {
+            let allowed = std::env::var_os(DIRECT_VARIABLE).is_none_or(|value| value != "off");
+            endpoint.paths.direct.set_address(allowed.then_some(address));
+        }
         ToRank::Disrupted => endpoint.delivery.on_new_path(now(), None),
         ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),
         ToRank::Ask(question) => return Ok(Some(Request::Ask(question))),

@@ -8,6 +8,7 @@ mod background;
 mod clock;
 mod connection;
 mod conversation;
+mod direct;
 mod endpoint;
 mod membership;
 mod moving;

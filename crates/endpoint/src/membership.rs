@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use causeway_delivery::Buffer;
 use causeway_wire::local::{Notice, RankState, SpawnPart, SpawnRequest, Stage, ToAgent, Welcome};
-use causeway_wire::{Change, DomainId, MemberId, RankMap, WorldId};
+use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap, WorldId};
 
 use crate::{Endpoint, connection, now};
 
@@ -176,6 +176,15 @@ impl<B: Buffer> Endpoint<B> {
         if matches!(&change, Some(Change::Failure(members)) if members.contains(&self.member)) {
             self.die("the job has declared this rank dead, and goes on without it");
         }
+        let node = |map: &RankMap, member| map.seat(member).map(|seat| seat.node);
+        self.paths.domain = node(&map, self.member).map_or(self.paths.domain, NodeId::domain);
+        if let Some(old) = self.delivery.map() {
+            let stayed = |peer| node(old, peer) == node(&map, peer);
+            // A leaver is still heard until the epoch after, since its last messages may be on their way.
+            let heard =
+                |peer| old.seat(peer).is_some() && (stayed(peer) || map.seat(peer).is_none());
+            self.paths.direct.retain(|peer| stayed(peer) && map.seat(peer).is_some(), heard);
+        }
         let map = Arc::new(map);
         self.delivery.adopt(now(), map.clone(), change.as_ref());
         self.membership.epochs.push_back(Adopted { map, change });
@@ -188,6 +197,9 @@ impl<B: Buffer> Endpoint<B> {
     }
 
     pub(crate) fn on_neighbours(&mut self, neighbours: Vec<(MemberId, u32)>) {
+        // Ranks come and go, and those that stay get no new welcome.
+        let others = neighbours.iter().filter(|&&(member, _)| member != self.member).count();
+        self.membership.welcome.ranks_on_node = others as u32 + 1;
         let old = std::mem::replace(&mut self.paths.neighbours, neighbours.into_iter().collect());
         let now = now();
         for (&member, slot) in &self.paths.neighbours {

@@ -1,24 +1,35 @@
-//! The ways out of a rank: to itself, to a neighbour's ring, or to the agent.
+//! The ways out of a rank: to itself, to a neighbour's ring, straight to another node, or to the agent.
 
 use causeway_delivery::{Network, Route};
 use causeway_segment::{Address, Bell, HEADER_BYTES, Hop, Parcel, Port, Sleeper};
-use causeway_wire::MemberId;
+use causeway_wire::{DomainId, Lane, MemberId, codec};
 use rustc_hash::FxHashMap;
+
+use crate::direct::{Direct, Handshake};
 
 const LOOPBACK_BYTES_MAX: usize = 128 << 10;
 
 pub struct Paths {
     member: MemberId,
+    pub domain: DomainId,
     /// It outlives its agent, so that neighbours go on talking until there is a new one.
     pub port: Option<Port>,
     pub neighbours: FxHashMap<MemberId, u32>,
+    pub direct: Direct,
     /// Parcels from this rank to itself.
     loopback: Vec<u8>,
 }
 
 impl Paths {
     pub fn new(member: MemberId) -> Self {
-        Self { member, port: None, neighbours: FxHashMap::default(), loopback: Vec::new() }
+        Self {
+            member,
+            domain: DomainId::HOME,
+            port: None,
+            neighbours: FxHashMap::default(),
+            direct: Direct::new(member, None),
+            loopback: Vec::new(),
+        }
     }
 
     pub fn detach(&mut self) {
@@ -29,17 +40,42 @@ impl Paths {
     /// Passes on the frames that have come for this rank, and counts them.
     #[inline]
     pub fn receive(&mut self, mut take: impl FnMut(MemberId, &[u8])) -> usize {
-        let mut take = |parcel: Parcel<'_>| {
-            if parcel.address.to == self.member {
-                take(parcel.address.from, parcel.frame());
+        // Datagrams go first, so that a probe that came through the agent does not call them lost.
+        let mut parcels = self.direct.receive(&mut take);
+        let mut take = |parcel: Parcel<'_>| match parcel.address {
+            Address { to, .. } if to != self.member => {}
+            Address { from, lane: Lane::Control, .. } => {
+                if let Ok(handshake) = codec::decode(parcel.frame()) {
+                    self.direct.on_handshake(from, handshake);
+                }
             }
+            Address { from, .. } => take(from, parcel.frame()),
         };
-        let mut parcels = self.port.as_mut().map_or(0, |port| port.receive(&mut take));
+        parcels += self.port.as_mut().map_or(0, |port| port.receive(&mut take));
         if !self.loopback.is_empty() {
             parcels += Parcel::split(&self.loopback).map(take).count();
             self.loopback.clear();
         }
+        if !self.direct.handshakes.is_empty() {
+            self.send_handshakes();
+        }
         parcels
+    }
+
+    /// One that finds no room is dropped, and its session is tried again later.
+    #[cold]
+    fn send_handshakes(&mut self) {
+        for (to, handshake) in self.direct.handshakes.drain(..) {
+            let urgent = matches!(handshake, Handshake::Offer { .. });
+            let address = Address { from: self.member, to, lane: Lane::Control, urgent };
+            let bytes = codec::encode(&handshake);
+            if let Some(port) = &mut self.port {
+                port.send(Hop::Agent(self.domain), address, bytes.len(), |room| {
+                    room.copy_from_slice(&bytes)
+                });
+            }
+        }
+        self.flush();
     }
 
     #[inline]
@@ -64,7 +100,7 @@ impl Paths {
 impl Network for Paths {
     #[inline]
     fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
-        let Route { to, domain, lane, urgent } = route;
+        let Route { to, domain, lane, urgent, light, resent } = route;
         let address = Address { from: self.member, to, lane, urgent };
         if to == self.member {
             let start = self.loopback.len();
@@ -74,7 +110,19 @@ impl Network for Paths {
             }
             return start < LOOPBACK_BYTES_MAX;
         }
-        let hop = self.neighbours.get(&to).map_or(Hop::Agent(domain), |&slot| Hop::Neighbour(slot));
+        let hop = match self.neighbours.get(&to) {
+            Some(&slot) => Hop::Neighbour(slot),
+            None if light && self.direct.takes(to, length) => {
+                self.direct.send(to, length, write);
+                return true;
+            }
+            None => {
+                if resent {
+                    self.direct.close(to);
+                }
+                Hop::Agent(domain)
+            }
+        };
         self.port.as_mut().is_some_and(|port| port.send(hop, address, length, write))
     }
 }

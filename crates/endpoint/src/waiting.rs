@@ -159,8 +159,10 @@ impl<L: Layer> Guard<'_, L> {
         if locked.endpoint.paths.rest(Sleeper::Waiter, &bell) {
             (locked.endpoint.threads.leader_asleep, locked.endpoint.threads.leader_rung) =
                 (true, false);
+            let socket = locked.endpoint.paths.direct.listening().cloned();
             MutexGuard::unlocked(&mut self.locked, move || {
-                if sleep_on([Some(bell.as_fd())], None) == [true] {
+                let socket = socket.as_ref().map(|socket| socket.as_fd());
+                if let [true, _] = sleep_on([Some(bell.as_fd()), socket], None) {
                     bell.clear(false);
                 }
             });

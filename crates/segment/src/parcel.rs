@@ -2,14 +2,11 @@
 
 use causeway_wire::{FRAME_BYTES_MAX, Lane, MemberId};
 
-/// The frame's length and flags, two bytes each, then its sender and its receiver, four each.
+/// The frame's length in two bytes, its lane and urgency in one each, and its sender and receiver in four each.
 pub const HEADER_BYTES: usize = 12;
 
 /// The most bytes in one parcel.
 pub const PARCEL_BYTES_MAX: usize = HEADER_BYTES + FRAME_BYTES_MAX;
-
-const URGENT: u8 = 1;
-const BULK: u8 = 2;
 
 /// Where a frame goes, and how.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,9 +23,9 @@ impl Address {
     #[inline]
     pub fn write(self, parcel: &mut [u8]) -> &mut [u8] {
         let (header, frame) = parcel.split_at_mut(HEADER_BYTES);
-        let flags = u8::from(self.urgent) * URGENT + u8::from(self.lane == Lane::Bulk) * BULK;
+
         header[..2].copy_from_slice(&(frame.len() as u16).to_le_bytes());
-        header[2..4].copy_from_slice(&[flags, 0]);
+        header[2..4].copy_from_slice(&[self.lane as u8, self.urgent.into()]);
         header[4..8].copy_from_slice(&self.from.0.to_le_bytes());
         header[8..].copy_from_slice(&self.to.0.to_le_bytes());
         frame
@@ -46,13 +43,13 @@ impl<'a> Parcel<'a> {
     /// The parcel at the start of `batch`, if it is whole and within the size limit.
     #[inline]
     pub fn first(batch: &'a [u8]) -> Option<Self> {
-        let &[l0, l1, flags, _, f0, f1, f2, f3, t0, t1, t2, t3] = batch.first_chunk()?;
+        let &[l0, l1, lane, urgent, f0, f1, f2, f3, t0, t1, t2, t3] = batch.first_chunk()?;
         let length = HEADER_BYTES + usize::from(u16::from_le_bytes([l0, l1]));
         let address = Address {
             from: MemberId(u32::from_le_bytes([f0, f1, f2, f3])),
             to: MemberId(u32::from_le_bytes([t0, t1, t2, t3])),
-            lane: if flags & BULK == 0 { Lane::Small } else { Lane::Bulk },
-            urgent: flags & URGENT != 0,
+            lane: *Lane::ALL.get(usize::from(lane))?,
+            urgent: urgent != 0,
         };
         let bytes = batch.get(..length).filter(|_| length <= PARCEL_BYTES_MAX)?;
         Some(Self { address, bytes })

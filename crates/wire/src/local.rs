@@ -124,6 +124,8 @@ pub enum ToRank {
     Neighbours(Vec<(MemberId, u32)>),
     /// The domains that this node cannot reach now.
     Cut(Vec<DomainId>),
+    /// Where the other nodes of its domain reach this node.
+    Address(std::net::IpAddr),
     /// A relay or a connection has failed, so frames in flight may be lost.
     Disrupted,
     /// Follows the change that seats the new world.
