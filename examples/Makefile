@@ -7,14 +7,14 @@ FFLAGS ?= -O2 -Wall
 
 MODEL = $(addprefix coupled/,settings.f90 grid.f90 physics.f90 coupler.f90 main.f90)
 
-all: $(addprefix $(OUT)/,coupled elastic traffic patterns)
+all: $(addprefix $(OUT)/,coupled elastic grid traffic patterns)
 
 $(OUT)/coupled: $(MODEL)
 	mkdir -p $(OUT)/modules
 	$(MPIFORT) $(FFLAGS) -J $(OUT)/modules -o $@ $(MODEL)
 
-$(OUT)/%: %.c common.h
+$(OUT)/%: %.c common.h ../include/causeway.h
 	mkdir -p $(OUT)
-	$(MPICC) $(CFLAGS) -o $@ $<
+	$(MPICC) $(CFLAGS) -I../include -o $@ $<
 
 .PHONY: all

@@ -20,6 +20,7 @@ class Job:
 
     parts: list[tuple[int, list[str]]]
     environment: dict[str, str] = field(default_factory=dict)
+    sends: str = "confirmed"
 
     def ranks(self) -> int:
         return sum(count for count, _ in self.parts)
@@ -86,7 +87,8 @@ class Lab(Launcher):
         name = f"test-{next(self.serials)}"
         shares = [(job.ranks() + 2 - at) // 3 for at in range(3)]
         on = ",".join(f"{domain}:{share}" for domain, share in zip(DOMAINS, shares) if share)
-        process = self.start([*self.causeway, "run", "--name", name, "--on", on], job, folder)
+        options = ["--name", name, "--on", on, "--sends", job.sends]
+        process = self.start([*self.causeway, "run", *options], job, folder)
         try:
             return self.finish(process, folder)
         except Failed:

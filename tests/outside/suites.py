@@ -45,6 +45,9 @@ def run_mpich(program: Path, job: Job, using: Launcher, folder: Path) -> None:
 
 def mpich_test(tree: Path, name: str, ranks: str, arguments: list[str]) -> Test:
     job = Job([(int(ranks), [str(tree / name), *arguments])])
+    if name == "pt2pt/sendflood":
+        # 500,000 blocking sends across domains, one after another, would each take a round trip.
+        job.sends = "buffered"
     return Test(name, partial(run_mpich, tree / name, job))
 
 

@@ -147,6 +147,8 @@ calls! {
         let hints = info::hints(hints)?;
         let shared = match kind {
             TYPE_SHARED => true,
+            // MPICH's own split, by who sees a directory. That too may change with a move.
+            TYPE_RESOURCE_GUIDED.. if hints.get("nbhd_common_dirname").is_some() => true,
             TYPE_HARDWARE_GUIDED | TYPE_RESOURCE_GUIDED => hints.text("mpi_hw_resource_type") == Some("mpi_shared_memory"),
             UNDEFINED | 0.. => false,
             _ => return Err(error!(Arg, "{kind} is not a way to split")),

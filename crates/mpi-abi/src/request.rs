@@ -29,7 +29,7 @@ fn one(completed: Option<Completed>, index: Option<Out<i32>>, status: StatusOut)
     index.map_or(Ok(()), |index| index.set(first.map_or(UNDEFINED, |first| first.0 as i32)))?;
     match completed.map(|completed| completed.into_iter().next()) {
         Some(Some((_, outcome))) => deliver(outcome, status),
-        Some(None) => status.set(Status::EMPTY),
+        Some(None) => status.set_at(0, Status::EMPTY, Some(0)),
         None => Ok(()),
     }
 }

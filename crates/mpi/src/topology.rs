@@ -151,7 +151,8 @@ pub fn balance(nodes: i32, lengths: &mut [i32]) -> Result<()> {
 }
 
 /// Extends `chosen` to each falling list of at most `count` factors above one, and keeps the one
-/// whose ends, once it is padded with ones, differ least.
+/// whose ends, once it is padded with ones, differ least. Of equals it keeps the one with the
+/// larger ends, as MPICH does.
 fn factorise(
     rest: i32,
     count: usize,
@@ -162,16 +163,17 @@ fn factorise(
     let spread =
         |list: &[i32]| list.first().unwrap_or(&1) - list.get(count.wrapping_sub(1)).unwrap_or(&1);
     if rest == 1 {
-        if best.as_deref().is_none_or(|best| spread(chosen) < spread(best)) {
+        if best.as_deref().is_none_or(|best| (spread(chosen), best[0]) < (spread(best), chosen[0]))
+        {
             *best = Some(chosen.clone());
         }
         return;
     }
     let places = (count - chosen.len()).min(32) as u32;
     for (at, &divisor) in divisors.iter().enumerate().skip(1) {
-        let hopeless = best.as_deref().is_some_and(|best| {
-            chosen.first().is_some_and(|first| first - divisor >= spread(best))
-        });
+        let hopeless = best
+            .as_deref()
+            .is_some_and(|best| chosen.first().is_some_and(|first| first - divisor > spread(best)));
         if rest % divisor == 0 && divisor.saturating_pow(places) >= rest && !hopeless {
             chosen.push(divisor);
             factorise(rest / divisor, count, &divisors[..=at], chosen, best);

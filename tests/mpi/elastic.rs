@@ -1,0 +1,101 @@
+//! Joins, leaves and deaths, from inside the program.
+
+use causeway_harness::{Finished, Lab, Process, example};
+
+use crate::{program, three_domains};
+
+fn start(lab: &Lab, command: impl std::fmt::Display) -> Process {
+    lab.run(&format!("--name j --elastic --history h --on home:2,east:1,west:1 -n 4 {command}"))
+}
+
+fn stop(lab: &Lab, job: Process) -> Finished {
+    lab.write("stop", "");
+    let finished = job.wait().succeeded();
+    lab.check("h");
+    finished
+}
+
+fn lose_the_last_rank(lab: &Lab, manner: &str) -> Finished {
+    let job = start(lab, format!("{} {manner}", program("leaver.c")));
+    job.wait_for("ready");
+    // The job may end before the command hears that the leave is done.
+    lab.resize("leave j 3");
+    job.wait()
+}
+
+#[test]
+fn survivors_learn_what_a_leaver_never_received_or_sent() {
+    for manner in ["handler", "code", "collect"] {
+        let lab = three_domains();
+        lose_the_last_rank(&lab, manner).succeeded().said("leaver: ok");
+        lab.check("h");
+    }
+}
+
+#[test]
+fn a_returned_message_ends_a_program_that_handles_no_errors() {
+    lose_the_last_rank(&three_domains(), "fatal").failed().said("left the job without receiving");
+}
+
+#[test]
+fn joiners_are_admitted_only_at_their_own_call_site_in_fortran() {
+    let lab = three_domains();
+    let job = start(&lab, program("sites.f90"));
+    job.wait_for("ranks 4");
+    for ranks in 5..9 {
+        lab.resize("join j east:1").done();
+        job.wait_for(&format!("ranks {ranks}"));
+    }
+    stop(&lab, job);
+}
+
+#[test]
+fn a_joiner_that_communicates_too_early_is_refused_and_the_job_goes_on() {
+    let lab = three_domains();
+    let job = start(&lab, program("survivors.c"));
+    job.wait_for("ranks 4");
+    lab.write("eager", "");
+    lab.resize("join j west:1").refused();
+    job.wait_for("must call MPI_Barrier(MPI_COMM_WORLD) to be admitted");
+    stop(&lab, job).said("survivors: ok");
+}
+
+#[test]
+fn the_next_barrier_drops_dead_ranks_from_the_world() {
+    let lab = three_domains();
+    let job = start(&lab, program("survivors.c"));
+    job.wait_for("ranks 4");
+    lab.write("kill-2-of-4", "");
+    job.wait_for("ranks 3");
+    lab.resize("join j east:3").done();
+    job.wait_for("ranks 6");
+    lab.write("kill-0-of-6", "");
+    job.wait_for("ranks 5");
+    lab.write("stop", "");
+    job.wait().said("survivors: ok");
+    lab.check("h");
+}
+
+#[test]
+fn a_grid_that_is_handed_over_ends_as_if_one_rank_had_computed_it() {
+    let lab = three_domains();
+    let job = start(&lab, format!("{} --stop-file stop", example("grid")));
+    job.wait_for("ranks 4");
+    for (resize, ranks) in [("join j east:2 west:3", 9), ("leave j 0-1", 7), ("leave j west", 3)] {
+        lab.resize(resize).done();
+        job.wait_for(&format!("ranks {ranks}"));
+    }
+    stop(&lab, job).said("grid: ok");
+}
+
+#[test]
+fn the_fortran_module_hands_state_over() {
+    let lab = three_domains();
+    let job = start(&lab, program("hand_over.f90"));
+    job.wait_for("epoch 0 ranks 4 tokens 20");
+    lab.resize("join j west:2").done();
+    job.wait_for("epoch 1 ranks 6 tokens 20");
+    lab.resize("leave j home").done();
+    job.wait_for("epoch 2 ranks 4 tokens 20");
+    stop(&lab, job);
+}

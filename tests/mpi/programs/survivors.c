@@ -1,0 +1,27 @@
+/* An elastic loop that goes on when ranks die. With the file `eager`, joiners communicate too early. */
+#include "check.h"
+
+int main(int count, char **words) {
+    start(&count, &words);
+    int done = 0, before = 0, got;
+    if (exists("eager")) sum_over(WORLD, 1);
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    while (!done) {
+        CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS);
+        int rank = rank_in(WORLD), size = size_of(WORLD), totals[2] = {1, exists("stop")};
+        int ring = MPI_Sendrecv(&rank, 1, MPI_INT, (rank + 1) % size, 0, &got, 1, MPI_INT, (rank + size - 1) % size, 0, WORLD,
+                                MPI_STATUS_IGNORE);
+        CHECK(ring ? class_of(ring) == MPIX_ERR_PROC_FAILED : got == (rank + size - 1) % size);
+        int code = MPI_Allreduce(MPI_IN_PLACE, totals, 2, MPI_INT, MPI_SUM, WORLD);
+        CHECK(code ? class_of(code) == MPIX_ERR_PROC_FAILED : totals[0] == size);
+        done = !code && totals[1];
+        if (rank == 0 && size != before) printf("ranks %d\n", size);
+        before = size;
+
+        char file[32];
+        snprintf(file, sizeof file, "kill-%d-of-%d", rank, size);
+        if (exists(file)) unlink(file), raise(SIGKILL);
+    }
+    if (rank_in(WORLD) == 0) puts("survivors: ok");
+    return MPI_Finalize();
+}
