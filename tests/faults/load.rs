@@ -33,6 +33,10 @@ fn rank_zero_leaves_until_no_founder_is_left() {
     assert_eq!((testimony.finalised, testimony.left), (3, 3));
 }
 
+/// Over TCP, a relay opens eight more connections to each of its six peers when it first has bulk
+/// data for that one, which may be in any cycle.
+const WIDE_AREA_CONNECTIONS_MAX: u64 = 6 * (1 + 8);
+
 /// Compares every daemon after the first fifth of the cycles with itself at the end.
 fn stays_flat(cycles: usize, options: &str, cycle: [&str; 2]) {
     let lab = cluster::lab();
@@ -48,7 +52,11 @@ fn stays_flat(cycles: usize, options: &str, cycle: [&str; 2]) {
     }
     for (host, before) in daemons().zip(before) {
         // Descriptors of the last cycle may still be closing. One leaked in each would pass the margin.
-        let flat = |now: Usage| now.descriptors <= before.descriptors + 6;
+        let flat = |now: Usage| {
+            now.descriptors - now.wide_area_connections
+                <= before.descriptors - before.wide_area_connections + 6
+                && now.wide_area_connections <= WIDE_AREA_CONNECTIONS_MAX
+        };
         eventually(&format!("{host} is back at {before:?}"), || flat(lab.usage(host)));
         let now = lab.usage(host);
         eprintln!("{host}: {before:?}, then {now:?}");

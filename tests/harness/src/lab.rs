@@ -27,6 +27,8 @@ pub struct Lab {
 pub struct Usage {
     pub resident_kib: u64,
     pub descriptors: u64,
+    /// Those of its descriptors that are TCP connections to other domains.
+    pub wide_area_connections: u64,
 }
 
 impl Lab {
@@ -214,12 +216,17 @@ impl Lab {
     #[track_caller]
     pub fn usage(&self, host: &str) -> Usage {
         let daemon = self.handle.host(host).unwrap().daemon.expect("a daemon runs there");
-        let script =
-            format!("sh -c 'grep RssAnon /proc/{daemon}/status; ls /proc/{daemon}/fd | wc -l'");
+        let script = format!(
+            "sh -c 'grep RssAnon /proc/{daemon}/status; ls /proc/{daemon}/fd | wc -l; ss -Htn state established dst 198.18.0.0/16 | wc -l'"
+        );
         let output = self.exec(host, &script).succeeded().stdout;
         let numbers: Vec<u64> =
             output.split_whitespace().filter_map(|word| word.parse().ok()).collect();
-        Usage { resident_kib: numbers[0], descriptors: numbers[1] }
+        Usage {
+            resident_kib: numbers[0],
+            descriptors: numbers[1],
+            wide_area_connections: numbers[2],
+        }
     }
 
     /// The bytes that have left any domain for another, headers included.
