@@ -40,7 +40,8 @@ pub enum Event {
         serial: u32,
         reason: String,
     },
-    /// Every leaver has accounted for its messages.
+    /// The earliest leavers that had not accounted for their messages have done so. Later ones wait
+    /// for that before they begin.
     Drained,
     /// A world has finished while another lives, and leaves.
     Retire(WorldId),
@@ -101,7 +102,10 @@ impl Job {
             (Event::RefuseSpawn { parent, serial, reason }, _) => {
                 self.spawns.entry((*parent, *serial)).or_insert_with(|| Err(reason.clone()));
             }
-            (Event::Drained, _) => self.drained = self.epoch(),
+            (Event::Drained, _) if self.drained < self.epoch() => {
+                self.drained = self.drained.next();
+                self.extend_drained();
+            }
             (Event::Retire(world), None) if running => {
                 let members = self.map().world(*world).map(|seat| seat.member).collect();
                 self.advance(Change::Leave(members))?;
@@ -284,12 +288,16 @@ impl Job {
             Arc::make_mut(&mut self.leavers)
                 .extend(seats.map(|&seat| (seat.member, Leaver { seat, epoch: map.epoch() })));
         }
-        if self.leavers().all(|leaver| leaver.epoch <= self.drained) {
-            self.drained = map.epoch();
-        }
         self.changes.push(Arc::new(change));
         self.latest = Some(Arc::new(map));
+        self.extend_drained();
         Ok(())
+    }
+
+    /// Passes over the epochs that have no leaver to wait for.
+    fn extend_drained(&mut self) {
+        let draining = self.leavers().map(|leaver| leaver.epoch).filter(|&at| at > self.drained);
+        self.drained = draining.min().map_or(self.epoch(), |first| Epoch(first.0 - 1));
     }
 
     fn forget_leavers(&mut self, epoch: Epoch) {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::planted::{Bug, planted};
 use crate::{Finding, Report};
 
 #[derive(Debug)]
@@ -53,7 +54,8 @@ impl Fold {
             Finding::SkippedInit(_) => !std::mem::replace(&mut skipped, true),
             _ => true,
         });
-        let unheard = (self.unheard > 0).then_some(Finding::Unheard);
+        let unheard =
+            (self.unheard > usize::from(planted(Bug::FoldOneShort))).then_some(Finding::Unheard);
         let findings: BTreeSet<_> = wanted.cloned().chain(unheard).collect();
         (findings != self.sent).then(|| {
             self.sent = findings.clone();

@@ -9,6 +9,7 @@ use causeway_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::planted::{Bug, planted};
 use crate::{Attempt, Death, Ending, Incarnation, Misfit, NodeEntry, Token, Verdict};
 
 /// The most members that a job holds at once.
@@ -210,7 +211,7 @@ impl Job {
     /// The domains that must vote: those that the job uses or has been offered.
     pub fn domains(&self) -> BTreeSet<DomainId> {
         let mut domains: BTreeSet<_> = domains_of(&self.hosts).collect();
-        if self.life == Life::Running {
+        if self.life == Life::Running && !planted(Bug::OffersDoNotVote) {
             domains.extend(domains_of(&self.offered));
             let offer = self.attempt.iter().flat_map(|attempt| &attempt.resize.offer);
             domains.extend(offer.map(|node| node.domain()));

@@ -25,6 +25,7 @@ mod node;
 mod notice;
 mod overview;
 mod participant;
+pub mod planted;
 mod registry;
 mod replica;
 mod report;

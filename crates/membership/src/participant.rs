@@ -9,6 +9,7 @@ use causeway_wire::local::{RankState, SpawnRequest, Stage};
 use causeway_wire::{AttemptId, Change, MemberId, NodeId, Seat, WorldId};
 use serde::{Deserialize, Serialize};
 
+use crate::planted::{Bug, planted};
 use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Phase, Report};
 
 /// One of the processes that have been, or may become, a member.
@@ -260,7 +261,8 @@ impl Reviewer<'_> {
         for seat in self.seats_here(job.map().seats()).chain(leavers) {
             let copy = self.living_copy(seat.member);
             let is_founder = copy.made_by == AttemptId(0)
-                && job.founders.get(&node) == Some(&self.facts.incarnation);
+                && (job.founders.get(&node) == Some(&self.facts.incarnation)
+                    || planted(Bug::StartAgain));
             match self.unclaimed.remove(&copy) {
                 Some(process) => self.review_member(seat, process),
                 None if is_founder => {
@@ -290,14 +292,15 @@ impl Reviewer<'_> {
         if !alive {
             return;
         }
-        if process.stopped_for.is_some_and(|attempt| attempt <= job.decided()) {
+        let is_over = |attempt| attempt <= job.decided() || planted(Bug::ReleaseUndecided);
+        if process.stopped_for.is_some_and(is_over) {
             self.actions.push(Action::Release(process.copy));
         }
         if let Some(leaver) = job.leavers.get(&member) {
             self.find(Finding::Departing(leaver.epoch), true);
             self.find(
                 Finding::Draining,
-                leaver.epoch > job.drained && stage != Some(Stage::Drained),
+                leaver.epoch == job.drained.next() && stage != Some(Stage::Drained),
             );
             return;
         }

@@ -31,7 +31,7 @@ pub enum Finding {
     Adopting,
     /// A copy that lost a move is not gone yet, or a node that has emptied has unwritten files.
     Residue,
-    /// A leaver has not accounted for its messages.
+    /// One of the leavers whose turn it is has not accounted for its messages.
     Draining,
     /// A leaver of this epoch has not exited.
     Departing(Epoch),

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use causeway_membership::planted::{Bug, planted};
 use causeway_wire::HostId;
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +89,9 @@ impl Recovery {
 
     /// The log to go on with, once all others have answered, or a current leader and its majority.
     pub fn conclude(&self, own: HostId, now: Duration) -> Option<Log> {
+        if planted(Bug::TrustOwnDisk) && now >= self.since {
+            return Some(self.log.clone());
+        }
         let answers = || self.others.values().filter_map(|other| other.answer.as_ref());
         let logs = || answers().map(|answer| &answer.log).chain([&self.log]);
         let term = logs().map(|log| log.ballot.term).max()?;

@@ -1,1 +1,21 @@
-//! The sim crate.
+//! A whole cluster in one thread and in virtual time, where one seed replays one run.
+//!
+//! The registrars (Raft included), heralds, followers, participants, commands and each rank's
+//! delivery are the real code. The network, disks, processes and MPI programs are models. A run has
+//! a phase of faults and then a healed phase, in which a resize must succeed and every job must
+//! end. The checks in `checks` see only what hosts do, and share no logic with them.
+
+mod agenda;
+mod checks;
+mod director;
+mod disk;
+mod faults;
+mod hosts;
+mod network;
+mod scenario;
+mod summary;
+mod world;
+
+pub use scenario::{Errand, Scenario, Script};
+pub use summary::{Cost, Failure, Summary, Work, sweep};
+pub use world::run;

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_mesh::Mesh;
-use causeway_wire::inquiry::{self, Answers, Inquiry};
+use causeway_wire::DomainId;
 use causeway_wire::local::Question;
-use causeway_wire::{DomainId, Lane, NodeId};
 use futures::future::join_all;
 use serde::Serialize;
+use tokio::time::timeout;
 
 use super::epochs::ranks;
+use crate::resize::inquire;
 
 /// An agent waits 3 s for its ranks.
 const ANSWER_WAIT: Duration = Duration::from_secs(4);
@@ -26,8 +27,11 @@ pub struct RankWait {
 
 pub async fn ask(mesh: &Mesh, job: &Job, is_reachable: impl Fn(DomainId) -> bool) -> Vec<RankWait> {
     let nodes = job.hosts().iter().filter(|node| is_reachable(node.domain()));
-    let answers = join_all(nodes.map(|&node| ask_node(mesh, job, node))).await;
-    let answers: BTreeMap<_, _> = answers.into_iter().flatten().flatten().collect();
+    let answers = join_all(
+        nodes.map(|&node| timeout(ANSWER_WAIT, inquire(mesh, job.id(), node, Question::Waits))),
+    )
+    .await;
+    let answers: BTreeMap<_, _> = answers.into_iter().flatten().flatten().flatten().collect();
     let seats = job.map().seats().iter().zip(ranks(job.map()));
     let wait = seats.map(|(seat, rank)| RankWait {
         rank,
@@ -40,13 +44,4 @@ pub async fn ask(mesh: &Mesh, job: &Job, is_reachable: impl Fn(DomainId) -> bool
         },
     });
     wait.collect()
-}
-
-async fn ask_node(mesh: &Mesh, job: &Job, node: NodeId) -> Option<Answers> {
-    let (mut reader, mut writer) = mesh.connect(node.0, inquiry::SERVICE, Lane::Control).messages();
-    let exchange = async {
-        writer.send(&Inquiry { job: job.id(), question: Question::Waits }).await?;
-        reader.expect().await
-    };
-    tokio::time::timeout(ANSWER_WAIT, exchange).await.ok()?.ok()
 }

@@ -8,6 +8,7 @@ use causeway_wire::{AttemptId, Change, DomainId};
 use super::Coordinator;
 use super::ballot::Ballot;
 use super::domains::Cut;
+use crate::planted::{Bug, planted};
 use crate::{Attempt, Cause, Ending, Event, Finding, Job, Life, Phase};
 
 /// What the leader times for one job.
@@ -82,7 +83,8 @@ impl Coordinator {
 
     pub(super) fn ballot(&self, job: &Job, domains: &BTreeSet<DomainId>) -> Ballot<'_> {
         let reports = |&domain| (domain, self.domains.reports(domain, job.id()).collect());
-        Ballot(domains.iter().map(reports).collect())
+        let voters = domains.iter().filter(|domain| domain.0 != 1 || !planted(Bug::SkipOneDomain));
+        Ballot(voters.map(reports).collect())
     }
 
     pub(super) fn describe_cut(&self, cut: Cut) -> String {
@@ -146,6 +148,7 @@ pub(crate) fn deaths(job: &Job, ballot: &Ballot) -> Option<Event> {
 /// Whether a finding keeps the attempt from its next phase.
 pub(super) fn blocks(attempt: &Attempt, finding: &Finding) -> bool {
     match (attempt.phase, finding) {
+        (_, Finding::Residue) if planted(Bug::DoneWithResidue) => false,
         (Phase::Adopting(epoch), Finding::Departing(left)) => epoch == *left,
         (Phase::Adopting(_), _) => matches!(finding, Finding::Adopting | Finding::Residue),
         _ => *finding == Finding::Unready,
@@ -190,7 +193,8 @@ pub(crate) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
     if job.life() != Life::Running {
         return is_clear(Finding::Occupied).then_some(Event::Close);
     } else if job.drained < job.epoch() {
-        return is_clear(Finding::Draining).then_some(Event::Drained);
+        let is_drained = is_clear(Finding::Draining) || planted(Bug::DismissUndrained);
+        return is_drained.then_some(Event::Drained);
     } else if ballot.is_clear(|finding| matches!(finding, Finding::Active(_))) {
         return Some(Event::End(Ending::Finished));
     } else if job.attempt().is_some() || job.greetings.is_empty() {

@@ -19,6 +19,7 @@ use self::decide::Timers;
 use self::domains::Domains;
 use self::requests::Held;
 use crate::messages::{FromCommand, FromHerald, Link, ToCommand, ToHerald};
+use crate::planted::{Bug, planted};
 use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, Vigil};
 use crate::{Event, Item, Job, Record, Registry};
 
@@ -204,7 +205,9 @@ impl Coordinator {
         for (&command, _) in self.commands.iter().filter(|(_, jobs)| jobs.contains(&job.id())) {
             self.orders.push(Order::ToCommand(command, ToCommand::Watched(item.clone())));
         }
-        self.domains.clear_reports(job.id());
+        if !planted(Bug::KeepOldVotes) {
+            self.domains.clear_reports(job.id());
+        }
         self.stale.insert(job.id());
         if job.is_closed() {
             self.timers.remove(&job.id());

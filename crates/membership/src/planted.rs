@@ -1,0 +1,47 @@
+//! Bugs that the simulator switches on, one at a time, to show that its checks can fail.
+//!
+//! Without the `planted-bugs` feature, [`planted`] is the constant `false`.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// The leader decides without one domain's vote.
+    SkipOneDomain,
+    /// A domain that is on offer, and holds no rank, is not asked.
+    OffersDoNotVote,
+    /// A relay votes for its domain with one node unheard.
+    FoldOneShort,
+    /// Votes on one version of a job count for the next.
+    KeepOldVotes,
+    /// A frozen rank runs again before its move is decided.
+    ReleaseUndecided,
+    /// A restarted agent starts a founder that it does not find.
+    StartAgain,
+    /// A move is done while the old copies still exist.
+    DoneWithResidue,
+    /// Leavers may exit before they have accounted for their messages.
+    DismissUndrained,
+    /// An observer counts its own pause as others' silence.
+    IgnoreOwnPause,
+    /// A restarted registrar believes its own disk.
+    TrustOwnDisk,
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
+
+/// Chooses the bug for everything on this thread.
+#[cfg(feature = "planted-bugs")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+#[cfg(feature = "planted-bugs")]
+pub fn planted(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+#[cfg(not(feature = "planted-bugs"))]
+#[inline(always)]
+pub fn planted(_: Bug) -> bool {
+    false
+}

@@ -1,0 +1,82 @@
+//! A member starts once, and only the copy that the log chose ever runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use causeway_membership::{CopyId, Job};
+use causeway_wire::{AttemptId, JobId, MemberId, NodeId};
+
+use super::Checks;
+
+#[derive(Default)]
+pub struct Copies {
+    /// Each process that has not exited, and where it is.
+    alive: BTreeMap<(JobId, CopyId), NodeId>,
+    started: BTreeSet<(JobId, MemberId)>,
+    /// New copies for which the old one was frozen, and those that arrived whole.
+    frozen: BTreeSet<(JobId, CopyId)>,
+    held: BTreeSet<(JobId, CopyId)>,
+    /// The last move that each member was frozen for, and the last that was committed.
+    last_frozen: BTreeMap<(JobId, MemberId), AttemptId>,
+    last_moved: BTreeMap<(JobId, MemberId), AttemptId>,
+}
+
+impl Checks {
+    pub fn see_start(&mut self, job: JobId, copy: CopyId, node: NodeId) {
+        let is_first = self.copies.started.insert((job, copy.member));
+        self.require(is_first, || format!("{job}'s {} was started twice", copy.member));
+        self.copies.alive.insert((job, copy), node);
+    }
+
+    /// `copy` is the one that the frozen process is to become.
+    pub fn see_frozen(&mut self, job: JobId, copy: CopyId) {
+        self.copies.frozen.insert((job, copy));
+        self.copies.last_frozen.insert((job, copy.member), copy.made_by);
+    }
+
+    pub fn see_held(&mut self, job: JobId, copy: CopyId, node: NodeId) {
+        self.copies.held.insert((job, copy));
+        self.copies.alive.insert((job, copy), node);
+    }
+
+    pub fn see_exit(&mut self, job: JobId, copy: CopyId) {
+        self.copies.alive.remove(&(job, copy));
+    }
+
+    pub fn see_running(&mut self, job: JobId, copy: CopyId) {
+        let decided = self.latest(job).map(|job| job.decided());
+        let is_decided = self.copies.last_frozen.get(&(job, copy.member)).copied() <= decided;
+        let may_run = is_decided && self.is_chosen(job, copy);
+        self.require(may_run, || format!("{job}'s {copy:?} runs, and the log did not choose it"));
+    }
+
+    /// Whether the last committed move of a member made this copy, or none did and it is the first.
+    pub(super) fn is_chosen(&self, job: JobId, copy: CopyId) -> bool {
+        match self.copies.last_moved.get(&(job, copy.member)) {
+            Some(&attempt) => copy.made_by == attempt,
+            None => !self.copies.held.contains(&(job, copy)),
+        }
+    }
+
+    pub(super) fn judge_move(&mut self, job: JobId, copy: CopyId) {
+        let is_prepared =
+            self.copies.frozen.contains(&(job, copy)) && self.copies.held.contains(&(job, copy));
+        self.require(is_prepared, || {
+            format!("{job}'s {copy:?} was committed before it was copied")
+        });
+        self.copies.last_moved.insert((job, copy.member), copy.made_by);
+    }
+
+    pub(super) fn was_started(&self, job: JobId, member: MemberId) -> bool {
+        self.copies.started.contains(&(job, member))
+    }
+
+    /// The processes of `job` that have not exited, on nodes that were never out for long.
+    pub(super) fn alive(&self, job: &Job) -> impl Iterator<Item = (CopyId, NodeId)> {
+        let own = self
+            .copies
+            .alive
+            .iter()
+            .filter(|((at, _), node)| *at == job.id() && !self.may_be_lost(**node));
+        own.map(|(&(_, copy), &node)| (copy, node))
+    }
+}

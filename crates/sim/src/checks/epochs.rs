@@ -1,0 +1,185 @@
+//! Promises 2 and 5 for resizes: one history, every vote, and outcomes that mean what they say.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_membership::{Attempt, CopyId, Job, Mark, Outcome, Phase, Token};
+use causeway_wire::{AttemptId, Change, DomainId, Epoch, JobId, MemberId, RankMap, WorldId};
+
+use super::Checks;
+use crate::network::Network;
+
+#[derive(Default)]
+pub struct Epochs {
+    marks: BTreeMap<(JobId, u64), Mark>,
+    maps: BTreeMap<(JobId, Epoch), Arc<RankMap>>,
+    adopted: BTreeMap<(JobId, MemberId), Epoch>,
+    gathered: BTreeSet<(JobId, AttemptId, MemberId)>,
+    asked: BTreeMap<Token, Duration>,
+    committed: BTreeMap<Token, (Epoch, Attempt)>,
+    refused: BTreeSet<Token>,
+}
+
+impl Checks {
+    /// Any host's copy of a job.
+    pub fn see_version(&mut self, job: &Job) {
+        let is_same =
+            *self.epochs.marks.entry((job.id(), job.version())).or_insert(job.mark()) == job.mark();
+        self.require(is_same, || {
+            format!("{} has two versions numbered {}", job.id(), job.version())
+        });
+    }
+
+    /// A registrar's copy of a job. True if it is news.
+    pub fn see_logged(&mut self, job: &Arc<Job>, network: &Network) -> bool {
+        self.see_version(job);
+        let before = self.latest(job.id()).cloned();
+        if before.as_ref().is_some_and(|before| before.version() >= job.version()) {
+            return false;
+        }
+        self.latest.insert(job.id(), job.clone());
+        self.share(job.id(), job.map().clone());
+        if let Some(attempt @ &Attempt { phase: Phase::Adopting(epoch), .. }) = job.attempt()
+            && let Some(before) = before.as_ref().filter(|before| before.epoch() < epoch)
+        {
+            self.judge_commit(before, attempt, epoch, network);
+        }
+        self.judge_fate(before.as_deref(), job);
+        true
+    }
+
+    fn judge_commit(&mut self, before: &Job, attempt: &Attempt, epoch: Epoch, network: &Network) {
+        let (job, id) = (before.id(), attempt.id);
+        match &attempt.resize.change {
+            Change::Move(moves) => {
+                moves
+                    .iter()
+                    .for_each(|&(member, _)| self.judge_move(job, CopyId { member, made_by: id }));
+            }
+            Change::Join(seats) => {
+                let all_exist = seats.iter().all(|seat| self.was_started(job, seat.member));
+                self.require(all_exist, || {
+                    format!("{job}'s {id} admits a rank that never started")
+                });
+            }
+            Change::Leave(_) | Change::Failure(_) => {}
+        }
+        if attempt.spawn.is_some() {
+            return self.summary.spawns += 1;
+        }
+        let is_absent = |member: &MemberId| !self.epochs.gathered.contains(&(job, id, *member));
+        let absent = before.map().world(WorldId(0)).map(|seat| seat.member).find(is_absent);
+        let is_move = matches!(attempt.resize.change, Change::Move(_));
+        self.require(is_move || absent.is_none(), || {
+            format!("{job}'s {id} was committed without {absent:?}")
+        });
+
+        let seats = before.map().seats().iter().map(|seat| &seat.node);
+        let voters =
+            seats.chain(before.offered()).chain(&attempt.resize.offer).map(|node| node.domain());
+        let asked = self.epochs.asked[&attempt.token];
+        let was_cut = |pair| network.cuts.get(&pair).is_some_and(|&since| since <= asked);
+        let home = DomainId::HOME;
+        let silent =
+            voters.into_iter().find(|&voter| was_cut((home, voter)) || was_cut((voter, home)));
+        self.require(silent.is_none(), || {
+            format!("{job}'s {id} was committed with {silent:?} cut off")
+        });
+
+        let is_first =
+            self.epochs.committed.insert(attempt.token, (epoch, attempt.clone())).is_none();
+        let was_refused = self.epochs.refused.contains(&attempt.token);
+        self.require(is_first && !was_refused, || {
+            format!("{job}'s {id} was committed after its outcome")
+        });
+    }
+
+    pub fn see_request(&mut self, token: Token, now: Duration) {
+        self.epochs.asked.insert(token, now);
+    }
+
+    pub fn see_gathered(&mut self, job: JobId, member: MemberId, attempt: AttemptId) {
+        self.epochs.gathered.insert((job, attempt, member));
+    }
+
+    pub fn see_outcome(&mut self, job: JobId, token: Token, outcome: &Outcome) {
+        let committed = self.epochs.committed.get(&token).cloned();
+        let logged = committed.as_ref().map(|(epoch, _)| *epoch);
+        let is_true = match outcome {
+            Outcome::Done { epoch, .. } => logged == Some(*epoch),
+            Outcome::Refused(_) => self.epochs.refused.insert(token) && logged.is_none(),
+            Outcome::Pending { epoch, .. } => epoch.is_none() || *epoch == logged,
+            Outcome::JobEnded(_) => self.latest(job).is_some_and(|job| job.is_doomed()),
+        };
+        self.require(is_true, || {
+            format!("a resize of {job} says {outcome:?}, and the log {logged:?}")
+        });
+        match (outcome, committed, self.latest(job).cloned()) {
+            (Outcome::Done { .. }, Some((epoch, attempt)), Some(job)) => {
+                self.judge_done(&job, &attempt, epoch)
+            }
+            (Outcome::Refused(_), ..) => self.summary.refused += 1,
+            _ => self.summary.pending += 1,
+        }
+    }
+
+    /// Every rank has the epoch, and what the resize left behind is gone.
+    fn judge_done(&mut self, job: &Job, attempt: &Attempt, epoch: Epoch) {
+        self.summary.done += 1;
+        let (id, map) = (job.id(), &self.epochs.maps[&(job.id(), epoch)]);
+        let (mut moved, mut left) = (BTreeSet::new(), BTreeSet::new());
+        match &attempt.resize.change {
+            Change::Move(moves) => moved.extend(moves.iter().map(|&(member, _)| member)),
+            Change::Leave(members) => left.extend(members.iter().copied()),
+            Change::Join(_) | Change::Failure(_) => {}
+        }
+        let fault = self.alive(job).find(|(copy, _)| {
+            let has_finished = job.map().seat(copy.member).is_none() || job.ending().is_some();
+            let adopted = self.epochs.adopted.get(&(id, copy.member));
+            let is_behind =
+                map.seat(copy.member).is_some() && adopted.is_some_and(|&at| at < epoch);
+            let is_old_copy = moved.contains(&copy.member) && copy.made_by < attempt.id;
+            let is_gone = is_old_copy || left.contains(&copy.member);
+            (is_gone || is_behind && !has_finished) && !self.is_dead(id, copy.member)
+        });
+        self.require(fault.is_none(), || {
+            format!("{id}'s epoch {epoch} is done, but for {fault:?}")
+        });
+    }
+
+    /// These two give the map that every rank shares, which keeps a large run small.
+    pub fn see_first_map(&mut self, job: JobId, member: MemberId, map: RankMap) -> Arc<RankMap> {
+        self.require(map.seat(member).is_some(), || {
+            format!("{job}'s {member} is not in its first map")
+        });
+        self.epochs.adopted.insert((job, member), map.epoch());
+        self.share(job, Arc::new(map))
+    }
+
+    pub fn see_change(
+        &mut self,
+        job: JobId,
+        member: MemberId,
+        map: &RankMap,
+        change: &Change,
+    ) -> Arc<RankMap> {
+        let epoch = map.epoch().next();
+        self.epochs.adopted.insert((job, member), epoch);
+        let known = self
+            .epochs
+            .maps
+            .get(&(job, epoch))
+            .filter(|next| next.digest() == map.digest().chain(change));
+        known.cloned().unwrap_or_else(|| {
+            self.share(job, Arc::new(map.apply(change).expect("the change fits")))
+        })
+    }
+
+    fn share(&mut self, job: JobId, map: Arc<RankMap>) -> Arc<RankMap> {
+        let known =
+            self.epochs.maps.entry((job, map.epoch())).or_insert_with(|| map.clone()).clone();
+        self.require(known == map, || format!("{job} has two epochs numbered {}", map.epoch()));
+        known
+    }
+}

@@ -1,0 +1,104 @@
+//! Promise 7: nobody is called dead without cause, and no job succeeds or fails without one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use causeway_membership::{Cause, CopyId, Ending, Exit, Job};
+use causeway_wire::{AttemptId, JobId, MemberId, NodeId};
+
+use super::Checks;
+
+/// A node is lost after 10 s, less the heartbeat before its fault and the reconnection after.
+const OUTAGE_MIN: Duration = Duration::from_secs(7);
+
+#[derive(Default)]
+pub struct Fates {
+    /// The time for which each node's agent has been, or will be, out.
+    outages: BTreeMap<NodeId, Duration>,
+    /// Members of which a fault has ended a copy, and whether that copy still lived.
+    killed: BTreeMap<(JobId, CopyId), bool>,
+    dead: BTreeSet<(JobId, MemberId)>,
+    cancelled: BTreeSet<JobId>,
+    /// Whether a `run` command has been killed, or kept from the registrars for long.
+    console_faults: bool,
+}
+
+impl Checks {
+    pub fn see_outage(&mut self, node: NodeId, span: Duration) {
+        *self.fates.outages.entry(node).or_default() += span;
+    }
+
+    pub fn see_killed(&mut self, job: JobId, copy: CopyId, was_alive: bool) {
+        self.fates.killed.entry((job, copy)).or_insert(was_alive);
+    }
+
+    pub fn see_cancel(&mut self, job: JobId) {
+        self.fates.cancelled.insert(job);
+    }
+
+    pub fn see_console_fault(&mut self) {
+        self.fates.console_faults = true;
+    }
+
+    pub(super) fn may_be_lost(&self, node: NodeId) -> bool {
+        self.fates.outages.get(&node).is_some_and(|&span| span >= OUTAGE_MIN)
+    }
+
+    pub(super) fn is_dead(&self, job: JobId, member: MemberId) -> bool {
+        self.fates.dead.contains(&(job, member))
+    }
+
+    pub(super) fn judge_fate(&mut self, before: Option<&Job>, job: &Job) {
+        let id = job.id();
+        for death in &job.deaths()[before.map_or(0, |before| before.deaths().len())..] {
+            self.summary.deaths += 1;
+            self.fates.dead.insert((id, death.member));
+            let copy = |made_by| (id, CopyId { member: death.member, made_by: AttemptId(made_by) });
+            let was_killed = self.fates.killed.range(copy(0)..=copy(u32::MAX)).next().is_some();
+            let has_cause = match death.cause {
+                Cause::NodeLost => self.may_be_lost(death.node),
+                // An agent that restarts before it has started a founder never will.
+                Cause::Exited(Exit::Vanished) if !self.was_started(id, death.member) => {
+                    self.fates.outages.contains_key(&death.node)
+                }
+                _ => was_killed,
+            };
+            self.require(has_cause, || format!("in {id}, without cause: {}", job.describe(death)));
+        }
+        let has_cause = match job.ending() {
+            Some(Ending::Failed) => job.exit_code() != 0 && job.failure().is_some(),
+            Some(Ending::Cancelled) => self.fates.cancelled.contains(&id),
+            Some(Ending::ConsoleLost) => self.fates.console_faults,
+            Some(Ending::Finished) | None => true,
+        };
+        self.require(has_cause, || format!("{id} ends as {:?} without cause", job.ending()));
+        if job.is_closed() {
+            self.judge_close(job);
+        }
+    }
+
+    fn judge_close(&mut self, job: &Job) {
+        let id = job.id();
+        let seated = self
+            .alive(job)
+            .find(|&(copy, _)| job.seat(copy.member).is_some() && self.is_chosen(id, copy));
+        self.require(seated.is_none(), || format!("{id} is closed, and {seated:?} lives"));
+        if job.ending() == Some(Ending::Finished) {
+            self.summary.finished += 1;
+            self.judge_messages(job);
+        } else {
+            self.summary.ended_early += 1;
+        }
+        let is_success = job.exit_code() == 0 && !job.spec().settings.elastic;
+        let victim = self.fates.killed.iter().find(|&(&(at, copy), &was_alive)| {
+            at == id
+                && was_alive
+                && job.map().seat(copy.member).is_some()
+                && self.is_chosen(id, copy)
+        });
+        let victim = victim.map(|(key, _)| key.1);
+        self.require(!is_success || victim.is_none(), || {
+            format!("{id} succeeds, though {victim:?} was killed")
+        });
+    }
+}

@@ -1,0 +1,48 @@
+//! The promises, judged from what hosts do. Nothing here calls the logic that it judges.
+
+mod copies;
+mod epochs;
+mod fates;
+mod messages;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use causeway_membership::Job;
+use causeway_wire::JobId;
+
+pub use self::messages::MessageId;
+use crate::Summary;
+
+#[derive(Default)]
+pub struct Checks {
+    /// The first promise that was broken.
+    pub violation: Option<String>,
+    pub summary: Summary,
+    /// The newest version of each job that any registrar has applied.
+    latest: BTreeMap<JobId, Arc<Job>>,
+    copies: copies::Copies,
+    epochs: epochs::Epochs,
+    fates: fates::Fates,
+    messages: messages::Messages,
+}
+
+impl Checks {
+    pub fn fail(&mut self, violation: String) {
+        self.violation.get_or_insert(violation);
+    }
+
+    fn require(&mut self, holds: bool, violation: impl FnOnce() -> String) {
+        if !holds {
+            self.fail(violation());
+        }
+    }
+
+    pub fn latest(&self, job: JobId) -> Option<&Arc<Job>> {
+        self.latest.get(&job)
+    }
+
+    pub fn jobs(&self) -> impl Iterator<Item = &Arc<Job>> {
+        self.latest.values()
+    }
+}

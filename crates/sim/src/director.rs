@@ -1,0 +1,242 @@
+//! The course of a run: start the jobs, disturb them, heal, prove a resize, and see everything end.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_membership::messages::Request;
+use causeway_membership::{Job, Life, Outcome, Resize};
+use causeway_wire::{
+    Change, DomainId, HostId, JobSpec, MemberId, NodeId, Program, ProgramId, Role, Seat, WorldId,
+};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::agenda::Event;
+use crate::hosts::Command;
+use crate::scenario::{host, pick};
+use crate::world::World;
+use crate::{Cost, Errand, Script};
+
+pub const PERIOD: Duration = Duration::from_millis(250);
+const JOBS_START: Duration = Duration::from_secs(1);
+
+/// Well past every time-out that a healed cluster can still be waiting for.
+const STEP_TIME_MAX: Duration = Duration::from_secs(90);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Act {
+    Booting,
+    Disturbing,
+    /// Waits for this command, the last of so many.
+    Measuring(usize, Option<(HostId, Duration)>),
+    /// All is healed. Waits for this command, and tries again until one is done.
+    Proving(Option<HostId>),
+    Finishing,
+    Over,
+}
+
+impl World {
+    pub fn direct(&mut self) {
+        let now = self.context.agenda.now;
+        let (act, since) = self.act;
+        let next = match (act, self.context.scenario.script.clone()) {
+            (Act::Booting, _) if now < JOBS_START => act,
+            (Act::Booting, script) => {
+                (0..self.context.scenario.jobs.len()).for_each(|index| self.start_job(index));
+                if matches!(script, Script::Measure(_)) {
+                    Act::Measuring(0, None)
+                } else {
+                    Act::Disturbing
+                }
+            }
+            (Act::Disturbing, Script::Faults { span, size }) if now < since + span => {
+                self.disturb(size, span);
+                act
+            }
+            (Act::Disturbing, _) => {
+                self.context.is_calm = true;
+                self.faults.clone().into_iter().for_each(|fault| self.repair(fault));
+                Act::Proving(None)
+            }
+            (Act::Measuring(..), _) if now < since + JOBS_START => act,
+            (Act::Measuring(count, last), Script::Measure(errands)) => {
+                self.measure(&errands, count, last)
+            }
+            (Act::Proving(command), _) => self.prove(command),
+            _ => {
+                self.context.is_winding_down = true;
+                if self.leftover().is_some() { Act::Finishing } else { Act::Over }
+            }
+        };
+        if next != act && !matches!((act, next), (Act::Proving(_), Act::Proving(_))) {
+            self.context.trace(|| format!("{next:?}"));
+            self.act.1 = now;
+        }
+        self.act.0 = next;
+        if now > self.act.1 + STEP_TIME_MAX {
+            for rank in self.context.ranks.values() {
+                self.context.trace(|| rank.describe());
+            }
+            let (leftover, message) =
+                (self.leftover(), self.context.checks.unsettled().next().copied());
+            self.context
+                .checks
+                .fail(format!("no progress in {next:?}: {leftover:?}; unsettled: {message:?}"));
+        }
+    }
+
+    fn running_job(&mut self) -> Option<Arc<Job>> {
+        let running = self.context.checks.jobs().filter(|job| job.life() == Life::Running);
+        running.choose(&mut self.context.agenda.random).cloned()
+    }
+
+    fn leftover(&self) -> Option<String> {
+        let job = self.context.checks.jobs().find(|job| !job.is_closed());
+        let job =
+            job.map(|job| format!("{} is {:?} with {:?}", job.id(), job.life(), job.attempt()));
+        let node = self.nodes.iter().find(|(_, node)| !node.is_empty());
+        let command = self.commands.keys().find(|&&id| self.context.network.runs(id));
+        job.or(node.map(|(id, _)| format!("{id:?} has a process")))
+            .or(command.map(|id| format!("{id:?} runs")))
+    }
+
+    fn launch(&mut self, request: impl FnOnce(HostId) -> Request) -> HostId {
+        let id = host(DomainId::HOME, Role::Operator, self.commands.len());
+        self.commands.insert(id, Command::new(id, request(id)));
+        self.boot(id);
+        id
+    }
+
+    fn start_job(&mut self, index: usize) {
+        let (scenario, random) = (&self.context.scenario, &mut self.context.agenda.random);
+        let (ranks, settings) = scenario.jobs[index].clone();
+        let mut nodes = scenario.node_ids();
+        if ranks < 100 && random.random() {
+            nodes.retain(|node| node.domain() == DomainId::HOME);
+        }
+        let seats = seats(nodes.iter().copied().cycle().take(ranks));
+        let program =
+            Program { path: "model".into(), arguments: vec![], directory: "/".into(), number: 0 };
+        let (name, programs) = (format!("job {index}"), vec![program]);
+        self.launch(|console| Request::Create {
+            spec: JobSpec { name, console, programs, settings },
+            seats,
+        });
+    }
+
+    fn disturb(&mut self, size: usize, span: Duration) {
+        let agenda = &mut self.context.agenda;
+        if agenda.chance(0.08) {
+            agenda.within(250, Event::Strike);
+        }
+        // Now and then a job finishes in the midst of the faults.
+        self.context.is_winding_down |= agenda.chance(0.15 * PERIOD.div_duration_f64(span));
+        if !agenda.chance(0.25) {
+            return;
+        }
+        let size = agenda.random.random_range(1..=size);
+        let errands = [Errand::Move(size), Errand::Join(size), Errand::Leave(size)];
+        let errand = match agenda.random.random_range(0..100) {
+            0 => Errand::Cancel,
+            1..=10 => Errand::Offer,
+            11..=15 => Errand::Release,
+            _ => pick(&mut agenda.random, &errands),
+        };
+        // Most faults are aimed at the few round trips of a resize.
+        if agenda.chance(0.5) {
+            agenda.within(900, Event::Strike);
+        }
+        if let Some(job) = self.running_job() {
+            self.send_on(&job, errand);
+        }
+    }
+
+    fn prove(&mut self, command: Option<HostId>) -> Act {
+        match command.map(|id| &self.commands[&id].outcome) {
+            Some(None) => Act::Proving(command),
+            Some(Some((Outcome::Done { .. }, _))) => Act::Finishing,
+            _ => match self.running_job() {
+                Some(job) => Act::Proving(Some(self.send_on(&job, Errand::Move(1)))),
+                None => Act::Finishing,
+            },
+        }
+    }
+
+    fn measure(
+        &mut self,
+        errands: &[Errand],
+        count: usize,
+        last: Option<(HostId, Duration)>,
+    ) -> Act {
+        let work = self.context.network.work.replace(Default::default()).unwrap_or_default();
+        if let Some((command, asked)) = last {
+            let Some((Outcome::Done { .. }, ended)) = self.commands[&command].outcome else {
+                self.context
+                    .checks
+                    .fail(format!("{:?} was not done within a second", errands[count - 1]));
+                return Act::Over;
+            };
+            let mut cost =
+                Cost::new(errands[count - 1], ended - asked, self.context.scenario.round_trip);
+            work.into_iter()
+                .for_each(|(host, work)| cost.add(host, work, self.context.network.links(host)));
+            self.context.checks.summary.costs.push(cost);
+        }
+        let (Some(&errand), Some(job)) = (errands.get(count), self.running_job()) else {
+            return Act::Finishing;
+        };
+        Act::Measuring(count + 1, Some((self.send_on(&job, errand), self.context.agenda.now)))
+    }
+
+    fn send_on(&mut self, job: &Job, errand: Errand) -> HostId {
+        if errand == Errand::Cancel {
+            self.context.checks.see_cancel(job.id());
+            return self.launch(|_| Request::Cancel(job.id()));
+        }
+        let resize = self.plan(job, errand);
+        let command = self.launch(|_| Request::Resize(job.id(), resize));
+        self.context.trace(|| format!("{command:?} asks {} for {errand:?}", job.id()));
+        command
+    }
+
+    /// A measured resize touches the domains in turn, so that any size touches them all alike.
+    fn plan(&mut self, job: &Job, errand: Errand) -> Resize {
+        let (scenario, random) = (&self.context.scenario, &mut self.context.agenda.random);
+        let (mut nodes, mut members) = (scenario.node_ids(), job.map().seats().to_vec());
+        let mut deadline = Duration::from_secs(30);
+        if !scenario.is_measured() {
+            nodes = (0..nodes.len()).filter_map(|_| nodes.choose(random).copied()).collect();
+            members = members.choose_multiple(random, members.len()).copied().collect();
+            if !self.context.is_calm && random.random_bool(0.2) {
+                deadline = Duration::from_millis(random.random_range(1..2000));
+            }
+        }
+        let (mut offer, mut release) = (Vec::new(), Vec::new());
+        let targets = nodes.iter().copied().cycle();
+        let change = match errand {
+            Errand::Join(count) => Change::Join(seats(targets.take(count))),
+            Errand::Leave(count) => {
+                Change::Leave(members.iter().take(count).map(|at| at.member).collect())
+            }
+            Errand::Move(count) => Change::Move(
+                members.iter().map(|seat| seat.member).zip(targets.skip(1)).take(count).collect(),
+            ),
+            Errand::Offer | Errand::Release | Errand::Cancel => {
+                offer.extend(targets.take(usize::from(errand == Errand::Offer)));
+                release.extend(job.offered().iter().filter(|_| errand == Errand::Release));
+                Change::Move(Vec::new())
+            }
+        };
+        Resize { base: job.epoch(), change, offer, release, deadline }
+    }
+}
+
+fn seats(nodes: impl Iterator<Item = NodeId>) -> Vec<Seat> {
+    let seat = |(node, number)| Seat {
+        member: MemberId(number),
+        node,
+        world: WorldId(0),
+        program: ProgramId(0),
+    };
+    nodes.zip(0..).map(seat).collect()
+}

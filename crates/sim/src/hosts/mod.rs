@@ -1,0 +1,45 @@
+//! The hosts: each wraps the real logic of its role, as its daemon does.
+
+mod command;
+mod node;
+mod rank;
+mod registrar;
+mod relay;
+
+use std::time::Duration;
+
+use causeway_membership::messages::Link;
+use causeway_wire::HostId;
+
+pub use self::command::Command;
+pub use self::node::{Node, NodeEvent};
+pub use self::rank::Rank;
+pub use self::registrar::Registrar;
+pub use self::relay::Relay;
+use crate::network::Wire;
+use crate::world::Context;
+
+/// `now` is the host's own clock, which differs from every other by up to an hour.
+pub trait Host {
+    fn period(&self) -> Duration;
+
+    /// Starts its daemon afresh, and gives the hosts that it dials.
+    fn start(&mut self, context: &mut Context, now: Duration) -> Vec<HostId>;
+
+    fn tick(&mut self, context: &mut Context, now: Duration);
+
+    fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration);
+}
+
+/// Gives a link's event the type of its conversation.
+macro_rules! typed {
+    ($link:expr, $variant:ident) => {
+        match $link {
+            Link::Up => Link::Up,
+            Link::Down => Link::Down,
+            Link::Message(Wire::$variant(message)) => Link::Message(message),
+            Link::Message(_) => unreachable!("the roles of its two ends fix what a link carries"),
+        }
+    };
+}
+use typed;

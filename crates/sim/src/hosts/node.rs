@@ -1,0 +1,378 @@
+//! A node: an agent, which is the real follower and participant, and processes that outlive it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_delivery::TICK;
+use causeway_membership::messages::Link;
+use causeway_membership::timing::BEAT;
+use causeway_membership::{
+    Action, Bookmark, CopyId, Exit, Facts, Follower, Incarnation, Job, MoveStep, NodeInfo, Process,
+    Transfer, review,
+};
+use causeway_wire::local::ToRank;
+use causeway_wire::{AttemptId, HostId, JobId, MemberId, NodeId};
+
+use super::rank::Outbox;
+use super::{Host, Rank, typed};
+use crate::agenda::Event;
+use crate::network::Wire;
+use crate::world::Context;
+
+type Key = (JobId, CopyId);
+
+pub enum NodeEvent {
+    Review,
+    Run(Key),
+    Exit(Key, Exit),
+    Staged(JobId, AttemptId),
+    /// A frozen rank, from that node. It is tried again until it is taken or its move is decided.
+    Image(NodeId, Key),
+    Frame {
+        source: NodeId,
+        job: JobId,
+        from: MemberId,
+        to: MemberId,
+        bytes: Vec<u8>,
+        sent: Duration,
+    },
+}
+
+/// A process, and what its keeper holds.
+struct Local {
+    facts: Process,
+    has_started: bool,
+    is_dying: bool,
+    is_due: bool,
+    /// The version of its job that this life of the agent has told it.
+    told: Option<u64>,
+}
+
+impl Local {
+    fn new(copy: CopyId, stopped_for: Option<AttemptId>) -> Self {
+        let facts = Process { copy, state: None, stopped_for, exit: None, spawns: Vec::new() };
+        Self {
+            facts,
+            has_started: stopped_for.is_some(),
+            is_dying: false,
+            is_due: false,
+            told: None,
+        }
+    }
+
+    fn runs(&self) -> bool {
+        !self.is_dying && self.facts.stopped_for.is_none()
+    }
+}
+
+pub struct Node {
+    id: NodeId,
+    incarnation: Incarnation,
+    follower: Option<Follower>,
+    bookmark: Bookmark,
+    moves: BTreeMap<JobId, (Transfer, MoveStep)>,
+    processes: BTreeMap<Key, Local>,
+    is_review_due: bool,
+}
+
+impl Node {
+    pub fn new(id: NodeId) -> Self {
+        Self {
+            id,
+            incarnation: Incarnation(0),
+            follower: None,
+            bookmark: Bookmark::default(),
+            moves: BTreeMap::new(),
+            processes: BTreeMap::new(),
+            is_review_due: false,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.processes.is_empty()
+    }
+
+    pub fn living(&self) -> impl Iterator<Item = Key> {
+        self.processes.iter().filter(|(_, local)| !local.is_dying).map(|(&key, _)| key)
+    }
+
+    /// Ends every process and loses every unsynced file.
+    pub fn lose_power(&mut self, context: &mut Context) {
+        self.bookmark = Bookmark::default();
+        for ((job, copy), local) in std::mem::take(&mut self.processes) {
+            context.checks.see_killed(job, copy, local.facts.exit.is_none());
+            context.checks.see_exit(job, copy);
+        }
+    }
+
+    pub fn kill(&mut self, key: Key, exit: Exit, context: &mut Context) {
+        if let Some(local) = self.processes.get_mut(&key).filter(|local| !local.is_dying) {
+            local.is_dying = true;
+            context.soon(self.id, 30, NodeEvent::Exit(key, exit));
+        }
+    }
+
+    pub fn handle(&mut self, event: NodeEvent, context: &mut Context) {
+        match event {
+            NodeEvent::Review => return self.review(context),
+            NodeEvent::Run(key) => {
+                self.processes
+                    .entry(key)
+                    .and_modify(|local| (local.is_due, local.has_started) = (false, true));
+                return self.run(key, context, |_, _| {});
+            }
+            NodeEvent::Frame { source, job, from, to, bytes, sent } => {
+                let copy = self.living().find(|(at, copy)| (*at, copy.member) == (job, to));
+                if let Some(key) = copy.filter(|_| context.network.passes(source.0, self.id.0)) {
+                    self.run(key, context, |rank, context| {
+                        context.checks.see_frame(job, from, to, sent);
+                        rank.take_frame(from, &bytes, context);
+                    });
+                }
+                return;
+            }
+            NodeEvent::Exit(key, exit) => {
+                self.processes.entry(key).and_modify(|local| local.facts.exit = Some(exit));
+                context.checks.see_exit(key.0, key.1);
+            }
+            NodeEvent::Staged(job, attempt) => {
+                if let Some((_, step)) =
+                    self.moves.get_mut(&job).filter(|(at, _)| at.attempt == attempt)
+                {
+                    let is_refused = !context.is_calm && context.agenda.chance(0.03);
+                    *step = if is_refused {
+                        MoveStep::Refused("it cannot".into())
+                    } else {
+                        MoveStep::Staged
+                    };
+                }
+            }
+            NodeEvent::Image(source, key) => self.take_image(source, key, context),
+        }
+        self.touch(context);
+    }
+
+    fn take_image(&mut self, source: NodeId, (job, copy): Key, context: &mut Context) {
+        let is_expected =
+            self.moves.get(&job).is_some_and(|(transfer, _)| transfer.attempt == copy.made_by);
+        if is_expected && context.network.passes(source.0, self.id.0) {
+            self.processes.insert((job, copy), Local::new(copy, Some(copy.made_by)));
+            context.checks.see_held(job, copy, self.id);
+        } else if context.checks.latest(job).is_some_and(|job| job.decided() < copy.made_by) {
+            context.soon(self.id, 300, NodeEvent::Image(source, (job, copy)));
+        }
+    }
+
+    fn replica(&self, job: JobId) -> Option<&Arc<Job>> {
+        self.follower.as_ref()?.jobs()?.get(&job)
+    }
+
+    fn touch(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_review_due, true) {
+            context.soon(self.id, 3, NodeEvent::Review);
+        }
+    }
+
+    /// Lets a process run, after `input`, if it is not stopped.
+    fn run(
+        &mut self,
+        key: Key,
+        context: &mut Context,
+        input: impl FnOnce(&mut Rank, &mut Context),
+    ) {
+        let (job, copy) = key;
+        let Some(local) = self.processes.get_mut(&key).filter(|at| at.runs() && at.has_started)
+        else {
+            return;
+        };
+        let Some(mut rank) = context.ranks.remove(&(job, copy.member)) else { return };
+        context.checks.see_running(job, copy);
+        input(&mut rank, context);
+        let has_agent = context.network.runs(self.id.0);
+        let is_full = !has_agent || context.agenda.chance(context.scenario.loss);
+        let mut outbox = Outbox { frames: Vec::new(), is_full };
+        let exit = rank.run(&mut outbox, context);
+        if rank.is_busy() && !std::mem::replace(&mut local.is_due, true) {
+            context.agenda.after(TICK, Event::Node(self.id, NodeEvent::Run(key)));
+        }
+        let state = Some(rank.state());
+        if has_agent && (local.facts.state, &local.facts.spawns) != (state, &rank.spawns) {
+            (local.facts.state, local.facts.spawns) = (state, rank.spawns.clone());
+            self.touch(context);
+        }
+        context.ranks.insert((job, copy.member), rank);
+        for (to, bytes) in outbox.frames {
+            let Some(seat) = self.replica(job).and_then(|job| job.seat(to)) else { continue };
+            for delay in context.network.copies(self.id.0, seat.node.0, &mut context.agenda) {
+                let (source, from, sent) = (self.id, copy.member, context.agenda.now);
+                let frame = NodeEvent::Frame { source, job, from, to, bytes: bytes.clone(), sent };
+                context.agenda.after(delay, Event::Node(seat.node, frame));
+            }
+        }
+        if let Some(exit) = exit {
+            self.kill(key, exit, context);
+        }
+    }
+
+    fn review(&mut self, context: &mut Context) {
+        self.is_review_due = false;
+        let jobs = self.follower.as_ref().and_then(Follower::jobs).cloned();
+        let Some(jobs) = jobs.filter(|_| context.network.runs(self.id.0)) else { return };
+        self.moves.retain(|job, _| jobs.contains_key(job));
+        self.processes
+            .retain(|(job, _), local| jobs.contains_key(job) || local.facts.exit.is_none());
+        for key in self.living().filter(|(job, _)| !jobs.contains_key(job)).collect::<Vec<_>>() {
+            self.kill(key, Exit::Signal(9), context);
+        }
+        jobs.values().for_each(|job| self.review_job(job, context));
+        self.flush(context);
+    }
+
+    fn review_job(&mut self, job: &Job, context: &mut Context) {
+        let id = job.id();
+        if let Some((transfer, step @ MoveStep::Preparing)) = self.moves.get_mut(&id) {
+            let copy = |member| (id, CopyId { member, made_by: transfer.attempt });
+            if transfer
+                .incoming
+                .iter()
+                .all(|mover| self.processes.contains_key(&copy(mover.copy.member)))
+            {
+                *step = MoveStep::Prepared;
+            }
+        }
+        let own = self.processes.iter().filter(|((job, _), _)| *job == id);
+        let processes: Vec<_> = own.map(|(_, local)| local.facts.clone()).collect();
+        let moving = self.moves.get(&id).map(|(transfer, step)| (transfer.attempt, step));
+        let (node, incarnation) = (self.id, self.incarnation);
+        let review = review(
+            job,
+            Facts { node, incarnation, processes: &processes, moving, unwritten: false },
+        );
+        self.follower.iter_mut().for_each(|follower| follower.report(id, review.report.clone()));
+        review.actions.into_iter().for_each(|action| self.act(job, action, context));
+        processes.iter().for_each(|process| self.inform(job, process.copy, context));
+    }
+
+    fn act(&mut self, job: &Job, action: Action, context: &mut Context) {
+        let id = job.id();
+        match action {
+            Action::Start(copy, _) => {
+                let origin = job.origin(copy.member).expect("a process to start has an origin");
+                let rank = Rank::new(id, copy.member, origin, &job.spec().settings, context);
+                context.checks.see_start(id, copy, self.id);
+                context.ranks.insert((id, copy.member), rank);
+                self.processes.insert((id, copy), Local::new(copy, None));
+                context.soon(self.id, 200, NodeEvent::Run((id, copy)));
+            }
+            Action::StageMove(transfer) => {
+                context.soon(self.id, 100, NodeEvent::Staged(id, transfer.attempt));
+                self.moves.insert(id, (transfer, MoveStep::Staging));
+            }
+            Action::PrepareMove(transfer) => {
+                for mover in &transfer.outgoing {
+                    let Some(local) = self.processes.get_mut(&(id, mover.copy)) else { continue };
+                    local.facts.stopped_for = Some(transfer.attempt);
+                    let copy = CopyId { member: mover.copy.member, made_by: transfer.attempt };
+                    context.checks.see_frozen(id, copy);
+                    context.soon(mover.target, 400, NodeEvent::Image(self.id, (id, copy)));
+                }
+                self.moves.insert(id, (transfer, MoveStep::Preparing));
+            }
+            Action::EndMove(_) => drop(self.moves.remove(&id)),
+            Action::Release(copy) => {
+                self.processes
+                    .entry((id, copy))
+                    .and_modify(|at| (at.facts.stopped_for, at.told) = (None, None));
+                context.soon(self.id, 20, NodeEvent::Run((id, copy)));
+            }
+            Action::Kill(copy) => return self.kill((id, copy), Exit::Signal(9), context),
+            Action::Forget(copy) => drop(self.processes.remove(&(id, copy))),
+        }
+        self.touch(context);
+    }
+
+    /// Tells a rank that has said hello what it lacks.
+    fn inform(&mut self, job: &Job, copy: CopyId, context: &mut Context) {
+        let key = (job.id(), copy);
+        let Some(local) =
+            self.processes.get_mut(&key).filter(|at| at.runs() && at.facts.state.is_some())
+        else {
+            return;
+        };
+        let told = local.told.replace(job.version());
+        if told == local.told {
+            return;
+        }
+        self.run(key, context, |rank, context| {
+            let mut messages = job.catch_up(copy.member, rank.state().epoch);
+            messages.push(ToRank::Notice(job.notice(copy.member)));
+            messages.extend(told.is_none().then_some(ToRank::Disrupted));
+            messages.extend(rank.spawns.iter().filter_map(|request| {
+                let outcome = job.spawned(copy.member, request.serial)?.clone();
+                Some(ToRank::Spawned { serial: request.serial, outcome })
+            }));
+            messages.into_iter().for_each(|message| rank.hear(message, context));
+        });
+    }
+
+    fn flush(&mut self, Context { network, agenda, .. }: &mut Context) {
+        if let Some(follower) = &mut self.follower {
+            network.post(self.id.0, follower.poll(), Wire::FromAgent, agenda);
+        }
+    }
+}
+
+impl Host for Node {
+    fn period(&self) -> Duration {
+        BEAT
+    }
+
+    fn start(&mut self, context: &mut Context, _: Duration) -> Vec<HostId> {
+        self.incarnation.0 += 1;
+        let info = NodeInfo {
+            id: self.id,
+            name: format!("{:?}", self.id.0),
+            incarnation: self.incarnation,
+            cores: 4,
+            memory_bytes: 1 << 30,
+            cpu_features: Vec::new(),
+        };
+        self.follower = Some(Follower::new(info, self.bookmark.clone()));
+        self.moves.clear();
+        self.processes.values_mut().for_each(|local| local.told = None);
+        context.scenario.relay_ids(self.id.domain())
+    }
+
+    fn tick(&mut self, context: &mut Context, now: Duration) {
+        self.follower.iter_mut().for_each(|follower| follower.tick(now));
+        self.flush(context);
+        let cut: Vec<_> = context.network.unreachable(self.id.domain()).collect();
+        for key in self.living().collect::<Vec<_>>() {
+            self.run(key, context, |rank, context| {
+                rank.hear(ToRank::Cut(cut.clone()), context);
+                rank.stir(context);
+            });
+        }
+    }
+
+    fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, _: Duration) {
+        let Some(follower) = &mut self.follower else { return };
+        match follower.handle(peer, typed!(link, ToAgent)) {
+            Ok(false) => {}
+            Ok(true) => {
+                self.bookmark = follower.bookmark();
+                follower
+                    .jobs()
+                    .into_iter()
+                    .flatten()
+                    .for_each(|(_, job)| context.checks.see_version(job));
+                self.touch(context);
+            }
+            Err(rejection) => {
+                context.checks.fail(format!("{:?} rejects a relay: {rejection}", self.id))
+            }
+        }
+        self.flush(context);
+    }
+}

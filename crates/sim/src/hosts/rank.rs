@@ -1,0 +1,289 @@
+//! A rank's memory: the real delivery, under a program that sends and receives at random.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causeway_delivery::{Delivery, Label, Mode, Network, Pattern, Route};
+use causeway_membership::Exit;
+use causeway_wire::local::{
+    CallSite, Notice, Origin, RankState, SpawnPart, SpawnRequest, Stage, ToRank,
+};
+use causeway_wire::{DomainId, JobId, MemberId, Program, RankSettings, SendMode};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::checks::MessageId;
+use crate::scenario::pick;
+use crate::world::Context;
+
+/// The token of the one receive that a rank has open. A send's token is its number.
+const RECEIVE: u64 = u64::MAX;
+const LENGTHS: [usize; 8] = [0, 8, 8, 100, 100, 700, 3000, 20_000];
+
+pub struct Rank {
+    job: JobId,
+    member: MemberId,
+    origin: Origin,
+    settings: RankSettings,
+    delivery: Delivery<Vec<u8>>,
+    notice: Notice,
+    stage: Stage,
+    pub spawns: Vec<SpawnRequest>,
+    sent: u32,
+    /// The messages that it will send before it next computes.
+    burst: u32,
+    open_sends: BTreeMap<u64, MessageId>,
+    is_receiving: bool,
+    /// Until then it posts no receive, so that messages pile up.
+    sleeps_until: Duration,
+    /// A spawned rank finishes by itself, whatever is on its way to it.
+    finishes_at: Option<Duration>,
+    is_finalizing: bool,
+}
+
+/// The frames that a rank hands to its agent.
+#[derive(Default)]
+pub struct Outbox {
+    pub frames: Vec<(MemberId, Vec<u8>)>,
+    pub is_full: bool,
+}
+
+impl Network for Outbox {
+    fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
+        if !self.is_full {
+            let mut frame = vec![0; length];
+            write(&mut frame);
+            self.frames.push((route.to, frame));
+        }
+        !self.is_full
+    }
+}
+
+impl Rank {
+    pub fn new(
+        job: JobId,
+        member: MemberId,
+        origin: Origin,
+        settings: &RankSettings,
+        context: &mut Context,
+    ) -> Self {
+        let is_spawned = matches!(origin, Origin::Spawned { .. });
+        Self {
+            job,
+            member,
+            origin,
+            settings: settings.clone(),
+            delivery: Delivery::new(member, settings.clone(), context.scenario.limits.clone()),
+            notice: Notice::default(),
+            stage: Stage::Running,
+            spawns: Vec::new(),
+            sent: 0,
+            burst: 1,
+            open_sends: BTreeMap::new(),
+            is_receiving: false,
+            sleeps_until: Duration::ZERO,
+            finishes_at: is_spawned.then(|| context.agenda.now + context.agenda.up_to(4000)),
+            is_finalizing: false,
+        }
+    }
+
+    pub fn state(&self) -> RankState {
+        RankState { epoch: self.delivery.map().map(|map| map.epoch()), stage: self.stage }
+    }
+
+    /// How it stands, for the trace of a run that hangs.
+    pub fn describe(&self) -> String {
+        let (job, member, state) = (self.job, self.member, self.state());
+        let (sends, is_flushed): (Vec<_>, _) =
+            (self.delivery.open_sends().collect(), self.delivery.is_flushed());
+        let posted = self.delivery.posted().count();
+        format!(
+            "{job}'s {member}: {state:?}, flushed: {is_flushed}, receiving: {} ({posted} posted), sends: {sends:?}",
+            self.is_receiving
+        )
+    }
+
+    pub fn hear(&mut self, message: ToRank, context: &mut Context) {
+        let now = context.agenda.now;
+        let (map, change) = match message {
+            ToRank::Map(map) => (context.checks.see_first_map(self.job, self.member, map), None),
+            ToRank::Change(change) => {
+                let Some(map) = self.delivery.map() else { return };
+                (context.checks.see_change(self.job, self.member, map, &change), Some(change))
+            }
+            ToRank::Notice(notice) => {
+                self.delivery.on_drained(notice.drained);
+                self.burst += u32::from(notice.offer.is_some()) * 3;
+                return self.notice = notice;
+            }
+            ToRank::Cut(domains) if domains != self.delivery.cut() => {
+                return self.delivery.set_cut(now, domains);
+            }
+            ToRank::Disrupted => return self.delivery.on_new_path(now, None),
+            ToRank::Spawned { serial, .. } => {
+                return self.spawns.retain(|open| open.serial != serial);
+            }
+            _ => return,
+        };
+        self.delivery.adopt(now, map, change.as_ref());
+        self.burst += 2;
+    }
+
+    pub fn take_frame(&mut self, from: MemberId, frame: &[u8], context: &mut Context) {
+        if let Err(overrun) = self.delivery.on_frame(from, frame) {
+            context.checks.fail(overrun.to_string());
+        }
+    }
+
+    /// Gives the program something new to do, now and then.
+    pub fn stir(&mut self, context: &mut Context) {
+        let agenda = &mut context.agenda;
+        self.burst += u32::from(agenda.chance(0.4)) * agenda.random.random_range(1..4);
+        if agenda.chance(0.2) {
+            self.sleeps_until = agenda.now + agenda.up_to(3000);
+        }
+        let may_spawn =
+            self.origin == Origin::Founder && self.stage == Stage::Running && !self.is_finalizing;
+        if may_spawn
+            && self.spawns.is_empty()
+            && !context.is_calm
+            && agenda.chance(context.spawn_chance)
+        {
+            let domain = agenda.random.random_range(0..context.scenario.domains);
+            let program = Program {
+                path: "child".into(),
+                arguments: vec![],
+                directory: "/".into(),
+                number: 0,
+            };
+            let count = agenda.random.random_range(1..=2);
+            let part = SpawnPart { program, count, domain: Some(DomainId(domain).to_string()) };
+            let serial = agenda.now.as_millis() as u32;
+            self.spawns.push(SpawnRequest { serial, parts: vec![part], greeting: Vec::new() });
+        }
+    }
+
+    /// Whether it has work that only time will bring on.
+    pub fn is_busy(&self) -> bool {
+        let may_gather = self.notice.offer.is_some() && self.stage == Stage::Running;
+        self.delivery.needs_tick() || self.delivery.is_blocked() || may_gather
+    }
+
+    /// Runs until it has to wait, or exits.
+    pub fn run(&mut self, outbox: &mut Outbox, context: &mut Context) -> Option<Exit> {
+        self.delivery.tick(context.agenda.now);
+        self.delivery.unblock();
+        match self.delivery.map().map(|map| map.seat(self.member).is_some()) {
+            None if matches!(self.origin, Origin::Joiner { .. }) => {
+                self.stage = Stage::Waiting(CallSite(1))
+            }
+            None => {}
+            Some(true) => self.work(outbox, context),
+            Some(false) => self.delivery.leave(),
+        }
+        self.collect(context);
+        self.delivery.transmit(outbox);
+        if self.delivery.is_drained() {
+            self.stage = Stage::Drained;
+        }
+        self.notice.dismissed.then_some(Exit::Code(0))
+    }
+
+    fn work(&mut self, outbox: &mut Outbox, context: &mut Context) {
+        self.stage = match self.stage {
+            Stage::Waiting(_) => Stage::Running,
+            Stage::Gathered(attempt) if attempt <= self.notice.decided => Stage::Running,
+            stage => stage,
+        };
+        let now = context.agenda.now;
+        let is_over = context.is_winding_down || self.finishes_at.is_some_and(|end| now >= end);
+        if self.stage == Stage::Running && !is_over {
+            for _ in
+                0..std::mem::take(&mut self.burst).min(context.scenario.messages_each - self.sent)
+            {
+                self.send(outbox, context);
+            }
+        }
+        self.collect(context);
+        // In the end even a rank that has finished receives, or a send to it could wait for ever.
+        let is_awake = context.is_winding_down || !self.is_finalizing && now >= self.sleeps_until;
+        while !self.is_receiving && is_awake {
+            self.is_receiving = true;
+            let (pattern, room) = (Pattern { source: None, context: 0, tag: None }, LENGTHS[7]);
+            let room = if context.scenario.messages_each == 0 { 0 } else { room };
+            if let Some(completion) = self.delivery.receive(pattern, vec![0; room], RECEIVE) {
+                self.complete(completion, context);
+            }
+        }
+        if self.stage != Stage::Running {
+            return;
+        }
+        let is_awaited =
+            self.finishes_at.is_none() && is_over && context.checks.awaits(self.job, self.member);
+        self.is_finalizing |=
+            is_over && !is_awaited && self.open_sends.is_empty() && self.spawns.is_empty();
+        if self.is_finalizing && self.delivery.is_flushed() {
+            self.stage = Stage::Finalizing;
+        } else if let Some(offer) = self.notice.offer.as_ref().filter(|_| !self.is_finalizing)
+            && (context.scenario.is_measured() || context.agenda.chance(0.3))
+        {
+            self.stage = Stage::Gathered(offer.attempt);
+            context.checks.see_gathered(self.job, self.member, offer.attempt);
+        }
+    }
+
+    fn send(&mut self, outbox: &mut Outbox, context: &mut Context) {
+        let random = &mut context.agenda.random;
+        let Some(map) = self.delivery.map() else { return };
+        let (Some(&own), Some(&peer)) = (map.seat(self.member), map.seats().choose(random)) else {
+            return;
+        };
+        self.sent += 1;
+        let id = MessageId { job: self.job, to: peer.member, from: self.member, number: self.sent };
+        let (length, mode) = (
+            pick(random, &LENGTHS),
+            pick(random, &[Mode::Standard, Mode::Standard, Mode::Synchronous]),
+        );
+        let needs_proof =
+            own.node.domain() != peer.node.domain() && self.settings.sends == SendMode::Confirmed;
+        let payload = context.checks.see_send(id, length, &peer, needs_proof, context.agenda.now);
+        context.trace(|| format!("{id:?} is sent: {length} bytes, {mode:?}"));
+        self.open_sends.insert(self.sent.into(), id);
+        let to = (peer.member, Label { context: 0, tag: self.sent as i32 });
+        if let Some(completion) = self.delivery.send(outbox, to, payload, mode, self.sent.into()) {
+            self.complete(completion, context);
+        }
+    }
+
+    fn collect(&mut self, context: &mut Context) {
+        while let Some(completion) = self.delivery.next_completion() {
+            self.complete(completion, context);
+        }
+        while let Some(returned) = self.delivery.next_returned() {
+            let (to, from, number) = (returned.to, returned.from, returned.label.tag as u32);
+            context
+                .checks
+                .see_return(MessageId { job: self.job, to, from, number }, &returned.payload);
+        }
+    }
+
+    fn complete(
+        &mut self,
+        completion: causeway_delivery::Completion<Vec<u8>>,
+        context: &mut Context,
+    ) {
+        if let Some(id) = self.open_sends.remove(&completion.token) {
+            return context.checks.see_completion(id, completion.outcome.map(drop));
+        }
+        self.is_receiving = false;
+        match completion.outcome {
+            Ok(envelope) if completion.token == RECEIVE => {
+                let number = envelope.label.tag as u32;
+                let id = MessageId { job: self.job, to: self.member, from: envelope.peer, number };
+                context.checks.see_receive(id, &completion.buffer[..envelope.length]);
+            }
+            Err(_) if completion.token == RECEIVE => {}
+            _ => context.checks.fail(format!("a send of {} completed twice", self.member)),
+        }
+    }
+}

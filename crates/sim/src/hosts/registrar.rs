@@ -1,0 +1,111 @@
+//! A registrar, on a disk that can fail it.
+
+use std::time::Duration;
+
+use causeway_membership::Settings;
+use causeway_membership::messages::Link;
+use causeway_registrar::{Config, PeerMessage, RAFT_TICK};
+use causeway_wire::{HostId, Role};
+use rand::Rng;
+
+use super::{Host, typed};
+use crate::agenda::Event;
+use crate::disk::Disk;
+use crate::network::Wire;
+use crate::scenario::pick;
+use crate::world::Context;
+
+pub struct Registrar {
+    id: HostId,
+    pub disk: Disk,
+    /// Its disk was emptied or set back, and it has not caught up since.
+    pub has_amnesia: bool,
+    daemon: Option<causeway_registrar::Registrar<Disk>>,
+}
+
+impl Registrar {
+    pub fn new(id: HostId) -> Self {
+        Self { id, disk: Disk::default(), has_amnesia: false, daemon: None }
+    }
+
+    pub fn leads(&self) -> bool {
+        self.daemon.as_ref().is_some_and(|daemon| daemon.leads())
+    }
+
+    pub fn hear(
+        &mut self,
+        from: HostId,
+        message: PeerMessage,
+        context: &mut Context,
+        now: Duration,
+    ) {
+        if let Some(daemon) = &mut self.daemon {
+            daemon.handle_peer(from, message, now);
+        }
+        self.flush(context, now);
+    }
+
+    fn flush(&mut self, context: &mut Context, now: Duration) {
+        let Some(daemon) = &mut self.daemon else { return };
+        let output = daemon.poll(now);
+        if let Some(registry) = daemon.registry() {
+            self.has_amnesia = false;
+            registry
+                .live()
+                .values()
+                .chain(registry.ended())
+                .for_each(|job| context.see_logged(job));
+        }
+        let Context { network, agenda, .. } = context;
+        for (to, message) in output.to_peers {
+            for delay in network.copies(self.id, to, agenda) {
+                agenda.after(delay, Event::Peer(self.id, to, Box::new(message.clone())));
+            }
+        }
+        network.post(self.id, output.to_heralds, Wire::ToHerald, agenda);
+        network.post(self.id, output.to_commands, Wire::ToCommand, agenda);
+    }
+}
+
+impl Host for Registrar {
+    fn period(&self) -> Duration {
+        RAFT_TICK
+    }
+
+    fn start(&mut self, context: &mut Context, now: Duration) -> Vec<HostId> {
+        let names = context.scenario.domain_ids().map(|id| (id, id.to_string()));
+        let config = Config {
+            own: self.id,
+            registrars: context.scenario.registrar_ids(),
+            settings: Settings::new(names.collect()),
+            entries_max: pick(&mut context.agenda.random, &[3, 16, 1024]),
+            seed: context.agenda.random.random(),
+        };
+        self.daemon = causeway_registrar::Registrar::new(config, self.disk.clone(), now)
+            .inspect_err(|error| {
+                context.checks.fail(format!("a registrar cannot start: {error:#}"))
+            })
+            .ok();
+        Vec::new()
+    }
+
+    fn tick(&mut self, context: &mut Context, now: Duration) {
+        if context.agenda.chance(0.02) {
+            let platter = &mut *self.disk.0.borrow_mut();
+            platter.backup.clone_from(&platter.bytes);
+        }
+        self.daemon.iter_mut().for_each(|daemon| daemon.tick(now));
+        self.flush(context, now);
+    }
+
+    fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration) {
+        match (&mut self.daemon, peer.role()) {
+            (Some(daemon), Role::Relay) => {
+                daemon.handle_herald(peer, typed!(link, FromHerald), now)
+            }
+            (Some(daemon), _) => daemon.handle_command(peer, typed!(link, FromCommand), now),
+            (None, _) => {}
+        }
+        self.flush(context, now);
+    }
+}

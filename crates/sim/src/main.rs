@@ -1,0 +1,56 @@
+//! Runs the simulator: many seeds, one seed with a trace, or the cost of resizes at a large size.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use causeway_sim::{Errand, Scenario, Script, Summary, sweep};
+use clap::Parser;
+
+const FAILURES_SHOWN_MAX: usize = 20;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Run one job of this many ranks in eight domains, in place of a small random cluster
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1000..=100_000))]
+    ranks: Option<u32>,
+    /// With no faults, count the cost of a join, a leave and a move of this many ranks
+    #[arg(long, value_name = "RANKS", requires = "ranks", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    measure: Option<u32>,
+    /// Print faults, versions and outcomes as they happen
+    #[arg(long, conflicts_with = "count")]
+    trace: bool,
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    threads: u16,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, ranks, measure, trace, threads } = Arguments::parse();
+    let script = match measure.map(|size| size as usize) {
+        Some(size) => {
+            Script::Measure(vec![Errand::Join(size), Errand::Leave(size), Errand::Move(size)])
+        }
+        None => Script::Faults { span: Duration::from_secs(10), size: 500 },
+    };
+    let scenario = |seed| match ranks {
+        Some(ranks) => Scenario { trace, ..Scenario::large(seed, ranks as usize, script.clone()) },
+        None => Scenario { trace, ..Scenario::random(seed) },
+    };
+    if trace {
+        println!("{:?}", scenario(seed));
+    }
+    let (summary, failures) = sweep(seed..seed.saturating_add(count), threads.into(), scenario);
+    for cost in &summary.costs {
+        println!("{:?}: {} round trips", cost.errand, cost.round_trips);
+        cost.busiest.iter().for_each(|(role, work)| println!("  busiest {role:?}: {work:?}"));
+    }
+    println!("{:?}", Summary { costs: Vec::new(), ..summary });
+    failures.iter().take(FAILURES_SHOWN_MAX).for_each(|failure| println!("{failure}"));
+    println!("{} of {count} seeds failed; replay one with --seed N --trace", failures.len());
+    ExitCode::from(u8::from(!failures.is_empty()))
+}

@@ -1,0 +1,150 @@
+//! The shape of one run.
+
+use std::time::Duration;
+
+use causeway_delivery::Limits;
+use causeway_wire::{DomainId, HostId, NodeId, RankSettings, Role, SendMode};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub domains: u8,
+    pub nodes_each: usize,
+    pub relays_each: usize,
+    pub registrars: usize,
+    /// The founders and the settings of each job.
+    pub jobs: Vec<(usize, RankSettings)>,
+    pub round_trip: Duration,
+    /// The share of datagrams that is lost, and likewise repeated, and late. Streams are only late.
+    pub loss: f64,
+    pub limits: Limits,
+    /// The most messages that a rank sends.
+    pub messages_each: u32,
+    pub script: Script,
+    /// Prints faults, epochs and outcomes as they happen.
+    pub trace: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Script {
+    /// Random resizes of up to `size` ranks and random faults, for this long.
+    Faults { span: Duration, size: usize },
+    /// These resizes, one after the other, with no fault and with their cost counted.
+    Measure(Vec<Errand>),
+}
+
+/// What a command asks of a job, with the number of ranks that it touches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errand {
+    Move(usize),
+    Join(usize),
+    Leave(usize),
+    /// Offers one node, or releases all on offer, and moves nothing.
+    Offer,
+    Release,
+    Cancel,
+}
+
+impl Scenario {
+    /// A small cluster, all of whose dimensions come from the seed.
+    pub fn random(seed: u64) -> Self {
+        let random = &mut SmallRng::seed_from_u64(!seed);
+        let jobs =
+            (0..pick(random, &[1, 1, 2])).map(|_| (random.random_range(2..=7), settings(random)));
+        Self {
+            jobs: jobs.collect(),
+            seed,
+            domains: pick(random, &[2, 3, 3, 4]),
+            nodes_each: random.random_range(1..=3),
+            relays_each: random.random_range(1..=3),
+            registrars: pick(random, &[1, 3, 3, 3, 3, 5]),
+            round_trip: Duration::from_millis(random.random_range(30..=160)),
+            loss: pick(random, &[0.0, 0.001, 0.01, 0.1]),
+            limits: if random.random() { tight_limits() } else { Limits::default() },
+            messages_each: 40,
+            script: Script::Faults {
+                span: Duration::from_secs(random.random_range(3..=20)),
+                size: 3,
+            },
+            trace: false,
+        }
+    }
+
+    /// One elastic job in eight domains, four ranks to a node, on the reference link.
+    pub fn large(seed: u64, ranks: usize, script: Script) -> Self {
+        Self {
+            seed,
+            domains: 8,
+            nodes_each: ranks.div_ceil(8 * 4),
+            relays_each: 3,
+            registrars: 3,
+            jobs: vec![(ranks, RankSettings { elastic: true, ..RankSettings::default() })],
+            round_trip: Duration::from_millis(60),
+            loss: if matches!(script, Script::Measure(_)) { 0.0 } else { 0.001 },
+            limits: Limits::default(),
+            messages_each: if matches!(script, Script::Measure(_)) { 0 } else { 3 },
+            script,
+            trace: false,
+        }
+    }
+
+    pub(crate) fn is_measured(&self) -> bool {
+        matches!(self.script, Script::Measure(_))
+    }
+
+    pub(crate) fn domain_ids(&self) -> impl Iterator<Item = DomainId> + use<> {
+        (0..self.domains).map(DomainId)
+    }
+
+    pub(crate) fn registrar_ids(&self) -> Vec<HostId> {
+        (0..self.registrars).map(|index| host(DomainId::HOME, Role::Registrar, index)).collect()
+    }
+
+    pub(crate) fn relay_ids(&self, domain: DomainId) -> Vec<HostId> {
+        (0..self.relays_each).map(|index| host(domain, Role::Relay, index)).collect()
+    }
+
+    /// Neighbours in this list are in different domains.
+    pub(crate) fn node_ids(&self) -> Vec<NodeId> {
+        let row =
+            |index| self.domain_ids().map(move |domain| NodeId(host(domain, Role::Agent, index)));
+        (0..self.nodes_each).flat_map(row).collect()
+    }
+}
+
+pub(crate) fn host(domain: DomainId, role: Role, index: usize) -> HostId {
+    HostId::new(domain, role, &index.to_string())
+}
+
+pub(crate) fn pick<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(random).expect("there is a choice")
+}
+
+fn settings(random: &mut SmallRng) -> RankSettings {
+    RankSettings {
+        elastic: random.random_bool(0.7),
+        sends: pick(random, &[SendMode::Confirmed, SendMode::Confirmed, SendMode::Buffered]),
+        send_timeout: random
+            .random_bool(0.25)
+            .then(|| Duration::from_millis(random.random_range(50..3000))),
+        ..RankSettings::default()
+    }
+}
+
+/// Small enough that a few messages run out of credit and window.
+fn tight_limits() -> Limits {
+    Limits {
+        pool_bytes: 8 << 10,
+        bases_bytes: 4 << 10,
+        base_bytes: 512..=1024,
+        copies_bytes: 4 << 10,
+        copies_a_pair: 3,
+        unasked_near_bytes: 1024,
+        chunk_bytes: 2000,
+        window_records: 8,
+        ..Limits::default()
+    }
+}

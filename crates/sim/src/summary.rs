@@ -1,0 +1,111 @@
+//! What runs come to, and many runs at once.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use causeway_wire::{HostId, Role};
+
+use crate::{Errand, Scenario, run};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub seed: u64,
+    pub time: Duration,
+    pub violation: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {} at {:.3} s: {}", self.seed, self.time.as_secs_f64(), self.violation)
+    }
+}
+
+/// What happened in runs that kept every promise: the evidence that they tried hard enough.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Summary {
+    pub runs: u64,
+    pub events: u64,
+    pub time: Duration,
+    pub faults: u64,
+    pub done: u64,
+    pub refused: u64,
+    pub pending: u64,
+    pub spawns: u64,
+    pub deaths: u64,
+    pub delivered: u64,
+    pub returned: u64,
+    pub finished: u64,
+    pub ended_early: u64,
+    pub costs: Vec<Cost>,
+}
+
+impl Summary {
+    fn add(&mut self, other: Self) {
+        macro_rules! add {
+            ($($field:ident)*) => { $(self.$field += other.$field;)* };
+        }
+        add!(runs events time faults done refused pending spawns deaths delivered returned finished ended_early);
+        self.costs.extend(other.costs);
+    }
+}
+
+/// One host's share of a resize. Heartbeats, and Raft's own messages, are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// Sent and received.
+    pub messages: u64,
+    pub wide_area_messages: u64,
+    pub bytes: u64,
+    pub links: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cost {
+    pub errand: Errand,
+    /// From the request to its outcome, when local work takes no time.
+    pub round_trips: u32,
+    /// The most that any host of each role did.
+    pub busiest: BTreeMap<Role, Work>,
+}
+
+impl Cost {
+    pub(crate) fn new(errand: Errand, span: Duration, round_trip: Duration) -> Self {
+        let round_trips = span.div_duration_f64(round_trip).round() as u32;
+        Self { errand, round_trips, busiest: BTreeMap::new() }
+    }
+
+    pub(crate) fn add(&mut self, host: HostId, work: Work, links: u64) {
+        let most = self.busiest.entry(host.role()).or_default();
+        most.messages = most.messages.max(work.messages);
+        most.wide_area_messages = most.wide_area_messages.max(work.wide_area_messages);
+        most.bytes = most.bytes.max(work.bytes);
+        most.links = most.links.max(links);
+    }
+}
+
+/// Runs the scenario of each seed, on `threads` threads. A panic counts as a failure.
+pub fn sweep(
+    seeds: Range<u64>,
+    threads: usize,
+    scenario: impl Fn(u64) -> Scenario + Sync,
+) -> (Summary, Vec<Failure>) {
+    let (seeds, results) = (Mutex::new(seeds), Mutex::new((Summary::default(), Vec::new())));
+    let work = || {
+        while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
+            let panicked =
+                |_| Err(Failure { seed, time: Duration::ZERO, violation: "a panic".into() });
+            let result =
+                catch_unwind(AssertUnwindSafe(|| run(scenario(seed)))).unwrap_or_else(panicked);
+            let (summary, failures) = &mut *results.lock().expect("no run holds the lock");
+            result.map_or_else(|failure| failures.push(failure), |one| summary.add(one));
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let (summary, mut failures) = results.into_inner().expect("no run holds the lock");
+    failures.sort_by_key(|failure| failure.seed);
+    (summary, failures)
+}
