@@ -23,13 +23,13 @@ static int ascending(const void *a, const void *b) { return (*(double *)a > *(do
 
 static double log_lines(void) {
     static double times[LINES];
-    int file = open("log", O_WRONLY | O_CREAT | O_APPEND, 0644);
+    FILE *file = fopen("log", "a");
     for (int line = 0; line < LINES; line++) {
         double start = MPI_Wtime();
-        require(dprintf(file, "step %d is done\n", line) > 0, "log");
+        require(file && fprintf(file, "step %d is done\n", line) > 0 && fflush(file) == 0, "log");
         times[line] = MPI_Wtime() - start;
     }
-    require(close(file) == 0, "close");
+    require(fclose(file) == 0, "close");
     qsort(times, LINES, sizeof *times, ascending);
     return times[LINES * 99 / 100];
 }

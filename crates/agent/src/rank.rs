@@ -190,6 +190,9 @@ impl LocalJob {
             origin,
         };
         link.send(ToRank::Welcome(welcome), Some(segment));
+        if let Some(address) = self.node.switch.address() {
+            link.send(ToRank::Address(address), None);
+        }
         self.with_process(copy, |process| {
             process.retag(|tag| tag.state = Some(state));
             process.link = Some(link);
