@@ -1,6 +1,7 @@
 //! The data path: frames between the jobs' segments and the mesh.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::OwnedFd;
@@ -23,6 +24,7 @@ pub struct Switch(Arc<Shared>);
 struct Shared {
     ports: Mutex<BTreeMap<JobId, Port>>,
     rung: Notify,
+    node: OnceLock<NodeId>,
     address: OnceLock<IpAddr>,
 }
 
@@ -37,10 +39,8 @@ impl Switch {
     pub fn attach(&self, job: &Arc<Job>, member: MemberId) -> io::Result<(u32, OwnedFd)> {
         let mut ports = self.0.ports.lock().unwrap();
         let port = match ports.entry(job.id()) {
-            std::collections::btree_map::Entry::Occupied(entry) => entry.into_mut(),
-            std::collections::btree_map::Entry::Vacant(entry) => {
-                entry.insert(self.open(job.clone())?)
-            }
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.open(job.clone())?),
         };
         self.0.rung.notify_one();
         Ok((port.hub.attach(member)?, port.hub.descriptor().try_clone_to_owned()?))
@@ -76,7 +76,15 @@ impl Switch {
 
     /// Routes by this version of the job from now on.
     pub fn route(&self, job: &Arc<Job>) {
-        self.with_port(job.id(), |port| port.job = job.clone());
+        let hosted = self.0.node.get().is_some_and(|node| job.hosts().contains(node));
+        match self.0.ports.lock().unwrap().entry(job.id()) {
+            Entry::Occupied(entry) => entry.into_mut().job = job.clone(),
+            // Faster nodes' first messages then wait here for their ranks. `attach` reports a failure.
+            Entry::Vacant(entry) if hosted => {
+                _ = self.open(job.clone()).map(|port| entry.insert(port))
+            }
+            Entry::Vacant(_) => {}
+        }
     }
 
     pub fn close(&self, job: JobId) {
@@ -90,6 +98,7 @@ impl Switch {
 
     pub async fn pump(self, mesh: Mesh) {
         mesh.set_receiver(self.clone());
+        self.0.node.get_or_init(|| NodeId(mesh.id()));
         if let Some(address) = own_address(&mesh).await {
             self.0.address.get_or_init(|| address);
         }

@@ -336,7 +336,14 @@ impl<B: Buffer> Delivery<B> {
         for pair in self.pairs.values_mut() {
             let was_cut = pair.cut;
             self.places.locate(pair);
-            if pair.cut != was_cut || moved(pair.peer) {
+            let frozen = matches!(change, Some(Change::Move(_)))
+                && (moved(pair.peer) || moved(self.common.member));
+            if frozen {
+                // A frozen rank has accepted nothing for a while, so asking would only cost a round trip.
+                pair.records.channel.rewind();
+                pair.chunks.rewind();
+            }
+            if frozen || pair.cut != was_cut {
                 pair.suspect(now, &mut self.common);
             }
         }

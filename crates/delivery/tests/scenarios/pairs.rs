@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use causeway_delivery::{Failure, Limits, Mode, Overrun, Pattern, Token};
-use causeway_wire::{Change, DomainId, RankSettings, SendMode};
+use causeway_wire::{Change, DomainId, NodeId, RankSettings, SendMode};
 use rand::Rng;
 
 use crate::group::{Group, label, member};
@@ -138,6 +138,17 @@ fn a_new_path_repairs_a_loss_in_a_round_trip_and_a_half() {
     group.wire.flying.clear();
     group.ranks[0].delivery.on_new_path(Duration::ZERO, None);
     group.run(91);
+    assert_eq!(outcome(&group, receive), Some(Ok(1)));
+}
+
+#[test]
+fn after_a_move_what_the_frozen_rank_missed_is_sent_again_at_once() {
+    let mut group = Group::plain(FAR);
+    let receive = group.receive(1, None, None, 1);
+    group.send(0, 1, 0, vec![1], Mode::Standard);
+    group.wire.flying.clear();
+    group.change(&Change::Move(vec![(member(1), NodeId::new(DomainId(2), "other"))]));
+    group.run(31);
     assert_eq!(outcome(&group, receive), Some(Ok(1)));
 }
 

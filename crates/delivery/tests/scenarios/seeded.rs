@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causeway_delivery::{Failure, Limits, Mode, Token};
-use causeway_wire::{Change, DomainId, RankSettings, SendMode};
+use causeway_wire::{Change, DomainId, NodeId, RankSettings, SendMode};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -130,6 +130,12 @@ impl Run {
                 let dead = random.random_range(1..DOMAINS.len());
                 (self.dead, self.group.ranks[dead].alive) = (Some(dead), false);
                 self.group.change(&Change::Failure(vec![member(dead)]));
+            }
+            10 if self.behind.is_empty() => {
+                let seats = self.group.map.seats();
+                let seat = seats[random.random_range(0..seats.len())];
+                let node = NodeId::new(seat.node.domain(), &random.random::<u32>().to_string());
+                self.group.change(&Change::Move(vec![(seat.member, node)]));
             }
             _ => {}
         }

@@ -1,0 +1,38 @@
+# Recovering lost frames without a resend timer
+
+## The problem
+
+Frames are lost rarely and in bursts: a relay dies, an agent restarts, a rank is frozen for a move. They are
+*delayed* often and for long, since every queue on the way pushes back and a receiver may be stopped. Recovery
+must be quick in the first case, and must add no load in the second. A rank cannot tell the two apart by waiting.
+
+## Options
+
+The first two were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| Resend on a time-out that follows the round trip, as TCP does | A pair that sends a message now and then has no fresh estimate, and 2,000 ranks have four million pairs. When a link fills, all of them time out together and double its load |
+| Resend only when told of a failure | Quick, but every place that can lose a frame must then report it to every sender, or a job hangs |
+| **Probe, and resend what the answer calls missing** (chosen) | One more round trip than a blind resend |
+
+A probe is 27 bytes and queues on the same lane as the data before it. Back-pressure therefore delays it as much as
+the data, and its answer finds nothing missing. In virtual time, with 5 s of delay each way, a 1 MB message
+causes probes and no resend; with a tenth of 100 messages lost, exactly ten are sent again. Each resend starts a new
+round, and answers to older rounds are ignored, so many probes in flight cannot multiply it.
+
+The timers can be constants because a needless probe is nearly free. Reports of failures are kept as hints that
+bring the probe forward. Only after a move is data resent unasked: a frozen rank has accepted nothing, and the
+round trip would lengthen the job's stall.
+
+The send path reads no clock. Timers start at the next 25 ms tick, which runs only while something is unsettled.
+
+## A deadlock that the first seed found
+
+A sealed leaver treats later messages as lost, so that its confirmations stay true, and its ledger tells each
+sender to take them back. The ledger was an ordinary numbered record. With two leavers, each ledger waited behind a
+message that the other refused, and a leaver with a message to itself did the same alone. The hand-written
+test, with one leaver, passed. The seeded scenarios failed at seed 0.
+
+Accepting late messages and returning them would have reopened a leaver that had already said it was drained.
+Instead a sealed rank's confirmations, which are not numbered, say that it is sealed.
