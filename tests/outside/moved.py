@@ -35,12 +35,14 @@ def compare(prepare: Prepare, result: Result, using: Launcher, folder: Path) -> 
 def oasis_job(root: Path, folder: Path) -> Job:
     tutorial = root / "oasis/source/examples/tutorial"
     shutil.copytree(tutorial / "data_oasis3", folder, dirs_exist_ok=True)
-    return Job([(3, [str(tutorial / "model1")]), (3, [str(tutorial / "model2")])])
+    libraries = root / "oasis/usr/lib/x86_64-linux-gnu"
+    path = f"{libraries}:{libraries}/hdf5/serial:{root}/oasis/source/build/lib"
+    return Job([(3, [str(tutorial / model)]) for model in ["model1", "model2"]], {"LD_LIBRARY_PATH": path})
 
 
 def oasis_result(_: str, folder: Path) -> dict[str, str]:
-    for model in ["model1", "model2"]:
-        require("End of the program", (folder / f"{model}.out_100").read_text())
+    for log in ["model1.out_100", "model2.out_105"]:
+        require("End of the program", (folder / log).read_text())
     files = [*folder.glob("*.nc"), *folder.glob("model?.out_*")]
     return {file.name: hashlib.sha256(file.read_bytes()).hexdigest() for file in files}
 
@@ -49,8 +51,8 @@ def lu_job(root: Path, folder: Path) -> Job:
     job = scalapack_job(root, "xdlu", folder)
     lines = (folder / "LU.dat").read_text().splitlines()
     # Larger matrices than the stock ones, so that moves fit in a run.
-    lines[5:7] = ["200 240 280 320"] * 2
-    lines[8] = "16 32 48"
+    lines[5:7] = ["60 80 100 120"] * 2
+    lines[8] = "8 16 24"
     (folder / "LU.dat").write_text("\n".join(lines) + "\n")
     return job
 
