@@ -2,7 +2,7 @@
 
 absent! {
     MPI_Register_datarep MPI_Register_datarep_c
-    MPI_Abi_get_fortran_booleans MPI_Abi_set_fortran_booleans MPI_Abi_set_fortran_info MPI_Comm_join
+    MPI_Abi_get_fortran_booleans MPI_Abi_set_fortran_booleans MPI_Abi_set_fortran_info
     MPIX_Comm_agree MPIX_Comm_failure_ack MPIX_Comm_failure_get_acked MPIX_Comm_get_failed
     MPIX_Comm_revoke MPIX_Comm_shrink MPIX_Grequest_class_allocate MPIX_Grequest_class_create
     MPIX_Grequest_start MPIX_Request_is_complete

@@ -17,7 +17,7 @@ const NAME_BYTES: usize = 128;
 
 const TYPE_SHARED: i32 = 1;
 const TYPE_HARDWARE_GUIDED: i32 = 2;
-const TYPE_RESOURCE_GUIDED: i32 = 4;
+const MEMORY: &[u8] = b"mpi_shared_memory";
 
 /// Stores the handle of a new communicator. It is null if there is none, also after an error.
 pub fn store(new: Out<Comm>, make: impl FnOnce() -> Made) -> Result<()> {
@@ -145,15 +145,17 @@ calls! {
 
     fn Comm_split_type(comm: Comm, kind: i32, _key: i32, hints: i32, new: Out<Comm>) on comm {
         let hints = info::hints(hints)?;
-        let shared = match kind {
-            TYPE_SHARED => true,
-            // MPICH's own split, by who sees a directory. That too may change with a move.
-            TYPE_RESOURCE_GUIDED.. if hints.get("nbhd_common_dirname").is_some() => true,
-            TYPE_HARDWARE_GUIDED | TYPE_RESOURCE_GUIDED => hints.text("mpi_hw_resource_type") == Some("mpi_shared_memory"),
-            UNDEFINED | 0.. => false,
+        let resource = match kind {
+            TYPE_SHARED => Some(MEMORY),
+            // The second hint is MPICH's own split, by who sees a directory.
+            TYPE_HARDWARE_GUIDED.. => {
+                let memory = hints.get("mpi_hw_resource_type").filter(|&name| name == MEMORY);
+                memory.or(hints.get("nbhd_common_dirname"))
+            }
+            UNDEFINED => None,
             _ => return Err(error!(Arg, "{kind} is not a way to split")),
         };
-        store(new, || construct::split_by_node(&comm.get()?, shared))
+        store(new, || construct::split_by_node(&comm.get()?, resource))
     }
 
     fn Intercomm_create(local: Comm, leader: i32, bridge: Comm, remote_leader: i32, tag: i32, new: Out<Comm>) on local {

@@ -1,6 +1,9 @@
 //! Spawning, ports and published names.
 
 use std::ffi::c_char;
+use std::fs::File;
+use std::io::{Read, Write};
+use std::os::fd::BorrowedFd;
 
 use causeway_mpi::dynamic::{self, Command};
 use causeway_mpi::{Result, communicator, info, names};
@@ -38,7 +41,24 @@ fn spawn(
     result
 }
 
+fn swap_names(socket: i32, ours: &[u8]) -> std::io::Result<Vec<u8>> {
+    // SAFETY: the descriptor is only duplicated, which fails cleanly if it is not open.
+    let mut socket = File::from(unsafe { BorrowedFd::borrow_raw(socket) }.try_clone_to_owned()?);
+    let mut name = ours.to_vec();
+    name.resize(PORT_NAME_BYTES, 0);
+    socket.write_all(&name)?;
+    socket.read_exact(&mut name)?;
+    name.retain(|&byte| byte != 0);
+    Ok(name)
+}
+
 calls! {
+    fn Comm_join(socket: i32, new: Out<Comm>) {
+        ensure!(socket >= 0, Arg, "{socket} is not a socket");
+        let swap = |ours: &[u8]| swap_names(socket, ours).map_err(|cause| error!(Other, "the socket failed: {cause}"));
+        store(new, || dynamic::join(swap).map(Some))
+    }
+
     fn Comm_spawn(
         path: Text, arguments: In<Text>, count: i32, hints: i32, root: i32, comm: Comm, new: Out<Comm>, codes: Out<i32>,
     ) on comm {

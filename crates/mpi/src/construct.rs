@@ -7,7 +7,7 @@ use causeway_endpoint::Label;
 use causeway_wire::{MemberId, RankMap, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::communicator::{self, Context};
+use crate::communicator::{self, Channel, Context};
 use crate::topology::{Edges, Graph, Grid, Topology};
 use crate::{Class, Communicator, Error, Group, Result, UNDEFINED, collective, letter, runtime};
 
@@ -56,11 +56,17 @@ pub fn split(parent: &Arc<Communicator>, colour: i32, key: i32) -> Made {
 
 /// `MPI_Comm_split_type`. Programs ask once who shares their node and keep the answer, so a rank
 /// that is to stay movable must be told that it is alone.
-pub fn split_by_node(parent: &Arc<Communicator>, takes_part: bool) -> Made {
+///
+/// `resource` names what is to be shared, on the ranks that take part. They must all name the same.
+pub fn split_by_node(parent: &Arc<Communicator>, resource: Option<&[u8]>) -> Made {
     if parent.remote.is_some() {
         return split(parent, UNDEFINED, 0);
     }
-    subset(parent, takes_part.then(|| parent.member()).into_iter().collect(), None)
+    let mark = resource.map_or(0, |name| Context::of(&name).channel(Channel::Library) as i32);
+    let marks = gather_all(parent, [mark])?;
+    let agreed =
+        mark != 0 && parent.local.iter().all(|member| [[0], [mark]].contains(&marks(member)));
+    subset(parent, agreed.then(|| parent.member()).into_iter().collect(), None)
 }
 
 fn check_subset(parent: &Communicator, group: &Group) -> Result<()> {

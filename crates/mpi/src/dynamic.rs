@@ -117,6 +117,21 @@ pub fn connect(
     })
 }
 
+/// `MPI_Comm_join`. `swap` sends a port's name through the program's socket, and gives the other end's.
+pub fn join(swap: impl FnOnce(&[u8]) -> Result<Vec<u8>>) -> Result<Arc<Communicator>> {
+    let (alone, ours) = (communicator::get(communicator::SELF)?, open_port()?.into_bytes());
+    let joined = swap(&ours).and_then(|theirs| {
+        // Both ends must refuse a port of another job, or one would wait for ever.
+        Port::parse(&theirs)?;
+        if ours < theirs {
+            accept(&alone, 0, || Ok(ours.clone()))
+        } else {
+            connect(&alone, 0, || Ok(theirs))
+        }
+    });
+    close_port(&ours).and(joined)
+}
+
 /// One program of a spawn.
 pub struct Command {
     pub path: Vec<u8>,

@@ -86,6 +86,8 @@ pub(crate) struct Request {
     /// The bytes that it holds of the allowance for buffered sends.
     pub buffered_bytes: usize,
     traffic: Option<Traffic>,
+    /// The count of finished requests when this one ended, or began if it has not.
+    stamp: u64,
 }
 
 /// What the profiler is told when the program collects a request.
@@ -116,6 +118,7 @@ impl Requests {
             partner: None,
             buffered_bytes: 0,
             traffic: None,
+            stamp: self.finished,
         };
         RequestId(self.table.insert(request))
     }
@@ -130,6 +133,7 @@ impl Requests {
         let request = &mut self.table[id.0];
         self.buffered_bytes -= std::mem::take(&mut request.buffered_bytes);
         request.work = Work::Done(outcome);
+        request.stamp = self.finished;
         if request.detached {
             self.detach(id);
         }
@@ -169,6 +173,12 @@ impl Requests {
             _ => false,
         };
         done && request.partner.is_none_or(|partner| self.is_done(partner))
+    }
+
+    /// Orders requests that are done by when they ended.
+    pub(crate) fn stamp(&self, id: RequestId) -> u64 {
+        let request = &self.table[id.0];
+        request.partner.map_or(0, |partner| self.stamp(partner)).max(request.stamp)
     }
 
     /// Removes a send, receive or task, if it is done.

@@ -51,12 +51,10 @@ pub fn finalise() -> Result<()> {
     Ok(())
 }
 
-/// Finishes a process that has used sessions, if it has closed all that it opened.
+/// Finishes a process that has used sessions, if it has finalised MPI or else all its sessions.
 pub fn at_exit() {
-    if OPEN_SESSIONS.load(SeqCst) == 0
-        && is_initialised() == is_finalised()
-        && runtime::finish().is_ok()
-    {
+    let closed = if is_initialised() { is_finalised() } else { OPEN_SESSIONS.load(SeqCst) == 0 };
+    if closed && runtime::finish().is_ok() {
         crate::returned::report_unclaimed();
     }
 }

@@ -175,11 +175,14 @@ pub fn complete(handles: &mut [i32], choice: Choice, manner: Manner) -> Result<O
     }
 
     let requests = library.engine().requests;
-    let done = active.iter().filter(|entry| requests.is_done(entry.1)).map(|entry| entry.0);
+    let done = active.iter().filter(|entry| requests.is_done(entry.1));
     let chosen: SmallVec<[usize; 8]> = match choice {
         Choice::All => (0..handles.len()).collect(),
-        Choice::Any => done.take(1).collect(),
-        Choice::Some => done.collect(),
+        // The one that ended first, so that a busy request starves no other.
+        Choice::Any => {
+            done.min_by_key(|entry| requests.stamp(entry.1)).iter().map(|entry| entry.0).collect()
+        }
+        Choice::Some => done.map(|entry| entry.0).collect(),
     };
     let conclude = |position: usize| {
         Ok((position, library.conclude(&mut handles[position], manner == Manner::Look)?))

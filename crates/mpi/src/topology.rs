@@ -151,8 +151,8 @@ pub fn balance(nodes: i32, lengths: &mut [i32]) -> Result<()> {
 }
 
 /// Extends `chosen` to each falling list of at most `count` factors above one, and keeps the one
-/// whose ends, once it is padded with ones, differ least. Of equals it keeps the one with the
-/// larger ends, as MPICH does.
+/// whose ends, once it is padded with ones, differ least. Of equals it keeps the one whose
+/// small factors are largest, as MPICH does.
 fn factorise(
     rest: i32,
     count: usize,
@@ -162,8 +162,11 @@ fn factorise(
 ) {
     let spread =
         |list: &[i32]| list.first().unwrap_or(&1) - list.get(count.wrapping_sub(1)).unwrap_or(&1);
+    let rising = |list: &[i32]| (list.len(), list.iter().rev().copied().collect::<Vec<_>>());
     if rest == 1 {
-        if best.as_deref().is_none_or(|best| (spread(chosen), best[0]) < (spread(best), chosen[0]))
+        if best
+            .as_deref()
+            .is_none_or(|best| (spread(chosen), rising(best)) < (spread(best), rising(chosen)))
         {
             *best = Some(chosen.clone());
         }
