@@ -23,11 +23,11 @@ impl Bounds {
     }
 
     pub fn lower(&self) -> i128 {
-        self.lower_marker.or(self.padded.map(|(low, _)| low)).or(self.upper_marker).unwrap_or(0)
+        self.lower_marker.or(self.padded.map(|(low, _)| low)).unwrap_or(0)
     }
 
     pub fn upper(&self) -> i128 {
-        self.upper_marker.or(self.padded.map(|(_, high)| high)).or(self.lower_marker).unwrap_or(0)
+        self.upper_marker.or(self.padded.map(|(_, high)| high)).unwrap_or(0)
     }
 
     pub fn shifted(self, by: i128) -> Bounds {

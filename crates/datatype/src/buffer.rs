@@ -105,6 +105,12 @@ impl Buffer {
         view
     }
 
+    /// Whether both are the very same stretch of memory.
+    pub fn is_same_memory(&self, other: &Buffer) -> bool {
+        let contiguous = self.scattered.is_none() && other.scattered.is_none();
+        contiguous && self.length > 0 && (self.address, self.length) == (other.address, other.length)
+    }
+
     /// The bytes in place, if they lie together.
     #[inline]
     pub fn contiguous(&self) -> Option<&[u8]> {

@@ -162,6 +162,11 @@ fn by_rank(pieces: impl Pieces, communicator: &Communicator) -> Result<Vec<(i32,
     Ok((0..).zip(pieces.buffers(communicator.peers().size())?).collect())
 }
 
+fn check_apart(aliased: bool) -> Result<()> {
+    ensure!(!aliased, Buffer, "the send and the receive buffer are the same; use MPI_IN_PLACE");
+    Ok(())
+}
+
 type Sides = [Vec<(i32, Buffer)>; 2];
 
 /// For a gather or a scatter: what this rank exchanges with the root, and the root with everyone.
@@ -171,7 +176,9 @@ fn rooted(communicator: &Communicator, root: i32, own: Whole, all: impl Pieces) 
         Root::There(_) => [vec![(root, own.buffer()?)], Vec::new()],
         Root::Here if communicator.remote.is_some() => [Vec::new(), by_rank(all, communicator)?],
         Root::Here => {
-            [own.input()?.map(|own| (root, own)).into_iter().collect(), by_rank(all, communicator)?]
+            let (own, all) = (own.input()?, by_rank(all, communicator)?);
+            check_apart(own.as_ref().is_some_and(|own| own.is_same_memory(&all[communicator.rank].1)))?;
+            [own.map(|own| (root, own)).into_iter().collect(), all]
         }
     })
 }
@@ -188,13 +195,19 @@ fn scatter(communicator: &Communicator, root: i32, all: impl Pieces, own: Whole)
 
 fn allgather(communicator: &Communicator, own: Whole, all: impl Ranges) -> Result<Call> {
     let (all, blocks) = all.ranges(communicator.peers().size())?;
-    Ok(Call::Allgather { input: own.input()?, all, blocks })
+    let input = own.input()?;
+    if let (Some(input), None) = (&input, &communicator.remote) {
+        let block = &blocks[communicator.rank];
+        check_apart(input.is_same_memory(&all.slice(block.start, block.len())))?;
+    }
+    Ok(Call::Allgather { input, all, blocks })
 }
 
 fn alltoall(communicator: &Communicator, from: impl Pieces, into: impl Pieces) -> Result<Call> {
     let in_place = from.address().is_in_place() && communicator.remote.is_none();
     let receives = by_rank(into, communicator)?;
     let sends = if in_place { receives.clone() } else { by_rank(from, communicator)? };
+    check_apart(!in_place && sends.iter().zip(&receives).all(|(from, into)| from.1.is_same_memory(&into.1)))?;
     Ok(Call::Exchange { name: "alltoall", sends, receives, in_place })
 }
 
@@ -227,9 +240,9 @@ fn neighbours(
 
 fn reduction(reach: Reach, from: Whole, into: Whole, op: i32) -> Result<Call> {
     let (reducer, input, output) = (Reducer::new(op, from.2.0)?, from.input()?, into.buffer()?);
-    let aliased = from.0.value() == into.0.value() && from.0.value() != 0 && !output.is_empty();
-    // Passing one buffer twice is forbidden, but its meaning is plain.
-    let input = input.filter(|input| !aliased || input.len() != output.len());
+    // Both may be `MPI_BOTTOM`. The first rank of an exclusive scan has no output, but must fail too.
+    let both_used = !output.is_empty() || matches!(reach, Reach::Scan { .. }) && from.1 > 0;
+    check_apart(both_used && from.0.value() == into.0.value() && from.0.value() != 0 && input.as_ref().is_some_and(|input| !input.is_empty()))?;
     Ok(Call::Reduce { reach, input, output, reducer })
 }
 
@@ -272,8 +285,7 @@ fn reduce_scatter(
     let lengths = counts.iter().map(|&count| Ok(length(count)?.saturating_mul(item.size())));
     let reach = Reach::Scatter(lengths.collect::<Result<_>>()?);
     let total = counts.iter().fold(0i64, |total, &count| total.saturating_add(count));
-    let in_place = from.is_in_place() || from.value() == into.value() && from.value() != 0;
-    let kept = if in_place { total } else { counts[communicator.rank] };
+    let kept = if from.is_in_place() { total } else { counts[communicator.rank] };
     reduction(reach, Whole(from, total, datatype), Whole(into, kept, datatype), op)
 }
 

@@ -127,7 +127,8 @@ calls! {
     }
 
     fn Type_dup(old: i32, new: Out<i32>) {
-        new.checked()?.set(datatype::duplicate(old)?)
+        new.set(datatype::NULL)?;
+        new.set(datatype::duplicate(old)?)
     }
 
     fn Type_commit(handle: Out<i32>) {

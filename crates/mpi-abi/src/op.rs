@@ -1,24 +1,42 @@
 //! Reduction operations.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
-use causeway_mpi::op::{self, Reducer};
+use causeway_mpi::handle::locked;
+use causeway_mpi::op::{self, Reducer, UserFunction};
 
 use crate::argument::{Address, Out, Type, length};
+
+/// The function behind each handle, which the C++ library needs back.
+static FUNCTIONS: Mutex<BTreeMap<i32, usize>> = Mutex::new(BTreeMap::new());
+
+/// Calls `apply` on at most `items_max` items at a time.
+fn in_batches(items_max: usize, apply: impl Fn(usize, usize, usize, i32) + Send + Sync + 'static) -> UserFunction {
+    Arc::new(move |left: usize, right: usize, count: usize, extent: i64, datatype: i32| {
+        for first in (0..count).step_by(items_max) {
+            let offset = first.wrapping_mul(extent as usize);
+            apply(left.wrapping_add(offset), right.wrapping_add(offset), (count - first).min(items_max), datatype);
+        }
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn MPII_Op_set_cxx(handle: i32, proxy: extern "C" fn(usize, usize, i32, i32, usize)) {
+    let Some(function) = locked(&FUNCTIONS).get(&handle).copied() else { return };
+    let apply = move |left, right, count, datatype| proxy(left, right, count as i32, datatype, function);
+    let _ = op::replace(handle, in_batches(i32::MAX as usize, apply));
+}
 
 calls! {
     fn Op_create[c](
         function: Option<extern "C" fn(usize, usize, &mut Count, &mut i32)>, commutes: i32, handle: Out<i32>,
     ) {
         let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
-        let apply = move |left: usize, right: usize, count: usize, extent: i64, datatype: i32| {
-            for first in (0..count).step_by(Count::MAX as usize) {
-                let mut items = (count - first).min(Count::MAX as usize) as Count;
-                let offset = first.wrapping_mul(extent as usize);
-                function(left.wrapping_add(offset), right.wrapping_add(offset), &mut items, &mut { datatype });
-            }
-        };
-        handle.checked()?.set(op::create(Arc::new(apply), commutes != 0))
+        let apply = move |left, right, count, mut datatype| function(left, right, &mut (count as Count), &mut datatype);
+        handle.checked()?.set(op::create(in_batches(Count::MAX as usize, apply), commutes != 0))?;
+        locked(&FUNCTIONS).insert(handle.get()?, function as usize);
+        Ok(())
     }
 
     fn Op_free(handle: Out<i32>) {

@@ -23,6 +23,11 @@ pub fn create(function: UserFunction, commutes: bool) -> i32 {
     OPS.insert((function, commutes))
 }
 
+/// Changes how an operation is called, for a binding with another calling convention.
+pub fn replace(handle: i32, function: UserFunction) -> Result<()> {
+    OPS.with(handle, |entry| entry.0 = function)
+}
+
 pub fn free(handle: i32) -> Result<()> {
     OPS.release(handle).map(drop)
 }

@@ -236,7 +236,8 @@ impl File {
             _ => u64::try_from(displacement)
                 .map_err(|_| error!(Arg, "a displacement of {displacement} is negative")),
         };
-        let view = agree(self.communicator(), displacement.and_then(make))?;
+        let checked = |view: View| view.check_order(self.mode & READ_ONLY == 0).map(|()| view);
+        let view = agree(self.communicator(), displacement.and_then(make).and_then(checked))?;
         self.on_first_rank(|| self.update_shared(|_| Ok(0)).map(drop))?;
         let mut state = locked(&self.state);
         (state.view, state.position) = (Arc::new(view), 0);

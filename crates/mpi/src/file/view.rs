@@ -37,9 +37,7 @@ impl View {
         let (unit, mut layout) = (datatype::committed(elementary)?, datatype::committed(tile)?);
         let whole = layout.size() == 0 || layout.size().checked_rem(unit.size()) == Some(0);
         ensure!(whole, Arg, "the filetype is not made of etypes");
-        let forward =
-            layout.true_bounds().start >= 0 && (layout.extent() > 0 || layout.size() == 0);
-        ensure!(forward, Io, "a filetype's displacements and extent may not be negative");
+        ensure!(layout.extent() > 0 || layout.size() == 0, Io, "a filetype's extent must be positive");
         if representation.size(&layout) != layout.size() {
             ensure!(
                 layout.is_packed(),
@@ -59,6 +57,20 @@ impl View {
             unit,
             layout,
         })
+    }
+
+    /// Fails unless the view's types move forwards through the file. Only a reader's may overlap.
+    pub(super) fn check_order(&self, writable: bool) -> Result<()> {
+        for held in [&self.elementary, &self.tile] {
+            let (datatype, mut lowest, mut forward) = (datatype::get(held.handle())?, 0, true);
+            datatype.walk(0..datatype.size(), |runs| {
+                let step = if writable { runs.length as i64 } else { 0 };
+                forward &= runs.offset >= lowest && (runs.count == 1 || runs.stride >= step);
+                lowest = runs.offset + (runs.count as i64 - 1) * runs.stride + step;
+            });
+            ensure!(forward, Io, "a view's displacements are negative, decrease, or overlap in a file that is written");
+        }
+        Ok(())
     }
 
     /// The extent of a type in the file.

@@ -1,0 +1,154 @@
+/* Times MPI calls. Each argument is NAME:BYTES, and gives the lines `begin CASE` and
+ * `end CASE MICROSECONDS CALLS`: the mean over a long loop, on the slowest rank.
+ *
+ * Every call sends new values, and every receiver checks them: one word in each page of a buffer
+ * and its last, so that checking costs little beside moving the bytes. */
+#include "../../examples/common.h"
+
+#define WORLD MPI_COMM_WORLD
+enum { PAGE_WORDS = 512, WINDOW = 1000 };
+static int rank, size, words;
+static double *out, *in, round_;
+static MPI_Datatype every_other;
+
+#define SAMPLES(at) for (int at = (words - 1) % PAGE_WORDS; at < words; at += PAGE_WORDS)
+
+static void stamp(double *block, int stride, double value) { SAMPLES(at) block[at * stride] = value; }
+
+static void expect(const double *block, int stride, double value) {
+    SAMPLES(at) CHECK(block[at * stride] == value, "rank %d got %g for %g", rank, block[at * stride], value);
+}
+
+static void barrier(void) { MPI_Barrier(WORLD); }
+
+static void allreduce(void) {
+    stamp(out, 1, round_ + rank);
+    MPI_Allreduce(out, in, words, MPI_DOUBLE, MPI_SUM, WORLD);
+    expect(in, 1, size * round_ + size * (size - 1) / 2);
+}
+
+/* The root changes with each call, so that calls cannot overlap. */
+static void bcast(void) {
+    int root = (long)round_ % size;
+    if (rank == root) stamp(in, 1, round_);
+    MPI_Bcast(in, words, MPI_DOUBLE, root, WORLD);
+    expect(in, 1, round_);
+}
+
+static void allgather(void) {
+    stamp(out, 1, round_ + rank);
+    MPI_Allgather(out, words, MPI_DOUBLE, in, words, MPI_DOUBLE, WORLD);
+    for (int peer = 0; peer < size; peer++) expect(in + peer * words, 1, round_ + peer);
+}
+
+static void alltoall(void) {
+    for (int peer = 0; peer < size; peer++) stamp(out + peer * words, 1, round_ + rank * size + peer);
+    MPI_Alltoall(out, words, MPI_DOUBLE, in, words, MPI_DOUBLE, WORLD);
+    for (int peer = 0; peer < size; peer++) expect(in + peer * words, 1, round_ + peer * size + rank);
+}
+
+static void ring(int stride, int count, MPI_Datatype datatype) {
+    MPI_Request requests[4];
+    MPI_Status statuses[4];
+    int peers[2] = {(rank + size - 1) % size, (rank + 1) % size};
+    stamp(out, stride, round_ + rank);
+    for (int side = 0; side < 2; side++)
+        MPI_Irecv(in + side * words * stride, count, datatype, peers[side], side, WORLD, &requests[side]);
+    for (int side = 0; side < 2; side++) MPI_Isend(out, count, datatype, peers[side], 1 - side, WORLD, &requests[2 + side]);
+    MPI_Waitall(4, requests, statuses);
+    for (int side = 0; side < 2; side++) expect(in + side * words * stride, stride, round_ + peers[side]);
+}
+
+static void halo(void) { ring(1, words, MPI_DOUBLE); }
+
+static void strided_halo(void) { ring(2, 1, every_other); }
+
+/* A halo and three short allreduces. */
+static void step(void) {
+    int halo_words = words;
+    halo();
+    words = 1;
+    for (int sum = 0; sum < 3; sum++) round_++, allreduce();
+    words = halo_words;
+}
+
+/* One round trip between ranks 0 and 1. */
+static void pingpong(void) {
+    for (int sender = 0; sender < 2 && rank < 2; sender++) {
+        if (rank == sender) {
+            stamp(out, 1, round_ + sender);
+            MPI_Send(out, words, MPI_DOUBLE, 1 - rank, 0, WORLD);
+        } else {
+            MPI_Recv(in, words, MPI_DOUBLE, sender, 0, WORLD, MPI_STATUS_IGNORE);
+            expect(in, 1, round_ + sender);
+        }
+    }
+}
+
+/* Every rank sends a thousand messages to the next, all outstanding at once. */
+static void window(void) {
+    static MPI_Request requests[2 * WINDOW];
+    static MPI_Status statuses[2 * WINDOW];
+    for (int at = 0; at < WINDOW; at++)
+        MPI_Irecv(in + at * words, words, MPI_DOUBLE, (rank + size - 1) % size, 0, WORLD, &requests[at]);
+    for (int at = 0; at < WINDOW; at++) {
+        stamp(out + at * words, 1, round_ + at);
+        MPI_Isend(out + at * words, words, MPI_DOUBLE, (rank + 1) % size, 0, WORLD, &requests[WINDOW + at]);
+    }
+    MPI_Waitall(2 * WINDOW, requests, statuses);
+    for (int at = 0; at < WINDOW; at++) expect(in + at * words, 1, round_ + at);
+}
+
+static const struct {
+    const char *name;
+    void (*call)(void);
+} CALLS[] = {{"barrier", barrier},   {"allreduce", allreduce}, {"bcast", bcast},   {"allgather", allgather},
+             {"alltoall", alltoall}, {"halo", halo},           {"step", step},     {"strided-halo", strided_halo},
+             {"pingpong", pingpong}, {"window", window},       {NULL, NULL}};
+
+static double slowest(void (*call)(void), long calls) {
+    MPI_Barrier(WORLD);
+    double began = MPI_Wtime(), seconds;
+    for (long done = 0; done < calls; done++) round_++, call();
+    double own = MPI_Wtime() - began;
+    MPI_Allreduce(&own, &seconds, 1, MPI_DOUBLE, MPI_MAX, WORLD);
+    return seconds;
+}
+
+static void measure(const char *label, double seconds) {
+    char name[32];
+    int bytes, which = 0;
+    CHECK(sscanf(label, "%31[^:]:%d", name, &bytes) == 2, "%s is not NAME:BYTES", label);
+    while (CALLS[which].name && strcmp(CALLS[which].name, name)) which++;
+    CHECK(CALLS[which].name, "there is no case called %s", name);
+    void (*call)(void) = CALLS[which].call;
+    words = bytes < 8 ? 1 : bytes / 8;
+    size_t blocks = call == window ? WINDOW : size < 4 ? 4 : size;
+    out = allocate(blocks * words, sizeof *out), in = allocate(blocks * words, sizeof *in);
+    for (int at = 0; at < words; at++) out[at] = at;
+    MPI_Type_vector(words, 1, 2, MPI_DOUBLE, &every_other);
+    MPI_Type_commit(&every_other);
+
+    /* The first calls open connections, and the next ones find the pace. */
+    long calls = 2;
+    double took = slowest(call, calls);
+    while ((took = slowest(call, calls)) < seconds / 8) calls *= 2;
+    calls = calls * seconds / took + 4;
+    if (rank == 0) printf("begin %s\n", label), fflush(stdout);
+    took = slowest(call, calls);
+    if (rank == 0) printf("end %s %.3f %ld\n", label, took / calls * 1e6, calls), fflush(stdout);
+    /* Whoever reads these lines takes its counters now. */
+    pause_for(0.15);
+    MPI_Type_free(&every_other);
+    free(out), free(in);
+}
+
+int main(int count, char **arguments) {
+    MPI_Init(&count, &arguments);
+    MPI_Comm_rank(WORLD, &rank);
+    MPI_Comm_size(WORLD, &size);
+    CHECK(count > 2 && size > 1, "usage, on two ranks or more: messaging SECONDS NAME:BYTES...");
+    for (int at = 2; at < count; at++) measure(arguments[at], atof(arguments[1]));
+    MPI_Finalize();
+    return 0;
+}

@@ -1,0 +1,68 @@
+//! Collectives, windows and files on a real lab, through moves, cuts and a death.
+
+use causeway_harness::{Lab, Program, compile, eventually};
+
+const THREE_DOMAINS: &str = "--domain home:2 --domain east:2 --domain west:2 --rtt-ms 4";
+
+fn program(name: &str) -> Program {
+    compile(&format!("tests/collectives/programs/{name}.c"))
+}
+
+#[test]
+fn reductions_give_the_same_bits_wherever_ranks_start_or_move() {
+    let (lab, bits) = (Lab::up(THREE_DOMAINS), program("bits"));
+    let job = lab.run(&format!("--name bits --history history -n 11 {bits}"));
+    let expected = job.wait_for("bits ");
+    for moves in ["1:east 4:east 7:east 2:west 5:west 8-9:west", "0:west 3-5:east 8:home"] {
+        lab.resize(&format!("move bits {moves}")).done();
+        job.wait_for_more("bits ", 3);
+    }
+    lab.write("stop", "");
+    job.wait().succeeded();
+    lab.check("history");
+    for placement in ["home:3,east:5,west:3", "east:1,west:10"] {
+        lab.run(&format!("--on {placement} -n 11 {bits}")).wait().succeeded().said(&expected);
+    }
+}
+
+#[test]
+fn a_collective_blocks_across_a_known_cut_even_where_its_messages_would_not_cross() {
+    let lab = Lab::up(THREE_DOMAINS);
+    let job = lab.run(&format!("--name leaf --on home:2,east:1 -n 3 {}", program("leaf")));
+    job.wait_for("reduced 1");
+    lab.cut("east");
+    eventually("rank 1 waits for the cut to heal", || {
+        lab.causeway("status leaf").stdout.contains("reduce on MPI_COMM_WORLD, across a cut")
+    });
+    lab.heal();
+    lab.write("hurry", "");
+    job.wait().succeeded().said("reduced 249");
+}
+
+#[test]
+fn a_collective_that_loses_a_member_fails_on_every_survivor() {
+    let lab = Lab::up(THREE_DOMAINS);
+    let job = lab.run(&format!("--elastic --on home:4,east:1 -n 5 {}", program("loss")));
+    job.wait_for_lines("got its errors", 4);
+    job.wait();
+}
+
+#[test]
+fn windows_and_open_files_follow_their_ranks_to_domains_with_no_shared_disk() {
+    let lab = Lab::up(&format!("{THREE_DOMAINS} --private-files ."));
+    let job = lab.run(&format!("--name storage -n 4 {}", program("storage")));
+    job.wait_for("round 2");
+    for moves in ["0:east 2-3:west", "0-3:home"] {
+        lab.resize(&format!("move storage {moves}")).done();
+        job.wait_for_more("round ", 4);
+    }
+    lab.write("stop", "");
+    job.wait().succeeded();
+}
+
+#[test]
+fn a_window_is_shared_on_one_node_and_refused_across_two() {
+    let (lab, neighbours) = (Lab::up("--domain home:1 --domain east:1"), program("neighbours"));
+    lab.run(&format!("-n 3 {neighbours}")).wait().succeeded().said("shared");
+    lab.run(&format!("--on home:2,east:1 -n 3 {neighbours}")).wait().succeeded().said("refused");
+}
