@@ -69,6 +69,10 @@ pub enum Misfit {
     NotElastic,
     #[error("a job has from 1 to {MEMBERS_MAX} ranks")]
     Size,
+    #[error(
+        "a join or leave must change MPI_COMM_WORLD, and leave a rank in it; use `causeway cancel` to end the job"
+    )]
+    Empty,
     #[error("member {0} is named twice, or with a world, program or node that does not fit")]
     Seat(MemberId),
     #[error("{0} cannot be released, since it would still hold a rank")]
@@ -185,10 +189,10 @@ impl Job {
         }
         let first_world_lives = |map: &RankMap| map.world(WorldId(0)).next().is_some();
         let both_live = first_world_lives(map) && first_world_lives(&next);
-        if next.seats().len() > MEMBERS_MAX
-            || changes_size && (!both_live || next.seats().len() == map.seats().len())
-        {
+        if next.seats().len() > MEMBERS_MAX {
             return Err(Misfit::Size);
+        } else if changes_size && (!both_live || next.seats().len() == map.seats().len()) {
+            return Err(Misfit::Empty);
         }
         let release: BTreeSet<_> = resize.release.iter().collect();
         let staying = next.seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));

@@ -74,7 +74,7 @@ pub struct Job {
 }
 
 impl Job {
-    /// A job at epoch zero. `nodes` describes every node that has a seat.
+    /// A job at epoch zero, with members numbered from zero. `nodes` describes every node that has a seat.
     pub fn new(
         id: JobId,
         token: Token,
@@ -84,12 +84,13 @@ impl Job {
     ) -> Result<Self, Misfit> {
         let founders: BTreeMap<_, _> =
             nodes.iter().map(|node| (node.id, node.incarnation)).collect();
-        let Some(last) = seats.last().filter(|_| seats.len() <= MEMBERS_MAX) else {
+        if !(1..=MEMBERS_MAX).contains(&seats.len()) {
             return Err(Misfit::Size);
-        };
-        let next_member = last.member.0.checked_add(1).map(MemberId).ok_or(Misfit::Size)?;
+        }
+        let next_member = MemberId(seats.len() as u32);
         let fits = |seat: &Seat| {
-            seat.world == WorldId(0)
+            seat.member < next_member
+                && seat.world == WorldId(0)
                 && seat.program.index() < spec.programs.len()
                 && founders.contains_key(&seat.node)
         };

@@ -20,8 +20,8 @@ pub enum Bug {
     DoneWithResidue,
     /// Leavers may exit before they have accounted for their messages.
     DismissUndrained,
-    /// An observer counts its own pause as others' silence.
-    IgnoreOwnPause,
+    /// A node is lost on the word of one relay, while another hears it.
+    OneWitness,
     /// A restarted registrar believes its own disk.
     TrustOwnDisk,
 }

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use crate::planted::{Bug, planted};
-
 /// How often a driver calls `tick`. Nothing but time-outs and heartbeats waits for it.
 pub const TICK: Duration = Duration::from_millis(250);
 
@@ -55,7 +53,7 @@ impl Vigil {
     /// Call this before judging any silence, and at least every [`TICK`]. True after a pause.
     pub fn observe(&mut self, now: Duration) -> bool {
         let paused = now.saturating_sub(self.last_tick) > PAUSE;
-        if paused && !planted(Bug::IgnoreOwnPause) {
+        if paused {
             self.since = now;
         }
         self.last_tick = now;

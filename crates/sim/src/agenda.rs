@@ -16,6 +16,8 @@ pub enum Event {
     /// The next segment of a connection, toward its dialler (side 0) or its listener (side 1).
     Pump(u64, usize),
     Dial(HostId, HostId),
+    /// A relay answers a run of its agents' messages at once, as its daemon does.
+    Flush(HostId),
     Peer(HostId, HostId, Box<PeerMessage>),
     Node(NodeId, NodeEvent),
     /// Strikes with a random fault.

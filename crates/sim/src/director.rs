@@ -51,6 +51,7 @@ impl World {
             }
             (Act::Disturbing, Script::Faults { span, size }) if now < since + span => {
                 self.disturb(size, span);
+                self.watch_estranged(PERIOD);
                 act
             }
             (Act::Disturbing, _) => {

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 
 use crate::agenda::Event;
 use crate::scenario::pick;
-use crate::world::World;
+use crate::world::{Context, World};
 
 /// A fault that lasts until it is repaired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,6 +20,8 @@ pub enum Fault {
     /// One direction.
     Cut(DomainId, DomainId),
     FailingDisk(HostId),
+    /// Between a relay and a node.
+    Estrange(HostId, HostId),
 }
 
 impl World {
@@ -39,7 +41,7 @@ impl World {
         let registrar = leader.filter(|_| random.random()).unwrap_or(pick(random, &registrars));
         let mishap = pick(random, &[Fault::Crash, Fault::Pause, Fault::Isolate]);
         let everywhere = scenario.domain_ids().filter(|&other| other != domain);
-        let faults = match random.random_range(0..24) {
+        let faults = match random.random_range(0..25) {
             0..=2 => vec![mishap(relay)],
             3..=4 => relays.into_iter().map(mishap).collect(),
             5..=7 => vec![mishap(registrar)],
@@ -54,6 +56,7 @@ impl World {
             }
             19..=20 => vec![Fault::Cut(domain, other)],
             21 => vec![Fault::Cut(domain, other), Fault::Cut(other, domain)],
+            22 => vec![Fault::Estrange(scenario.relay_ids(node.domain())[0], node.0)],
             _ => {
                 let running = self.commands.keys().filter(|&&id| context.network.runs(id));
                 running.choose(random).map(|&id| mishap(id)).into_iter().collect()
@@ -62,12 +65,25 @@ impl World {
         faults.into_iter().for_each(|fault| _ = self.begin(fault, span));
     }
 
+    /// Counts a moment against each node that has no relay but one that cannot hear it. Others may
+    /// hear it still, but the leader cannot know, and rightly gives it up.
+    pub fn watch_estranged(&mut self, moment: Duration) {
+        let Context { network, scenario, checks, .. } = &mut self.context;
+        for &(_, node) in &network.estranged {
+            let is_witness = |&relay: &HostId| network.passes(node, relay);
+            if !scenario.relay_ids(node.domain()).iter().any(is_witness) {
+                // A relay that fails takes its whole memory of the node with it.
+                checks.see_outage(NodeId(node), moment * 4);
+            }
+        }
+    }
+
     /// False if that host has this fault already, or is down.
     fn begin(&mut self, fault: Fault, span: Duration) -> bool {
         let context = &mut self.context;
         let host = match fault {
             Fault::Crash(host) | Fault::Pause(host) | Fault::Isolate(host) => Some(host),
-            Fault::Cut(..) | Fault::FailingDisk(_) => None,
+            Fault::Cut(..) | Fault::FailingDisk(_) | Fault::Estrange(..) => None,
         };
         if host.is_some_and(|host| !context.network.runs(host)) || !self.faults.insert(fault) {
             return false;
@@ -86,6 +102,9 @@ impl World {
             Fault::Crash(host) => context.network.crash(host, &mut context.agenda),
             Fault::Pause(host) => drop(context.network.paused.insert(host)),
             Fault::Isolate(host) => drop(context.network.isolated.insert(host)),
+            Fault::Estrange(relay, node) => {
+                context.network.estranged.insert((relay, node));
+            }
             Fault::Cut(from, to) => _ = context.network.cuts.insert((from, to), context.agenda.now),
             Fault::FailingDisk(host) => {
                 self.registrars[&host].disk.0.borrow_mut().is_failing = true
@@ -105,6 +124,7 @@ impl World {
             Fault::Crash(host) => self.start(host),
             Fault::Pause(host) => self.resume(host),
             Fault::Isolate(host) => drop(network.isolated.remove(&host)),
+            Fault::Estrange(relay, node) => drop(network.estranged.remove(&(relay, node))),
             Fault::Cut(from, to) => _ = network.cuts.remove(&(from, to)),
             Fault::FailingDisk(host) => {
                 self.registrars[&host].disk.0.borrow_mut().is_failing = false

@@ -56,6 +56,8 @@ pub struct Network {
     pub paused: BTreeSet<HostId>,
     /// Hosts that run on with no network.
     pub isolated: BTreeSet<HostId>,
+    /// A relay and a node of its domain that cannot reach each other, though others reach both.
+    pub estranged: BTreeSet<(HostId, HostId)>,
     /// What each host has sent and received on streams, heartbeats apart, if that is counted.
     pub work: Option<BTreeMap<HostId, Work>>,
     relays: Vec<Vec<HostId>>,
@@ -97,6 +99,7 @@ impl Network {
             source != target || from.role() == Role::Operator || to.role() == Role::Operator;
         self.is_on_line(to)
             && !self.isolated.contains(&from)
+            && !self.estranged.contains(&(from.max(to), from.min(to)))
             && !self.cuts.contains_key(&(source, target))
             && (!is_relayed || self.has_relay(source) && self.has_relay(target))
     }

@@ -162,7 +162,10 @@ impl World {
     fn handle(&mut self, event: Event) {
         let Context { network, agenda, is_calm, .. } = &mut self.context;
         match event {
-            Event::Dial(host, _) | Event::Peer(_, host, _) | Event::Node(NodeId(host), _)
+            Event::Dial(host, _)
+            | Event::Flush(host)
+            | Event::Peer(_, host, _)
+            | Event::Node(NodeId(host), _)
                 if network.paused.contains(&host) =>
             {
                 self.deferred.push((host, event));
@@ -197,6 +200,9 @@ impl World {
             }
             Event::Node(id, event) => {
                 self.nodes.entry(id).and_modify(|node| node.handle(event, &mut self.context));
+            }
+            Event::Flush(id) => {
+                self.relays.entry(id).and_modify(|relay| relay.flush(&mut self.context));
             }
             Event::Strike if *is_calm => {}
             Event::Strike => self.strike(),

@@ -7,6 +7,7 @@ use causeway_wire::{DomainId, HostId, JobId, NodeId};
 
 use crate::job::span;
 use crate::messages::FromHerald;
+use crate::planted::{Bug, planted};
 use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, TICK, Vigil};
 use crate::{NodeInfo, Report};
 
@@ -108,7 +109,8 @@ impl Domains {
         let now = vigil.now();
         let suspects = self.heralds.values().flat_map(|view| &view.silent).filter(|node| {
             let mut witnesses = self.live(node.domain(), now).peekable();
-            witnesses.peek().is_some() && witnesses.all(|(_, view)| view.silent.contains(node))
+            witnesses.peek().is_some()
+                && witnesses.all(|(_, view)| view.silent.contains(node) || planted(Bug::OneWitness))
         });
         let since = |node| self.silent_since.get(node).copied().unwrap_or(now);
         self.silent_since = suspects.map(|node| (*node, since(node))).collect();

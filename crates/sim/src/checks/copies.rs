@@ -15,6 +15,7 @@ pub struct Copies {
     /// New copies for which the old one was frozen, and those that arrived whole.
     frozen: BTreeSet<(JobId, CopyId)>,
     held: BTreeSet<(JobId, CopyId)>,
+    committed: BTreeSet<(JobId, CopyId)>,
     /// The last move that each member was frozen for, and the last that was committed.
     last_frozen: BTreeMap<(JobId, MemberId), AttemptId>,
     last_moved: BTreeMap<(JobId, MemberId), AttemptId>,
@@ -63,6 +64,7 @@ impl Checks {
         self.require(is_prepared, || {
             format!("{job}'s {copy:?} was committed before it was copied")
         });
+        self.copies.committed.insert((job, copy));
         self.copies.last_moved.insert((job, copy.member), copy.made_by);
     }
 
@@ -70,13 +72,16 @@ impl Checks {
         self.copies.started.contains(&(job, member))
     }
 
-    /// The processes of `job` that have not exited, on nodes that were never out for long.
+    /// The processes of `job` that have not exited, on nodes that were never out for long. Nobody
+    /// waits for the copies that an aborted move made, and they never run.
     pub(super) fn alive(&self, job: &Job) -> impl Iterator<Item = (CopyId, NodeId)> {
         let own = self
             .copies
             .alive
             .iter()
             .filter(|((at, _), node)| *at == job.id() && !self.may_be_lost(**node));
-        own.map(|(&(_, copy), &node)| (copy, node))
+        let is_abandoned =
+            |key| self.copies.held.contains(key) && !self.copies.committed.contains(key);
+        own.filter(move |(key, _)| !is_abandoned(*key)).map(|(&(_, copy), &node)| (copy, node))
     }
 }

@@ -8,8 +8,11 @@ use causeway_membership::{Herald, Rejection};
 use causeway_wire::{HostId, NodeId, Role};
 
 use super::{Host, typed};
+use crate::agenda::Event;
 use crate::network::Wire;
 use crate::world::Context;
+
+const BATCH_TIME: Duration = Duration::from_micros(10);
 
 pub struct Relay {
     id: HostId,
@@ -21,7 +24,7 @@ impl Relay {
         Self { id, herald: Herald::new(id.domain(), Duration::ZERO) }
     }
 
-    fn flush(&mut self, Context { network, agenda, .. }: &mut Context) {
+    pub fn flush(&mut self, Context { network, agenda, .. }: &mut Context) {
         let output = self.herald.poll();
         network.post(self.id, output.to_agents, Wire::ToAgent, agenda);
         network.post(self.id, output.to_registrars, Wire::FromHerald, agenda);
@@ -47,8 +50,9 @@ impl Host for Relay {
     fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration) {
         if peer.role() == Role::Agent {
             self.herald.handle_agent(NodeId(peer), typed!(link, FromAgent), now);
-        } else if let Err(rejection) =
-            self.herald.handle_registrar(peer, typed!(link, ToHerald), now)
+            return context.agenda.after(BATCH_TIME, Event::Flush(self.id));
+        }
+        if let Err(rejection) = self.herald.handle_registrar(peer, typed!(link, ToHerald), now)
             && rejection != Rejection::Behind
         {
             context.checks.fail(format!("{:?} rejects a leader: {rejection}", self.id));

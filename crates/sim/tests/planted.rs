@@ -1,0 +1,47 @@
+//! The checks can fail: each planted bug breaks a seed that passes without it.
+
+use causeway_sim::{Scenario, run};
+
+const SEEDS_MAX: u64 = 2000;
+
+/// `plant` switches the bug on or off.
+fn assert_caught(plant: impl Fn(bool)) {
+    plant(true);
+    let failure = (0..SEEDS_MAX).find_map(|seed| run(Scenario::random(seed)).err());
+    let failure = failure.expect("no check noticed the bug");
+    println!("{failure}");
+    plant(false);
+    assert_eq!(run(Scenario::random(failure.seed)).err(), None);
+}
+
+macro_rules! caught {
+    ($home:path: $($test:ident = $bug:ident,)*) => {$(
+        #[test]
+        fn $test() {
+            use $home as home;
+            assert_caught(|is_on| home::plant(is_on.then_some(home::Bug::$bug)));
+        }
+    )*};
+}
+
+caught! { causeway_delivery:
+    no_duplicate_filter = NoDuplicateFilter,
+    no_reordering = NoReordering,
+    confirming_after_the_seal = ConfirmAfterSeal,
+    forgetting_unmatched_messages = ForgetUnmatched,
+    completing_before_confirmation = CompleteUnconfirmed,
+    never_probing = NeverProbe,
+}
+
+caught! { causeway_membership::planted:
+    deciding_without_one_domain = SkipOneDomain,
+    deciding_without_an_offered_domain = OffersDoNotVote,
+    folding_without_one_node = FoldOneShort,
+    counting_old_votes = KeepOldVotes,
+    releasing_before_the_decision = ReleaseUndecided,
+    starting_a_founder_again = StartAgain,
+    calling_a_move_done_too_soon = DoneWithResidue,
+    dismissing_leavers_too_soon = DismissUndrained,
+    evicting_on_one_relays_word = OneWitness,
+    trusting_an_old_disk = TrustOwnDisk,
+}

@@ -1,0 +1,30 @@
+//! Every promise holds under random faults, and a seed replays.
+
+use std::time::Duration;
+
+use causeway_sim::{Scenario, Script, run, sweep};
+
+#[test]
+fn two_thousand_seeds_keep_every_promise() {
+    let (summary, failures) = sweep(0..2000, 2, Scenario::random);
+    assert_eq!(failures, [], "replay with `cargo run -p causeway-sim -- --seed N --trace`");
+    // A simulator that stopped reaching these would pass for nothing.
+    let reached = [summary.done, summary.refused, summary.pending, summary.spawns, summary.deaths];
+    let more = [summary.returned, summary.finished, summary.ended_early];
+    assert!(reached.iter().chain(&more).all(|&count| count > 100), "{summary:?}");
+}
+
+#[test]
+fn two_thousand_ranks_keep_every_promise() {
+    let script = Script::Faults { span: Duration::from_secs(5), size: 500 };
+    let summary = run(Scenario::large(1, 2000, script)).unwrap();
+    assert!(summary.faults > 0 && summary.done > 0 && summary.delivered > 0, "{summary:?}");
+}
+
+#[test]
+fn a_seed_gives_the_same_run_twice() {
+    for seed in 0..20 {
+        assert_eq!(run(Scenario::random(seed)), run(Scenario::random(seed)));
+    }
+    assert_ne!(run(Scenario::random(0)), run(Scenario::random(1)));
+}
