@@ -254,21 +254,42 @@ impl Lab {
     }
 }
 
+impl Lab {
+    /// Prints the end of each log, and what each job waits for. This must not panic.
+    fn show_state(&self) {
+        for host in self.plan().hosts.iter().map(|host| &*host.name).chain(["lab"]) {
+            let tail = self.directory().log_tail(host, LOG_LINES);
+            tail.lines().for_each(|line| eprintln!("  {host}| {line}"));
+        }
+        if self.plan().options.no_daemons {
+            return;
+        }
+        let status = |arguments: &[&str]| {
+            let mut command = self.command(&self.plan().login_host(), "timeout 10 causeway status");
+            command.args(arguments).output().map(|output| output.stdout).unwrap_or_default()
+        };
+        let json: serde_json::Value =
+            serde_json::from_slice(&status(&["--json"])).unwrap_or_default();
+        for job in
+            json["jobs"].as_array().into_iter().flatten().filter_map(|job| job["name"].as_str())
+        {
+            let text = String::from_utf8_lossy(&status(&["--", job])).into_owned();
+            text.lines().for_each(|line| eprintln!("  status| {line}"));
+        }
+    }
+}
+
 impl Drop for Lab {
     fn drop(&mut self) {
-        let _ = self.handle.stop();
         let mut orders = self.janitor.stdin.take();
         if thread::panicking() {
-            let hosts = self.plan().hosts.iter().map(|host| &*host.name);
-            for host in hosts.chain(["lab"]) {
-                let tail = self.directory().log_tail(host, LOG_LINES);
-                tail.lines().for_each(|line| eprintln!("  {host}| {line}"));
-            }
+            self.show_state();
             if let (Some(orders), Some(_)) = (&mut orders, env::var_os("CAUSEWAY_KEEP")) {
                 let _ = orders.write_all(b"keep\n");
                 eprintln!("the test's files are in {}", self.root.display());
             }
         }
+        let _ = self.handle.stop();
         drop(orders);
         let _ = self.janitor.wait();
     }
