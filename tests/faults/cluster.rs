@@ -47,17 +47,22 @@ pub fn pause_for(lab: &Lab, host: &str, time: Duration) {
     lab.resume(host);
 }
 
-/// Applies an nftables verdict to all TCP and UDP of one host, for a time.
-pub fn filter_for(lab: &Lab, host: &str, verdict: &str, time: Duration) {
-    let chain = |hook| {
-        format!(
-            "chain {hook} {{ type filter hook {hook} priority 0; meta l4proto {{ tcp, udp }} {verdict}; }};"
-        )
-    };
-    lab.exec(host, &format!("nft 'table ip fault {{ {} {} }}'", chain("input"), chain("output")))
-        .succeeded();
-    thread::sleep(time);
+/// Applies an nftables verdict to all TCP and UDP that comes to one host or leaves it.
+pub fn filter(lab: &Lab, host: &str, verdict: &str) {
+    let rule = format!("meta l4proto {{ tcp, udp }} {verdict}");
+    let chain = |hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {rule}; }};");
+    let table = format!("table ip fault {{ {} {} }}", chain("input"), chain("output"));
+    lab.exec(host, &format!("nft '{table}'")).succeeded();
+}
+
+pub fn unfilter(lab: &Lab, host: &str) {
     lab.exec(host, "nft delete table ip fault").succeeded();
+}
+
+pub fn filter_for(lab: &Lab, host: &str, verdict: &str, time: Duration) {
+    filter(lab, host, verdict);
+    thread::sleep(time);
+    unfilter(lab, host);
 }
 
 /// Stretches each phase of a resize to some 400 ms, so that a fault can be aimed at it.

@@ -58,17 +58,19 @@ impl<'a> Witness<'a> {
     /// Starts a job with these options of `run`, which include `-n`, and waits for its first step.
     #[track_caller]
     pub fn start(lab: &'a Lab, name: &str, options: &str) -> Self {
-        Self::start_with_memory(lab, name, options, 1)
+        let witness = Self::launch(lab, name, options, 1);
+        witness.job.wait_for("step ");
+        witness
     }
 
+    /// Starts a job whose ranks each carry this much memory, and waits for nothing.
     #[track_caller]
-    pub fn start_with_memory(lab: &'a Lab, name: &str, options: &str, megabytes: u32) -> Self {
+    pub fn launch(lab: &'a Lab, name: &str, options: &str, megabytes: u32) -> Self {
         let program = compile("tests/harness/programs/witness.c");
         fs::create_dir(lab.path(name)).unwrap();
         let job = lab.run(&format!(
             "--name {name} --history {name}-history {options} {program} {name} {RATE} {megabytes}"
         ));
-        job.wait_for("step ");
         Self { lab, name: name.to_owned(), job }
     }
 
@@ -113,7 +115,8 @@ impl<'a> Witness<'a> {
         }
         judge_steps(&records);
         judge_messages(&records, &mut testimony, ending.code == 0);
-        self.lab.check(&format!("{}-history", self.name));
+        let report = self.lab.check(&format!("{}-history", self.name));
+        eprintln!("{testimony:?}\n{}", report.stdout.split("\n\n").last().unwrap_or_default());
         (ending, testimony)
     }
 }
