@@ -1,0 +1,33 @@
+# The main number, and its baseline
+
+## What is measured
+
+The number is model steps an hour over a whole burst cycle. A cycle could be a fixed number of steps or a
+fixed length of time. `bench/burst` fixes the time, because clouds are rented by the hour and taken back by the
+clock, and because the run that never bursts can then be cut short: nothing in it changes.
+
+The cycle is 10 s at home, 40 s with the clouds on offer, and 10 s at home. That is far shorter than a real
+burst, so every second of planning and stall weighs heavily. It was chosen so that a benchmark takes minutes.
+With four times the cores for two thirds of the time, no strategy can pass 3.0 times never bursting.
+
+Stop-and-restart is given every advantage: the model can stop after any step, no batch queue is waited in, the
+placement is the best by hand, and its restart files travel by Causeway's own file service.
+
+## The baseline
+
+Commit `a06cbdf`, tagged `baseline`: the first on which the main job ran from start to finish. One run of
+`bench/burst` on an otherwise idle machine of 32 AMD EPYC virtual cores.
+
+| | Steps an hour | |
+|---|---|---|
+| Never bursting | 9,185 | 2.53 steps a second |
+| Stop and restart | 16,260 | |
+| Burst | **19,860** | 2.16 times never, 1.22 times restart; 7.58 steps a second in the burst |
+
+`grow` took 3.44 s and `shrink` 2.02 s. Each moved 328 MB, and the longest steps were 1.58 s and 1.64 s.
+
+## A run that misled
+
+The first run was on a machine with a load average near 140. It gave 7,260 steps an hour, *0.86* times never
+bursting, with correct bits. A burst needs sixteen free cores where home needs four, and its slowest core sets
+the pace. Only figures from an idle machine are published.
