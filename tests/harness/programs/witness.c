@@ -3,9 +3,10 @@
  *   witness NAME RATE MEGABYTES
  *
  * Each process has a random identity, and writes NAME/IDENTITY: a line for each step, and its ledger as
- * it exits. It sends RATE messages a second, leaves them in flight across the barrier, and carries
- * MEGABYTES of memory that it checks at the end. It runs until NAME/stop exists, and outlives any
- * resize or death that the library lets it outlive. What it can see to be wrong by itself ends the job. */
+ * it exits. All of them append their steps to NAME/steps as well. It sends RATE messages a second, leaves
+ * them in flight across the barrier, and carries MEGABYTES of memory that it checks at the end. It runs
+ * until NAME/stop exists, and outlives any resize or death that the library lets it outlive. What it can
+ * see to be wrong by itself ends the job. */
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -17,7 +18,7 @@
 enum { PEERS_MAX = 4096, WINDOW = 16384, WORDS_MAX = 16384, VARIANTS = 4 };
 enum { FROM, TO, NUMBER, HEADER_WORDS };
 enum { TAG_LAST = 3 };
-enum { PROCESS_FAILED = 101, RETURNED = 110, RETURNED_EARLIER = 111, TIMED_OUT = 112 };
+enum { RETURNED = 110, RETURNED_EARLIER = 111, TIMED_OUT = 112 };
 static const double STEP_SECONDS = 0.02;
 
 typedef struct {
@@ -37,7 +38,7 @@ static struct {
 } window[WINDOW];
 static uint64_t identity, step, posted, collected, returned, errors, *ballast, ballast_words;
 static int peer_count, rank, size, finalised;
-static FILE *record;
+static FILE *record, *steps;
 
 #define REQUIRE(condition, ...)                                  \
     do                                                           \
@@ -184,6 +185,7 @@ static int greet(const char *stop_file) {
     }
     if (!step) step = 1;
     fprintf(record, "step %lu %lx\n", step, view), fflush(record);
+    fprintf(steps, "%lx %lu\n", identity, step), fflush(steps);
     static double printed;
     if (rank == 0 && (view != view_before || MPI_Wtime() > printed + 0.1)) {
         printf("step %lu ranks %d\n", step, size), fflush(stdout);
@@ -225,7 +227,7 @@ static void write_ledger(void) {
         fprintf(record, "peer %lx %lu %lu %lu %lu\n", peer->identity, peer->sent, peer->unknown, peer->received,
                 peer->expected);
     fprintf(record, "%s %lu %lu\n", finalised ? "finalised" : "exited", returned, errors);
-    if (fclose(record)) perror("WRONG: the record"), _exit(98);
+    if (ferror(steps) || ferror(record) || fclose(steps) || fclose(record)) perror("WRONG: the record"), _exit(98);
 }
 
 int main(int count, char **words) {
@@ -240,6 +242,8 @@ int main(int count, char **words) {
     for (uint64_t at = 0; at < ballast_words; at++) ballast[at] = mix(identity + at);
     snprintf(path, sizeof path, "%s/%lx", words[1], identity);
     if (!(record = fopen(path, "w"))) return perror(path), 2;
+    snprintf(path, sizeof path, "%s/steps", words[1]);
+    if (!(steps = fopen(path, "a"))) return perror(path), 2;
     atexit(write_ledger);
     snprintf(path, sizeof path, "%s/stop", words[1]);
 

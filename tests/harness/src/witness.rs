@@ -105,15 +105,20 @@ impl<'a> Witness<'a> {
         let ending = self.job.wait();
         assert!(!ending.stderr.contains("WRONG"), "{ending}");
         let mut testimony = Testimony::default();
-        let mut records = BTreeMap::new();
+        let (mut records, mut shared) = (BTreeMap::new(), String::new());
         for entry in fs::read_dir(self.lab.path(&self.name)).unwrap() {
             let path = entry.unwrap().path();
+            if path.ends_with("steps") {
+                shared = fs::read_to_string(&path).unwrap();
+                continue;
+            }
             let record = Record::parse(&fs::read_to_string(&path).unwrap(), &mut testimony);
             if !record.steps.is_empty() {
                 records.insert(path.file_name().unwrap().to_string_lossy().into_owned(), record);
             }
         }
         judge_steps(&records);
+        judge_files(&records, &shared, testimony.errors == 0);
         judge_messages(&records, &mut testimony, ending.code == 0);
         let report = self.lab.check(&format!("{}-history", self.name));
         eprintln!("{testimony:?}\n{}", report.stdout.split("\n\n").last().unwrap_or_default());
@@ -165,6 +170,27 @@ fn judge_steps(records: &BTreeMap<String, Record>) {
                 "{name} saw another world in step {step}"
             );
         }
+    }
+}
+
+/// What a process wrote and closed is all there, once, in its own file and in the one that all append to.
+fn judge_files(records: &BTreeMap<String, Record>, shared: &str, no_call_failed: bool) {
+    let mut appended: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
+    for line in shared.lines() {
+        let parsed = line.split_once(' ').and_then(|(name, step)| Some((name, step.parse().ok()?)));
+        let (name, step) = parsed.unwrap_or_else(|| panic!("an append was torn: {line:?}"));
+        appended.entry(name).or_default().push(step);
+    }
+    for (name, record) in records.iter().filter(|(_, record)| record.ending.is_some()) {
+        let own: Vec<_> = record.steps.iter().map(|(step, _)| *step).collect();
+        assert!(
+            appended.get(name.as_str()) == Some(&own),
+            "appends of {name} were lost or repeated"
+        );
+        assert!(
+            !no_call_failed || own.is_sorted_by(|one, next| one + 1 == *next),
+            "{name} lost a step"
+        );
     }
 }
 
