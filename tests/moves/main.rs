@@ -88,3 +88,18 @@ fn a_mapped_file_that_the_target_lacks_travels() {
     }
     assert!(finish(&lab, &job).contains("mapped from home"));
 }
+
+#[test]
+fn pages_that_ranks_have_in_common_cross_once() {
+    let lab = Lab::up("--domain home:2 --domain east:1 --domain west:1 --rtt-ms 10");
+    let job = lab.run(&format!("--name j -n 6 {} {}", program("holder"), "table ".repeat(6)));
+    job.wait_for("ready");
+    for domain in ["east", "west"] {
+        let before = lab.wide_area_bytes();
+        lab.resize(&format!("move j 0-5:{domain}")).done();
+        // Six copies of a table of 16 MiB.
+        let crossed = lab.wide_area_bytes() - before;
+        assert!((16 << 20..48 << 20).contains(&crossed), "{crossed} bytes crossed");
+    }
+    finish(&lab, &job);
+}

@@ -1,20 +1,22 @@
 //! This node's part in a move, as a source and as a target.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
-use causeway_mover::{Passage, Refusal, Restorer, Served, Source, Target};
+use causeway_mover::{Arrivals, Passage, Refusal, Restorer, Served, Source, Staged, Target};
 use causeway_wire::local::{Question, ToRank};
 use causeway_wire::{AttemptId, Change, HostId, JobId, Lane, MemberId, codec};
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::job::LocalJob;
@@ -24,12 +26,22 @@ use crate::process::{Process, Tag};
 /// How long a target waits to hear of an attempt from the log, once a source has spoken of it.
 const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
 
+const POLL: Duration = Duration::from_millis(2);
+
 /// The attempt that this node works on. Dropping it stops the work.
 pub struct Move {
     pub attempt: AttemptId,
     pub step: MoveStep,
-    arrived: watch::Sender<BTreeSet<MemberId>>,
+    ledger: Rc<Ledger>,
     _work: AbortOnDropHandle<()>,
+}
+
+/// What lasts through both phases of an attempt.
+struct Ledger {
+    staged: RefCell<BTreeMap<MemberId, Staged>>,
+    arrivals: Arc<Arrivals>,
+    /// An image can arrive before this node has heard that the attempt is being prepared.
+    arrived: watch::Sender<BTreeSet<MemberId>>,
 }
 
 /// What the target's agent needs to go on where the source's stopped.
@@ -41,36 +53,59 @@ struct Note {
 
 impl LocalJob {
     pub fn stage_move(self: &Rc<Self>, transfer: Transfer) {
+        let arrivals = Arc::new(Arrivals::new(transfer.incoming.len()));
+        let ledger =
+            Rc::new(Ledger { staged: RefCell::default(), arrivals, arrived: Default::default() });
         let job = self.clone();
-        self.work_on(transfer.attempt, MoveStep::Staging, MoveStep::Staged, async move {
-            job.setting().await.map_err(|error| format!("{error:#}"))?;
-            job.each_outgoing(&transfer, async |passage, source, stream| {
-                job.node.mover.stage(passage, &source, stream).await.map(drop)
-            })
-            .await
-        });
+        self.work_on(
+            transfer.attempt,
+            ledger.clone(),
+            MoveStep::Staging,
+            MoveStep::Staged,
+            async move {
+                job.setting().await.map_err(|error| format!("{error:#}"))?;
+                job.each_outgoing(&transfer, async |passage, source, stream| {
+                    let staged = job.node.mover.stage(passage, &source, stream).await?;
+                    tracing::debug!("staged {passage:?}: {:?}", staged.sent);
+                    ledger.staged.borrow_mut().insert(passage.member, staged);
+                    Ok(())
+                })
+                .await
+            },
+        );
     }
 
     pub fn prepare_move(self: &Rc<Self>, transfer: Transfer) {
+        let ledger = self.ledger(transfer.attempt).expect("a move is staged before it is prepared");
         let job = self.clone();
-        self.work_on(transfer.attempt, MoveStep::Preparing, MoveStep::Prepared, async move {
-            let send = job.each_outgoing(&transfer, async |passage, source, stream| {
-                job.node.mover.prepare(passage, &source, stream, |_| {}).await.map(drop)
-            });
-            let mut arrived =
-                job.moving.borrow().as_ref().expect("it holds this task").arrived.subscribe();
-            let receive = async {
-                let all =
-                    arrived.wait_for(|arrived| arrived.len() >= transfer.incoming.len()).await;
-                all.map(drop).map_err(|_| "the move has ended".to_owned())
-            };
-            try_join(send, receive).await.map(drop)
-        });
+        self.work_on(
+            transfer.attempt,
+            ledger.clone(),
+            MoveStep::Preparing,
+            MoveStep::Prepared,
+            async move {
+                let send = job.each_outgoing(&transfer, async |passage, source, stream| {
+                    let staged =
+                        ledger.staged.borrow_mut().remove(&passage.member).unwrap_or_default();
+                    let sent = job.node.mover.prepare(passage, &source, staged, stream).await?;
+                    tracing::debug!("prepared {passage:?}: {sent:?}");
+                    Ok(())
+                });
+                let receive = async {
+                    let mut arrived = ledger.arrived.subscribe();
+                    let all =
+                        arrived.wait_for(|arrived| arrived.len() >= transfer.incoming.len()).await;
+                    all.map(drop).map_err(|_| "the move has ended".to_owned())
+                };
+                try_join(send, receive).await.map(drop)
+            },
+        );
     }
 
     fn work_on(
         self: &Rc<Self>,
         attempt: AttemptId,
+        ledger: Rc<Ledger>,
         during: MoveStep,
         after: MoveStep,
         work: impl Future<Output = Result<(), String>> + 'static,
@@ -81,14 +116,16 @@ impl LocalJob {
             job.moving.borrow_mut().iter_mut().for_each(|moving| moving.step = step.clone());
             job.touch();
         });
-        // An image can arrive before this node has heard that the attempt is being prepared.
-        let arrived = self
-            .moving
-            .take()
-            .filter(|earlier| earlier.attempt == attempt)
-            .map(|earlier| earlier.arrived);
-        let (arrived, _work) = (arrived.unwrap_or_default(), AbortOnDropHandle::new(task));
-        self.moving.replace(Some(Move { attempt, step: during, arrived, _work }));
+        let _work = AbortOnDropHandle::new(task);
+        self.moving.replace(Some(Move { attempt, step: during, ledger, _work }));
+    }
+
+    fn ledger(&self, attempt: AttemptId) -> Option<Rc<Ledger>> {
+        let moving = self.moving.borrow();
+        moving
+            .as_ref()
+            .filter(|moving| moving.attempt == attempt)
+            .map(|moving| moving.ledger.clone())
     }
 
     /// Runs one phase for all outgoing ranks at once, each on a stream of its own.
@@ -98,11 +135,18 @@ impl LocalJob {
         phase: impl AsyncFn(Passage, Departing<'_>, Stream) -> Result<(), Refusal>,
     ) -> Result<(), String> {
         let (job, attempt) = (self.replica().await, transfer.attempt);
+        let moves = match job.attempt().map(|open| &open.resize.change) {
+            Some(Change::Move(moves)) => &moves[..],
+            _ => &[],
+        };
         let one = async |&Mover { copy, target, .. }: &Mover| {
             let stream = self.node.mesh.connect(target.0, causeway_mover::SERVICE, Lane::Bulk);
             let unfinished = Unfinished(Some(stream.clone()));
             let passage = Passage { job: self.id, attempt, member: copy.member };
-            let outcome = phase(passage, Departing { job: self, copy, attempt }, stream).await;
+            let has_company =
+                moves.iter().any(|&(member, node)| node == target && member != copy.member);
+            let outcome =
+                phase(passage, Departing { job: self, copy, attempt, has_company }, stream).await;
             unfinished.finish();
             outcome.map_err(|cause| {
                 let rank = job.map().rank(copy.member).unwrap_or_default();
@@ -155,6 +199,7 @@ struct Departing<'a> {
     job: &'a LocalJob,
     copy: CopyId,
     attempt: AttemptId,
+    has_company: bool,
 }
 
 fn ended() -> io::Error {
@@ -171,6 +216,10 @@ impl Source for Departing<'_> {
             .unwrap_or_default()
     }
 
+    fn has_company(&self) -> bool {
+        self.has_company
+    }
+
     async fn survey(&self) -> io::Result<Vec<u8>> {
         let answer = self.job.with_process(self.copy, |process| process.ask(Question::Survey));
         answer.ok_or_else(ended)?.await.map_err(|_| ended())
@@ -180,7 +229,7 @@ impl Source for Departing<'_> {
         let is_between_connections =
             |process: &Process| process.link.is_none() && !process.has_ended();
         while self.job.processes.borrow().get(&self.copy).is_some_and(is_between_connections) {
-            tokio::time::sleep(Duration::from_millis(2)).await;
+            tokio::time::sleep(POLL).await;
         }
         let sent = self.job.with_process(self.copy, |process| {
             process.retag(|tag| tag.stopped_for = Some(self.attempt));
@@ -218,6 +267,8 @@ impl Source for Departing<'_> {
 struct Arriving {
     node: Rc<Node>,
     source: HostId,
+    /// It closes when the attempt ends here.
+    admitted: SetOnce<watch::Receiver<BTreeSet<MemberId>>>,
 }
 
 impl Arriving {
@@ -249,13 +300,17 @@ impl Arriving {
 }
 
 impl Target for Arriving {
-    async fn admit(&self, passage: Passage) -> Result<(), String> {
-        self.expected(passage)
-            .await?
-            .setting()
-            .await
-            .map(drop)
-            .map_err(|error| format!("{error:#}"))
+    async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String> {
+        loop {
+            let job = self.expected(passage).await?;
+            job.setting().await.map_err(|error| format!("{error:#}"))?;
+            if let Some(ledger) = job.ledger(passage.attempt) {
+                let _ = self.admitted.set(ledger.arrived.subscribe());
+                return Ok(ledger.arrivals.clone());
+            }
+            // This node begins its own part once its outgoing ranks can be surveyed.
+            tokio::time::sleep(POLL).await;
+        }
     }
 
     async fn start(&self, passage: Passage, restorer: Restorer, note: Vec<u8>) -> io::Result<()> {
@@ -287,18 +342,23 @@ impl Target for Arriving {
     }
 }
 
-/// Answers one stream from a source.
+/// Answers one stream from a source, until its attempt is decided at the latest.
 pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
-    let target = Arriving { node: node.clone(), source: stream.peer() };
+    let target = Arriving { node: node.clone(), source: stream.peer(), admitted: SetOnce::new() };
+    // The source of this rank, or of one whose pages it waits for, may have died.
+    let abandoned = async {
+        let mut arrived = target.admitted.wait().await.clone();
+        while arrived.changed().await.is_ok() {}
+    };
+    let served = tokio::select! {
+        served = node.mover.serve(&target, stream) => served?,
+        () = abandoned => return Ok(()),
+    };
     // The source reports a failure, with its cause.
-    if let Served::Arrived(passage) = node.mover.serve(&target, stream).await?
-        && let Some(job) = node.find(passage.job)
-        && let Some(moving) =
-            job.moving.borrow().as_ref().filter(|moving| moving.attempt == passage.attempt)
+    if let Served::Arrived(passage) = served
+        && let Some(ledger) = node.find(passage.job).and_then(|job| job.ledger(passage.attempt))
     {
-        moving.arrived.send_modify(|arrived| {
-            arrived.insert(passage.member);
-        });
+        ledger.arrived.send_modify(|arrived| _ = arrived.insert(passage.member));
     }
     Ok(())
 }

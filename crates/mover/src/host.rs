@@ -4,9 +4,12 @@ use std::ffi::OsString;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use causeway_wire::{AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
+
+use crate::Arrivals;
 
 /// One member's move in one attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +24,9 @@ pub struct Passage {
 pub trait Source {
     /// The process that the rank's keeper started.
     fn pid(&self) -> u32;
+
+    /// Whether the attempt brings other ranks to the same node, with which it could share pages.
+    fn has_company(&self) -> bool;
 
     /// The rank's answer to `Question::Survey`.
     async fn survey(&self) -> io::Result<Vec<u8>>;
@@ -42,7 +48,7 @@ pub trait Source {
 pub trait Target {
     /// Waits until this node knows of the attempt, or says why the rank may not come here. Nothing
     /// is checked, stored or started before this has passed.
-    async fn admit(&self, passage: Passage) -> Result<(), String>;
+    async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String>;
 
     /// Starts the restorer as if it were the rank's program: under a keeper, with new standard
     /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.

@@ -1,14 +1,18 @@
 //! Carries a rank from one agent to another: checks while it runs, then its image while it is stopped.
 //!
-//! Each phase is one stream from the source to the target, and neither side keeps anything between
-//! them that a restart could lose. [`protocol`] gives the conversations.
+//! Each phase is one stream from the source to the target, and `protocol.rs` gives the conversations.
+//! What lasts from one phase to the next is in the agents' hands: a [`Staged`] for each rank that
+//! leaves, and the [`Arrivals`] of each node.
 
+mod arrivals;
 mod chunk;
 mod environment;
 mod host;
 mod manifest;
 mod memory;
+mod pages;
 mod protocol;
+mod scan;
 mod source;
 mod store;
 mod target;
@@ -17,16 +21,18 @@ mod transfer;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
+pub use arrivals::Arrivals;
 use causeway_snapshot::carrier::{self, Mode};
 pub use causeway_snapshot::{Cpu, Survey};
 use causeway_wire::AttemptId;
 pub use environment::launch_environment;
 pub use host::{Passage, Restorer, Source, Target};
+pub use source::Staged;
 pub use target::Served;
 use tokio::sync::OnceCell;
-pub use transfer::Progress;
+pub use transfer::Sent;
 
 /// The name of the mesh service that [`Mover::serve`] answers.
 pub const SERVICE: &str = "move";
@@ -62,7 +68,6 @@ struct Shared {
     /// Probed when the first rank arrives.
     mode: OnceCell<Mode>,
     store: store::Store,
-    reservations: Mutex<memory::Reservations>,
 }
 
 impl Mover {
@@ -87,7 +92,6 @@ impl Mover {
             restorer,
             mode: OnceCell::new(),
             store: store::Store::new(state.join(carrier::SHIPPED_DIRECTORY)),
-            reservations: Mutex::default(),
         })))
     }
 

@@ -2,8 +2,8 @@
 //!
 //! | Phase | Source | Target |
 //! |---|---|---|
-//! | stage | [`Opening`] | [`Wanted`] |
-//! | | each wanted file, as a transfer | [`Outcome`], if any was wanted |
+//! | stage | [`Opening`], the keys of the rank's pages | [`Wanted`] |
+//! | | if anything was wanted: each file, then the pages, as transfers | [`Held`] |
 //! | prepare | [`Opening`], the agent's note, the image as a transfer | [`Outcome`], early if it fails |
 //!
 //! So a rank stands still for one round trip beyond the time that its bytes take.
@@ -31,8 +31,24 @@ pub struct Opening {
     pub manifest: Manifest,
 }
 
-/// The positions, in the manifest, of the mapped files that the target lacks.
-pub type Wanted = Result<Vec<usize>, Refusal>;
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Wishes {
+    /// Positions among the manifest's mapped files.
+    pub files: Vec<usize>,
+    /// Positions among the keys, if this rank takes part in sharing pages.
+    pub pages: Option<Vec<usize>>,
+}
+
+impl Wishes {
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.pages.is_none()
+    }
+}
+
+pub type Wanted = Result<Wishes, Refusal>;
+
+/// The positions, among the keys, of the pages that the target now holds.
+pub type Held = Result<Vec<usize>, Refusal>;
 
 pub type Outcome = Result<(), Refusal>;
 

@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_snapshot::Survey;
@@ -13,12 +14,17 @@ use causeway_wire::codec;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::manifest::Manifest;
-use crate::protocol::{self, Opening, Outcome, Phase, Wanted};
-use crate::{Mover, Passage, Progress, Refusal, Source, transfer};
+use crate::pages::{Known, Seed};
+use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted};
+use crate::scan::{self, Scan};
+use crate::{Mover, Passage, Refusal, Sent, Source, transfer};
 
 /// A program that reads /proc or runs a short command is an obstacle for a moment only.
 const SURVEYS_MAX: u32 = 3;
 const SURVEY_PAUSE: Duration = Duration::from_millis(50);
+
+/// A smaller rank has too little to share.
+const SHARING_BYTES_MIN: u64 = 2 << 20;
 
 /// The longest reason that a rank or a restorer may give.
 pub const REASON_BYTES_MAX: u64 = 1024;
@@ -54,26 +60,54 @@ impl Drop for ImageSocket {
     }
 }
 
+/// A rank that its target has agreed to take.
+#[derive(Clone, Debug, Default)]
+pub struct Staged {
+    known: Arc<Known>,
+    /// The files and pages that went ahead of it.
+    pub sent: Sent,
+}
+
 impl Mover {
     /// Surveys a running rank, and has the target at the other end of `stream` check it and fetch
-    /// the mapped files that it lacks. Returns the bytes that the rank's image would hold.
+    /// the mapped files that it lacks and the pages that its arrivals have in common.
     pub async fn stage(
         &self,
         passage: Passage,
         source: &impl Source,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> Result<u64, Refusal> {
+    ) -> Result<Staged, Refusal> {
         let survey = self.open(Phase::Stage, passage, source, &mut stream).await?;
-        let wanted = protocol::read::<Wanted>(&mut stream).await??;
-        for &position in &wanted {
-            let file =
-                survey.mapped.get(position).ok_or(io::Error::from(io::ErrorKind::InvalidData))?;
-            transfer::send(File::open(&file.local_path)?, |_| Ok(()), &mut stream, |_| {}).await?;
+        let (pid, seed) = (source.pid(), Seed::of(passage));
+        let mut scan = None;
+        if source.has_company() && survey.bytes >= SHARING_BYTES_MIN
+            || std::env::var_os("CAUSEWAY_COPY_AHEAD").is_some()
+        {
+            let scanned = self.blocking(move |_| Scan::of(scan::rank_pid(pid), seed)).await;
+            scan = scanned.inspect_err(|error| tracing::debug!("cannot scan a rank: {error}")).ok();
         }
-        if !wanted.is_empty() {
-            protocol::read::<Outcome>(&mut stream).await??;
+        let keys = scan.as_ref().map(Scan::keys).unwrap_or_default();
+        protocol::write(&mut stream, &keys).await?;
+        let wishes = protocol::read::<Wanted>(&mut stream).await??;
+        if wishes.is_empty() {
+            return Ok(Staged::default());
         }
-        Ok(survey.bytes)
+
+        let mut sent = Sent::default();
+        let invalid = || io::Error::from(io::ErrorKind::InvalidData);
+        for position in wishes.files {
+            let file = File::open(&survey.mapped.get(position).ok_or_else(invalid)?.local_path)?;
+            sent += transfer::send_whole(file, &mut stream).await?;
+        }
+        sent += match (wishes.pages, scan) {
+            (Some(positions), Some(scan)) => {
+                transfer::send_whole(scan.supply(positions), &mut stream).await?
+            }
+            _ => transfer::send_whole(io::empty(), &mut stream).await?,
+        };
+        let held = protocol::read::<Held>(&mut stream).await??;
+        let keys = held.into_iter().filter_map(|position| keys.get(position).copied()).collect();
+        Ok(Staged { known: Arc::new(Known { seed, keys }), sent })
     }
 
     /// Stops the rank and copies it over a new stream. On success both copies wait, stopped.
@@ -83,9 +117,9 @@ impl Mover {
         &self,
         passage: Passage,
         source: &impl Source,
+        staged: Staged,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-        progress: impl FnMut(Progress),
-    ) -> Result<Progress, Refusal> {
+    ) -> Result<Sent, Refusal> {
         self.open(Phase::Prepare, passage, source, &mut stream).await?;
         let (socket, theirs) = ImageSocket::pair()?;
         source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
@@ -105,20 +139,10 @@ impl Mover {
             let accepted = image.into_inner().1.write_all(&[ACCEPTED]);
             accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
         };
-        let mut answer = std::pin::pin!(protocol::read::<Outcome>(&mut answers));
-        let mut sending = std::pin::pin!(transfer::send(image, accept, &mut stream, progress));
-        tokio::select! {
-                   // A target that gives up says why, which tells more than the broken stream that follows.
-                   biased;
-                   answer = &mut answer => {
-        answer??;
-        Ok(sending.await?)
-        }
-                   sent = &mut sending => {
-                       let sent = sent?;
-                       answer.await?.map(|()| sent)
-                   }
-               }
+        let sending = async { Ok(transfer::send(image, staged.known, accept, &mut stream).await?) };
+        // A target that gives up answers early, and says why.
+        let answer = async { protocol::read::<Outcome>(&mut answers).await? };
+        tokio::try_join!(biased; answer, sending).map(|((), sent)| sent)
     }
 
     /// Sends the first message of either phase, and returns the survey that it describes.

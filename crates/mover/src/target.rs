@@ -3,17 +3,20 @@
 use std::io::{self, Write};
 use std::net::Shutdown;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_snapshot::carrier::{self, ACCEPTED, READY};
+use causeway_snapshot::carrier::{self, ACCEPTED, PAGE, READY};
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::manifest::{Entry, Found, Manifest};
-use crate::protocol::{self, Opening, Outcome, Phase, Wanted};
+use crate::pages::{Key, Seed};
+use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted, Wishes};
+use crate::scan::OFFERED_PAGES_MAX;
 use crate::source::{ImageSocket, REASON_BYTES_MAX};
 use crate::store::SHIPPED_BYTES_MAX;
-use crate::{Mover, Passage, Refusal, Restorer, Target, memory, transfer};
+use crate::{Arrivals, Mover, Passage, Refusal, Restorer, Target, memory, transfer};
 
 /// How long a refusal waits for the source to read it.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -39,7 +42,12 @@ impl Mover {
         let Opening { phase, passage, manifest } = protocol::read(&mut stream).await?;
         let checked = self.check(target, passage, manifest).await;
         if phase == Phase::Stage {
-            self.answer_stage(passage, checked, &mut stream).await?;
+            // Both of a stage's answers give a refusal in the same bytes.
+            if let Err(refusal) =
+                async { self.stage_arrival(passage, checked?, &mut stream).await }.await
+            {
+                protocol::write(&mut stream, &Outcome::Err(refusal)).await?;
+            }
             take_leave(stream).await;
             return Ok(Served::Checked);
         }
@@ -60,7 +68,7 @@ impl Mover {
         passage: Passage,
         mut manifest: Manifest,
     ) -> Result<Checked, Refusal> {
-        target.admit(passage).await.map_err(Refusal)?;
+        let arrivals = target.admit(passage).await.map_err(Refusal)?;
         manifest.forget(|path| target.serves(passage.job, path));
         let served =
             manifest.mapped.iter().map(|entry| target.serves(passage.job, entry.path.as_ref()));
@@ -70,6 +78,7 @@ impl Mover {
             let found = found.into_iter().zip(served);
             let found = found.map(|(found, served)| if served { Found::InPlace } else { found });
             Ok(Checked {
+                arrivals,
                 bytes: manifest.bytes,
                 mapped: manifest.mapped.into_iter().zip(found).collect(),
             })
@@ -77,44 +86,47 @@ impl Mover {
         .await
     }
 
-    async fn answer_stage(
+    async fn stage_arrival(
         &self,
         passage: Passage,
-        checked: Result<Checked, Refusal>,
+        checked: Checked,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<()> {
+    ) -> Outcome {
+        let (arrivals, member) = (checked.arrivals.clone(), passage.member);
         let available = self.blocking(|_| memory::available_bytes()).await;
-        let missing = checked.and_then(|checked| {
-            self.0.reservations.lock().unwrap().reserve(passage, checked.bytes, available)?;
-            checked.missing()
-        });
-        let wanted: Wanted = match &missing {
-            Ok(missing) => Ok(missing.iter().map(|(position, _)| *position).collect()),
-            Err(refusal) => Err(refusal.clone()),
-        };
+        arrivals.reserve(member, checked.bytes, available)?;
+        let (files, entries): (Vec<_>, Vec<_>) = checked.missing()?.into_iter().unzip();
         // The probe is due before the first image, and costs no stall here.
         self.mode().await;
-        protocol::write(stream, &wanted).await?;
 
-        let Some(missing) = missing.ok().filter(|missing| !missing.is_empty()) else {
+        let mut keys: Vec<Key> = protocol::read(stream).await?;
+        keys.truncate(OFFERED_PAGES_MAX);
+        let keys = Arc::new(keys);
+        let share = arrivals.offer(member, keys.clone(), available).await;
+        let wishes = Wishes { files, pages: share.map(<[_]>::to_vec) };
+        let is_done = wishes.is_empty();
+        protocol::write(stream, &Wanted::Ok(wishes)).await?;
+        if is_done {
             return Ok(());
-        };
-        let mut outcome: Outcome = Ok(());
-        for (_, entry) in missing {
-            let path = PathBuf::from(&entry.path);
-            if let Err(error) = self.fetch(entry, stream).await {
-                outcome =
-                    Err(Refusal::new(format_args!("cannot ship {}: {error}", path.display())));
-                break;
-            }
         }
-        protocol::write(stream, &outcome).await
+
+        for entry in entries {
+            let path = PathBuf::from(&entry.path);
+            self.fetch(entry, stream).await.map_err(|error| {
+                Refusal::new(format_args!("cannot ship {}: {error}", path.display()))
+            })?;
+        }
+        let bytes_max = (share.unwrap_or_default().len() * PAGE) as u64;
+        transfer::receive(stream, Arc::default(), arrivals.intake(Seed::of(passage)), bytes_max)
+            .await?;
+        let held = if share.is_some() { arrivals.held(member, keys).await } else { Vec::new() };
+        Ok(protocol::write(stream, &Held::Ok(held)).await?)
     }
 
     async fn fetch(&self, entry: Entry, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
         let content = entry.content.ok_or(io::ErrorKind::InvalidData)?;
         let file = self.blocking(|shared| shared.store.incoming()).await?;
-        let file = transfer::receive(stream, file, content.size).await?;
+        let file = transfer::receive(stream, Arc::default(), file, content.size).await?;
         self.blocking(move |shared| shared.store.keep(file, entry.path.as_ref(), content)).await
     }
 
@@ -144,7 +156,13 @@ impl Mover {
             Refusal::new(format_args!("the target cannot start a process: {error}"))
         })?;
 
-        let received = transfer::receive(stream, socket.0.try_clone()?, u64::MAX).await;
+        let received = transfer::receive(
+            stream,
+            checked.arrivals.pool.clone(),
+            socket.0.try_clone()?,
+            u64::MAX,
+        )
+        .await;
         let delivered = received.and_then(|mut socket| socket.write_all(&[ACCEPTED]));
         let _ = socket.0.shutdown(Shutdown::Write);
         let answer = socket.read_up_to(REASON_BYTES_MAX).await?;
@@ -173,6 +191,7 @@ async fn take_leave(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
 
 /// A manifest that this node can meet.
 struct Checked {
+    arrivals: Arc<Arrivals>,
     bytes: u64,
     mapped: Vec<(Entry, Found)>,
 }

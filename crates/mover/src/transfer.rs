@@ -1,23 +1,33 @@
 //! Moves bytes between a blocking descriptor and a stream, packed and checked on a thread of their own.
 
 use std::io::{self, Read, Write};
+use std::sync::{Arc, RwLock};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::chunk::{HEAD_BYTES, Head, PLAIN_BYTES_MAX, Packer, Unpacker};
+use crate::pages::{Known, Pool};
 
 /// Chunks between the thread and the stream. With those in their hands it bounds a transfer's memory.
 const QUEUED_CHUNKS_MAX: usize = 4;
 
-/// How far one rank's image has got.
+/// An idle link takes about this much at once, so until then an empty queue says nothing of its rate.
+const FIRST_BYTES: u64 = 8 << 20;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
-    /// Bytes of the rank's memory.
-    pub image_bytes: u64,
+pub struct Sent {
+    pub plain_bytes: u64,
     /// What they became on the stream.
-    pub sent_bytes: u64,
+    pub packed_bytes: u64,
+}
+
+impl std::ops::AddAssign for Sent {
+    fn add_assign(&mut self, more: Sent) {
+        self.plain_bytes += more.plain_bytes;
+        self.packed_bytes += more.packed_bytes;
+    }
 }
 
 pub async fn joined<T>(task: JoinHandle<T>) -> T {
@@ -32,13 +42,13 @@ pub async fn joined<T>(task: JoinHandle<T>) -> T {
 /// Sends all that `input` gives. The receiver does not learn that this was all until `at_end` has passed.
 pub async fn send<R: Read + Send + 'static>(
     mut input: R,
+    known: Arc<Known>,
     at_end: impl FnOnce(R) -> io::Result<()> + Send + 'static,
     stream: &mut (impl AsyncWrite + Unpin),
-    mut report: impl FnMut(Progress),
-) -> io::Result<Progress> {
+) -> io::Result<Sent> {
     let (queue, mut chunks) = mpsc::channel(QUEUED_CHUNKS_MAX);
     let packing = spawn_blocking(move || {
-        let mut packer = Packer::new()?;
+        let (mut packer, mut sent) = (Packer::new(known)?, Sent::default());
         let enqueue = |chunk| queue.blocking_send(chunk).or(Err(io::ErrorKind::BrokenPipe));
         loop {
             let mut chunk = Vec::with_capacity(HEAD_BYTES + PLAIN_BYTES_MAX);
@@ -46,32 +56,42 @@ pub async fn send<R: Read + Send + 'static>(
             let plain_bytes = (&mut input).take(PLAIN_BYTES_MAX as u64).read_to_end(&mut chunk)?;
             if plain_bytes == 0 {
                 at_end(input)?;
-                return io::Result::Ok(enqueue((0, packer.pack(chunk, false)))?);
+                enqueue(packer.pack(chunk, false))?;
+                return io::Result::Ok(sent);
             }
-            enqueue((plain_bytes, packer.pack(chunk, true)))?;
+            // Compressing is free while the link has work, and would starve it otherwise.
+            let link_is_busy = queue.capacity() < QUEUED_CHUNKS_MAX;
+            let chunk = packer.pack(chunk, link_is_busy || sent.plain_bytes < FIRST_BYTES);
+            sent.plain_bytes += plain_bytes as u64;
+            sent.packed_bytes += chunk.len() as u64;
+            enqueue(chunk)?;
         }
     });
-    let mut progress = Progress::default();
-    while let Some((plain_bytes, chunk)) = chunks.recv().await {
+    while let Some(chunk) = chunks.recv().await {
         stream.write_all(&chunk).await?;
-        progress.image_bytes += plain_bytes as u64;
-        progress.sent_bytes += chunk.len() as u64;
-        report(progress);
     }
-    joined(packing).await?;
     stream.flush().await?;
-    Ok(progress)
+    joined(packing).await
+}
+
+/// Sends bytes of which the receiver holds none.
+pub async fn send_whole(
+    input: impl Read + Send + 'static,
+    stream: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<Sent> {
+    send(input, Arc::default(), |_| Ok(()), stream).await
 }
 
 /// Writes one transfer of at most `bytes_max` to `output`, and returns that once all has been checked.
 pub async fn receive<W: Write + Send + 'static>(
     stream: &mut (impl AsyncRead + Unpin),
+    pool: Arc<RwLock<Pool>>,
     mut output: W,
     mut bytes_max: u64,
 ) -> io::Result<W> {
     let (queue, mut chunks) = mpsc::channel::<(Head, Vec<u8>)>(QUEUED_CHUNKS_MAX);
     let unpacking = spawn_blocking(move || {
-        let mut unpacker = Unpacker::new()?;
+        let mut unpacker = Unpacker::new(pool)?;
         while let Some((head, body)) = chunks.blocking_recv() {
             let plain = unpacker.unpack(head, body)?;
             bytes_max =
@@ -116,19 +136,27 @@ mod tests {
         bytes
     }
 
-    async fn packed(bytes: &[u8]) -> Vec<u8> {
-        let mut wire = Vec::new();
-        send(io::Cursor::new(bytes.to_vec()), |_| Ok(()), &mut wire, |_| {}).await.unwrap();
-        wire
+    /// Sends `bytes` to a receiver that holds some of their pages.
+    async fn packed(bytes: &[u8], random: &mut StdRng) -> (Vec<u8>, Arc<RwLock<Pool>>) {
+        let (mut known, mut pool, mut wire) = (Known::default(), Pool::default(), Vec::new());
+        let share = [0.0, 0.3, 1.0][random.random_range(0..3)];
+        for page in bytes.as_chunks().0.iter().filter(|_| random.random_bool(share)) {
+            known.keys.insert(known.seed.key(page));
+            pool.insert(known.seed.key(page), page);
+        }
+        send(io::Cursor::new(bytes.to_vec()), known.into(), |_| Ok(()), &mut wire).await.unwrap();
+        (wire, Arc::new(pool.into()))
     }
 
     #[tokio::test]
     async fn damage_is_an_error_and_never_other_bytes() {
         let mut random = StdRng::seed_from_u64(1);
-        for _ in 0..20 {
+        for _ in 0..30 {
             let bytes = sample(&mut random);
-            let wire = packed(&bytes).await;
-            assert!(receive(&mut &wire[..], Vec::new(), u64::MAX).await.unwrap() == bytes);
+            let (wire, pool) = packed(&bytes, &mut random).await;
+            assert!(
+                receive(&mut &wire[..], pool.clone(), Vec::new(), u64::MAX).await.unwrap() == bytes
+            );
             for round in 0..20 {
                 let mut wire = wire.clone();
                 let at =
@@ -137,23 +165,36 @@ mod tests {
                     0 => wire.truncate(at),
                     _ => wire[at] ^= 1 << random.random_range(0..8),
                 }
-                let received = receive(&mut &wire[..], Vec::new(), u64::MAX).await;
+                let received = receive(&mut &wire[..], pool.clone(), Vec::new(), u64::MAX).await;
                 assert!(received.is_err() || received.is_ok_and(|received| received == bytes));
             }
         }
     }
 
     #[tokio::test]
+    async fn two_pages_with_one_key_are_an_error() {
+        let (mut known, mut pool, mut wire) = (Known::default(), Pool::default(), Vec::new());
+        let key = known.seed.key(&[1; 4096]);
+        known.keys.insert(key);
+        pool.insert(key, &[2; 4096]);
+        send(&[1; 4096][..], known.into(), |_| Ok(()), &mut wire).await.unwrap();
+        assert!(
+            receive(&mut &wire[..], Arc::new(pool.into()), Vec::new(), u64::MAX).await.is_err()
+        );
+    }
+
+    #[tokio::test]
     async fn a_transfer_whose_end_is_withheld_is_incomplete() {
         let mut wire = Vec::new();
         let refuse = |_| Err(io::ErrorKind::BrokenPipe.into());
-        assert!(send(&b"image"[..], refuse, &mut wire, |_| {}).await.is_err());
-        assert!(receive(&mut &wire[..], Vec::new(), u64::MAX).await.is_err());
+        assert!(send(&b"image"[..], Arc::default(), refuse, &mut wire).await.is_err());
+        assert!(receive(&mut &wire[..], Arc::default(), Vec::new(), u64::MAX).await.is_err());
     }
 
     #[tokio::test]
     async fn more_than_was_announced_is_refused() {
-        let wire = packed(&[7; 1000]).await;
-        assert!(receive(&mut &wire[..], Vec::new(), 999).await.is_err());
+        let mut wire = Vec::new();
+        send_whole(&[7; 1000][..], &mut wire).await.unwrap();
+        assert!(receive(&mut &wire[..], Arc::default(), Vec::new(), 999).await.is_err());
     }
 }

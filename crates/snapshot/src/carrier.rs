@@ -2,7 +2,9 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::ops::Range;
 
+pub use crate::dump::is_written;
 pub use crate::mappings::SHIPPED_DIRECTORY;
 pub use crate::shared::image::{ACCEPTED, READY, REFUSAL};
 pub use crate::shared::sys::PAGE;
@@ -33,6 +35,12 @@ pub fn restorer_arguments(
     let mode = if mode == Mode::Namespaces { "namespaces" } else { "plain" };
     let pairs = replacements.into_iter().flat_map(<[OsString; 2]>::from);
     [mode, greeting_variable].map(OsString::from).into_iter().chain(pairs).collect()
+}
+
+/// The addresses in a line of /proc/*/maps, if they are private and writable.
+pub fn writable_range(line: &[u8]) -> Option<Range<usize>> {
+    let (span, flags, ..) = crate::shared::image::parse_maps_line(line)?;
+    matches!(flags, [b'r', b'w', _, b'p']).then(|| span.range())
 }
 
 /// Lets a copy run, if it waits in [`freeze`](crate::freeze) with this token. `pid` is that of the

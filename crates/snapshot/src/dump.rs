@@ -116,7 +116,7 @@ impl Pages {
             }
             for (page, &entry) in (first..).step_by(PAGE).zip(entries.as_chunks().0) {
                 let entry = u64::from_ne_bytes(entry);
-                let written = entry & (PRESENT | SWAPPED) != 0 && entry & (FROM_FILE | GUARD) == 0;
+                let written = is_written(entry);
                 let wanted = match kind {
                     Kind::File { .. } => written,
                     Kind::Copied => is_backed(page, region) && !is_zero(page),
@@ -158,6 +158,11 @@ impl Pages {
         }
         Ok(())
     }
+}
+
+/// Whether a pagemap entry shows a page that only the process has.
+pub fn is_written(entry: u64) -> bool {
+    entry & (PRESENT | SWAPPED) != 0 && entry & (FROM_FILE | GUARD) == 0
 }
 
 fn protect(span: Span, protection: usize) -> Result<(), Errno> {

@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+static unsigned long next(unsigned long noise) { return noise * 6364136223846793005ul + 1; }
+
 int main(int count, char **arguments) {
     int rank, held = -1;
     MPI_Init(NULL, NULL);
@@ -18,15 +20,24 @@ int main(int count, char **arguments) {
         CHECK((mapped = mmap(NULL, 4096, PROT_READ, MAP_PRIVATE, file, 0)) != MAP_FAILED);
         close(file);
     }
+    /* The same noise in every rank, apart from a word that keeps changing. */
+    enum { WORDS = 2 << 20 };
+    unsigned long *table = strcmp(thing, "table") ? NULL : malloc(WORDS * sizeof *table), noise = 1;
+    for (int at = 0; table && at < WORDS; at++) table[at] = noise = next(noise);
     all_say("ready");
 
     for (int dropped = 0; !all_stop(); usleep(20000)) {
+        if (table) table[(rank + 1) * 1000] += 1, noise -= 1;
         if (dropped || access("drop", F_OK) != 0) continue;
         dropped = 1;
         close(held);
         wait(NULL);
         printf("dropped %s\n", thing);
         fflush(stdout);
+    }
+    for (unsigned long at = 0, again = 1, ticks = 0; table && at < WORDS; at++) {
+        ticks += table[at] - (again = next(again));
+        if (at == WORDS - 1) CHECK(again - ticks == noise);
     }
     if (mapped) printf("mapped %s\n", mapped);
     all_say("ok");

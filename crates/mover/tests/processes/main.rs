@@ -79,7 +79,7 @@ async fn python_with_numpy_moves() {
 async fn untouched_and_zero_pages_do_not_travel() {
     let mut subject = Subject::running("memory.c", &[]);
     // It has reserved 1 GB and filled 64 MB with zeros. Its stack and heap are under 16 MB.
-    assert!(subject.relocate().await.image_bytes < 24 << 20);
+    assert!(subject.relocate().await.plain_bytes < 24 << 20);
     subject.finish();
 }
 

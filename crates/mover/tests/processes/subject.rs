@@ -9,10 +9,10 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use causeway_mover::{Mover, Passage, Progress, Refusal, Restorer, Source, Target};
+use causeway_mover::{Arrivals, Mover, Passage, Refusal, Restorer, Sent, Source, Staged, Target};
 use causeway_wire::local::{Question, TICKET_VARIABLE, ToRank};
 use causeway_wire::{AttemptId, JobId, MemberId, codec};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
@@ -136,14 +136,14 @@ impl Subject {
         Passage { job: JobId(1), attempt: self.attempt, member: MemberId(0) }
     }
 
-    pub async fn stage(&mut self) -> Result<u64, Refusal> {
+    pub async fn stage(&mut self) -> Result<Staged, Refusal> {
         self.attempt = self.attempt.next();
         let (near, far) = tokio::io::duplex(1 << 20);
         let stage = self.mover.stage(self.passage(), self, near);
         tokio::join!(stage, self.mover.serve(self, far)).0
     }
 
-    pub async fn prepare(&self) -> Result<Progress, Refusal> {
+    pub async fn prepare(&self) -> Result<Sent, Refusal> {
         let (near, far) = tokio::io::duplex(1 << 20);
         self.prepare_over(near, far).await
     }
@@ -152,8 +152,8 @@ impl Subject {
         &self,
         near: impl AsyncRead + AsyncWrite + Unpin,
         far: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> Result<Progress, Refusal> {
-        let prepare = self.mover.prepare(self.passage(), self, near, |_| {});
+    ) -> Result<Sent, Refusal> {
+        let prepare = self.mover.prepare(self.passage(), self, Staged::default(), near);
         tokio::join!(prepare, self.mover.serve(self, far)).0
     }
 
@@ -169,11 +169,11 @@ impl Subject {
         self.agent();
     }
 
-    pub async fn relocate(&mut self) -> Progress {
+    pub async fn relocate(&mut self) -> Sent {
         self.stage().await.unwrap();
-        let progress = self.prepare().await.unwrap();
+        let sent = self.prepare().await.unwrap();
         self.commit();
-        progress
+        sent
     }
 
     /// The connection from the program, which it makes again after each freeze.
@@ -214,6 +214,10 @@ impl Source for Subject {
         self.process.as_ref().unwrap().id()
     }
 
+    fn has_company(&self) -> bool {
+        false
+    }
+
     async fn survey(&self) -> io::Result<Vec<u8>> {
         self.agent().write_all(&codec::encode(&ToRank::Ask(Question::Survey)))?;
         codec::read(&mut self.agent())
@@ -241,8 +245,8 @@ impl Source for Subject {
 }
 
 impl Target for Subject {
-    async fn admit(&self, _: Passage) -> Result<(), String> {
-        Ok(())
+    async fn admit(&self, _: Passage) -> Result<Arc<Arrivals>, String> {
+        Ok(Arc::new(Arrivals::new(1)))
     }
 
     async fn start(&self, _: Passage, mut restorer: Restorer, note: Vec<u8>) -> io::Result<()> {

@@ -25,7 +25,7 @@ print("ready", flush=True)
 with ThreadPoolExecutor(2) as pool:
     list(pool.map(repeat, [first, first]))
 # An extension module that was not loaded before the moves.
-import _decimal
+import _decimal  # noqa: E402
 
 assert str(_decimal.Decimal(1) / 8) == "0.125"
 print("ok")
