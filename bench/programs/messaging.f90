@@ -1,7 +1,8 @@
 ! The allreduce, halo and strided-halo cases of messaging.c, as a Fortran program makes them.
 program messaging
-  use mpi
   implicit none
+  ! Module files are tied to one compiler version, and the peers' are not built with ours.
+  include 'mpif.h'
   integer, parameter :: page_words = 512
   integer :: rank, ranks, words, every_other, error, argument, calls
   double precision, allocatable :: outgoing(:), incoming(:)
@@ -34,6 +35,7 @@ program messaging
     took = slowest(calls)
     if (rank == 0) print '(2a, f16.3, i12)', 'end ', trim(label), took/calls*1d6, calls
     flush (6)
+    call sleep(1) ! Whoever reads these lines takes its counters now.
     call MPI_Type_free(every_other, error)
     deallocate (outgoing, incoming)
   end do

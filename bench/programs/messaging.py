@@ -1,6 +1,7 @@
 """The allreduce, halo and strided-halo cases of messaging.c, as an mpi4py program makes them."""
 
 import sys
+import time
 from collections.abc import Callable
 
 import numpy
@@ -62,6 +63,7 @@ def main() -> None:
         took = slowest(call, calls)
         if RANK == 0:
             print(f"end {label} {took / calls * 1e6:.3f} {calls}", flush=True)
+        time.sleep(0.15)  # Whoever reads these lines takes its counters now.
 
 
 main()

@@ -284,8 +284,8 @@ static LIVE: Mutex<Live> = Mutex::new(Live { by_context: BTreeMap::new(), dead: 
 static COMMUNICATORS: Table<Arc<Communicator>> = Table::new(NULL, Class::Comm);
 static PREDEFINED: [Mutex<Option<Arc<Communicator>>>; 2] = [const { Mutex::new(None) }; 2];
 
-/// Marks every communicator that holds one of `members`.
-pub(crate) fn lose(members: &[MemberId], died: bool) {
+/// Marks every communicator that holds one of `members`, and gives those that were whole.
+pub(crate) fn lose(members: &[MemberId], died: bool) -> Vec<Arc<Communicator>> {
     let all: Vec<_> = {
         let mut live = locked(&LIVE);
         if died {
@@ -293,7 +293,9 @@ pub(crate) fn lose(members: &[MemberId], died: bool) {
         }
         live.by_context.values().filter_map(Weak::upgrade).collect()
     };
-    all.iter().for_each(|communicator| communicator.note_lost(members));
+    let whole = all.into_iter().filter(|communicator| !communicator.has_lost_a_member());
+    let marked = whole.inspect(|communicator| communicator.note_lost(members));
+    marked.filter(|communicator| communicator.has_lost_a_member()).collect()
 }
 
 /// The communicator that carried a point-to-point message, unless it has been freed.

@@ -146,7 +146,9 @@ impl Membership {
                 }
             }
             Some(Change::Failure(dead)) => {
-                communicator::lose(&dead, true);
+                for broken in communicator::lose(&dead, true) {
+                    collective::discard_messages(engine, &broken);
+                }
                 dead.into_iter().for_each(|member| engine.fail_wildcard_receives(member));
                 // A rank that waits for a decision counts the survivors once it knows its world.
                 if self.stage == Stage::Running {

@@ -106,19 +106,18 @@ impl Reducer {
     }
 
     /// Sets `right = left op right`.
-    pub(crate) fn combine(&self, left: &Buffer, right: &Buffer) {
+    pub(crate) fn combine(&self, left: &[u8], right: &mut [u8]) {
         match &self.method {
             _ if right.is_empty() => {}
-            Method::Predefined(kernel) => right.modify(|right| kernel(&left.bytes(), right)),
+            Method::Predefined(kernel) => kernel(left, right),
             Method::User(user) => {
                 let (function, datatype, held) = &**user;
+                let (_copy, left_address) = as_laid_out(left.as_ptr() as usize, left, datatype);
+                let (copy, right_address) =
+                    as_laid_out(right.as_mut_ptr() as usize, right, datatype);
                 let count = right.len() / datatype.size();
-                let (_left, left_address) = as_laid_out(left, count, datatype);
-                let (result, right_address) = as_laid_out(right, count, datatype);
                 function(left_address, right_address, count, datatype.extent(), held.handle());
-                if let Some(result) = result {
-                    right.copy_from(&result);
-                }
+                copy.inspect(|copy| copy.read(0, right));
             }
         }
     }
@@ -135,21 +134,18 @@ impl Reducer {
             Method::User(user) if count > 0 => {
                 user.0(addresses[0], addresses[1], count, user.1.extent(), user.2.handle())
             }
-            _ => self.combine(left, right),
+            _ => right.modify(|right| self.combine(&left.bytes(), right)),
         }
     }
 }
 
 /// The address of packed items as the program would lay them out, and the copy if that took one.
-fn as_laid_out(packed: &Buffer, count: usize, datatype: &Datatype) -> (Option<Buffer>, usize) {
-    let address = packed.contiguous().map(|bytes| bytes.as_ptr() as usize);
+fn as_laid_out(address: usize, packed: &[u8], datatype: &Datatype) -> (Option<Buffer>, usize) {
     let alignment = 1 << datatype.size().trailing_zeros().min(4);
-    if let Some(address) =
-        address.filter(|address| datatype.is_packed() && address % alignment == 0)
-    {
+    if datatype.is_packed() && address.is_multiple_of(alignment) {
         return (None, address);
     }
-    let (copy, address) = Buffer::laid_out(count, datatype);
-    copy.copy_from(packed);
+    let (copy, address) = Buffer::laid_out(packed.len() / datatype.size(), datatype);
+    copy.write(0, packed);
     (Some(copy), address)
 }

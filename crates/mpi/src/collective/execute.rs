@@ -8,7 +8,6 @@ use causeway_history::{Operation, rank as history};
 use causeway_wire::{MemberId, RankMap};
 
 use super::call::Summary;
-use super::first_word;
 use super::prepare::{BALLOT_BYTES, Manner, Prepared};
 use super::state::everyone;
 use crate::engine::{Endpoint, Engine, RequestId};
@@ -109,9 +108,10 @@ impl Execution {
             transfer = Some(network.io.ended()?);
         };
         if let (Ok(()), Some(Ballot { named, result, output })) = (&outcome, &self.ballot) {
-            let (value, vote) = split(result);
-            output.copy_from(&value);
-            if let Some(map) = named.as_ref().filter(|_| first_word(&vote) != DIVIDED) {
+            let result = result.bytes();
+            let (value, vote) = result.split_at(result.len() - BALLOT_BYTES);
+            output.write(0, value);
+            if let Some(map) = named.as_ref().filter(|_| vote != DIVIDED.to_ne_bytes()) {
                 self.communicator.collective.adopt(map);
             }
         }
@@ -174,12 +174,6 @@ fn spans_a_cut(communicator: &Communicator, endpoint: &Endpoint) -> bool {
     !cut.is_empty() && everyone(communicator).any(is_cut_off)
 }
 
-/// A value, and the ballot after it.
-fn split(both: &Buffer) -> (Buffer, Buffer) {
-    let length = both.len() - BALLOT_BYTES;
-    (both.slice(0, length), both.slice(length, BALLOT_BYTES))
-}
-
 struct Network<'a, 'io> {
     io: &'a mut Io<'io>,
     label: Label,
@@ -229,15 +223,15 @@ impl Transport for Network<'_, '_> {
         if self.reducer.is_some_and(Reducer::calls_program) && !self.io.on_program_thread() {
             return false;
         }
-        if !self.balloted {
-            self.reducer.inspect(|reducer| reducer.combine(left, right));
-            return true;
-        }
-        let ((left, left_vote), (right, right_vote)) = (split(left), split(right));
-        if first_word(&left_vote) != first_word(&right_vote) {
-            right_vote.write(0, &DIVIDED.to_ne_bytes());
-        }
-        self.reducer.inspect(|reducer| reducer.combine(&left, &right));
+        let left = left.bytes();
+        let length = left.len() - if self.balloted { BALLOT_BYTES } else { 0 };
+        right.modify(|right| {
+            let (value, vote) = right.split_at_mut(length);
+            if self.balloted && *vote != left[length..] {
+                vote.copy_from_slice(&DIVIDED.to_ne_bytes());
+            }
+            self.reducer.inspect(|reducer| reducer.combine(&left[..length], value));
+        });
         true
     }
 }

@@ -4,6 +4,7 @@
 //! communicator has agreed on, and `execute` runs any plan as a task.
 
 mod call;
+mod discard;
 mod execute;
 mod prepare;
 mod state;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use causeway_datatype::Reduction;
 
 pub use self::call::{Call, Reach, Root};
+pub(crate) use self::discard::discard_messages;
 use self::execute::Execution;
 use self::prepare::{Manner, Prepared};
 pub use self::state::State;
