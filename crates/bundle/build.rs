@@ -23,7 +23,11 @@ fn main() {
     cargo.arg("--target-dir").arg(&directory);
     cargo.env_remove("RUSTC_WORKSPACE_WRAPPER").env_remove("CLIPPY_ARGS");
     cargo.env("CARGO_PROFILE_RELEASE_STRIP", "debuginfo");
-    if variable("PROFILE") != "release" {
+    if variable("PROFILE") == "release" {
+        // A message crosses five crates, and each call between them counts.
+        cargo.env("CARGO_PROFILE_RELEASE_LTO", "fat");
+        cargo.env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "1");
+    } else {
         cargo.env("CARGO_PROFILE_RELEASE_LTO", "off");
         cargo.env("CARGO_PROFILE_RELEASE_OPT_LEVEL", "2");
         cargo.env("CARGO_PROFILE_RELEASE_INCREMENTAL", "true");

@@ -90,11 +90,12 @@ class Lab(Launcher):
         options = ["--name", name, "--on", on, "--sends", job.sends]
         process = self.start([*self.causeway, "run", *options], job, folder)
         try:
-            return self.finish(process, folder)
-        except Failed:
+            process.wait(self.seconds)
+        except subprocess.TimeoutExpired:
             (folder / "status").write_text(self.command("status", name).stdout)
             self.command("cancel", name)
-            raise
+            raise Failed(f"no end after {self.seconds} s") from None
+        return self.finish(process, folder)
 
     def run_with_moves(self, job: Job, folder: Path, cycles: int) -> str:
         """Starts a job at home, and moves two thirds of its ranks out and back `cycles` times."""

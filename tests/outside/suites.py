@@ -11,6 +11,9 @@ from launch import Failed, Job, Launcher
 
 HERE = Path(__file__).resolve().parent
 
+# Each makes over 100,000 blocking sends across domains in a row, a round trip each if confirmed.
+LOOPS_OF_BLOCKING_SENDS = {"pt2pt/sendflood", "threads/pt2pt/threads"}
+
 
 @dataclass
 class Test:
@@ -45,8 +48,7 @@ def run_mpich(program: Path, job: Job, using: Launcher, folder: Path) -> None:
 
 def mpich_test(tree: Path, name: str, ranks: str, arguments: list[str]) -> Test:
     job = Job([(int(ranks), [str(tree / name), *arguments])])
-    if name == "pt2pt/sendflood":
-        # 500,000 blocking sends across domains, one after another, would each take a round trip.
+    if name in LOOPS_OF_BLOCKING_SENDS:
         job.sends = "buffered"
     return Test(name, partial(run_mpich, tree / name, job))
 
@@ -73,6 +75,8 @@ def mpich_group(group: str, root: Path) -> Iterator[Test]:
 
 def run_mpi4py(home: Path, module: str, using: Launcher, folder: Path) -> str:
     command = [str(home / "environment/bin/python"), str(home / "test/main.py"), "-v", module]
+    # This one opens a socket between two ranks, which the firewalls forbid, and then waits for ever.
+    command += ["-x", "testJoin"] if module == "test_dynproc" else []
     using.run(Job([(3, command)]), folder)
     report = (folder / "stderr").read_text(errors="replace")
     skipped = re.search(r"skipped=(\d+)", report)

@@ -156,11 +156,12 @@ impl In<Text> {
 pub struct StatusOut(Out<Status>);
 
 impl StatusOut {
-    /// Leaves the error field alone, as all calls must that do not return `MPI_ERR_IN_STATUS`.
+    /// Leaves the error field alone, as a call with one status must.
     pub fn set(self, status: Status) -> Result<()> {
         self.set_at(0, status, None)
     }
 
+    #[inline]
     pub fn set_at(self, position: usize, status: Status, error: Option<i32>) -> Result<()> {
         if self.0.address() == 1 {
             return Ok(());
@@ -188,8 +189,12 @@ impl Address {
 
     /// The program's memory, which it must leave alone until the operation is complete.
     pub fn buffer(self, count: impl Into<i64>, datatype: Type) -> Result<Buffer> {
-        let (count, datatype) = (length(count.into())?, datatype.committed()?);
-        self.buffer_at(0, count, &datatype)
+        let count = length(count.into())?;
+        if count == 0 && datatype.0 == Type::NULL {
+            // MPICH allows this, and programs use it for empty messages.
+            return Ok(Buffer::default());
+        }
+        self.buffer_at(0, count, &datatype.committed()?)
     }
 
     /// As [`Self::buffer`], starting `offset` bytes further on.
@@ -214,6 +219,8 @@ impl Address {
 pub struct Type(pub i32);
 
 impl Type {
+    const NULL: i32 = 0x0c00_0000;
+
     pub fn committed(self) -> Result<Datatype> {
         datatype::committed(self.0)
     }

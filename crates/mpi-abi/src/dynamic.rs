@@ -103,8 +103,8 @@ calls! {
         store(new, || dynamic::accept(&comm.get()?, root, || Ok(name.bytes()?.to_vec())).map(Some))
     }
 
-    fn Comm_connect(name: Text, _hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
-        store(new, || dynamic::connect(&comm.get()?, root, || Ok(name.bytes()?.to_vec())).map(Some))
+    fn Comm_connect(name: Text, hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
+        store(new, || dynamic::connect(&comm.get()?, root, &info::hints(hints)?, || Ok(name.bytes()?.to_vec())).map(Some))
     }
 
     fn Publish_name(service: Text, _hints: i32, port: Text) {

@@ -71,7 +71,9 @@ calls! {
     }
 
     fn Abi_get_info(hints: Out<i32>) {
-        hints.set(info::NULL)
+        let mut sizes = info::Info::default();
+        ["mpi_aint_size", "mpi_count_size", "mpi_offset_size"].iter().try_for_each(|key| sizes.set(key, "8"))?;
+        crate::info::store(hints, sizes)
     }
 
     fn Abi_get_fortran_info(hints: Out<i32>) {

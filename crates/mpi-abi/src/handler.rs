@@ -130,7 +130,7 @@ macro_rules! removal_calls {
         }
 
         fn $text(code: i32) {
-            codes::set_text(code, String::new())
+            codes::remove_text(code)
         }
     })*};
 }

@@ -4,74 +4,102 @@ use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use causeway_mpi::request::{self, Choice, Completed, Manner};
+use causeway_mpi::engine::Outcome;
+use causeway_mpi::request::{self, Choice, Manner};
 use causeway_mpi::{Class, Error, Result, Status, UNDEFINED};
 
 use crate::argument::{In, Out, StatusOut, length};
 use crate::point::deliver;
 
-fn complete(
-    count: i32,
-    requests: Out<i32>,
-    choice: Choice,
+/// Completes whichever request of a list ends first. `flag` is absent from the calls that wait.
+#[inline]
+fn one(
+    handles: &mut [i32],
+    manner: Manner,
+    index: Option<Out<i32>>,
+    flag: Option<Out<i32>>,
+    status: StatusOut,
+) -> Result<()> {
+    flag.map(Out::checked).transpose()?;
+    index.map_or(Ok(()), |index| index.set(UNDEFINED))?;
+    let mut ended = None;
+    let count = request::complete(handles, Choice::Any, manner, |position, outcome| {
+        ended = Some(outcome);
+        index.map_or(Ok(()), |index| index.set(position as i32))
+    })?;
+    flag.map_or(Ok(()), |flag| flag.set(count.is_some().into()))?;
+    match (count, ended) {
+        (_, Some(outcome)) => deliver(outcome, status),
+        (Some(_), None) => status.set_at(0, Status::EMPTY, Some(0)),
+        (None, None) => Ok(()),
+    }
+}
+
+/// Stores statuses in turn. As in MPICH, each has its error field set even if none failed.
+struct Statuses {
+    array: StatusOut,
+    stored: usize,
+    failure: Option<Error>,
+}
+
+impl Statuses {
+    fn new(array: StatusOut) -> Self {
+        Self { array, stored: 0, failure: None }
+    }
+
+    #[inline]
+    fn push(&mut self, position: usize, outcome: Outcome) -> Result<()> {
+        let code = outcome.error.map_or(0, |cause| self.fail(position, cause));
+        self.stored += 1;
+        self.array.set_at(self.stored - 1, outcome.status, Some(code))
+    }
+
+    #[cold]
+    fn fail(&mut self, position: usize, cause: Error) -> i32 {
+        if self.failure.is_none() {
+            let error = Error::new(Class::InStatus, format!("request {position}: {cause}"));
+            self.failure = Some(cause.scope().cloned().into_iter().fold(error, Error::on));
+        }
+        cause.code(&format!("request {position}"))
+    }
+
+    fn finish(self) -> Result<()> {
+        self.failure.map_or(Ok(()), Err)
+    }
+}
+
+#[inline]
+fn all(
+    handles: &mut [i32],
     manner: Manner,
     flag: Option<Out<i32>>,
-) -> Result<Option<Completed>> {
+    statuses: StatusOut,
+) -> Result<()> {
     flag.map(Out::checked).transpose()?;
-    let completed =
-        requests.with(length(count)?, |handles| request::complete(handles, choice, manner))?;
-    flag.map_or(Ok(()), |flag| flag.set(completed.is_some().into()))?;
-    Ok(completed)
-}
-
-fn one(completed: Option<Completed>, index: Option<Out<i32>>, status: StatusOut) -> Result<()> {
-    let first = completed.as_ref().and_then(|completed| completed.first());
-    index.map_or(Ok(()), |index| index.set(first.map_or(UNDEFINED, |first| first.0 as i32)))?;
-    match completed.map(|completed| completed.into_iter().next()) {
-        Some(Some((_, outcome))) => deliver(outcome, status),
-        Some(None) => status.set_at(0, Status::EMPTY, Some(0)),
-        None => Ok(()),
-    }
-}
-
-/// Stores the statuses in turn. If any request failed, each status has its own error field set.
-fn many(completed: Option<Completed>, statuses: StatusOut) -> Result<()> {
-    let completed = completed.unwrap_or_default();
-    let failure =
-        completed.iter().find_map(|(position, outcome)| Some((position, outcome.error.as_ref()?)));
-    for (at, (position, outcome)) in completed.iter().enumerate() {
-        let code = |error: &Error| error.code(&format!("request {position}"));
-        statuses.set_at(
-            at,
-            outcome.status,
-            failure.map(|_| outcome.error.as_ref().map_or(0, code)),
-        )?;
-    }
-    let Some((position, cause)) = failure else { return Ok(()) };
-    let error = Error::new(Class::InStatus, format!("request {position}: {cause}"));
-    Err(match cause.scope() {
-        Some(scope) => error.on(scope.clone()),
-        None => error,
-    })
+    let mut statuses = Statuses::new(statuses);
+    let count =
+        request::complete(handles, Choice::All, manner, |at, outcome| statuses.push(at, outcome))?;
+    flag.map_or(Ok(()), |flag| flag.set(count.is_some().into()))?;
+    statuses.finish()
 }
 
 fn some(
-    count: i32,
-    requests: Out<i32>,
+    handles: &mut [i32],
     manner: Manner,
     done: Out<i32>,
     indices: Out<i32>,
     statuses: StatusOut,
 ) -> Result<()> {
     done.checked()?;
-    let completed = complete(count, requests, Choice::Some, manner, None)?;
-    done.set(match &completed {
-        Some(completed) if completed.is_empty() => UNDEFINED,
-        Some(completed) => completed.len() as i32,
-        None => 0,
+    let (mut statuses, room) = (Statuses::new(statuses), handles.len());
+    let count = indices.with(room, |indices| {
+        request::complete(handles, Choice::Some, manner, |position, outcome| {
+            indices[statuses.stored] = position as i32;
+            statuses.push(position, outcome)
+        })
     })?;
-    indices.fill(completed.iter().flatten().map(|entry| entry.0 as i32))?;
-    many(completed, statuses)
+    done.set(if count == Some(0) { UNDEFINED } else { count.unwrap_or(0) as i32 })?;
+    statuses.finish()
 }
 
 /// A generalized request's functions. Fortran's take their arguments by reference, and the code last.
@@ -145,55 +173,51 @@ impl Out<Status> {
 
 calls! {
     fn Wait(request: Out<i32>, status: StatusOut) {
-        one(complete(1, request, Choice::Any, Manner::Wait, None)?, None, status)
+        request.with(1, |handles| one(handles, Manner::Wait, None, None, status))
     }
 
     fn Test(request: Out<i32>, flag: Out<i32>, status: StatusOut) {
-        one(complete(1, request, Choice::Any, Manner::Test, Some(flag))?, None, status)
+        request.with(1, |handles| one(handles, Manner::Test, None, Some(flag), status))
     }
 
     fn Request_get_status(request: i32, flag: Out<i32>, status: StatusOut) {
-        let completed = request::complete(&mut [request], Choice::Any, Manner::Look)?;
-        flag.set(completed.is_some().into())?;
-        one(completed, None, status)
+        one(&mut [request], Manner::Look, None, Some(flag), status)
     }
 
     fn Waitany(count: i32, requests: Out<i32>, index: Out<i32>, status: StatusOut) {
-        let index = index.checked()?;
-        one(complete(count, requests, Choice::Any, Manner::Wait, None)?, Some(index), status)
+        requests.with(length(count)?, |handles| one(handles, Manner::Wait, Some(index), None, status))
     }
 
     fn Testany(count: i32, requests: Out<i32>, index: Out<i32>, flag: Out<i32>, status: StatusOut) {
-        let index = index.checked()?;
-        one(complete(count, requests, Choice::Any, Manner::Test, Some(flag))?, Some(index), status)
+        requests.with(length(count)?, |handles| one(handles, Manner::Test, Some(index), Some(flag), status))
     }
 
     fn Request_get_status_any(count: i32, requests: Out<i32>, index: Out<i32>, flag: Out<i32>, status: StatusOut) {
-        one(complete(count, requests, Choice::Any, Manner::Look, Some(flag))?, Some(index), status)
+        requests.with(length(count)?, |handles| one(handles, Manner::Look, Some(index), Some(flag), status))
     }
 
     fn Waitall(count: i32, requests: Out<i32>, statuses: StatusOut) {
-        many(complete(count, requests, Choice::All, Manner::Wait, None)?, statuses)
+        requests.with(length(count)?, |handles| all(handles, Manner::Wait, None, statuses))
     }
 
     fn Testall(count: i32, requests: Out<i32>, flag: Out<i32>, statuses: StatusOut) {
-        many(complete(count, requests, Choice::All, Manner::Test, Some(flag))?, statuses)
+        requests.with(length(count)?, |handles| all(handles, Manner::Test, Some(flag), statuses))
     }
 
     fn Request_get_status_all(count: i32, requests: Out<i32>, flag: Out<i32>, statuses: StatusOut) {
-        many(complete(count, requests, Choice::All, Manner::Look, Some(flag))?, statuses)
+        requests.with(length(count)?, |handles| all(handles, Manner::Look, Some(flag), statuses))
     }
 
     fn Waitsome(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
-        some(count, requests, Manner::Wait, done, indices, statuses)
+        requests.with(length(count)?, |handles| some(handles, Manner::Wait, done, indices, statuses))
     }
 
     fn Testsome(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
-        some(count, requests, Manner::Test, done, indices, statuses)
+        requests.with(length(count)?, |handles| some(handles, Manner::Test, done, indices, statuses))
     }
 
     fn Request_get_status_some(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
-        some(count, requests, Manner::Look, done, indices, statuses)
+        requests.with(length(count)?, |handles| some(handles, Manner::Look, done, indices, statuses))
     }
 
     fn Start(request: In<i32>) {

@@ -215,19 +215,20 @@ pub(crate) fn link(
     let proposal = local.derive_context(&());
     let mut news = Vec::new();
     if local.rank == leader as usize {
-        let sent_map = std::cell::OnceCell::new();
+        let sent_map = std::cell::Cell::new(None::<Arc<RankMap>>);
         let introduce = || {
             let map = runtime::lock()?.endpoint().map().cloned();
-            let map = sent_map.get_or_init(|| map.unwrap_or_else(|| local.founding_map.clone()));
+            let map = map.unwrap_or_else(|| local.founding_map.clone());
+            sent_map.set(Some(map.clone()));
             Ok(Introduction {
                 members: local.local.members().to_vec(),
                 proposal,
-                map: RankMap::clone(map),
+                map: RankMap::clone(&map),
             })
         };
         let outcome = meet(&introduce).map(|mut theirs| {
-            if let Some(ours) = sent_map.get().filter(|ours| ours.epoch() > theirs.map.epoch()) {
-                theirs.map = RankMap::clone(ours);
+            if let Some(ours) = sent_map.take().filter(|ours| ours.epoch() > theirs.map.epoch()) {
+                theirs.map = RankMap::clone(&ours);
             }
             theirs
         });

@@ -6,16 +6,21 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use causeway_endpoint::Label;
+use causeway_endpoint::{Label, Pattern, now};
 use causeway_wire::local::{Origin, SpawnPart, TICKET_VARIABLE, Ticket};
 use causeway_wire::{MemberId, Program, codec};
 
 use crate::communicator::{self, Context};
 use crate::construct::{Introduction, link};
+use crate::engine::Endpoint;
 use crate::handle::locked;
 use crate::info::Info;
 use crate::{Communicator, Result, collective, letter, runtime};
+
+/// How long `MPI_Comm_connect` waits to be accepted, as in MPICH.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(180);
 
 static SERIAL: AtomicU32 = AtomicU32::new(0);
 static PARENT: AtomicI32 = AtomicI32::new(communicator::NULL);
@@ -32,6 +37,7 @@ struct Port {
 impl Port {
     const CALLS: i32 = 0;
     const ANSWERS: i32 = 1;
+    const VERDICTS: i32 = 2;
 
     fn new() -> Result<Self> {
         let serial = SERIAL.fetch_add(1, Ordering::Relaxed);
@@ -57,9 +63,19 @@ impl Port {
         Ok(Self { job: numbers[0], owner: MemberId(numbers[1]), serial: numbers[2] })
     }
 
-    fn call(self, ours: Introduction) -> Result<Introduction> {
-        letter::send(self.owner, self.label(Self::CALLS), &ours)?;
-        Ok(letter::receive(Some(self.owner), self.label(Self::ANSWERS))?.1)
+    /// A call has three letters: the caller's introduction, the owner's, and the caller's word on whether
+    /// it still waits. So a caller that has given up is never accepted.
+    fn call(self, ours: Introduction, patience: Duration) -> Result<Introduction> {
+        let serial = SERIAL.fetch_add(1, Ordering::Relaxed);
+        let answers = Port { serial, ..self }.label(Self::ANSWERS);
+        letter::send(self.owner, self.label(Self::CALLS), &(serial, ours))?;
+        let answered = poll_for(patience, |endpoint| {
+            Ok(endpoint.probe(Pattern::exact(self.owner, answers))?.is_some())
+        })?;
+        letter::send(self.owner, self.label(Self::VERDICTS), &answered)?;
+        let seconds = patience.as_secs_f64();
+        ensure!(answered, Port, "nobody accepted in {seconds} s; the hint \"timeout\" sets that");
+        Ok(letter::receive(Some(self.owner), answers)?.1)
     }
 
     fn answer(
@@ -67,9 +83,34 @@ impl Port {
         caller: Option<MemberId>,
         introduce: &dyn Fn() -> Result<Introduction>,
     ) -> Result<Introduction> {
-        let (caller, theirs): (_, Introduction) = letter::receive(caller, self.label(Self::CALLS))?;
-        letter::send(caller, self.label(Self::ANSWERS), &introduce()?)?;
-        Ok(theirs)
+        loop {
+            let (caller, (serial, theirs)) = letter::receive(caller, self.label(Self::CALLS))?;
+            letter::send(caller, Port { serial, ..self }.label(Self::ANSWERS), &introduce()?)?;
+            // A caller that has gone altogether has given up too.
+            if let Ok((_, true)) = letter::receive(Some(caller), self.label(Self::VERDICTS)) {
+                return Ok(theirs);
+            }
+        }
+    }
+}
+
+/// Asks `ready` until it says yes or `patience` runs out. The library's own waits have no deadline.
+fn poll_for(
+    patience: Duration,
+    mut ready: impl FnMut(&mut Endpoint) -> Result<bool>,
+) -> Result<bool> {
+    let start = now();
+    loop {
+        let mut library = runtime::lock()?;
+        library.poll();
+        let (ready, waited) = (ready(library.endpoint())?, now() - start);
+        if ready || waited >= patience {
+            return Ok(ready);
+        }
+        drop(library);
+        std::thread::sleep(
+            (waited / 16).clamp(Duration::from_micros(100), Duration::from_millis(50)),
+        );
     }
 }
 
@@ -109,11 +150,23 @@ pub fn accept(
 pub fn connect(
     local: &Arc<Communicator>,
     root: i32,
+    hints: &Info,
     name: impl FnOnce() -> Result<Vec<u8>>,
 ) -> Result<Arc<Communicator>> {
     link(local, root, |introduce| {
         let port = Port::parse(&name()?)?;
-        port.call(introduce()?).map_err(|cause| error!(Port, "{}", cause.message()))
+        let seconds = hints.text("timeout").and_then(|text| text.parse().ok());
+        let patience = seconds
+            .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
+            .unwrap_or(CONNECT_PATIENCE);
+        // The name may have come through a file, ahead of the epoch that seats the port's owner.
+        poll_for(patience, |endpoint| {
+            Ok(endpoint
+                .map()
+                .and_then(|map| map.seats().last())
+                .is_some_and(|newest| newest.member >= port.owner))
+        })?;
+        port.call(introduce()?, patience).map_err(|cause| error!(Port, "{}", cause.message()))
     })
 }
 
@@ -126,7 +179,7 @@ pub fn join(swap: impl FnOnce(&[u8]) -> Result<Vec<u8>>) -> Result<Arc<Communica
         if ours < theirs {
             accept(&alone, 0, || Ok(ours.clone()))
         } else {
-            connect(&alone, 0, || Ok(theirs))
+            connect(&alone, 0, &Info::default(), || Ok(theirs))
         }
     });
     close_port(&ours).and(joined)
@@ -194,8 +247,9 @@ pub(crate) fn meet_parents() -> Result<()> {
     let origin = runtime::lock()?.endpoint().welcome().origin.clone();
     let Origin::Spawned { greeting } = origin else { return Ok(()) };
     let world = communicator::get(communicator::WORLD)?;
-    let parents =
-        link(&world, 0, |introduce| letter::decode::<Port>(&greeting)?.call(introduce()?))?;
+    let parents = link(&world, 0, |introduce| {
+        letter::decode::<Port>(&greeting)?.call(introduce()?, Duration::MAX)
+    })?;
     *locked(&parents.properties.name) = "MPI_COMM_PARENT".into();
     PARENT.store(communicator::register(parents), Ordering::Relaxed);
     Ok(())

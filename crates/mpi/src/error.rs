@@ -261,12 +261,22 @@ pub fn add_code(class: Option<i32>) -> Result<i32> {
 }
 
 pub fn remove_code(code: i32) -> Result<()> {
-    locked(&CODES).added.remove(&code).map(drop).ok_or_else(|| not_added(code))
+    let added = &mut locked(&CODES).added;
+    let (_, text) = added.get(&code).ok_or_else(|| not_added(code))?;
+    let has_codes = added.iter().any(|(&other, entry)| other != code && entry.0 == code);
+    ensure!(text.is_empty() && !has_codes, Other, "remove the text and the codes of {code} first");
+    added.remove(&code);
+    Ok(())
 }
 
 pub fn set_text(code: i32, text: String) -> Result<()> {
     locked(&CODES).added.get_mut(&code).ok_or_else(|| not_added(code))?.1 = text;
     Ok(())
+}
+
+pub fn remove_text(code: i32) -> Result<()> {
+    ensure!(!text_of(code)?.is_empty(), Other, "{code} has no text");
+    set_text(code, String::new())
 }
 
 fn not_added(code: i32) -> Error {

@@ -11,6 +11,7 @@ pub const RETURN: i32 = 0x5400_0001;
 /// The C++ binding throws when a call returns an error.
 const THROW: i32 = 0x5400_0002;
 pub const ABORT: i32 = 0x5400_0003;
+const NEVER_SET: i32 = 0x5400_ffff;
 
 /// The kinds of object that have error handlers or attributes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +29,7 @@ pub type Callback = Arc<dyn Fn(isize, i32) + Send + Sync>;
 static HANDLERS: Table<(Kind, Callback)> = Table::new(NULL, Class::Arg);
 
 fn is_predefined(handler: i32) -> bool {
-    matches!(handler, FATAL | RETURN | THROW | ABORT)
+    matches!(handler, FATAL | RETURN | THROW | ABORT | NEVER_SET)
 }
 
 pub fn create(kind: Kind, callback: Callback) -> i32 {
@@ -45,6 +46,8 @@ pub fn free(handler: i32) -> Result<()> {
 }
 
 /// Where an object keeps its handler. It holds one reference to it.
+///
+/// As in MPICH, an object whose handler was never set reports the fatal one and uses the world's.
 pub struct Slot {
     kind: Kind,
     handler: Mutex<i32>,
@@ -53,7 +56,7 @@ pub struct Slot {
 impl Slot {
     /// `handler` must be predefined.
     pub const fn new(kind: Kind, handler: i32) -> Self {
-        Self { kind, handler: Mutex::new(handler) }
+        Self { kind, handler: Mutex::new(if handler == FATAL { NEVER_SET } else { handler }) }
     }
 
     pub fn set(&self, handler: i32) -> Result<()> {
@@ -67,6 +70,10 @@ impl Slot {
 
     /// A new reference to the handler, for the program to free.
     pub fn get(&self) -> i32 {
+        Some(self.share()).filter(|&handler| handler != NEVER_SET).unwrap_or(FATAL)
+    }
+
+    fn share(&self) -> i32 {
         let handler = locked(&self.handler);
         if !is_predefined(*handler) {
             // This fails only if the program freed the handler more often than it got it.
@@ -77,19 +84,23 @@ impl Slot {
 
     /// Where errors on the object with this C handle go now.
     pub fn scope(&self, object: isize) -> Scope {
-        match *locked(&self.handler) {
+        self.own_scope(object).unwrap_or_else(Scope::unattached)
+    }
+
+    fn own_scope(&self, object: isize) -> Option<Scope> {
+        Some(match *locked(&self.handler) {
+            NEVER_SET => return None,
             RETURN | THROW => Scope::Return,
-            handler => match HANDLERS.get(handler) {
-                Ok((_, callback)) => Scope::Call(callback, object),
-                Err(_) => Scope::Fatal,
-            },
-        }
+            handler => {
+                HANDLERS.get(handler).map_or(Scope::Fatal, |found| Scope::Call(found.1, object))
+            }
+        })
     }
 }
 
 impl Clone for Slot {
     fn clone(&self) -> Self {
-        Self { kind: self.kind, handler: Mutex::new(self.get()) }
+        Self { kind: self.kind, handler: Mutex::new(self.share()) }
     }
 }
 
@@ -111,7 +122,9 @@ impl Scope {
     /// For an error that belongs to no object. MPI 3 gives it to the world and MPI 4 to
     /// `MPI_COMM_SELF`, so it goes to whichever the program has set.
     pub fn unattached() -> Scope {
-        let scopes = [communicator::WORLD, communicator::SELF].map(communicator::scope);
+        let scopes = [communicator::WORLD, communicator::SELF].map(|handle| {
+            communicator::get(handle).ok()?.properties.handler.own_scope(handle as isize)
+        });
         scopes
             .into_iter()
             .flatten()

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-
 use crate::engine::{Engine, Outcome, RequestId, Requests, Work};
 use crate::partitioned::Partitions;
 use crate::runtime::{self, Library};
@@ -42,6 +40,7 @@ impl RequestId {
 }
 
 impl Requests {
+    #[inline]
     pub fn find(&self, handle: i32) -> Result<RequestId> {
         let index = (handle as u32).wrapping_sub(FIRST_HANDLE) as usize;
         let open = self.table.get(index).is_some_and(|request| !request.detached);
@@ -50,6 +49,7 @@ impl Requests {
     }
 
     /// `None` for the null handle, and for a persistent request between rounds.
+    #[inline]
     fn active(&self, handle: i32) -> Result<Option<RequestId>> {
         if handle == NULL {
             return Ok(None);
@@ -58,6 +58,12 @@ impl Requests {
         let request = &self.table[id.0];
         let idle = matches!(request.work, Work::Persistent(_)) && request.partner.is_none();
         Ok((!idle).then_some(id))
+    }
+
+    /// When a request ended, if it is active and done.
+    #[inline]
+    fn ended(&self, handle: i32) -> Option<u64> {
+        self.active(handle).ok()?.filter(|&id| self.is_done(id)).map(|id| self.stamp(id))
     }
 
     fn generalized(&mut self, handle: i32) -> Result<&mut Generalized> {
@@ -88,6 +94,7 @@ impl Library {
     }
 
     /// The outcome of a request that is done. Unless it is to be kept, its handle is used up.
+    #[inline]
     fn conclude(&mut self, handle: &mut i32, keep: bool) -> Result<Outcome> {
         let requests = self.engine().requests;
         let Some(id) = requests.active(*handle)? else { return Ok(Outcome::EMPTY) };
@@ -138,17 +145,20 @@ pub enum Manner {
     Look,
 }
 
-/// Outcomes, each with its request's position in the list.
-pub type Completed = SmallVec<[(usize, Outcome); 1]>;
-
-/// Gives `None` if the requests are not ready. For `Any` and `Some`, an empty list means that none
-/// was active.
-pub fn complete(handles: &mut [i32], choice: Choice, manner: Manner) -> Result<Option<Completed>> {
+/// Gives each outcome to `take`, with its request's position in the list, and says how many there
+/// were. That is `None` if the requests are not ready. For `Any` and `Some`, zero means that none was active.
+#[inline]
+pub fn complete(
+    handles: &mut [i32],
+    choice: Choice,
+    manner: Manner,
+    mut take: impl FnMut(usize, Outcome) -> Result<()>,
+) -> Result<Option<usize>> {
     let mut library = runtime::lock()?;
-    let mut active = SmallVec::<[(usize, RequestId); 8]>::new();
     let requests = library.engine().requests;
-    for (position, &handle) in handles.iter().enumerate() {
-        active.extend(requests.active(handle)?.map(|id| (position, id)));
+    let mut any_active = false;
+    for &handle in &*handles {
+        any_active |= requests.active(handle)?.is_some();
     }
 
     let (mut known_done, mut seen) = (0, None);
@@ -156,12 +166,12 @@ pub fn complete(handles: &mut [i32], choice: Choice, manner: Manner) -> Result<O
         if seen.replace(requests.finished) == Some(requests.finished) {
             return false;
         }
-        let done = |entry: &(usize, RequestId)| requests.is_done(entry.1);
         if choice != Choice::All {
-            return active.is_empty() || active.iter().any(done);
+            return !any_active || handles.iter().any(|&handle| requests.ended(handle).is_some());
         }
-        known_done += active[known_done..].iter().take_while(|entry| done(entry)).count();
-        known_done == active.len()
+        let open = |&handle: &i32| matches!(requests.active(handle), Ok(Some(id)) if !requests.is_done(id));
+        known_done += handles[known_done..].iter().take_while(|handle| !open(handle)).count();
+        known_done == handles.len()
     };
     if !ready(requests) {
         if manner == Manner::Wait {
@@ -174,20 +184,21 @@ pub fn complete(handles: &mut [i32], choice: Choice, manner: Manner) -> Result<O
         }
     }
 
-    let requests = library.engine().requests;
-    let done = active.iter().filter(|entry| requests.is_done(entry.1));
-    let chosen: SmallVec<[usize; 8]> = match choice {
-        Choice::All => (0..handles.len()).collect(),
+    let mut candidates = 0..handles.len();
+    if choice == Choice::Any {
         // The one that ended first, so that a busy request starves no other.
-        Choice::Any => {
-            done.min_by_key(|entry| requests.stamp(entry.1)).iter().map(|entry| entry.0).collect()
+        let requests = library.engine().requests;
+        let first = candidates.filter_map(|at| Some((requests.ended(handles[at])?, at))).min();
+        candidates = first.map_or(0..0, |(_, at)| at..at + 1);
+    }
+    let mut count = 0;
+    for at in candidates {
+        if choice != Choice::Some || library.engine().requests.ended(handles[at]).is_some() {
+            take(at, library.conclude(&mut handles[at], manner == Manner::Look)?)?;
+            count += 1;
         }
-        Choice::Some => done.map(|entry| entry.0).collect(),
-    };
-    let conclude = |position: usize| {
-        Ok((position, library.conclude(&mut handles[position], manner == Manner::Look)?))
-    };
-    chosen.into_iter().map(conclude).collect::<Result<_>>().map(Some)
+    }
+    Ok(Some(count))
 }
 
 /// Posts a request for the program, and gives its handle.
