@@ -1,6 +1,6 @@
 //! Bugs that the simulator switches on, one at a time, to show that its checks can fail.
 //!
-//! Without the `planted-bugs` feature, [`planted`] is the constant `false`.
+//! Outside tests and without the `planted-bugs` feature, [`planted`] is the constant `false`.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
@@ -26,21 +26,21 @@ pub enum Bug {
     TrustOwnDisk,
 }
 
-#[cfg(feature = "planted-bugs")]
+#[cfg(any(test, feature = "planted-bugs"))]
 thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
 
 /// Chooses the bug for everything on this thread.
-#[cfg(feature = "planted-bugs")]
+#[cfg(any(test, feature = "planted-bugs"))]
 pub fn plant(bug: Option<Bug>) {
     PLANTED.set(bug);
 }
 
-#[cfg(feature = "planted-bugs")]
+#[cfg(any(test, feature = "planted-bugs"))]
 pub fn planted(bug: Bug) -> bool {
     PLANTED.get() == Some(bug)
 }
 
-#[cfg(not(feature = "planted-bugs"))]
+#[cfg(not(any(test, feature = "planted-bugs")))]
 #[inline(always)]
 pub fn planted(_: Bug) -> bool {
     false

@@ -87,6 +87,11 @@ pub async fn serve(
             }
         }
         let output = registrar.poll(clock.now());
+        for job in output.changed.iter().filter(|_| registrar.leads()) {
+            let attempt = job.attempt().map(|attempt| (attempt.kind(), attempt.phase));
+            let (id, epoch, life) = (job.id(), job.epoch(), job.life());
+            tracing::info!(%id, name = ?job.spec().name, %epoch, ?life, ?attempt, "logged");
+        }
         outbound.post(output.to_peers.into_iter().map(|(peer, message)| Post::Send(peer, message)));
         heralds.post(output.to_heralds);
         commands.post(output.to_commands);

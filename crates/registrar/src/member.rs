@@ -8,7 +8,7 @@ use raft::eraftpb::{self, Message, MessageType};
 use raft::{RawNode, Ready, SnapshotStatus, StateRole};
 
 use crate::log::{Amendment, Ballot, Base, Entry, Log, Store};
-use crate::{Config, Disk, PeerMessage, format};
+use crate::{Config, Disk, Output, PeerMessage, format};
 
 /// In Raft ticks. Each registrar waits a little longer than the one before it in the cluster file,
 /// which avoids split votes as a random wait would, and replays.
@@ -122,7 +122,7 @@ impl Member {
     pub fn advance(
         &mut self,
         disk: &mut impl Disk,
-        outbox: &mut Vec<(HostId, PeerMessage)>,
+        output: &mut Output,
     ) -> anyhow::Result<Vec<Record>> {
         let mut records = Vec::new();
         while self.node.has_ready() {
@@ -130,20 +130,22 @@ impl Member {
             self.persist(&ready, disk).context("it cannot write its log")?;
             let mut messages = ready.take_messages();
             messages.extend(ready.take_persisted_messages());
-            self.apply(ready.take_committed_entries(), &mut records)?;
+            self.apply(ready.take_committed_entries(), &mut records, output)?;
             let mut rest = self.node.advance(ready);
             if let Some(commit) = rest.commit_index() {
                 self.node.mut_store().log.ballot.commit = commit;
             }
             messages.extend(rest.take_messages());
-            self.apply(rest.take_committed_entries(), &mut records)?;
+            self.apply(rest.take_committed_entries(), &mut records, output)?;
             self.node.advance_apply();
             for message in messages {
                 if message.msg_type == MessageType::MsgSnapshot {
                     // If it is lost, the follower rejects the next append and gets it again.
                     self.node.report_snapshot(message.to, SnapshotStatus::Finish);
                 }
-                outbox.push((HostId(message.to), PeerMessage::Raft(message.write_to_bytes()?)));
+                output
+                    .to_peers
+                    .push((HostId(message.to), PeerMessage::Raft(message.write_to_bytes()?)));
             }
         }
         if !records.is_empty() {
@@ -187,13 +189,14 @@ impl Member {
         &mut self,
         entries: Vec<eraftpb::Entry>,
         records: &mut Vec<Record>,
+        output: &mut Output,
     ) -> anyhow::Result<()> {
         for entry in entries {
             self.applied = (entry.index, entry.term);
             if !entry.data.is_empty() {
                 let record =
                     codec::decode(&entry.data).context("the log holds an unreadable record")?;
-                self.registry.apply(&record);
+                output.changed.extend(self.registry.apply(&record));
                 records.push(record);
             }
         }

@@ -1,11 +1,12 @@
 //! One registrar: recovering, following or leading.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::messages::{FromCommand, FromHerald, Link, Post, ToCommand, ToHerald};
 use causeway_membership::timing::{TICK, Vigil};
-use causeway_membership::{Coordinator, Order, Record, Registry, Settings};
+use causeway_membership::{Coordinator, Job, Order, Record, Registry, Settings};
 use causeway_wire::{DomainId, HostId};
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,8 @@ pub struct Output {
     pub to_peers: Vec<(HostId, PeerMessage)>,
     pub to_heralds: Vec<Post<ToHerald>>,
     pub to_commands: Vec<Post<ToCommand>>,
+    /// Each version of a job that it has applied. After a restart it applies old ones again.
+    pub changed: Vec<Arc<Job>>,
 }
 
 enum State {
@@ -225,7 +228,7 @@ impl<D: Disk> Registrar<D> {
     /// Runs Raft and the coordinator in turn, until neither has more for the other.
     fn advance(&mut self, now: Duration) -> anyhow::Result<()> {
         while let State::Member(member) = &mut self.state {
-            let records = member.advance(&mut self.disk, &mut self.output.to_peers)?;
+            let records = member.advance(&mut self.disk, &mut self.output)?;
             let term = member.leading_term();
             let Some(coordinator) = self.coordinator.as_mut() else {
                 match term {

@@ -8,7 +8,7 @@ use crate::{Finding, Report};
 
 /// A domain has one report for each relay that has sent one. They differ only in age.
 #[derive(Debug)]
-pub(crate) struct Ballot<'a>(pub BTreeMap<DomainId, Vec<&'a Report>>);
+pub(super) struct Ballot<'a>(pub BTreeMap<DomainId, Vec<&'a Report>>);
 
 impl<'a> Ballot<'a> {
     /// Every finding, with the domain that made it.

@@ -130,7 +130,7 @@ impl Coordinator {
 }
 
 /// Logs the deaths that have been reported. A domain is believed about its own members only.
-pub(crate) fn deaths(job: &Job, ballot: &Ballot) -> Option<Event> {
+pub(super) fn deaths(job: &Job, ballot: &Ballot) -> Option<Event> {
     let uses_mpi = ballot.findings().any(|(_, finding)| *finding == Finding::UsesMpi);
     let reported = ballot.findings().filter_map(|(domain, finding)| {
         let (member, cause) = match finding {
@@ -156,7 +156,7 @@ pub(super) fn blocks(attempt: &Attempt, finding: &Finding) -> bool {
 }
 
 /// The step that the votes call for.
-pub(crate) fn next_of_attempt(
+pub(super) fn next_of_attempt(
     job: &Job,
     ballot: &Ballot,
     stall: Option<Duration>,
@@ -188,7 +188,7 @@ pub(crate) fn next_of_attempt(
 }
 
 /// What follows when leavers and whole worlds are finished.
-pub(crate) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
+pub(super) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
     let is_clear = |blocker: Finding| ballot.is_clear(|finding| *finding == blocker);
     if job.life() != Life::Running {
         return is_clear(Finding::Occupied).then_some(Event::Close);

@@ -5,6 +5,8 @@
 mod ballot;
 mod decide;
 mod domains;
+#[cfg(test)]
+mod model;
 mod requests;
 mod spawn;
 mod views;

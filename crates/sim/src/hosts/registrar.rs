@@ -48,14 +48,8 @@ impl Registrar {
     fn flush(&mut self, context: &mut Context, now: Duration) {
         let Some(daemon) = &mut self.daemon else { return };
         let output = daemon.poll(now);
-        if let Some(registry) = daemon.registry() {
-            self.has_amnesia = false;
-            registry
-                .live()
-                .values()
-                .chain(registry.ended())
-                .for_each(|job| context.see_logged(job));
-        }
+        self.has_amnesia &= daemon.registry().is_none();
+        output.changed.iter().for_each(|job| context.see_logged(job));
         let Context { network, agenda, .. } = context;
         for (to, message) in output.to_peers {
             for delay in network.copies(self.id, to, agenda) {

@@ -1,0 +1,314 @@
+//! Every interleaving of the epoch protocol on three nodes in two domains, by stateright.
+//!
+//! The job, the participant, the fold and the decisions are the real code. The log is taken to be
+//! one sequence, as Raft makes it. A node may lag it by any amount, and the leader may act on any
+//! mix of the reports that nodes have ever made on the current version.
+
+mod node;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{
+    Change, DomainId, JobId, JobSpec, MemberId, NodeId, Program, ProgramId, RankSettings, Seat,
+    WorldId,
+};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::node::{Ghost, Node};
+use super::ballot::Ballot;
+use super::decide::{deaths, next_of_attempt, next_of_life};
+use crate::fold::Fold;
+use crate::planted::{Bug, plant};
+use crate::{Event, Finding, Job, NodeEntry, Report, Resize, Token, Verdict};
+
+/// A request: members and the places of nodes in [`State::nodes`].
+#[derive(Clone, Copy, Debug)]
+enum Ask {
+    Move(&'static [(u32, usize)]),
+    Join(usize),
+    Leave(u32),
+}
+
+struct Protocol {
+    script: &'static [Ask],
+    is_elastic: bool,
+    faults: u8,
+    bug: Option<Bug>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Version(Arc<Job>);
+
+impl Hash for Version {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.mark().hash(hasher);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    log: Vec<Version>,
+    nodes: [Node; 3],
+    asked: usize,
+    faults: u8,
+    ghost: Ghost,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    Ask,
+    Log(Event),
+    Learn(usize),
+    Review(usize),
+    Work(usize),
+    Run(usize, usize),
+    /// The faults.
+    Misjudge(Event),
+    Kill(usize, usize),
+    RestartAgent(usize),
+    LosePower(usize),
+}
+
+impl State {
+    fn job(&self) -> &Job {
+        &self.log[self.log.len() - 1].0
+    }
+
+    fn entries(&self) -> Vec<NodeEntry> {
+        let entry = |node: &Node| NodeEntry {
+            id: node.id,
+            name: String::new(),
+            incarnation: node.incarnation,
+        };
+        self.nodes.iter().map(entry).collect()
+    }
+
+    fn append(&mut self, event: &Event) -> Option<()> {
+        let mut job = self.job().clone();
+        job.apply(event).ok()?;
+        match event {
+            Event::Commit => self.ghost.judge_commit(&self.log[self.log.len() - 1].0),
+            Event::Lost(nodes) => self.ghost.lost.extend(nodes),
+            Event::Settle { .. } => self.ghost.judge_done(&job, &self.nodes),
+            _ => {}
+        }
+        self.log.push(Version(Arc::new(job)));
+        self.nodes.iter_mut().for_each(|node| node.reports.clear());
+        Some(())
+    }
+
+    fn ask(&mut self, ask: Ask) -> Option<()> {
+        let (job, id) = (self.job(), |at: usize| self.nodes[at].id);
+        let change = match ask {
+            Ask::Move(moves) => {
+                Change::Move(moves.iter().map(|&(who, to)| (MemberId(who), id(to))).collect())
+            }
+            Ask::Join(at) => Change::Join(vec![seat(job.next_member(), id(at))]),
+            Ask::Leave(who) => Change::Leave(vec![MemberId(who)]),
+        };
+        let resize = Resize {
+            base: job.epoch(),
+            change,
+            offer: vec![],
+            release: vec![],
+            deadline: Duration::MAX,
+        };
+        let (token, resize) = (Token(self.asked as u64), Arc::new(resize));
+        let is_free = job.attempt().is_none();
+        self.asked += 1;
+        // One that no longer fits is refused, and leaves no trace.
+        self.append(&Event::Begin { token, resize, spawn: None, nodes: self.entries() });
+        is_free.then_some(())
+    }
+
+    /// Every event that the leader could log now.
+    fn decisions(&self) -> Vec<Event> {
+        let job = self.job();
+        let hosts = || self.nodes.iter().filter(|node| job.hosts().contains(&node.id));
+        let mut mixes: Vec<Vec<(NodeId, &BTreeSet<Finding>)>> = vec![Vec::new()];
+        for node in hosts() {
+            let heard = mixes.iter().flat_map(|mix| {
+                node.reports
+                    .iter()
+                    .map(|findings| [mix.as_slice(), &[(node.id, findings)]].concat())
+            });
+            mixes.extend(heard.collect::<Vec<_>>());
+        }
+        let mut events = Vec::new();
+        for mix in mixes {
+            let fold = |domain: DomainId| {
+                let mut fold =
+                    Fold::new(job.version(), hosts().filter(|at| at.id.domain() == domain).count());
+                for (_, findings) in mix.iter().filter(|(node, _)| node.domain() == domain) {
+                    fold.add(&Report { version: job.version(), findings: (*findings).clone() });
+                }
+                (domain, fold.news())
+            };
+            let reports: BTreeMap<_, _> = job.domains().into_iter().map(fold).collect();
+            let ballot =
+                Ballot(reports.iter().map(|(&at, news)| (at, news.iter().collect())).collect());
+            let event = deaths(job, &ballot)
+                .or_else(|| next_of_attempt(job, &ballot, None))
+                .or_else(|| next_of_life(job, &ballot));
+            events.extend(event.filter(|event| !events.contains(event)));
+        }
+        events
+    }
+}
+
+fn seat(member: MemberId, node: NodeId) -> Seat {
+    Seat { member, node, world: WorldId(0), program: ProgramId(0) }
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let nodes = [(0, "a"), (1, "b"), (1, "c")]
+            .map(|(at, name)| Node::new(NodeId::new(DomainId(at), name)));
+        let mut state = State { log: vec![], nodes, asked: 0, faults: 0, ghost: Ghost::default() };
+        let program =
+            Program { path: "p".into(), arguments: vec![], directory: "/".into(), number: 0 };
+        let settings = RankSettings { elastic: self.is_elastic, ..RankSettings::default() };
+        let spec = JobSpec {
+            name: "job".into(),
+            console: state.nodes[0].id.0,
+            programs: vec![program],
+            settings,
+        };
+        let seats = (0..2).map(|at| seat(MemberId(at), state.nodes[at as usize].id)).collect();
+        let job =
+            Job::new(JobId(1), Token(0), spec, seats, &state.entries()).expect("the job is valid");
+        state.log.push(Version(Arc::new(job)));
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        plant(self.bug);
+        let (job, may_fail) = (state.job(), state.faults < self.faults);
+        steps.extend((state.asked < self.script.len()).then_some(Step::Ask));
+        steps.extend(state.decisions().into_iter().map(Step::Log));
+        for (at, node) in state.nodes.iter().enumerate() {
+            steps.extend([Step::Learn(at), Step::Review(at), Step::Work(at)]);
+            steps.extend((0..node.processes.len()).map(|process| Step::Run(at, process)));
+            if may_fail && job.hosts().contains(&node.id) {
+                steps.extend((0..node.processes.len()).map(|process| Step::Kill(at, process)));
+                let lost = Step::Misjudge(Event::Lost(vec![node.id]));
+                steps.extend([Step::RestartAgent(at), Step::LosePower(at), lost]);
+            }
+        }
+        steps.extend(may_fail.then(|| Step::Misjudge(Event::Abort("a cut or a deadline".into()))));
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        let replica = |at: usize| &*before.log[before.nodes[at].cursor].0;
+        let is_current = |at: usize| before.nodes[at].cursor + 1 == before.log.len();
+        let is_fault = matches!(
+            step,
+            Step::Misjudge(_) | Step::Kill(..) | Step::RestartAgent(_) | Step::LosePower(_)
+        );
+        match step {
+            Step::Ask => state.ask(self.script[state.asked])?,
+            Step::Log(event) | Step::Misjudge(event) => state.append(&event)?,
+            Step::Learn(at) => state.nodes[at].cursor += usize::from(!is_current(at)),
+            Step::Review(at) => {
+                state.nodes[at].review(replica(at), is_current(at), &mut state.ghost)
+            }
+            Step::Work(at) => state.nodes[at].work(&mut state.ghost),
+            Step::Run(at, process) => {
+                let may_finish = before.asked == self.script.len();
+                state.nodes[at].run(process, replica(at), may_finish, &mut state.ghost);
+            }
+            Step::Kill(at, process) => state.nodes[at].kill(process),
+            Step::RestartAgent(at) => state.nodes[at].restart(),
+            Step::LosePower(at) => state.nodes[at].lose_power(),
+        }
+        (state != *before).then(|| State { faults: state.faults + u8::from(is_fault), ..state })
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("starts, commits and outcomes are sound", |_, state: &State| {
+                state.ghost.broken.is_none()
+            }),
+            Property::always("at most one copy of a member runs", |_, state: &State| {
+                let mut members = BTreeSet::new();
+                state.nodes.iter().flat_map(Node::running).all(|member| members.insert(member))
+            }),
+            Property::always("only a fault fails a job", |_, state: &State| {
+                state.faults > 0 || state.job().exit_code() == 0
+            }),
+            Property::eventually("the job closes and leaves no process", |_, state: &State| {
+                state.job().is_closed() && state.nodes.iter().all(|node| node.processes.is_empty())
+            }),
+            Property::sometimes("every resize is done", |model: &Self, state: &State| {
+                let verdicts = state.job().verdicts().iter();
+                verdicts.filter(|(_, it)| matches!(it, Verdict::Done { .. })).count()
+                    == model.script.len()
+            }),
+        ]
+    }
+}
+
+/// A fault can break a deadlock, so each smaller number of faults is checked too.
+fn check(script: &'static [Ask], is_elastic: bool, faults_max: u8) {
+    for faults in 0..=faults_max {
+        let checker = Protocol { script, is_elastic, faults, bug: None }
+            .checker()
+            .threads(2)
+            .spawn_dfs()
+            .join();
+        println!("{script:?} with {faults} faults: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn a_move() {
+    check(&[Ask::Move(&[(0, 2)])], false, 1);
+}
+
+#[test]
+fn a_swap() {
+    check(&[Ask::Move(&[(0, 1), (1, 0)])], true, 1);
+}
+
+#[test]
+fn a_join() {
+    check(&[Ask::Join(2)], true, 1);
+}
+
+#[test]
+fn a_leave() {
+    check(&[Ask::Leave(1)], true, 1);
+}
+
+#[test]
+fn the_model_finds_planted_bugs() {
+    for bug in [Bug::FoldOneShort, Bug::ReleaseUndecided, Bug::StartAgain, Bug::DoneWithResidue] {
+        let protocol = Protocol {
+            script: &[Ask::Move(&[(0, 2)])],
+            is_elastic: false,
+            faults: 1,
+            bug: Some(bug),
+        };
+        let checker =
+            protocol.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+        let mut found = checker.discoveries().into_keys();
+        assert!(found.any(|property| property != "every resize is done"), "{bug:?} was not found");
+    }
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn two_resizes_or_two_faults() {
+    check(&[Ask::Move(&[(0, 2)]), Ask::Move(&[(0, 1)])], false, 1);
+    check(&[Ask::Join(2), Ask::Leave(0)], true, 1);
+    check(&[Ask::Move(&[(0, 2)])], false, 2);
+    check(&[Ask::Leave(1)], true, 2);
+}

@@ -1,0 +1,207 @@
+//! A coordinator whose proposals commit at once, one relay in each of two domains, and two nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_membership::messages::{
+    FromAgent, FromCommand, Link, Post, Reply, Request, ToCommand,
+};
+use causeway_membership::timing::TICK;
+use causeway_membership::{
+    Coordinator, CopyId, Exit, Facts, Herald, Incarnation, Job, NodeInfo, Order, Process, Record,
+    Registry, Settings, Token, review,
+};
+use causeway_wire::local::{RankState, Stage};
+use causeway_wire::{
+    AttemptId, DomainId, HostId, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
+    RankSettings, Role, Seat, WorldId,
+};
+
+pub const JOB: JobId = JobId(1);
+
+pub fn host(domain: u8, role: Role) -> HostId {
+    HostId::new(DomainId(domain), role, "host")
+}
+
+pub fn node(domain: u8) -> NodeInfo {
+    NodeInfo {
+        id: NodeId(host(domain, Role::Agent)),
+        name: format!("node-{domain}"),
+        incarnation: Incarnation(1),
+        cores: 1,
+        memory_bytes: 1,
+        cpu_features: Vec::new(),
+    }
+}
+
+/// Member 0 is at home, and member 1 in the other domain.
+pub fn seats() -> Vec<Seat> {
+    let seat = |at: u8| Seat {
+        member: MemberId(at.into()),
+        node: node(at).id,
+        world: WorldId(0),
+        program: ProgramId(0),
+    };
+    vec![seat(0), seat(1)]
+}
+
+pub fn spec(elastic: bool) -> JobSpec {
+    JobSpec {
+        name: "job".into(),
+        console: host(0, Role::Operator),
+        programs: vec![Program {
+            path: "model".into(),
+            arguments: vec![],
+            directory: "/".into(),
+            number: 0,
+        }],
+        settings: RankSettings { elastic, ..RankSettings::default() },
+    }
+}
+
+pub struct Bench {
+    pub now: Duration,
+    pub coordinator: Coordinator,
+    pub heralds: [Herald; 2],
+    /// Whether the second domain's relay reaches the leader, and whether its node speaks.
+    pub is_linked: bool,
+    pub node_speaks: bool,
+    pub console_speaks: bool,
+    pub replies: BTreeMap<Token, Reply>,
+    /// The stage of each node's one rank, if it has called `MPI_Init`, and its exit.
+    pub ranks: [(Option<Stage>, Option<Exit>); 2],
+    registry: Registry,
+}
+
+impl Bench {
+    pub fn new(elastic: bool) -> Self {
+        let (now, mut registry) = (Duration::ZERO, Registry::default());
+        registry.apply(&Record::Found { lineage: 1 });
+        let names = [(DomainId(0), "home".into()), (DomainId(1), "east".into())];
+        let mut bench = Self {
+            now,
+            coordinator: Coordinator::new(
+                host(0, Role::Registrar),
+                1,
+                Settings::new(names.into()),
+                registry.clone(),
+                now,
+            ),
+            heralds: [0, 1].map(|domain| Herald::new(DomainId(domain), now)),
+            is_linked: true,
+            node_speaks: true,
+            console_speaks: true,
+            replies: BTreeMap::new(),
+            ranks: [0, 1].map(|_| (Some(Stage::Running), None)),
+            registry,
+        };
+        for domain in [0, 1] {
+            bench.coordinator.handle_herald(host(domain, Role::Relay), Link::Up, now);
+            bench.agent_says(domain, FromAgent::Hello { node: node(domain), seen: None });
+        }
+        bench.coordinator.handle_command(host(0, Role::Operator), Link::Up, now);
+        bench.ask(Token(0), false, Request::Create { spec: spec(elastic), seats: seats() });
+        bench
+    }
+
+    pub fn job(&self) -> &Arc<Job> {
+        self.registry.job(JOB).expect("the job was created")
+    }
+
+    pub fn ask(&mut self, token: Token, repeated: bool, request: Request) {
+        self.command_says(FromCommand::Request { token, repeated, request });
+        self.settle();
+    }
+
+    pub fn command_says(&mut self, message: FromCommand) {
+        self.coordinator.handle_command(host(0, Role::Operator), Link::Message(message), self.now);
+    }
+
+    pub fn agent_says(&mut self, domain: u8, message: FromAgent) {
+        self.heralds[usize::from(domain)].handle_agent(
+            node(domain).id,
+            Link::Message(message),
+            self.now,
+        );
+    }
+
+    pub fn pass(&mut self, seconds: u32) {
+        for _ in 0..Duration::from_secs(seconds.into()).div_duration_f32(TICK) as u32 {
+            self.now += TICK;
+            self.heralds.iter_mut().for_each(|herald| herald.tick(self.now));
+            self.coordinator.tick(self.now);
+            if self.console_speaks {
+                self.command_says(FromCommand::Beat);
+            }
+            self.settle();
+        }
+    }
+
+    /// Passes messages round for long enough that nothing more follows from them.
+    pub fn settle(&mut self) {
+        for _ in 0..20 {
+            for domain in [0, 1] {
+                self.report(domain);
+                for post in self.heralds[usize::from(domain)].poll().to_registrars {
+                    if let (Post::Send(_, message), true) = (post, domain == 0 || self.is_linked) {
+                        self.coordinator.handle_herald(
+                            host(domain, Role::Relay),
+                            Link::Message(message),
+                            self.now,
+                        );
+                    }
+                }
+            }
+            self.coordinator.poll().into_iter().for_each(|order| self.obey(order));
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Propose(record) => {
+                self.registry.apply(&record);
+                self.coordinator.commit(&record, self.now);
+            }
+            Order::ToHerald(to, message) => {
+                let (herald, leader) =
+                    (&mut self.heralds[to.domain().index()], host(0, Role::Registrar));
+                herald.handle_registrar(leader, Link::Message(message), self.now).unwrap();
+            }
+            Order::ToCommand(_, ToCommand::Reply(token, reply)) => {
+                drop(self.replies.insert(token, reply))
+            }
+            Order::ToCommand(..) => {}
+        }
+    }
+
+    fn report(&mut self, domain: u8) {
+        if domain == 1 && !self.node_speaks {
+            return;
+        }
+        let Some(job) = self.registry.live().get(&JOB) else {
+            return self.agent_says(domain, FromAgent::Beat);
+        };
+        let (stage, exit) = &mut self.ranks[usize::from(domain)];
+        let process = Process {
+            copy: CopyId { member: MemberId(domain.into()), made_by: AttemptId(0) },
+            state: stage.map(|stage| RankState { epoch: Some(job.epoch()), stage }),
+            stopped_for: None,
+            exit: exit.clone(),
+            spawns: Vec::new(),
+        };
+        let NodeInfo { id: node, incarnation, .. } = node(domain);
+        let review = review(
+            job,
+            Facts { node, incarnation, processes: &[process], moving: None, unwritten: false },
+        );
+        if review
+            .actions
+            .iter()
+            .any(|action| matches!(action, causeway_membership::Action::Kill(_)))
+        {
+            *exit = Some(Exit::Signal(9));
+        }
+        self.agent_says(domain, FromAgent::Report(JOB, review.report));
+    }
+}

@@ -1,0 +1,35 @@
+//! What an agent believes.
+
+use std::sync::Arc;
+
+use causeway_membership::messages::{Link, ToAgent};
+use causeway_membership::{
+    Bookmark, Event, Feed, Follower, Job, NodeEntry, Position, Rejection, Token,
+};
+use causeway_wire::Role;
+
+use crate::bench::{JOB, host, node, seats, spec};
+
+/// The opening of a feed, whose job has had these signals.
+fn feed(lineage: u64, signals: &[i32]) -> Link<ToAgent> {
+    let nodes = [0, 1].map(|domain| NodeEntry::from(&node(domain)));
+    let mut job = Job::new(JOB, Token(0), spec(false), seats(), &nodes).unwrap();
+    signals.iter().for_each(|&signal| job.apply(&Event::Signal(Token(1), signal)).unwrap());
+    let position = Position { lineage, index: job.version() };
+    Link::Message(ToAgent::Feed(Feed::All(position, vec![Arc::new(job)])))
+}
+
+#[test]
+fn an_agent_rejects_a_log_that_lacks_what_it_saw_also_after_a_restart() {
+    let (relay, mut first) = (host(0, Role::Relay), Follower::new(node(0), Bookmark::default()));
+    assert_eq!(first.handle(relay, feed(1, &[10])), Ok(true));
+    let mut restarted = Follower::new(node(0), first.bookmark());
+    assert_eq!(first.handle(relay, feed(1, &[])), Ok(false));
+    assert_eq!(restarted.handle(relay, feed(1, &[])), Err(Rejection::Behind));
+    for mut follower in [first, restarted] {
+        assert_eq!(follower.handle(relay, feed(1, &[12, 12])), Err(Rejection::Forked(JOB)));
+        assert_eq!(follower.handle(relay, feed(2, &[10, 12])), Err(Rejection::Lineage));
+        assert_eq!(follower.handle(relay, feed(1, &[10, 12])), Ok(true));
+        assert_eq!(follower.jobs().unwrap()[&JOB].version(), 3);
+    }
+}

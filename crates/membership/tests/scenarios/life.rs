@@ -1,0 +1,103 @@
+//! How jobs end.
+
+use std::time::Duration;
+
+use causeway_membership::{Ending, Exit, Life};
+use causeway_wire::Epoch;
+use causeway_wire::local::Stage;
+
+use crate::bench::Bench;
+
+const RUNNING: Option<Stage> = Some(Stage::Running);
+const FINALIZING: Option<Stage> = Some(Stage::Finalizing);
+
+#[test]
+fn a_fixed_size_job_ends_with_its_first_failure_and_names_it() {
+    let cases = [
+        (RUNNING, Some(Exit::Signal(11)), 139, "was killed by signal 11"),
+        (RUNNING, Some(Exit::Code(0)), 1, "exited without calling MPI_Finalize"),
+        (Some(Stage::Aborted(7)), None, 7, "aborted the job with code 7"),
+        (Some(Stage::Aborted(256)), None, 1, "aborted the job with code 256"),
+        (None, Some(Exit::Code(0)), 1, "exited without calling MPI_Init, which other ranks did"),
+        (None, Some(Exit::NotStarted("no such file".into())), 127, "could not start: no such file"),
+    ];
+    for (stage, exit, code, cause) in cases {
+        let mut bench = Bench::new(false);
+        bench.ranks[1] = (stage, exit);
+        bench.settle();
+        assert_eq!(
+            (bench.job().life(), bench.job().exit_code()),
+            (Life::Closed(Ending::Failed), code)
+        );
+        assert_eq!(bench.job().failure(), Some(format!("rank 1 (m1) on node-1 {cause}")));
+    }
+}
+
+#[test]
+fn programs_that_never_use_mpi_just_exit() {
+    let mut bench = Bench::new(false);
+    bench.ranks = [(None, Some(Exit::Code(0))), (None, None)];
+    bench.pass(1);
+    assert_eq!(bench.job().life(), Life::Running);
+    bench.ranks[1].1 = Some(Exit::Code(0));
+    bench.settle();
+    assert_eq!((bench.job().life(), bench.job().exit_code()), (Life::Closed(Ending::Finished), 0));
+}
+
+#[test]
+fn a_status_after_finalize_is_the_jobs_and_kills_nobody() {
+    let mut bench = Bench::new(false);
+    bench.ranks = [(FINALIZING, None), (FINALIZING, None)];
+    bench.settle();
+    bench.ranks[0].1 = Some(Exit::Code(5));
+    bench.settle();
+    assert_eq!((bench.job().life(), &bench.ranks[1].1), (Life::Ending(Ending::Finished), &None));
+    bench.ranks[1].1 = Some(Exit::Code(0));
+    bench.settle();
+    assert_eq!((bench.job().is_closed(), bench.job().exit_code()), (true, 5));
+}
+
+#[test]
+fn an_elastic_job_outlives_a_rank_but_succeeds_only_if_the_program_was_not_at_fault() {
+    for (exit, code) in [(Exit::Signal(9), 0), (Exit::Signal(6), 134), (Exit::Code(2), 2)] {
+        let mut bench = Bench::new(true);
+        bench.ranks[1].1 = Some(exit);
+        bench.settle();
+        assert_eq!((bench.job().life(), bench.job().epoch()), (Life::Running, Epoch(1)));
+        assert_eq!(bench.job().exit_code(), code);
+    }
+}
+
+#[test]
+fn a_silent_node_is_lost_but_not_while_its_domain_is_cut_off() {
+    let mut bench = Bench::new(false);
+    bench.node_speaks = false;
+    bench.pass(9);
+    assert_eq!(bench.job().life(), Life::Running);
+    bench.pass(3);
+    assert!(bench.job().failure().unwrap().contains("node-1 was lost"));
+
+    let mut bench = Bench::new(false);
+    (bench.node_speaks, bench.is_linked) = (false, false);
+    bench.pass(100);
+    assert_eq!(bench.job().life(), Life::Running);
+}
+
+#[test]
+fn observers_that_were_paused_restart_their_timers() {
+    let mut bench = Bench::new(false);
+    (bench.node_speaks, bench.console_speaks) = (false, false);
+    bench.now += Duration::from_secs(3600);
+    bench.pass(9);
+    assert_eq!(bench.job().life(), Life::Running);
+}
+
+#[test]
+fn a_job_ends_when_its_console_is_gone() {
+    let mut bench = Bench::new(false);
+    bench.console_speaks = false;
+    bench.pass(29);
+    assert_eq!(bench.job().life(), Life::Running);
+    bench.pass(2);
+    assert_eq!(bench.job().life(), Life::Closed(Ending::ConsoleLost));
+}

@@ -1,0 +1,7 @@
+//! Short scenarios on the protocol's parts. Long ones, with faults, are the simulator's.
+
+mod bench;
+mod feeds;
+mod fuzz;
+mod life;
+mod requests;

@@ -1,0 +1,105 @@
+//! What commands are told.
+
+use std::time::Duration;
+
+use causeway_membership::messages::{Reply, Request};
+use causeway_membership::{Outcome, Resize, Token};
+use causeway_wire::{Change, Epoch, MemberId};
+
+use crate::bench::{Bench, JOB, node, seats, spec};
+
+fn resize(change: Change) -> Resize {
+    Resize {
+        base: Epoch(0),
+        change,
+        offer: vec![],
+        release: vec![],
+        deadline: Duration::from_secs(10),
+    }
+}
+
+fn refusal(bench: &Bench, token: u64) -> Option<&str> {
+    match bench.replies.get(&Token(token))? {
+        Reply::Outcome(Outcome::Refused(reason)) | Reply::Error(reason) => Some(reason),
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+#[test]
+fn a_request_that_cannot_fit_is_refused_with_the_cause_and_not_logged() {
+    let leave =
+        |members: &[u32]| resize(Change::Leave(members.iter().map(|&at| MemberId(at)).collect()));
+    let cases = [
+        (false, leave(&[1]), "--elastic"),
+        (true, leave(&[0, 1]), "leave a rank"),
+        (true, leave(&[1, 1]), "named twice"),
+        (true, leave(&[5]), "not in the job"),
+        (true, resize(Change::Failure(vec![MemberId(1)])), "m1"),
+        (true, Resize { base: Epoch(3), ..leave(&[1]) }, "epoch 0"),
+        (true, Resize { release: vec![node(0).id], ..leave(&[1]) }, "node-0 cannot be released"),
+    ];
+    for (elastic, request, cause) in cases {
+        let mut bench = Bench::new(elastic);
+        bench.ask(Token(1), false, Request::Resize(JOB, request));
+        assert!(refusal(&bench, 1).unwrap().contains(cause), "{:?}", bench.replies);
+        assert_eq!(bench.job().version(), 1);
+    }
+}
+
+#[test]
+fn a_running_jobs_name_is_taken() {
+    let mut bench = Bench::new(false);
+    bench.ask(Token(1), false, Request::Create { spec: spec(false), seats: seats() });
+    assert!(refusal(&bench, 1).unwrap().contains("is running"));
+}
+
+#[test]
+fn a_resize_is_refused_within_five_seconds_of_a_cut() {
+    for seconds_before in [0, 60] {
+        let mut bench = Bench::new(true);
+        bench.is_linked = false;
+        bench.pass(seconds_before);
+        bench.ask(Token(1), false, Request::Resize(JOB, resize(Change::Move(vec![]))));
+        bench.pass(5);
+        assert!(refusal(&bench, 1).unwrap().contains("east is cut off"));
+        assert_eq!((bench.job().epoch(), bench.job().attempt()), (Epoch(0), None));
+    }
+}
+
+#[test]
+fn a_deadline_refuses_ranks_that_never_gather() {
+    let mut bench = Bench::new(true);
+    bench.ask(Token(1), false, Request::Resize(JOB, resize(Change::Leave(vec![MemberId(1)]))));
+    bench.pass(9);
+    assert_eq!(refusal(&bench, 1), None);
+    bench.pass(2);
+    assert!(refusal(&bench, 1).unwrap().contains("in east, ranks have not gathered"));
+}
+
+#[test]
+fn a_request_takes_effect_once_however_often_it_comes() {
+    let mut bench = Bench::new(false);
+    for repeated in [true, false] {
+        bench.ask(Token(1), repeated, Request::Resize(JOB, resize(Change::Move(vec![]))));
+        bench.ask(Token(2), repeated, Request::Signal(JOB, 10));
+        let reply = bench.replies.remove(&Token(1));
+        assert!(matches!(reply, Some(Reply::Outcome(Outcome::Done { epoch: Epoch(1), .. }))));
+    }
+    assert_eq!((bench.job().epoch(), bench.job().signals().len()), (Epoch(1), 1));
+}
+
+#[test]
+fn the_late_first_copy_of_a_refused_request_is_refused_too() {
+    let mut bench = Bench::new(false);
+    let offer = Resize { offer: vec![node(1).id], ..resize(Change::Move(vec![])) };
+    bench.node_speaks = false;
+    bench.pass(5);
+    bench.ask(Token(1), true, Request::Resize(JOB, offer.clone()));
+    bench.pass(4);
+    assert!(refusal(&bench, 1).unwrap().contains("node-1 in domain east does not answer"));
+    bench.node_speaks = true;
+    bench.replies.clear();
+    bench.ask(Token(1), false, Request::Resize(JOB, offer));
+    assert!(refusal(&bench, 1).is_some());
+    assert_eq!(bench.job().epoch(), Epoch(0));
+}
