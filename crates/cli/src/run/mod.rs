@@ -13,6 +13,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use causeway_agent::console::Context;
@@ -51,7 +52,7 @@ pub fn execute(Command::Run(options): Command, globals: &Globals) -> anyhow::Res
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let status = runtime.block_on(run(&cluster, &options, &parts, programs, limits));
     // Removes the markers, and does not wait for a write that nobody reads.
-    runtime.shutdown_timeout(std::time::Duration::from_millis(200));
+    runtime.shutdown_timeout(Duration::from_millis(200));
     status.map(ExitCode::from)
 }
 
@@ -146,12 +147,19 @@ async fn place(
         options.hostfile.as_deref().map_or_else(|| Ok(options.hosts.clone()), hosts::read)?;
     let named = options.on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
-    let pool = pool(&client.domains(&wanted).await?);
     let sizes: Vec<_> = parts.iter().map(|part| part.ranks).collect();
-    if hosts.is_empty() && options.ppn.is_none() {
-        return Ok(pool.first_seats(&options.on, &sizes)?);
+    let began = Instant::now();
+    loop {
+        let pool = pool(&client.domains(&wanted).await?);
+        let seats = match hosts.is_empty() && options.ppn.is_none() {
+            true => pool.first_seats(&options.on, &sizes).map_err(Into::into),
+            false => hosts::deal(&pool, &hosts, options.ppn, &sizes),
+        };
+        if seats.is_ok() || options.wait.is_none_or(|wait| began.elapsed() > wait) {
+            return seats;
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
     }
-    hosts::deal(&pool, &hosts, options.ppn, &sizes)
 }
 
 fn default_name(program: &Program) -> String {

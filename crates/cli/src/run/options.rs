@@ -29,6 +29,9 @@ pub struct Options {
     /// Deal this many ranks at a time to each node
     #[arg(long, value_name = "N", conflicts_with = "on", value_parser = clap::value_parser!(u32).range(1..))]
     pub ppn: Option<u32>,
+    /// Wait this long for the domains or nodes to come up, and not fail at once
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub wait: Option<Duration>,
     /// Let ranks join and leave at barriers on MPI_COMM_WORLD
     #[arg(long)]
     pub elastic: bool,
