@@ -37,6 +37,9 @@ pub struct RelayArguments {
     /// A directory of its own. Nothing in it has to last
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
+    /// Never use UDP between relays. TCP is chosen without this where UDP is blocked
+    #[arg(long)]
+    tcp_only: bool,
     #[command(flatten)]
     metrics: MetricsOption,
 }
@@ -52,13 +55,13 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
 }
 
 fn relay(arguments: RelayArguments, globals: &Globals) -> anyhow::Result<()> {
-    let RelayArguments { domain, name, state, metrics } = arguments;
+    let RelayArguments { domain, name, state, tcp_only, metrics } = arguments;
     let cluster = Cluster::load(globals.cluster_file()?)?;
     let domain = cluster.domain_named(&domain)?.id;
     std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
     causeway_relay::runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
-        let relay = Relay::start(&cluster, domain, &name).await?;
+        let relay = Relay::start(&cluster, domain, &name, tcp_only).await?;
         metrics.serve(relay.mesh(), &state, |_| ()).await?;
         tokio::select! {
             error = relay.serve() => Err(error),

@@ -276,6 +276,8 @@ pub fn tune(connection: &Connection, relation: Relation) {
     let wide = relation == Relation::Wide;
     let _ = socket.set_tcp_congestion(if wide { b"bbr" } else { b"cubic" });
     if wide {
+        // Closing resets, which tells the other relay at once even if only this direction works.
+        let _ = socket.set_linger(Some(Duration::ZERO));
         // Keeps an idle connection in the tables of address translators.
         let _ = socket
             .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(30)));
@@ -299,6 +301,9 @@ async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
                 break;
             }
             liveness.look(host.now());
+            if hop.silence() < TICK {
+                liveness.heard();
+            }
             let waited = liveness.waited();
             drop(liveness);
             if waited >= hop.relation.close_after() {

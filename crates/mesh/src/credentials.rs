@@ -167,7 +167,8 @@ pub fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
         file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        anyhow::Ok(drop(file.persist(path)?))
+        file.persist(path)?;
+        anyhow::Ok(())
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -27,6 +27,7 @@ pub struct Host {
     pub id: HostId,
     pub greeting: Greeting,
     pub tls: Tls,
+    pub tcp_only: bool,
     pub common: Arc<Common>,
     pub cluster: watch::Sender<Arc<Cluster>>,
     pub reach: watch::Sender<Reach>,
@@ -49,11 +50,18 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(id: HostId, greeting: Greeting, tls: Tls, cluster: &Cluster) -> Arc<Host> {
+    pub fn new(
+        id: HostId,
+        greeting: Greeting,
+        tls: Tls,
+        tcp_only: bool,
+        cluster: &Cluster,
+    ) -> Arc<Host> {
         let host = Arc::new(Host {
             id,
             greeting,
             tls,
+            tcp_only,
             common: Arc::new(Common::new(id)),
             cluster: watch::Sender::new(Arc::new(cluster.clone())),
             reach: Default::default(),

@@ -11,6 +11,7 @@ use causeway_wire::{DomainId, HostId, Lane, Role};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use crate::carrier::quic;
 use crate::cluster::{Cluster, Domain, check_name};
 use crate::credentials::{Credentials, role_name};
 use crate::handshake::{Greeting, Purpose, Tls};
@@ -87,6 +88,25 @@ impl Mesh {
         domain: DomainId,
         name: &str,
     ) -> anyhow::Result<Mesh> {
+        Mesh::start(cluster, role, domain, name, std::env::var_os("CAUSEWAY_QUIC").is_none()).await
+    }
+
+    /// Joins as a relay that leaves UDP unused, for a network that passes it and treats it badly.
+    pub async fn tcp_only_relay(
+        cluster: &Cluster,
+        domain: DomainId,
+        name: &str,
+    ) -> anyhow::Result<Mesh> {
+        Mesh::start(cluster, Role::Relay, domain, name, true).await
+    }
+
+    async fn start(
+        cluster: &Cluster,
+        role: Role,
+        domain: DomainId,
+        name: &str,
+        tcp_only: bool,
+    ) -> anyhow::Result<Mesh> {
         check_name(name)?;
         let entry =
             cluster.domain(domain).with_context(|| format!("there is no domain {domain}"))?;
@@ -101,7 +121,7 @@ impl Mesh {
             session: 0,
             purpose: Purpose::Hop,
         };
-        let host = Host::new(id, greeting, tls, cluster);
+        let host = Host::new(id, greeting, tls, tcp_only, cluster);
         connect::loop_back(&host);
         if host.is_relay() {
             roster::spread(&host);
@@ -109,6 +129,15 @@ impl Mesh {
             host.spawn(statistics::serve(host.clone(), host.streams.listen(statistics::SERVICE)));
         }
         for listener in listeners {
+            if host.is_relay() && !tcp_only {
+                let address = listener.local_addr()?;
+                match quic::bind(address) {
+                    Ok(socket) => host.spawn(quic::listen(host.clone(), socket)),
+                    Err(error) => tracing::warn!(
+                        "cannot take UDP at {address}, so links will be slower: {error}"
+                    ),
+                }
+            }
             host.spawn(connect::accept_all(host.clone(), listener));
         }
         host.spawn(connect::dial_relays(host.clone()));

@@ -76,7 +76,12 @@ impl Routes {
             header.detours += 1;
             return path.hops.iter().find(|hop| hop.id > own).or(path.hops.first());
         }
-        if header.kind == Kind::Segment && header.lane == Lane::Bulk {
+        static ALL_LINKS: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("CAUSEWAY_ALL_LINKS").is_some());
+        if header.kind == Kind::Segment
+            && header.lane == Lane::Bulk
+            && (*ALL_LINKS || path.partner.is_none())
+        {
             // A stream restores its own order, so it can use every path at once.
             let start = rand::random_range(0..path.hops.len());
             let hops = path.hops[start..].iter().chain(&path.hops[..start]);

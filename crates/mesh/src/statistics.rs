@@ -25,7 +25,7 @@ pub struct LinkStatistics {
     pub up: bool,
     pub carrier: Carrier,
     pub round_trip: Duration,
-    /// The share of packets lost lately on the way out, from 0 to 1.
+    /// The share of packets lost lately on the way out, from 0 to 1. TCP hides it, and shows 0.
     pub loss: f64,
     /// What it sent over about the last second.
     pub bytes_per_second: u64,
@@ -89,6 +89,10 @@ pub fn links(host: &Host) -> Vec<LinkStatistics> {
             link.round_trip = hop.liveness.lock().round_trip();
             link.queue_bytes = Lane::ALL.iter().map(|lane| hop.queued_bytes(*lane) as u64).sum();
             link.queue_delay = hop.queue_delay();
+            if let Some(measured) = hop.carriers.quic.statistics() {
+                link.carrier = Carrier::Quic;
+                (link.round_trip, link.loss) = (measured.round_trip, measured.loss);
+            }
         }
         link
     };

@@ -25,8 +25,17 @@ pub struct Relay {
 
 impl Relay {
     /// Listens and starts to forward.
-    pub async fn start(cluster: &Cluster, domain: DomainId, name: &str) -> anyhow::Result<Relay> {
-        Ok(Relay { mesh: Mesh::join(cluster, Role::Relay, domain, name).await? })
+    pub async fn start(
+        cluster: &Cluster,
+        domain: DomainId,
+        name: &str,
+        tcp_only: bool,
+    ) -> anyhow::Result<Relay> {
+        let mesh = match tcp_only {
+            true => Mesh::tcp_only_relay(cluster, domain, name).await?,
+            false => Mesh::join(cluster, Role::Relay, domain, name).await?,
+        };
+        Ok(Relay { mesh })
     }
 
     pub fn mesh(&self) -> &Mesh {

@@ -3,6 +3,7 @@
 //! A carrier needs two things from the rest: [`Hop::take`] on one side and
 //! [`Inbound`](crate::inbound::Inbound) on the other.
 
+pub mod quic;
 pub mod stripes;
 mod tcp;
 
@@ -16,6 +17,7 @@ use crate::host::Host;
 #[derive(Default)]
 pub struct Extras {
     pub stripes: stripes::Stripes,
+    pub quic: quic::Quic,
 }
 
 /// Carries the hop until it fails.
@@ -25,6 +27,7 @@ pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>, connection: Connection) -> 
         result = tcp::read(host, hop, reader) => result,
         result = tcp::write(hop, writer) => result,
         result = stripes::open(host, hop), if hop.relation == Relation::Wide && hop.dialled => result,
+        result = quic::carry(host, hop), if hop.relation == Relation::Wide && !host.tcp_only => result,
     };
     error
 }

@@ -101,7 +101,7 @@ async fn write(
     place: usize,
 ) -> anyhow::Result<Infallible> {
     let backlog = if place == 0 { 1 } else { BACKLOG_BYTES };
-    loop {
+    while !hop.carriers.quic.is_active() {
         let ready = hop.bulk_ready.notified();
         let taken = (hop.queued_bytes(Lane::Bulk) >= backlog).then(|| {
             let mut next = hop.carriers.stripes.next_to_send.lock();
@@ -118,6 +118,7 @@ async fn write(
             .await?;
         hop.gauges.sent_bytes.fetch_add(packets.len() as u64, Relaxed);
     }
+    std::future::pending().await
 }
 
 async fn read(

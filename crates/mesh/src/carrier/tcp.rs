@@ -56,7 +56,7 @@ pub async fn read(
 
 pub async fn write(hop: &Hop, mut writer: WriteHalf<Connection>) -> anyhow::Result<Infallible> {
     let mut batch = Vec::new();
-    loop {
+    while !hop.carriers.quic.is_active() {
         let mut bytes = 0;
         for lane in Lane::ALL {
             if lane == Lane::Bulk && hop.carriers.stripes.take_over(hop) {
@@ -76,6 +76,9 @@ pub async fn write(hop: &Hop, mut writer: WriteHalf<Connection>) -> anyhow::Resu
         hop.gauges.sent_bytes.fetch_add(bytes as u64, Relaxed);
         batch.clear();
     }
+    // The last wake-up may have been meant for the carrier that has taken over.
+    hop.ready.notify_one();
+    std::future::pending().await
 }
 
 pub async fn write_all(

@@ -1,6 +1,6 @@
 //! Whether the host at the other end of a hop answers.
 //!
-//! Only an answer to a ping counts, so a cut in either direction shows at both ends. Pings follow
+//! Only an answer to a ping shows that both directions work. Pings follow
 //! traffic closely and are rare otherwise, so an idle cluster costs little.
 
 use std::time::Duration;
@@ -52,7 +52,7 @@ impl Liveness {
         if let Some(asked_at) = self.asked_at.take() {
             // Quick to fall and slow to rise, so that one pause does not blunt the next suspicion.
             let sample = now.saturating_sub(asked_at);
-            self.round_trip = sample.min(self.round_trip * 9 / 8 + Duration::from_millis(1));
+            self.round_trip = sample.min(self.round_trip * 3 / 2 + Duration::from_millis(1));
         }
         self.waited = Duration::ZERO;
     }
@@ -64,6 +64,12 @@ impl Liveness {
             self.waited += now.saturating_sub(self.looked_at).min(TICK * 2);
             self.looked_at = now;
         }
+    }
+
+    /// Something has arrived, though not the answer: the hop is slow, and not cut. If only this
+    /// direction works, the other end hears nothing and closes the hop.
+    pub fn heard(&mut self) {
+        self.waited = self.waited.min(SUSPECT_AFTER + self.round_trip + TICK);
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -110,6 +116,16 @@ mod tests {
         liveness.answered(TICK * 76);
         assert_eq!(liveness.health(), Health::Good);
         assert!(liveness.round_trip() < TICK);
+    }
+
+    #[test]
+    fn a_hop_that_brings_other_packets_is_never_down() {
+        let mut liveness = asked();
+        for tick in 1..1000 {
+            liveness.look(TICK * tick);
+            liveness.heard();
+        }
+        assert_eq!(liveness.health(), Health::Suspect);
     }
 
     #[test]

@@ -107,6 +107,10 @@ impl Common {
         self.started.elapsed()
     }
 
+    pub fn instant(&self, at: Duration) -> Instant {
+        self.started + at
+    }
+
     pub fn announce_room(&self) {
         self.datagram_room.notify_one();
         self.stream_room.notify_waiters();

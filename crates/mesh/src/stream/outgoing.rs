@@ -141,8 +141,7 @@ impl Outgoing {
         self.limit = self.limit.max(limit);
         let place =
             |number: u64| number.saturating_sub(self.first).min(self.sent.len() as u64) as usize;
-        let places: Vec<_> = [0..received]
-            .iter()
+        let places: Vec<_> = std::iter::once(&(0..received))
             .chain(beyond)
             .map(|range| place(range.start)..place(range.end))
             .collect();

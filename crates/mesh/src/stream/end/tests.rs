@@ -116,7 +116,7 @@ fn wild_segments_stay_within_the_window() {
             stamp: number(),
             echo: number(),
             received: number(),
-            beyond: vec![number()..number()],
+            beyond: vec![number()..number(), number()..number()],
             limit: number(),
             ..Head::default()
         };

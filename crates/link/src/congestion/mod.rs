@@ -1,0 +1,233 @@
+//! The sending rate.
+//!
+//! It grows while the sender wants more and the path shows no queue. A standing queue brings it
+//! back to what is being delivered, which keeps deep queues short. On shallow queues and policers
+//! only loss shows the limit; it counts once it is more than chance explains, and the rate then
+//! rests for longer each time, which is what leaves room for TCP. The rate does not decay when
+//! idle, because the traffic that matters most comes in bursts.
+
+mod path;
+
+use std::time::Duration;
+
+use self::path::{Path, QUEUE_AT_LOSS, Stretch};
+use crate::datagram::Arrivals;
+
+/// Bytes a second.
+const RATE_FIRST: f64 = 50e6;
+const RATE_MIN: f64 = 250e3;
+const RATE_MAX: f64 = 2.5e9;
+/// In seconds: a queue that is congestion, and one that stops growth.
+const QUEUE_MAX: f64 = 0.002_5;
+const QUEUE_GROWTH_MAX: f64 = 0.001_5;
+/// A queue that overflows below this many seconds gives no warning by its delay.
+const SHALLOW_QUEUE: f64 = 0.004;
+/// Loss this far above the usual is congestion even with no queue: a policer.
+const POLICED_LOSS: f64 = 0.04;
+const LOSS_BACKOFF: f64 = 0.85;
+/// A loss while this link rests is another flow asking for room.
+const RESTING_BACKOFF: f64 = 0.75;
+const REST_MIN: Duration = Duration::from_millis(100);
+const REST_MAX: Duration = Duration::from_secs(16);
+/// After rests this long, the limit is taken to be shared with TCP, and is approached gently.
+const REST_LONG: Duration = Duration::from_millis(700);
+/// Delay that outlasts this many cuts is a longer route, or another flow's queue.
+const CUTS_MAX: u32 = 3;
+/// Rounds of growth before it speeds up.
+const CAUTIOUS_ROUNDS: f64 = 6.0;
+/// A round in which the pacer held data back for this long shows a use for a higher rate.
+const LIMITED_MIN: Duration = Duration::from_millis(3);
+const DRAIN_SECONDS_MAX: f64 = 0.4;
+const ROUND_MIN: Duration = Duration::from_millis(10);
+const DATAGRAMS_MIN: f64 = 4.0;
+
+pub struct Congestion {
+    path: Path,
+    rate: f64,
+    /// A lower rate that empties the queue, and until when.
+    drain: (f64, Duration),
+    /// Only datagrams sent from now on show the effect of the last cut.
+    judge_from: Duration,
+    rest_until: Duration,
+    rest: Duration,
+    /// Rounds of growth since the last sign of the limit. Infinite until the first.
+    rounds_grown: f64,
+    grown_at: Duration,
+    /// Judgements in a row that found a queue.
+    cuts: u32,
+    /// The rate after the first of them.
+    first_cut_rate: f64,
+    queue_at_cut: f64,
+    /// When the current round began, and the pacer's count at that time.
+    round: (Duration, Duration),
+    /// How long the pacer held data back in each of the last two rounds, latest first.
+    limited: [Duration; 2],
+}
+
+impl Congestion {
+    pub fn new(round_trip: Duration, now: Duration) -> Congestion {
+        Congestion {
+            path: Path::new(round_trip, now),
+            rate: RATE_FIRST,
+            drain: (1.0, now),
+            judge_from: now,
+            rest_until: now,
+            rest: Duration::ZERO,
+            rounds_grown: f64::INFINITY,
+            grown_at: now,
+            cuts: 0,
+            first_cut_rate: RATE_FIRST,
+            queue_at_cut: 0.0,
+            round: (now, Duration::ZERO),
+            limited: [Duration::ZERO; 2],
+        }
+    }
+
+    pub fn rate(&self, now: Duration) -> f64 {
+        if now < self.drain.1 { self.rate * self.drain.0 } else { self.rate }
+    }
+
+    /// The most bytes on their way. It binds only when reports stop, as they do in a cut.
+    pub fn flight_bytes_max(&self) -> f64 {
+        (self.rate * (2.0 * (self.round().as_secs_f64() + self.path.queue()) + 0.03)).max(64e3)
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.path.round_trip()
+    }
+
+    fn round(&self) -> Duration {
+        self.round_trip().max(ROUND_MIN)
+    }
+
+    /// The share of datagrams lost by chance.
+    pub fn loss(&self) -> f64 {
+        self.path.loss()
+    }
+
+    /// `limited_for` is the pacer's count of the time for which it has held data back.
+    pub fn report(
+        &mut self,
+        arrivals: Arrivals,
+        sent_at: Duration,
+        limited_for: Duration,
+        now: Duration,
+    ) {
+        if !self.path.add(arrivals, sent_at, now) {
+            return;
+        }
+        let round = self.round();
+        if now >= self.round.0 + round {
+            self.limited = [limited_for - self.round.1, self.limited[0]];
+            self.round = (now, limited_for);
+        }
+        let elapsed = (now - std::mem::replace(&mut self.grown_at, now)).min(round);
+        if sent_at < self.judge_from {
+            self.path.forget_losses();
+        }
+        let noise = self.path.noise();
+        let span = |share| (round / share).max(ROUND_MIN) + Duration::from_secs_f64(2.0 * noise);
+        let Some(recent) = self.path.stretch(span(4), self.judge_from) else { return };
+        let longer = self.path.stretch(span(2), self.judge_from).unwrap_or(recent);
+        if recent.queue_min < QUEUE_MAX + noise {
+            self.cuts = 0;
+        }
+        if self.path.take_excess_loss() && self.is_congestive(&longer) {
+            self.cut_for_loss(&longer, &recent, now);
+        } else if recent.queue_min >= QUEUE_MAX + noise && recent.sent >= DATAGRAMS_MIN {
+            self.cut_for_queue(&recent, now);
+        } else if recent.queue_min < QUEUE_GROWTH_MAX + noise && now >= self.rest_until {
+            let held_back = self.limited[0].max(limited_for - self.round.1) >= LIMITED_MIN;
+            // Steady traffic is given headroom, so that its own bursts do not queue.
+            if held_back || longer.delivery_rate > self.rate / 2.0 {
+                self.grow(elapsed.as_secs_f64() / round.as_secs_f64());
+            }
+        }
+    }
+
+    fn is_congestive(&self, stretch: &Stretch) -> bool {
+        let policed = stretch.lost > stretch.sent * (self.loss() + POLICED_LOSS);
+        policed || stretch.queue_max > QUEUE_AT_LOSS
+    }
+
+    /// What the path gives this link. The delivery rate shows that only if the sender kept it busy.
+    fn capacity(&self, stretch: &Stretch) -> f64 {
+        let busy = self.limited.iter().all(|limited| *limited > self.round() / 2);
+        // A heavy sender that the pacer does not hold back is held by a window, and fills a queue
+        // with it. A second look at the same queue rules out a passing stall.
+        let window_bound = self.cuts > 1 && stretch.delivery_rate > RATE_FIRST / 2.0;
+        let floor = match (busy, stretch.keeping_up < 0.7) {
+            _ if window_bound => 0.1,
+            (true, true) => 0.1,
+            (true, false) => 0.7,
+            (false, _) => stretch.keeping_up.clamp(0.3, 0.8),
+        };
+        stretch.delivery_rate.clamp(self.rate * floor, self.rate)
+    }
+
+    fn cut_for_loss(&mut self, longer: &Stretch, recent: &Stretch, now: Duration) {
+        tracing::trace!(self.rate, ?self.limited, ?self.rest, ?longer, "loss");
+        let resting = now < self.rest_until && self.rest >= REST_LONG;
+        let backoff = if resting { RESTING_BACKOFF } else { LOSS_BACKOFF };
+        self.cut(self.capacity(longer) * backoff, recent.queue_min, now);
+        // A deep queue gives warning by its delay, and a host that stalled is no limit at all.
+        if longer.queue_max > SHALLOW_QUEUE || now < self.rest_until {
+            return;
+        }
+        // Rests grow to about the time that Cubic needs to regain a window like this link's. The
+        // slower of two links therefore rests less, and catches up.
+        let window_packets = self.rate * self.round().as_secs_f64() / 1500.0;
+        let longest = Duration::from_secs_f64(window_packets.cbrt() * 2.0).min(REST_MAX);
+        let recurs = now < self.rest_until + REST_MAX * 2;
+        self.rest = if recurs { (self.rest * 3).min(longest).max(REST_MIN) } else { REST_MIN };
+        self.rest_until = now + self.rest;
+    }
+
+    fn cut_for_queue(&mut self, stretch: &Stretch, now: Duration) {
+        tracing::trace!(self.rate, ?self.limited, self.cuts, ?stretch, "queue");
+        // Only a queue that takes no notice of the cuts counts toward giving up on it.
+        let responds = stretch.queue_min < self.queue_at_cut * 0.9 || stretch.keeping_up < 0.85;
+        self.cuts = if responds { 1 } else { self.cuts + 1 };
+        self.queue_at_cut = stretch.queue_min;
+        let uses_rate = stretch.delivery_rate > self.rate / 2.0 || stretch.keeping_up < 0.7;
+        if self.cuts > CUTS_MAX {
+            self.path.rebase();
+            self.rate = self.rate.max(self.first_cut_rate);
+            (self.cuts, self.drain.1, self.rounds_grown) = (0, now, CAUTIOUS_ROUNDS + 2.0);
+        } else if uses_rate || self.cuts > 1 {
+            self.rest /= 2;
+            self.cut(self.capacity(stretch) * 0.98, stretch.queue_min, now);
+        } else {
+            // A light flow is seldom the cause, so it first waits to see whether the queue lasts.
+            self.judge_from = now;
+        }
+        if self.cuts == 1 {
+            self.first_cut_rate = self.rate;
+        }
+    }
+
+    fn cut(&mut self, rate: f64, queue: f64, now: Duration) {
+        self.rate = rate.max(RATE_MIN);
+        // The queue has gone on growing since it was measured.
+        let round = self.round().as_secs_f64();
+        let slowing = (1.5 * queue / round).min(0.5);
+        let draining = Duration::from_secs_f64(round.max(2.0 * queue).min(DRAIN_SECONDS_MAX));
+        self.drain = (1.0 - slowing, now + draining);
+        self.judge_from = now + draining.mul_f64(if queue >= QUEUE_MAX { 0.75 } else { 0.0 });
+        self.rounds_grown = 0.0;
+    }
+
+    fn grow(&mut self, rounds: f64) {
+        // Near the limit a round's growth adds about 1 ms of queue. Slower links take larger
+        // steps, which brings links that share a bottleneck toward equal rates.
+        let cautious = (0.000_7 + self.path.noise() / 4.0) / self.round().as_secs_f64()
+            * (100e6 / self.rate).cbrt().clamp(0.7, 3.0);
+        let one_packet = 1500.0 / (self.rate * self.round().as_secs_f64());
+        let patience = if self.rest >= REST_LONG { 8.0 } else { 1.0 };
+        let boldness = (self.rounds_grown / patience - CAUTIOUS_ROUNDS).clamp(0.0, 16.0).exp2();
+        let step = (cautious.min(0.05).max(one_packet) * boldness)
+            .min(if self.rounds_grown.is_finite() { 0.5 } else { 1.0 });
+        self.rate = (self.rate * (1.0 + step).powf(rounds)).min(RATE_MAX);
+        self.rounds_grown += rounds;
+    }
+}

@@ -1,0 +1,259 @@
+//! One end of a link: what goes next, and what each arrival means.
+
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use causeway_wire::{Lane, codec};
+
+use crate::congestion::Congestion;
+use crate::datagram::{
+    Arrivals, Channel, Content, HEADER_BYTES, Header, LENGTH_BYTES, Status, Violation, expand,
+};
+use crate::pacer::Pacer;
+use crate::receiver::Receiver;
+use crate::sender::{REORDERING, Sender};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(4);
+const GAP_STATUS_INTERVAL: Duration = Duration::from_millis(1);
+/// When both channels have data, bulk gets one datagram in this many, so that it never starves.
+const BULK_TURN: u64 = 8;
+/// A host that is briefly busy is not a full path, so this much of a datagram's wait in it is left
+/// out of the delay. One that stays further behind does need the sender to slow down.
+const WAIT_FORGIVEN: Duration = Duration::from_millis(10);
+const BUFFER_BYTES: usize = 96 << 10;
+/// What the layers below add to a datagram: IP, UDP and QUIC.
+const OVERHEAD_BYTES: usize = 56;
+
+/// Where a link gets its bytes. It asks only when it is about to send them.
+pub trait Source {
+    /// The next bytes of a lane. They reach the other end unbroken by any other lane's.
+    fn take(&mut self, lane: Lane) -> Option<Vec<u8>>;
+}
+
+impl<F: FnMut(Lane) -> Option<Vec<u8>>> Source for F {
+    fn take(&mut self, lane: Lane) -> Option<Vec<u8>> {
+        self(lane)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Statistics {
+    pub round_trip: Duration,
+    /// The share of datagrams lost by chance on the way out.
+    pub loss: f64,
+    /// What congestion control allows, in bytes a second.
+    pub rate: f64,
+    /// Pieces that this end rebuilt from parity, and pieces that it had to send again.
+    pub rebuilt: u64,
+    pub repaired: u64,
+}
+
+pub struct Link {
+    senders: [Sender; 2],
+    receivers: [Receiver; 2],
+    congestion: Congestion,
+    pacer: Pacer,
+    buffer: BytesMut,
+    serial: u64,
+    /// How many serials the other end has got past.
+    reported: u64,
+    /// It sent all that it may without a report.
+    stalled: bool,
+    probe_at: Duration,
+    arrivals: Arrivals,
+    /// The first difference between the two clocks, from which delays are counted.
+    clock_offset: Option<u32>,
+    owes_status: bool,
+    status_sent_at: Duration,
+}
+
+impl Link {
+    /// `round_trip` is a guess, used until there is a measurement.
+    pub fn new(round_trip: Duration, now: Duration) -> Link {
+        Link {
+            senders: Channel::ALL.map(Sender::new),
+            receivers: Default::default(),
+            congestion: Congestion::new(round_trip, now),
+            pacer: Pacer::default(),
+            buffer: BytesMut::new(),
+            serial: 0,
+            reported: 0,
+            stalled: false,
+            probe_at: now,
+            arrivals: Arrivals::default(),
+            clock_offset: None,
+            owes_status: false,
+            status_sent_at: Duration::ZERO,
+        }
+    }
+
+    /// The next datagram to send now. Call it until it gives `None`, after every arrival, whenever
+    /// `source` has more, and at [`Self::deadline`]. A datagram is at most `datagram_bytes` long,
+    /// unless it repairs or protects one that was made when that limit was higher.
+    pub fn poll_transmit(
+        &mut self,
+        source: &mut impl Source,
+        datagram_bytes: usize,
+        now: Duration,
+    ) -> Option<Bytes> {
+        if self.buffer.capacity() < 2 * datagram_bytes {
+            self.buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        }
+        if self.status_at().is_some_and(|at| now >= at) {
+            return Some(self.status(false, now));
+        }
+        if let Some(datagram) = self.content(source, datagram_bytes, now) {
+            // If nothing follows, a probe shows the other end that it has missed the last datagrams.
+            self.probe_at = now + REORDERING * 2;
+            return Some(datagram);
+        }
+        if self.next_probe().is_some_and(|at| now >= at) {
+            self.probe_at = now + self.congestion.round_trip() + STATUS_INTERVAL * 3;
+            return Some(self.status(true, now));
+        }
+        None
+    }
+
+    fn content(
+        &mut self,
+        source: &mut impl Source,
+        datagram_bytes: usize,
+        now: Duration,
+    ) -> Option<Bytes> {
+        let flight_bytes = (self.serial - self.reported) as f64 * datagram_bytes as f64;
+        self.stalled = flight_bytes > self.congestion.flight_bytes_max();
+        if self.stalled {
+            self.pacer.rest();
+            return None;
+        }
+        let piece_bytes = datagram_bytes - HEADER_BYTES - LENGTH_BYTES;
+        let loss = self.congestion.loss();
+        let order = if self.serial.is_multiple_of(BULK_TURN) { [1, 0] } else { [0, 1] };
+        let ready = |at: usize| Some((at, self.senders[at].ready(source, piece_bytes, loss, now)?));
+        let Some((at, ready)) = order.into_iter().find_map(ready) else {
+            self.pacer.rest();
+            return None;
+        };
+        if !self.pacer.allows(self.congestion.rate(now), now) {
+            return None;
+        }
+        let header = self.header(now);
+        let write_header = |content, out: &mut BytesMut| Header { content, ..header }.write(out);
+        let datagram =
+            self.senders[at].emit(ready, piece_bytes, write_header, &mut self.buffer, now);
+        self.pacer.spend(datagram.len() + OVERHEAD_BYTES);
+        Some(datagram)
+    }
+
+    fn header(&mut self, now: Duration) -> Header {
+        self.serial += 1;
+        let content = Content::Status { probe: false };
+        Header { serial: (self.serial - 1) as u32, stamp: now.as_micros() as u32, content }
+    }
+
+    fn status(&mut self, probe: bool, now: Duration) -> Bytes {
+        let held_for =
+            (now.as_micros() as u64 - self.arrivals.arrived_at).try_into().unwrap_or(u32::MAX);
+        let arrivals = Arrivals { held_for, ..self.arrivals };
+        let status = Status { arrivals, channels: self.receivers.each_mut().map(Receiver::report) };
+        (self.arrivals.delay, self.owes_status, self.status_sent_at) = (None, false, now);
+        Header { content: Content::Status { probe }, ..self.header(now) }.write(&mut self.buffer);
+        self.buffer.put_slice(&codec::encode(&status));
+        self.buffer.split().freeze()
+    }
+
+    fn status_at(&self) -> Option<Duration> {
+        let has_gaps = self.receivers.iter().any(Receiver::has_gaps);
+        let interval = if has_gaps { GAP_STATUS_INTERVAL } else { STATUS_INTERVAL };
+        self.owes_status.then(|| self.status_sent_at + interval)
+    }
+
+    fn next_probe(&self) -> Option<Duration> {
+        let waits = self.stalled || !self.senders.iter().all(Sender::is_settled);
+        // Parity that is about to go will do as well.
+        let more_follows = !self.stalled && self.content_deadline().is_some();
+        (waits && !more_follows).then_some(self.probe_at)
+    }
+
+    fn content_deadline(&self) -> Option<Duration> {
+        self.pacer.resume_at().or_else(|| self.senders.iter().filter_map(Sender::deadline).min())
+    }
+
+    /// When [`Self::poll_transmit`] will next have something, if nothing else happens.
+    pub fn deadline(&self) -> Option<Duration> {
+        let content = self.content_deadline().filter(|_| !self.stalled);
+        [self.status_at(), content, self.next_probe()].into_iter().flatten().min()
+    }
+
+    /// Takes a datagram from the other end, and hands `sink` the bytes that are now in order.
+    /// `waited` is how long ago it reached this host.
+    pub fn receive(
+        &mut self,
+        datagram: Bytes,
+        waited: Duration,
+        now: Duration,
+        mut sink: impl FnMut(Channel, &[u8]),
+    ) -> Result<(), Violation> {
+        let header = Header::read(&datagram)?;
+        self.count(&header, datagram.len(), now.saturating_sub(waited.min(WAIT_FORGIVEN)));
+        let body = datagram.slice(HEADER_BYTES..);
+        let channel = match header.content {
+            Content::Data { channel, number } => {
+                self.receivers[channel as usize].data(number, body)?;
+                channel
+            }
+            Content::Parity { channel, first, shards, row } => {
+                self.receivers[channel as usize].parity(first, shards, row, body)?;
+                channel
+            }
+            Content::Status { .. } => {
+                let status = codec::decode(&body).map_err(|_| Violation("a damaged status"))?;
+                return self.learn(&status, now);
+            }
+        };
+        self.receivers[channel as usize].deliver(|bytes| sink(channel, bytes))
+    }
+
+    fn count(&mut self, header: &Header, bytes: usize, now: Duration) {
+        let (arrivals, micros) = (&mut self.arrivals, now.as_micros() as u64);
+        let serial = expand(header.serial, arrivals.expected);
+        if serial >= arrivals.expected {
+            (arrivals.expected, arrivals.stamp, arrivals.arrived_at) =
+                (serial + 1, header.stamp, micros);
+        }
+        arrivals.datagrams += 1;
+        arrivals.bytes += (bytes + OVERHEAD_BYTES) as u64;
+        let apart = (micros as u32).wrapping_sub(header.stamp);
+        let delay = apart.wrapping_sub(*self.clock_offset.get_or_insert(apart)) as i32;
+        arrivals.delay = Some(arrivals.delay.map_or(delay, |least| least.min(delay)));
+        self.owes_status |= header.content != Content::Status { probe: false };
+    }
+
+    fn learn(&mut self, status: &Status, now: Duration) -> Result<(), Violation> {
+        let arrivals = status.arrivals;
+        if arrivals.expected > self.serial {
+            return Err(Violation("a report of datagrams that were never sent"));
+        }
+        if arrivals.expected == 0 || arrivals.expected < self.reported {
+            return Ok(());
+        }
+        self.reported = arrivals.expected;
+        let age = (now.as_micros() as u32).wrapping_sub(arrivals.stamp);
+        let sent_at = now.saturating_sub(Duration::from_micros(age.into()));
+        for (sender, gaps) in self.senders.iter_mut().zip(&status.channels) {
+            sender.acknowledge(gaps, sent_at);
+        }
+        self.congestion.report(arrivals, sent_at, self.pacer.limited_for, now);
+        Ok(())
+    }
+
+    pub fn statistics(&self, now: Duration) -> Statistics {
+        Statistics {
+            round_trip: self.congestion.round_trip(),
+            loss: self.congestion.loss(),
+            rate: self.congestion.rate(now),
+            rebuilt: self.receivers.iter().map(|receiver| receiver.rebuilt).sum(),
+            repaired: self.senders.iter().map(|sender| sender.repaired).sum(),
+        }
+    }
+}

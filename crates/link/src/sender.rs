@@ -1,0 +1,243 @@
+//! The sending end of a channel: packing, parity and repair.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+
+use crate::datagram::{Channel, Content, Gaps, HEADER_BYTES, LENGTH_BYTES, WINDOW_PIECES};
+use crate::link::Source;
+use crate::parity::{self, SHARDS_MAX};
+
+/// The most that a lost piece waits for its parity.
+const BLOCK_AGE_MAX: Duration = Duration::from_millis(3);
+/// Part-filled pieces are at least this far apart, so that a busy link sends full ones.
+const PACKING_INTERVAL: Duration = Duration::from_micros(200);
+/// A piece counts as lost once a datagram sent this much later has arrived.
+pub const REORDERING: Duration = Duration::from_millis(1);
+/// The chance that a block needs a repair. Once a channel has had a backlog for a while, parity
+/// takes the place of data and there is a queue anyway, so more risk is worth taking.
+const RISK: f64 = 1e-5;
+const RISK_WHEN_FULL: f64 = 1e-3;
+const BACKLOG_AGE: Duration = Duration::from_millis(100);
+/// Small messages go first, so a bulk block is given longer to fill.
+const BULK_AGE_FACTOR: u32 = 2;
+
+struct Piece {
+    shard: Bytes,
+    /// When the last datagram that could supply it left. `None` while one has yet to.
+    helped_at: Option<Duration>,
+}
+
+/// A block whose parity is being sent.
+struct Closed {
+    first: u64,
+    shards: Vec<Bytes>,
+    rows: u8,
+    next_row: u8,
+}
+
+pub struct Sender {
+    channel: Channel,
+    chunk: Vec<u8>,
+    chunk_used: usize,
+    /// Bytes that have been taken from chunks, and are too few to fill a piece.
+    packed: Vec<u8>,
+    next_partial_at: Duration,
+    /// When the source last had nothing.
+    idle_at: Duration,
+    /// Pieces from `first` on, until the other end has delivered them.
+    pieces: VecDeque<Piece>,
+    first: u64,
+    block: Vec<Bytes>,
+    block_due_at: Duration,
+    closed: Option<Closed>,
+    repairs: VecDeque<u64>,
+    pub repaired: u64,
+}
+
+/// What a sender has ready, in the order in which it goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ready {
+    Parity,
+    Repair,
+    Data,
+}
+
+impl Sender {
+    pub fn new(channel: Channel) -> Sender {
+        Sender {
+            channel,
+            chunk: Vec::new(),
+            chunk_used: 0,
+            packed: Vec::new(),
+            next_partial_at: Duration::ZERO,
+            idle_at: Duration::ZERO,
+            pieces: VecDeque::new(),
+            first: 0,
+            block: Vec::new(),
+            block_due_at: Duration::ZERO,
+            closed: None,
+            repairs: VecDeque::new(),
+            repaired: 0,
+        }
+    }
+
+    fn next_number(&self) -> u64 {
+        self.first + self.pieces.len() as u64
+    }
+
+    fn has_room(&self) -> bool {
+        (self.pieces.len() as u64) < WINDOW_PIECES
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// `piece_bytes` is the most in one piece, and `loss` the chance that one is lost.
+    pub fn ready(
+        &mut self,
+        source: &mut impl Source,
+        piece_bytes: usize,
+        loss: f64,
+        now: Duration,
+    ) -> Option<Ready> {
+        // Nobody asks while there is nothing to send, so a rest shows only as a long silence.
+        if self.block.is_empty() && now > self.block_due_at + BACKLOG_AGE {
+            self.idle_at = now;
+        }
+        let is_due = self.block.len() == SHARDS_MAX || now >= self.block_due_at;
+        if self.closed.is_none() && !self.block.is_empty() && is_due {
+            let shards = std::mem::take(&mut self.block);
+            let first = self.next_number() - shards.len() as u64;
+            let risk = if now < self.idle_at + BACKLOG_AGE { RISK } else { RISK_WHEN_FULL };
+            let rows = parity::rows_needed(shards.len(), loss, risk) as u8;
+            self.closed = Some(Closed { first, shards, rows, next_row: 0 });
+            self.finish_block(now);
+        }
+        if self.closed.is_some() {
+            return Some(Ready::Parity);
+        }
+        while self.repairs.pop_front_if(|number| *number < self.first).is_some() {}
+        if !self.repairs.is_empty() {
+            return Some(Ready::Repair);
+        }
+        if !self.has_room() {
+            return None;
+        }
+        while self.unpacked_bytes() < piece_bytes {
+            let Some(chunk) = self.channel.lanes().iter().find_map(|lane| source.take(*lane))
+            else {
+                self.idle_at = now;
+                let is_due = self.unpacked_bytes() > 0 && now >= self.next_partial_at;
+                return is_due.then_some(Ready::Data);
+            };
+            self.packed.extend_from_slice(&self.chunk[self.chunk_used..]);
+            (self.chunk, self.chunk_used) = (chunk, 0);
+        }
+        Some(Ready::Data)
+    }
+
+    fn unpacked_bytes(&self) -> usize {
+        self.packed.len() + self.chunk.len() - self.chunk_used
+    }
+
+    /// Makes the datagram that [`Self::ready`] has just promised, in the empty buffer `out`.
+    pub fn emit(
+        &mut self,
+        ready: Ready,
+        piece_bytes: usize,
+        write_header: impl FnOnce(Content, &mut BytesMut),
+        out: &mut BytesMut,
+        now: Duration,
+    ) -> Bytes {
+        let channel = self.channel;
+        match ready {
+            Ready::Parity => {
+                let closed = self.closed.as_mut().expect("a block is closed");
+                let (first, shards) = (closed.first as u32, closed.shards.len() as u8);
+                let row = closed.next_row;
+                write_header(Content::Parity { channel, first, shards, row }, out);
+                out.put_bytes(0, closed.shards.iter().map(Bytes::len).max().unwrap_or(0));
+                for (column, shard) in closed.shards.iter().enumerate() {
+                    parity::add(&mut out[HEADER_BYTES..], row, column, shard);
+                }
+                closed.next_row += 1;
+                self.finish_block(now);
+                out.split().freeze()
+            }
+            Ready::Repair => {
+                let number = self.repairs.pop_front().expect("a repair is due");
+                let piece = &mut self.pieces[(number - self.first) as usize];
+                piece.helped_at = Some(now);
+                self.repaired += 1;
+                write_header(Content::Data { channel, number: number as u32 }, out);
+                out.put_slice(&piece.shard);
+                out.split().freeze()
+            }
+            Ready::Data => {
+                write_header(Content::Data { channel, number: self.next_number() as u32 }, out);
+                self.pack(piece_bytes, out, now);
+                let datagram = out.split().freeze();
+                let shard = datagram.slice(HEADER_BYTES..);
+                if self.block.is_empty() {
+                    let factor = if channel == Channel::Bulk { BULK_AGE_FACTOR } else { 1 };
+                    self.block_due_at = now + BLOCK_AGE_MAX * factor;
+                }
+                self.block.push(shard.clone());
+                self.pieces.push_back(Piece { shard, helped_at: None });
+                datagram
+            }
+        }
+    }
+
+    fn pack(&mut self, piece_bytes: usize, out: &mut BytesMut, now: Duration) {
+        let length = self.unpacked_bytes().min(piece_bytes);
+        if length < piece_bytes {
+            self.next_partial_at = now + PACKING_INTERVAL;
+        }
+        out.put_slice(&(length as u16).to_le_bytes() as &[u8; LENGTH_BYTES]);
+        let old = self.packed.len().min(length);
+        out.put_slice(&self.packed[..old]);
+        self.packed.drain(..old);
+        out.put_slice(&self.chunk[self.chunk_used..][..length - old]);
+        self.chunk_used += length - old;
+    }
+
+    /// Once a block's last row has gone, a gap in it can only be repaired.
+    fn finish_block(&mut self, now: Duration) {
+        if let Some(closed) = self.closed.take_if(|closed| closed.next_row == closed.rows) {
+            let count = closed.shards.len().min(self.pieces.len());
+            self.pieces.iter_mut().rev().take(count).for_each(|piece| piece.helped_at = Some(now));
+        }
+    }
+
+    /// `seen` is when the latest datagram that the other end has seen was sent.
+    pub fn acknowledge(&mut self, gaps: &Gaps, seen: Duration) {
+        let (first, next) = (self.first, self.next_number());
+        let delivered = gaps.delivered.clamp(first, next);
+        self.pieces.drain(..(delivered - first) as usize);
+        self.first = delivered;
+        for number in gaps.missing().flat_map(|gap| gap.start.max(delivered)..gap.end.min(next)) {
+            let piece = &mut self.pieces[(number - delivered) as usize];
+            match piece.helped_at {
+                Some(at) if at + REORDERING <= seen => {
+                    piece.helped_at = None;
+                    self.repairs.push_back(number);
+                }
+                // The rest of the tail is on its way. If it is not, this piece's fate will show it.
+                Some(_) if number >= gaps.end => break,
+                _ => {}
+            }
+        }
+    }
+
+    /// When it will next have something ready without being given more.
+    pub fn deadline(&self) -> Option<Duration> {
+        let block = (!self.block.is_empty()).then_some(self.block_due_at);
+        let partial =
+            (self.unpacked_bytes() > 0 && self.has_room()).then_some(self.next_partial_at);
+        block.into_iter().chain(partial).min()
+    }
+}

@@ -1,0 +1,100 @@
+//! The link on modelled paths. Time is virtual, so these figures are the same on every machine.
+//! `--no-capture` prints them.
+
+mod hostile;
+mod model;
+
+use model::{Outcome, QUIET, Setting, run};
+
+/// Runs them all before it judges any, so that a failure shows the whole table.
+fn check(settings: impl IntoIterator<Item = Setting>, holds: impl Fn(&Setting, &Outcome) -> bool) {
+    let outcomes: Vec<_> = settings.into_iter().map(|setting| (setting, run(setting))).collect();
+    for (setting, outcome) in outcomes {
+        assert!(holds(&setting, &outcome), "{setting:?} gave {outcome:?}");
+    }
+}
+
+#[test]
+fn loss_leaves_no_tail_on_small_messages() {
+    let mut settings = Vec::new();
+    for (round_trip_ms, loss) in [(60, 0.0), (60, 0.001), (60, 0.01), (30, 0.01), (160, 0.01)] {
+        for messages_a_second in [1000.0, 20_000.0, 500_000.0] {
+            settings.push(Setting {
+                mbit: 10_000.0,
+                round_trip_ms,
+                loss,
+                messages_a_second,
+                ..QUIET
+            });
+        }
+    }
+    check(settings, |setting, outcome| {
+        outcome.p99 < 5.0 && outcome.p999 < setting.round_trip_ms as f64
+    });
+}
+
+#[test]
+fn bulk_data_finds_the_rate_of_a_deep_queue_and_keeps_it_short() {
+    let mut settings = Vec::new();
+    for (mbit, links, round_trip_ms) in
+        [(20.0, 1, 60), (500.0, 1, 30), (500.0, 3, 160), (1000.0, 3, 60), (3000.0, 1, 60)]
+    {
+        for (queue_ms, loss) in [(20.0, 0.001), (20.0, 0.01), (200.0, 0.0)] {
+            let rest =
+                Setting { bulk: true, messages_a_second: 1000.0, seconds: 10, warm_up: 4, ..QUIET };
+            settings.push(Setting { mbit, links, round_trip_ms, queue_ms, loss, ..rest });
+        }
+    }
+    check(settings, |setting, outcome| {
+        // The longest path and the slowest build more queue than the 10 ms aimed at.
+        let queue_ms =
+            if setting.round_trip_ms > 100 || setting.mbit < 100.0 { 15.0 } else { 10.0 };
+        outcome.p99 < queue_ms && outcome.goodput > if setting.mbit < 100.0 { 0.6 } else { 0.8 }
+    });
+}
+
+#[test]
+fn bulk_data_finds_the_rate_of_a_shallow_queue() {
+    let mut settings = Vec::new();
+    for (queue_ms, links) in [(2.0, 1), (2.0, 3), (0.5, 3)] {
+        for loss in [0.0, 0.001, 0.01] {
+            settings.push(Setting { bulk: true, queue_ms, links, loss, seconds: 15, ..QUIET });
+        }
+    }
+    check(settings, |_, outcome| outcome.goodput > 0.7 && outcome.cost < 1.25);
+}
+
+#[test]
+fn a_tcp_flow_keeps_half_its_share_and_the_link_is_not_starved() {
+    let mut settings = Vec::new();
+    for queue_ms in [2.0, 20.0, 100.0] {
+        for (links, tcp_from) in [(1, 0), (3, 5), (3, 0)] {
+            let rest = Setting {
+                mbit: 300.0,
+                bulk: true,
+                messages_a_second: 500.0,
+                seconds: 90,
+                warm_up: 30,
+                ..QUIET
+            };
+            settings.push(Setting { queue_ms, links, tcp_from: Some(tcp_from), ..rest });
+        }
+    }
+    check(settings, |_, outcome| outcome.tcp >= 0.245 && outcome.goodput > 0.05);
+}
+
+#[test]
+fn a_longer_route_is_not_taken_for_a_queue() {
+    let rest = Setting { bulk: true, round_trip_ms: 20, seconds: 12, warm_up: 7, ..QUIET };
+    check([5, 40, 200].map(|detour_ms| Setting { detour_ms, ..rest }), |_, outcome| {
+        outcome.goodput > 0.7
+    });
+}
+
+#[test]
+fn twice_the_load_that_fits_keeps_the_link_full_of_data() {
+    let overload = Setting { messages_a_second: 780_000.0, ..QUIET };
+    check([0.0, 0.001].map(|loss| Setting { loss, ..overload }), |_, outcome| {
+        outcome.goodput > 0.86
+    });
+}

@@ -1,0 +1,209 @@
+//! Links, and perhaps a TCP flow, that share one bottleneck, in virtual time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use causeway_link::{Channel, Link};
+use causeway_wire::Lane;
+use rand::prelude::*;
+
+const STEP: Duration = Duration::from_micros(100);
+const DATAGRAM_BYTES: usize = 1444;
+const PACKET_OVERHEAD: usize = 56;
+const MESSAGE_BYTES: usize = 160;
+const BULK_CHUNK_BYTES: usize = 32_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Setting {
+    pub mbit: f64,
+    pub round_trip_ms: u64,
+    pub queue_ms: f64,
+    pub loss: f64,
+    pub links: usize,
+    /// For each link.
+    pub messages_a_second: f64,
+    pub bulk: bool,
+    /// When a Cubic flow starts.
+    pub tcp_from: Option<u64>,
+    /// What the way out grows by after one second.
+    pub detour_ms: u64,
+    pub seconds: u64,
+    /// Figures leave out the time before this.
+    pub warm_up: u64,
+}
+
+pub const QUIET: Setting = Setting {
+    mbit: 500.0,
+    round_trip_ms: 60,
+    queue_ms: 20.0,
+    loss: 0.0,
+    links: 1,
+    messages_a_second: 5000.0,
+    bulk: false,
+    tcp_from: None,
+    detour_ms: 0,
+    seconds: 8,
+    warm_up: 3,
+};
+
+#[derive(Debug)]
+pub struct Outcome {
+    /// Shares of the bottleneck's rate.
+    pub goodput: f64,
+    pub tcp: f64,
+    /// Bytes on the wire for each byte delivered.
+    pub cost: f64,
+    /// Milliseconds above the one-way delay.
+    pub p99: f64,
+    pub p999: f64,
+}
+
+enum Packet {
+    Link(usize, Bytes),
+    Tcp,
+}
+
+/// RFC 9438's window, without its Reno region, which these rates and delays are far above.
+struct Cubic {
+    window: f64,
+    peak: Option<(f64, Duration)>,
+    /// When the fate of each packet becomes known, and whether it arrived.
+    fates: VecDeque<(Duration, bool)>,
+    recovering_until: Duration,
+    credit: f64,
+}
+
+impl Cubic {
+    /// How many packets it sends in this step.
+    fn step(&mut self, now: Duration, round_trip: Duration) -> usize {
+        while let Some((_, arrived)) = self.fates.pop_front_if(|(at, _)| *at <= now) {
+            if !arrived && now >= self.recovering_until {
+                self.peak = Some((self.window.max(3.0), now));
+                self.recovering_until = now + round_trip * 2;
+            }
+            self.window = match self.peak {
+                None => self.window + 1.0,
+                Some((peak, at)) => {
+                    peak + 0.4 * ((now - at).as_secs_f64() - (peak * 0.75).cbrt()).powi(3)
+                }
+            };
+        }
+        let paced = 1.2 * self.window * STEP.as_secs_f64() / round_trip.as_secs_f64();
+        self.credit = (self.credit + paced).min(paced + 2.0);
+        let count = self.credit.min(self.window - self.fates.len() as f64).max(0.0).floor();
+        self.credit -= count;
+        count as usize
+    }
+}
+
+struct Flow {
+    ends: [Link; 2],
+    messages_sent: u64,
+    unread: Vec<u8>,
+}
+
+pub fn run(setting: Setting) -> Outcome {
+    let mut random = StdRng::seed_from_u64(1);
+    let round_trip = Duration::from_millis(setting.round_trip_ms);
+    let (delay, rate) = (round_trip / 2, setting.mbit * 1e6 / 8.0);
+    let link = |_| Link::new(round_trip, Duration::ZERO);
+    let flow = |_| Flow { ends: [0, 1].map(link), messages_sent: 0, unread: Vec::new() };
+    let mut flows: Vec<_> = (0..setting.links).map(flow).collect();
+    let (fates, zero) = (VecDeque::new(), Duration::ZERO);
+    let mut tcp = Cubic { window: 10.0, peak: None, fates, recovering_until: zero, credit: 0.0 };
+    let (mut forth, mut back) = (VecDeque::new(), VecDeque::new());
+    let (mut now, mut free_at) = (zero, zero);
+    let (mut latencies, mut delivered, mut tcp_bytes, mut wire_bytes) = (Vec::new(), 0, 0, 0);
+    while now < Duration::from_secs(setting.seconds) {
+        now += STEP;
+        let counts = usize::from(now >= Duration::from_secs(setting.warm_up));
+        while let Some((_, at, datagram)) = forth.pop_front_if(|(due, _, _)| *due <= now) {
+            let Flow { ends, unread, .. }: &mut Flow = &mut flows[at as usize];
+            let sink = |channel, bytes: &[u8]| {
+                delivered += counts * bytes.len();
+                unread.extend(if channel == Channel::Urgent { bytes } else { &[] });
+            };
+            ends[1].receive(datagram, zero, now, sink).unwrap();
+            for message in unread.chunks_exact(MESSAGE_BYTES).filter(|_| counts == 1) {
+                let due = f64::from_le_bytes(message[..8].try_into().unwrap());
+                latencies.push(((now - delay).as_secs_f64() - due) * 1e3);
+            }
+            unread.drain(..unread.len() / MESSAGE_BYTES * MESSAGE_BYTES);
+        }
+        while let Some((_, at, datagram)) = back.pop_front_if(|(due, _, _)| *due <= now) {
+            let flow: &mut Flow = &mut flows[at as usize];
+            flow.ends[0].receive(datagram, zero, now, |_, _| ()).unwrap();
+        }
+        let detour = Duration::from_millis(if now.as_secs() >= 1 { setting.detour_ms } else { 0 });
+        let mut offered = Vec::new();
+        for (at, Flow { ends, messages_sent, .. }) in flows.iter_mut().enumerate() {
+            let mut source = |lane| match lane {
+                Lane::Control => None,
+                Lane::Small => {
+                    let due = *messages_sent as f64 / setting.messages_a_second;
+                    (due <= now.as_secs_f64()).then(|| {
+                        *messages_sent += 1;
+                        due.to_le_bytes().repeat(MESSAGE_BYTES / 8)
+                    })
+                }
+                Lane::Bulk => setting.bulk.then(|| vec![0; BULK_CHUNK_BYTES]),
+            };
+            let mut burst = VecDeque::new();
+            while let Some(datagram) = ends[0].poll_transmit(&mut source, DATAGRAM_BYTES, now) {
+                wire_bytes += counts * (datagram.len() + PACKET_OVERHEAD);
+                burst.push_back(Packet::Link(at, datagram));
+            }
+            offered.push(burst);
+            while let Some(datagram) = ends[1].poll_transmit(&mut |_| None, DATAGRAM_BYTES, now) {
+                wire_bytes += counts * (datagram.len() + PACKET_OVERHEAD);
+                back.extend((!random.random_bool(setting.loss)).then_some((
+                    now + delay,
+                    at as u32,
+                    datagram,
+                )));
+            }
+        }
+        if setting.tcp_from.is_some_and(|from| now.as_secs() >= from) {
+            offered.push((0..tcp.step(now, round_trip)).map(|_| Packet::Tcp).collect());
+        }
+        offered.shuffle(&mut random);
+        for packet in offered.into_iter().flatten() {
+            let bytes = if let Packet::Link(_, datagram) = &packet {
+                datagram.len() + PACKET_OVERHEAD
+            } else {
+                1500
+            };
+            free_at = free_at.max(now);
+            let fits = (free_at - now).as_secs_f64() * 1e3 <= setting.queue_ms;
+            free_at += Duration::from_secs_f64(if fits { bytes as f64 / rate } else { 0.0 });
+            let arrives = fits && !random.random_bool(setting.loss);
+            match packet {
+                Packet::Link(at, datagram) => {
+                    forth.extend(arrives.then_some((free_at + delay + detour, at as u32, datagram)))
+                }
+                Packet::Tcp => {
+                    tcp.fates.push_back((free_at + round_trip, arrives));
+                    tcp_bytes += counts * usize::from(arrives) * bytes;
+                }
+            }
+        }
+    }
+    latencies.sort_by(f64::total_cmp);
+    let quantile = |share: f64| latencies[(latencies.len() as f64 * share) as usize];
+    let capacity = rate * (setting.seconds - setting.warm_up) as f64;
+    let outcome = Outcome {
+        goodput: delivered as f64 / capacity,
+        tcp: tcp_bytes as f64 / capacity,
+        cost: wire_bytes as f64 / delivered as f64,
+        p99: quantile(0.99),
+        p999: quantile(0.999),
+    };
+    let Setting { mbit, round_trip_ms, queue_ms, loss, links, messages_a_second, tcp_from, .. } =
+        setting;
+    println!(
+        "{mbit} Mbit/s, {round_trip_ms} ms, queue {queue_ms} ms, loss {loss}, {links} links, \
+         {messages_a_second}/s, TCP {tcp_from:?}: {outcome:.2?}"
+    );
+    outcome
+}

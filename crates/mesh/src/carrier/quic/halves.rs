@@ -1,0 +1,55 @@
+//! When the path's MTU shrinks, the link still holds pieces of the old size. They go in two halves.
+
+use bytes::Bytes;
+
+/// First bytes that the link does not use.
+const FRONT: u8 = 0xfe;
+const BACK: u8 = 0xff;
+const HEADER_BYTES: usize = 9;
+
+#[derive(Default)]
+pub struct Halves {
+    split: u64,
+    front: Option<Bytes>,
+}
+
+impl Halves {
+    pub fn split(&mut self, datagram: &[u8]) -> [Bytes; 2] {
+        self.split += 1;
+        let (front, back) = datagram.split_at(datagram.len() / 2);
+        [(FRONT, front), (BACK, back)]
+            .map(|(kind, half)| [&[kind][..], &self.split.to_le_bytes(), half].concat().into())
+    }
+
+    /// The whole datagram that this arrival is or completes. A half on its own counts as a loss.
+    pub fn join(&mut self, arrival: Bytes) -> Option<Bytes> {
+        match arrival.first() {
+            Some(&FRONT) => {
+                self.front = Some(arrival);
+                None
+            }
+            Some(&BACK) => {
+                let front = self.front.take()?;
+                let matches = front.get(1..HEADER_BYTES)? == arrival.get(1..HEADER_BYTES)?;
+                matches.then(|| [&front[HEADER_BYTES..], &arrival[HEADER_BYTES..]].concat().into())
+            }
+            _ => Some(arrival),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_two_halves_of_one_datagram_join() {
+        let mut halves = Halves::default();
+        let ([front, back], [_, other]) = (halves.split(b"datagram!"), halves.split(b"different"));
+        for stray in [other, Bytes::from_static(&[BACK])] {
+            assert_eq!((halves.join(front.clone()), halves.join(stray)), (None, None));
+        }
+        assert_eq!(halves.join(front), None);
+        assert_eq!(halves.join(back).unwrap(), &b"datagram!"[..]);
+    }
+}

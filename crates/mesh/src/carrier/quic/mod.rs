@@ -1,0 +1,175 @@
+//! The link protocol over QUIC datagrams: how two relays talk wherever UDP gets through.
+//!
+//! A hop starts on TCP, and the relay that dialled then tries QUIC beside it. The TCP connection
+//! stays, idle, because the kernel closes it the moment a relay dies. Each hop has a connected UDP
+//! socket of its own, on the relay's one port, so that hops share no buffer and no thread.
+
+mod connection;
+mod halves;
+mod socket;
+mod timer;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::BytesMut;
+use causeway_link::{Link, Statistics};
+use parking_lot::Mutex;
+use tokio::net::UdpSocket;
+use tokio::sync::Notify;
+
+use self::connection::Connection;
+pub use self::socket::bind;
+use self::timer::Timer;
+use crate::handshake::Peer;
+use crate::hop::{Hop, Relation};
+use crate::host::Host;
+use crate::inbound::Inbound;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
+/// The most datagrams sent before arrivals get a turn.
+const SEND_BATCH: usize = 176;
+
+/// A hop's share of this carrier.
+#[derive(Default)]
+pub struct Quic {
+    active: AtomicBool,
+    knock: Mutex<Option<Knock>>,
+    knocked: Notify,
+    statistics: Mutex<Option<Statistics>>,
+}
+
+/// The first packet of a handshake, which came to the relay's listening socket.
+struct Knock {
+    from: SocketAddr,
+    at: SocketAddr,
+    packet: BytesMut,
+}
+
+impl Quic {
+    /// Whether it has taken the hop's packets over from TCP.
+    pub fn is_active(&self) -> bool {
+        self.active.load(Relaxed)
+    }
+
+    pub fn statistics(&self) -> Option<Statistics> {
+        *self.statistics.lock()
+    }
+}
+
+/// Hands each new handshake to its hop. The connection id starts with the hop's session, which was
+/// agreed under TLS, so a stranger's packet costs one look and gets no answer.
+pub async fn listen(host: Arc<Host>, socket: UdpSocket) {
+    let Ok(at) = socket.local_addr() else { return };
+    let mut packet = [0; 2048];
+    loop {
+        let Ok((length, from)) = socket.recv_from(&mut packet).await else { continue };
+        let Some(session) = connection::session_of(&packet[..length]) else { continue };
+        let peers: Vec<_> = host.gauges.lock().keys().copied().collect();
+        let has_session =
+            |hop: &Arc<Hop>| hop.peer.get().is_some_and(|peer| peer.greeting.session == session);
+        if let Some(hop) = peers.into_iter().filter_map(|id| host.hop(id)).find(has_session) {
+            *hop.carriers.quic.knock.lock() =
+                Some(Knock { from, at, packet: packet[..length].into() });
+            hop.carriers.quic.knocked.notify_one();
+        }
+    }
+}
+
+/// Waits until QUIC works, which may be never, and then carries the hop until it fails.
+pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
+    let peer = hop
+        .peer
+        .get()
+        .filter(|_| hop.relation == Relation::Wide)
+        .context("a wide hop has a peer")?;
+    let mut delay = Duration::from_secs(1);
+    let connection = loop {
+        match establish(host, hop, peer).await {
+            Ok(connection) => break connection,
+            Err(error) => tracing::info!("staying on TCP to {}: {error:#}", host.describe(hop.id)),
+        }
+        if hop.dialled {
+            tokio::time::sleep(delay).await;
+            delay = (delay * 2).min(RETRY_DELAY_MAX);
+        }
+    };
+    hop.carriers.quic.active.store(true, Relaxed);
+    hop.ready.notify_waiters();
+    forward(host, hop, connection).await
+}
+
+async fn establish(host: &Host, hop: &Hop, peer: &Peer) -> anyhow::Result<Connection> {
+    let quic = &hop.carriers.quic;
+    let mut connection = if hop.dialled {
+        Connection::dial(&host.tls, peer, &hop.gauges)?
+    } else {
+        quic.knocked.notified().await;
+        let Knock { from, at, packet } =
+            quic.knock.lock().take().context("the handshake is gone")?;
+        Connection::accept(&host.tls, at, from, packet, &hop.gauges)?
+    };
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, connection.handshake())
+        .await
+        .context("UDP does not get through")??;
+    ensure!(connection.grant()? == peer.grant, "another host answered over UDP");
+    quic.knock.lock().take();
+    Ok(connection)
+}
+
+async fn forward(
+    host: &Arc<Host>,
+    hop: &Arc<Hop>,
+    mut connection: Connection,
+) -> anyhow::Result<Infallible> {
+    let mut link = Link::new(connection.round_trip(), host.now());
+    let mut inbound = Inbound::new(host, hop);
+    let mut arrived = [Vec::new(), Vec::new()];
+    let mut timer = Timer::new()?;
+    loop {
+        let mut busy = false;
+        if let Some(waited) = connection.receive()? {
+            let now = host.now();
+            while let Some(datagram) = connection.next_datagram() {
+                link.receive(datagram, waited, now, |channel, bytes| {
+                    arrived[channel as usize].extend_from_slice(bytes)
+                })?;
+            }
+            for bytes in arrived.iter_mut().filter(|bytes| !bytes.is_empty()) {
+                inbound.drain(bytes)?;
+                bytes.shrink_to(1 << 20);
+            }
+            busy = true;
+        }
+        let (now, datagram_bytes) = (host.now(), connection.datagram_bytes()?);
+        let mut source = |lane| if hop.queued_bytes(lane) > 0 { hop.take(lane) } else { None };
+        let mut sent = 0;
+        while sent < SEND_BATCH
+            && let Some(datagram) = link.poll_transmit(&mut source, datagram_bytes, now)
+        {
+            connection.send(datagram)?;
+            sent += 1;
+        }
+        connection.flush().await?;
+        *hop.carriers.quic.statistics.lock() = Some(link.statistics(now));
+        if busy || sent == SEND_BATCH {
+            // The hops that were just given packets get their turn before this one goes on.
+            tokio::task::yield_now().await;
+            continue;
+        }
+        let deadline = link.deadline().map(|at| host.common.instant(at));
+        let deadline = deadline.into_iter().chain(connection.deadline()).min();
+        tokio::select! {
+            biased;
+            result = connection.readable() => result?,
+            () = hop.ready.notified() => {}
+            result = timer.until(deadline) => result?,
+        }
+    }
+}
