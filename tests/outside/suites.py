@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -77,11 +78,19 @@ def run_mpi4py(home: Path, module: str, using: Launcher, folder: Path) -> str:
     command = [str(home / "environment/bin/python"), str(home / "test/main.py"), "-v", module]
     # This one opens a socket between two ranks, which the firewalls forbid, and then waits for ever.
     command += ["-x", "testJoin"] if module == "test_dynproc" else []
-    using.run(Job([(3, command)]), folder)
+    try:
+        using.run(Job([(3, command)]), folder)
+    except Failed as failure:
+        raise Failed(f"{failure}, {unittest_counts(folder)}") from None
+    return unittest_counts(folder)
+
+
+def unittest_counts(folder: Path) -> str:
     report = (folder / "stderr").read_text(errors="replace")
+    failed = set(re.findall(r"^(?:ERROR|FAIL): \w+ \((\S+)\)", report, re.MULTILINE))
     skipped = re.search(r"skipped=(\d+)", report)
     ran = require(r"Ran (\d+) test", report)[1]
-    return f"({ran} tests, {skipped[1] if skipped else 0} skipped)"
+    return f"({ran} tests, {len(failed)} failed, {skipped[1] if skipped else 0} skipped)"
 
 
 def mpi4py(root: Path) -> Iterator[Test]:
@@ -139,12 +148,31 @@ def conda(root: Path) -> Iterator[Test]:
     yield Test("netcdf/pnetcdf", partial(netcdf, "NETCDF3_64BIT_DATA"))
 
 
+def mpich5_fortran(root: Path) -> Iterator[Test]:
+    """MPICH's mpif.h tests again, on conda's Fortran library, which has other needs than Debian's."""
+    tree, prefix = root / "mpich/source/test/mpi", root / "conda/environment"
+
+    def run(name: str, ranks: str, using: Launcher, folder: Path) -> None:
+        source, program = tree / f"{name}.f", folder / "test"
+        helpers = [tree / "util/mtest_f77.f", *source.parent.glob("utilsf.f"), *source.parent.glob("dummyf.f")]
+        flags = ["-w", "-fallow-argument-mismatch", f"-I{prefix}/include", f"-L{prefix}/lib", "-lmpifort", "-lmpi"]
+        command = ["gfortran", source, *helpers, *flags, f"-Wl,-rpath,{prefix}/lib", "-o", program]
+        subprocess.run(command, capture_output=True, check=False)
+        run_mpich(program, Job([(int(ranks), [str(program)])]), using, folder)
+
+    for name, ranks, *_ in map(str.split, (HERE / "mpich-core.txt").read_text().splitlines()):
+        # Those with a part in C are left out.
+        if name.startswith("f77/") and (tree / f"{name}.f").exists():
+            yield Test(f"mpich5/{name}", partial(run, name, ranks))
+
+
 SUITES = {
     "mpich": Suite(["mpich"], mpich_core),
     **{
         f"mpich-{group}": Suite(["mpich", "mpich_groups"], partial(mpich_group, group))
         for group in ["io", "rma", "spawn", "threads", "f08", "errors", "part"]
     },
+    "mpich5-fortran": Suite(["mpich", "conda"], mpich5_fortran),
     "mpi4py": Suite(["mpi4py"], mpi4py),
     "scalapack": Suite(["scalapack"], scalapack),
     "netpipe": Suite(["netpipe"], netpipe),

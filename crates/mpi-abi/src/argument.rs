@@ -242,3 +242,25 @@ impl Handled for Comm {
         communicator::scope(self.0)
     }
 }
+
+/// A pointer that goes to each call of one of the program's functions, and then to its destructor.
+pub struct Closure {
+    state: usize,
+    destructor: Option<extern "C" fn(usize)>,
+}
+
+impl Closure {
+    pub fn new(state: usize, destructor: Option<extern "C" fn(usize)>) -> Self {
+        Self { state, destructor }
+    }
+
+    pub fn state(&self) -> usize {
+        self.state
+    }
+}
+
+impl Drop for Closure {
+    fn drop(&mut self) {
+        self.destructor.inspect(|destructor| destructor(self.state));
+    }
+}

@@ -9,7 +9,7 @@ use causeway_mpi::error::{self as codes};
 use causeway_mpi::handle::locked;
 use causeway_mpi::handler::{self, Kind, Slot};
 
-use crate::argument::{Comm, Out, Text};
+use crate::argument::{Closure, Comm, Out, Text};
 use crate::file::FileHandle as File;
 use crate::session::Session;
 use crate::window::Win;
@@ -115,6 +115,30 @@ calls! {
     fn Add_error_string(code: i32, text: Text) {
         codes::set_text(code, String::from_utf8_lossy(text.bytes()?).into())
     }
+}
+
+/// MPICH 5's Fortran library makes its handlers with these.
+macro_rules! closure_calls {
+    ($($create:ident: $kind:ident;)*) => {$(calls! {
+        prefix "MPIX_";
+
+        fn $create(
+            function: Option<extern "C" fn(isize, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
+            state: usize, handle: Out<i32>,
+        ) {
+            let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
+            let closure = Closure::new(state, destructor);
+            let call = move |object, code| function(object, code, closure.state());
+            handle.checked()?.set(handler::create(Kind::$kind, Arc::new(call)))
+        }
+    })*};
+}
+
+closure_calls! {
+    Comm_create_errhandler_x: Communicator;
+    File_create_errhandler_x: File;
+    Session_create_errhandler_x: Session;
+    Win_create_errhandler_x: Window;
 }
 
 macro_rules! removal_calls {

@@ -6,17 +6,25 @@ use std::sync::{Arc, Mutex};
 use causeway_mpi::handle::locked;
 use causeway_mpi::op::{self, Reducer, UserFunction};
 
-use crate::argument::{Address, Out, Type, length};
+use crate::argument::{Address, Closure, Out, Type, length};
 
 /// The function behind each handle, which the C++ library needs back.
 static FUNCTIONS: Mutex<BTreeMap<i32, usize>> = Mutex::new(BTreeMap::new());
 
 /// Calls `apply` on at most `items_max` items at a time.
-fn in_batches(items_max: usize, apply: impl Fn(usize, usize, usize, i32) + Send + Sync + 'static) -> UserFunction {
+fn in_batches(
+    items_max: usize,
+    apply: impl Fn(usize, usize, usize, i32) + Send + Sync + 'static,
+) -> UserFunction {
     Arc::new(move |left: usize, right: usize, count: usize, extent: i64, datatype: i32| {
         for first in (0..count).step_by(items_max) {
             let offset = first.wrapping_mul(extent as usize);
-            apply(left.wrapping_add(offset), right.wrapping_add(offset), (count - first).min(items_max), datatype);
+            apply(
+                left.wrapping_add(offset),
+                right.wrapping_add(offset),
+                (count - first).min(items_max),
+                datatype,
+            );
         }
     })
 }
@@ -24,7 +32,8 @@ fn in_batches(items_max: usize, apply: impl Fn(usize, usize, usize, i32) + Send 
 #[unsafe(no_mangle)]
 extern "C" fn MPII_Op_set_cxx(handle: i32, proxy: extern "C" fn(usize, usize, i32, i32, usize)) {
     let Some(function) = locked(&FUNCTIONS).get(&handle).copied() else { return };
-    let apply = move |left, right, count, datatype| proxy(left, right, count as i32, datatype, function);
+    let apply =
+        move |left, right, count, datatype| proxy(left, right, count as i32, datatype, function);
     let _ = op::replace(handle, in_batches(i32::MAX as usize, apply));
 }
 
@@ -54,5 +63,20 @@ calls! {
         ensure!(left.is_empty() || addresses[0] != addresses[1], Buffer, "the two buffers are the same");
         reducer.combine_in_program(&left, &right, addresses, length(count)?);
         Ok(())
+    }
+}
+
+calls! {
+    prefix "MPIX_";
+
+    // MPICH 5's Fortran library makes its operations with this.
+    fn Op_create_x(
+        function: Option<extern "C" fn(usize, usize, i64, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
+        commutes: i32, state: usize, handle: Out<i32>,
+    ) {
+        let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
+        let closure = Closure::new(state, destructor);
+        let apply = move |left, right, count, datatype| function(left, right, count as i64, datatype, closure.state());
+        handle.checked()?.set(op::create(in_batches(i32::MAX as usize, apply), commutes != 0))
     }
 }

@@ -1,0 +1,51 @@
+# Changing the world inside a barrier
+
+All of this was reasoned before it was built. `tests/mpi/elastic.rs` runs each outcome on a lab, but it does not force
+the rare interleavings.
+
+## Agreeing on an offer
+
+Agents hear of an offer at different times. If a rank stopped at the first barrier after it heard, its neighbour
+might pass that barrier and wait for it in the next step, for ever. So the barrier is itself the vote: an allreduce of
+the greatest and least attempt that the ranks see. Only a unanimous vote makes them stay. It takes one crossing, as a
+plain barrier does, and an offer that some have not heard of costs one more step.
+
+## The call site
+
+| Option | Verdict |
+|---|---|
+| The return address | In Fortran it always lies in MPICH's own library |
+| The first address outside the MPI libraries | A program with a barrier wrapper would admit joiners in mid-step, and compute nonsense |
+| The whole stack | An interpreter's own frames need not repeat, so a join might never match |
+| **The frames in the first file outside the MPI libraries**, as offsets | Chosen |
+
+An error in this choice refuses a join rather than admitting at the wrong place, except in Python, where all sites are
+equal. The stack is walked only while joiners wait.
+
+## A death in mid-barrier
+
+Rank A may pass barrier k while B's part of it fails. The first idea was for B to retry among the survivors, carrying a
+count of barriers. But A has gone on to wait for a message that B sends only after barrier k, so A never comes to the retry.
+
+Hence the census. On a failure epoch each survivor's library, in the background if need be, enters an allreduce of how
+many barriers it has passed. If anyone passed k, then all had entered it, so B may pass too. Otherwise all survivors
+retry it among themselves, and that group becomes the world. A rank that has reported to a census must not then finish
+the old barrier, or its report would be false. A second death replaces the census, and the count carries the size of
+the reporter's world, so that a rank that is behind takes up the same one.
+
+## Reporting a returned message
+
+Its send has completed, so the error must ride on another call. With `MPI_ERRORS_RETURN` there are two ways.
+
+- *Fail the next call without doing it.* A program that ignores return codes would skip a barrier or a send, and hang.
+- **Do the call, then return the error** (chosen). A program might take its own send for failed and repeat it, so the
+  error has a class of its own, whose text says that the call succeeded.
+
+Making the barrier wait for the leavers' ledgers would put all returns at one known point. It would also hold every
+survivor for the whole drain, to help only programs that lose messages.
+
+## Handing over
+
+One call cannot serve both directions: leavers must give their state before the change, and joiners can take theirs only
+after. A transitional communicator of old and new ranks would need routes to members that no epoch holds. Two calls,
+*pending* and *adopt*, need nothing new from the protocol: they are the vote and the stay, taken apart.
