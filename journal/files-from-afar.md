@@ -1,0 +1,47 @@
+# Files from afar
+
+## The problem
+
+A moved rank holds logs and output files open, and opens thousands more. Its new node has no such
+files, and its disk will be gone in a few hours. The program must not notice, and each call that waits
+for home costs 60 ms.
+
+## Who serves, and who mounts (reasoned)
+
+`run` serves. A home agent could, but `run` already has the user's own permissions and view of the
+directories, and lives exactly as long as the job.
+
+The mount is a process of its own under a keeper. Inside the agent it would save a copy and a socket,
+but an agent's restart would then break every open file and lose the writes on their way. Interposing
+on `open` and `write` in the library was rejected because the C library's own calls bypass that, and
+so does any child process.
+
+## Is the directory shared?
+
+Comparing device, inode and times is free and wrong: cloud nodes cloned from one image agree on all of
+them, and a false "shared" sends results to a disk that is about to be released. Only something that
+home has just done proves it. So `run` creates a marker file while a node is looking, which adds no
+round trip, since the node must fetch the job's environment anyway.
+
+## One ordered session a node
+
+Calls are numbered, run at home in order, and answered from a kept reply when repeated. That one rule
+gives exactly-once appends, lets `write` return at once while a later `stat` still sees it, and makes
+`close` and a move's flush an empty call whose reply proves that all earlier ones ran. Its cost is
+that one rank's `open` can wait behind another's 128 MiB on the same node.
+
+## The page cache stays out
+
+With the kernel's cache in use there are two caches to keep coherent, and its read-ahead of 128 KiB a
+round trip is 2 MB/s. All files are opened for direct I/O, and the mount reads ahead itself.
+
+Caching only read-only opens looked natural, but gfortran opens inputs for reading and writing unless
+told otherwise. So any open may use the caches until that node writes the file. Blocks are named by the
+file's version, and home checks the version after each read; a file changed within the last clock step
+is not offered at all, since a second change could leave its times as they are.
+
+## A wrong guess
+
+The first log benchmark took 60 ms a line, which looked like write-behind failing. It used `dprintf`,
+which calls `fstat` for every line, and `fstat` asks home. `fprintf` with `fflush` does not. Answering
+`fstat` locally would be fast, but `MPI_File_get_size` needs it exact, so it stays a round trip.
