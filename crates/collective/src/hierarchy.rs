@@ -33,6 +33,8 @@ pub struct Hierarchy {
     /// Position, by rank.
     positions: Vec<u32>,
     domains: Vec<Range<usize>>,
+    /// Whether all members share a node, in which case positions are ranks.
+    pub(crate) one_node: bool,
     /// From the top down.
     teams: Vec<Team>,
     pub(crate) me: usize,
@@ -140,7 +142,16 @@ impl Hierarchy {
             teams.push(team);
         }
         let seats = sorted.iter().map(|&(_, _, rank)| (rank, ranks[rank as usize].0)).collect();
-        Hierarchy { seats, positions, domains, teams, me, contributors: ranks.len() as u32 }
+        let one_node = nodes.len() == 1;
+        Hierarchy {
+            seats,
+            positions,
+            domains,
+            one_node,
+            teams,
+            me,
+            contributors: ranks.len() as u32,
+        }
     }
 
     /// Lets only the first `count` ranks give values to reductions, as on an intercommunicator.

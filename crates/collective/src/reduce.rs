@@ -55,9 +55,18 @@ impl Plan {
         output: Span,
     ) {
         for (turn, bytes) in operands.slices(hierarchy) {
-            let role = hierarchy.role(hierarchy.summit(turn), turn);
             let mut strand = Strand::begin(self, hierarchy);
-            let total = strand.reduce(&role, operands.input.part(bytes.clone()), operands.order);
+            let input = operands.input.part(bytes.clone());
+            let (role, total) = if hierarchy.one_node
+                && turn.of == 1
+                && hierarchy.contributors as usize == hierarchy.size()
+            {
+                (Role::default(), Some(strand.double(input)))
+            } else {
+                let role = hierarchy.role(hierarchy.summit(turn), turn);
+                let total = strand.reduce(&role, input, operands.order);
+                (role, total)
+            };
             let wanted = bytes.start.max(kept.start)..bytes.end.min(kept.end);
             let within = |start| wanted.start - start..wanted.end - start;
             let total = total.unwrap_or_else(|| {
@@ -228,6 +237,37 @@ impl<'a> Strand<'a> {
         role.above
             .is_none()
             .then(|| self.value(Subtree { start: 0, end: self.hierarchy.contributors }).span)
+    }
+
+    /// Climbs the fixed tree on every rank at once: at each level a rank trades its subtree's value
+    /// for the sibling's. On one node a message costs more than a hop, and no rank handles many.
+    fn double(&mut self, input: Span) -> Span {
+        let (hierarchy, mut value) = (self.hierarchy, input);
+        let (me, size) = (hierarchy.me, hierarchy.size());
+        for width in (0..size.next_power_of_two().ilog2()).map(|level| 1 << level) {
+            let [own, sibling] = [me, me ^ width]
+                .map(|rank| rank / width * width)
+                .map(|start| start..size.min(start + width));
+            if sibling.is_empty() {
+                continue;
+            }
+            let offset = me - own.start;
+            sibling
+                .clone()
+                .skip(offset)
+                .step_by(own.len())
+                .for_each(|rank| self.plan.send(hierarchy.member(rank), value));
+            let theirs = Value { span: self.plan.scratch(input.length), spare: true };
+            self.plan
+                .receive(hierarchy.member(sibling.start + offset % sibling.len()), theirs.span);
+            value = if own.start < sibling.start {
+                self.combine(value, theirs)
+            } else {
+                self.combine(theirs.span, value.into())
+            }
+            .span;
+        }
+        value
     }
 
     /// Combines `first` with one value from each link, in the order of their arrival steps.

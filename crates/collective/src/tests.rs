@@ -43,6 +43,7 @@ fn buffer(words: &[u64]) -> Buffer {
 
 fn placement(random: &mut StdRng, size: usize) -> Seats {
     let (domains, nodes) = (random.random_range(1..5), random.random_range(1..=size.min(80)));
+    let nodes = if random.random_ratio(1, 5) { 1 } else { nodes };
     let style = random.random_range(0..3);
     let seat = |rank| {
         let node = [rank * nodes / size, rank % nodes, random.random_range(0..nodes)][style];
