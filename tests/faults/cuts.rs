@@ -82,15 +82,22 @@ fn resizes_tell_the_truth_while_a_link_flaps() {
     cluster::recovers(&lab, witness);
 }
 
-/// The cut lasts until the command gives up, so a decided resize must end as pending.
+/// The cut lasts until the command gives up, so it must end as refused or pending.
 fn cut_during(line: &str, phase: &str, domain: &str) {
     let lab = cluster::lab();
     let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
     cluster::slow_down(&lab);
     let command = cluster::resize_until(&lab, &format!("{line} --deadline 12"), phase);
     lab.cut(domain);
+    // The domain cannot vote on a phase, or adopt an epoch, that it has not heard of by now.
+    let status = lab.causeway("--json status").succeeded().json();
+    let possible: &[i32] = match status["jobs"][0]["pending"]["phase"].as_str() {
+        Some("staging") => &[3],
+        Some("preparing") => &[3, 4],
+        _ => &[0, 3, 4],
+    };
     let outcome = command.wait();
-    assert!([0, 3, 4].contains(&outcome.code), "{outcome}");
+    assert!(possible.contains(&outcome.code), "{outcome}");
     cluster::speed_up(&lab);
     lab.heal();
     let committed = cluster::took_effect(&lab, line.split(' ').next().unwrap(), &outcome);

@@ -73,6 +73,48 @@ fn ranks_carry_on_when_their_agents_are_killed_and_restarted() {
 }
 
 #[test]
+fn a_cut_that_heals_while_an_agent_is_down_is_forgotten() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    lab.cut("east");
+    lab.resize("move job 0:west").refused();
+    lab.kill_daemon("home-1");
+    lab.heal();
+    let reachable = || lab.causeway("--json status").json()["domains"][1]["reachable"] == true;
+    eventually("east is back", reachable);
+    lab.start("home-1");
+    cluster::recovers(&lab, witness);
+}
+
+/// The others resend what a paused relay holds, and then it delivers that too.
+#[test]
+fn relays_that_resume_with_stale_frames_repeat_nothing() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    for number in 0..3 {
+        lab.pause(&cluster::relays("east")[number]);
+        witness.job.wait_for_more("step ", 5);
+        lab.resume(&cluster::relays("east")[number]);
+        lab.wait_until_ready();
+    }
+    cluster::recovers(&lab, witness);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_node_that_only_one_relay_hears_keeps_its_ranks() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    let node = lab.plan().host("east-1").unwrap().address;
+    let deaf = &cluster::relays("east")[..2];
+    deaf.iter().for_each(|relay| cluster::filter(&lab, relay, &format!("ip saddr {node} drop")));
+    thread::sleep(DEATH_NOTICED_WITHIN);
+    assert!(witness.job.is_running(), "{}", witness.job.wait());
+    deaf.iter().for_each(|relay| cluster::unfilter(&lab, relay));
+    cluster::recovers(&lab, witness);
+}
+
+#[test]
 fn a_job_carries_on_when_run_loses_its_connections_or_stalls() {
     let lab = cluster::lab();
     let witness = Witness::start(&lab, "job", SPREAD);

@@ -4,7 +4,7 @@ use std::thread;
 
 use causeway_harness::{Lab, Witness};
 
-use crate::cluster::{self, PAST_EVERY_TIME_OUT, REGISTRARS, SPREAD};
+use crate::cluster::{self, BRIEFLY, PAST_EVERY_TIME_OUT, REGISTRARS, SPREAD};
 
 /// Runs a script on a registrar's host, with the path of its disk as `$0`.
 fn on_disk(lab: &Lab, registrar: &str, script: &str) {
@@ -43,15 +43,18 @@ fn a_registrar_with_an_old_disk_cannot_help_to_forget_a_decision() {
     lab.pause(restored);
     on_disk(&lab, restored, r#"cp -a "$0" old-disk"#);
     lab.resume(restored);
-    lab.pause(absent);
+    // A paused host would still take the decision into its socket's buffer.
+    cluster::filter(&lab, absent, "drop");
     cluster::move_rank_zero(&lab);
     let epochs = lab.epochs("job");
 
+    cluster::filter(&lab, &leader, "drop");
     lab.kill(&leader);
     lab.kill(restored);
     on_disk(&lab, restored, r#"rm -r "$0" && mv old-disk "$0""#);
     lab.start(restored);
-    lab.resume(absent);
+    cluster::unfilter(&lab, absent);
+    thread::sleep(BRIEFLY);
     let answer = lab.causeway("--json epochs job");
     assert!(
         answer.code != 0 || answer.json().as_array().unwrap().len() == epochs.len(),
@@ -59,6 +62,7 @@ fn a_registrar_with_an_old_disk_cannot_help_to_forget_a_decision() {
     );
     witness.progresses();
 
+    cluster::unfilter(&lab, &leader);
     lab.start(&leader);
     lab.wait_until_ready();
     assert_eq!(lab.epochs("job"), epochs);
