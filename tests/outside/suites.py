@@ -15,6 +15,10 @@ HERE = Path(__file__).resolve().parent
 # Each makes over 100,000 blocking sends across domains in a row, a round trip each if confirmed.
 LOOPS_OF_BLOCKING_SENDS = {"pt2pt/sendflood", "threads/pt2pt/threads"}
 
+# These fail and then wait for ever. The first opens a socket between two ranks, which the firewalls
+# forbid. The second orders two collective calls differently on different ranks, which MPI forbids.
+MPI4PY_LEFT_OUT = ["testJoin", "testIAgree"]
+
 
 @dataclass
 class Test:
@@ -76,8 +80,7 @@ def mpich_group(group: str, root: Path) -> Iterator[Test]:
 
 def run_mpi4py(home: Path, module: str, using: Launcher, folder: Path) -> str:
     command = [str(home / "environment/bin/python"), str(home / "test/main.py"), "-v", module]
-    # This one opens a socket between two ranks, which the firewalls forbid, and then waits for ever.
-    command += ["-x", "testJoin"] if module == "test_dynproc" else []
+    command += [word for name in MPI4PY_LEFT_OUT for word in ["-x", name]]
     try:
         using.run(Job([(3, command)]), folder)
     except Failed as failure:

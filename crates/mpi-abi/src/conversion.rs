@@ -6,6 +6,7 @@
 use causeway_mpi::Status;
 
 use crate::argument::{In, Out};
+use crate::topology::{MPI_UNWEIGHTED, MPI_WEIGHTS_EMPTY};
 
 /// Handles are the same integers in every language.
 macro_rules! conversions {
@@ -54,4 +55,14 @@ data! {
     MPIR_fortran_true: i32 = 1;
     MPIR_fortran_false: i32 = 0;
     MPI_T_PVAR_ALL_HANDLES: isize = -1;
+}
+
+/// Gives `mpi_f08` the addresses that stand for no weights. An executable may hold these two variables
+/// itself, as zeros, so they are set as MPI starts.
+pub fn publish_markers() {
+    // SAFETY: only the Fortran library reads them, and not before MPI has started.
+    unsafe {
+        MPIR_C_MPI_UNWEIGHTED = std::ptr::from_ref(MPI_UNWEIGHTED) as usize;
+        MPIR_C_MPI_WEIGHTS_EMPTY = std::ptr::from_ref(MPI_WEIGHTS_EMPTY) as usize;
+    }
 }

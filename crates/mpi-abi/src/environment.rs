@@ -6,6 +6,7 @@ use causeway_mpi::handler::Scope;
 use causeway_mpi::{Error, Result, info, lifecycle, returned, runtime};
 
 use crate::argument::{Out, items};
+use crate::conversion::publish_markers;
 
 /// `MPI_MAX_PROCESSOR_NAME` and `MPI_MAX_LIBRARY_VERSION_STRING`.
 const NODE_NAME_BYTES: usize = 128;
@@ -22,10 +23,12 @@ fn set_version([major, minor]: [i32; 2], version: Out<i32>, subversion: Out<i32>
 
 calls! {
     fn Init(_count: usize, _arguments: usize) {
+        publish_markers();
         lifecycle::initialise(lifecycle::THREAD_SINGLE).map(drop)
     }
 
     fn Init_thread(_count: usize, _arguments: usize, required: i32, provided: Out<i32>) {
+        publish_markers();
         let level = lifecycle::initialise(required)?;
         provided.checked().map_or(Ok(()), |provided| provided.set(level))
     }

@@ -12,9 +12,9 @@ use crate::communicator::store;
 static MARKERS: [i32; 2] = [0; 2];
 
 #[unsafe(no_mangle)]
-static MPI_UNWEIGHTED: &i32 = &MARKERS[0];
+pub static MPI_UNWEIGHTED: &i32 = &MARKERS[0];
 #[unsafe(no_mangle)]
-static MPI_WEIGHTS_EMPTY: &i32 = &MARKERS[1];
+pub static MPI_WEIGHTS_EMPTY: &i32 = &MARKERS[1];
 
 fn is_unweighted(address: usize) -> bool {
     address == MARKERS.as_ptr() as usize
