@@ -31,7 +31,7 @@ The send path reads no clock. Timers start at the next 25 ms tick, which runs on
 
 A sealed leaver treats later messages as lost, so that its confirmations stay true, and its ledger tells each
 sender to take them back. The ledger was an ordinary numbered record. With two leavers, each ledger waited behind a
-message that the other refused, and a leaver with a message to itself did the same alone. The hand-written
+message that the other refused, and a leaver with a message to itself did the same alone. The scripted
 test, with one leaver, passed. The seeded scenarios failed at seed 0.
 
 Accepting late messages and returning them would have reopened a leaver that had already said it was drained.
