@@ -41,7 +41,7 @@ fn a_lesser_cpu_is_refused_unless_the_job_keeps_to_a_baseline() {
     let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 10");
     lab.kill("east-0");
     let mut start = lab.lab_command("start");
-    start.arg("east-0").env("CAUSEWAY_NODE_CPU", "x86-64-v2");
+    start.arg("east-0").env("CAUSEWAY_NODE_CPU", "x86-64-v2,aes,pclmulqdq");
     Process::start(start).wait().succeeded();
     // A job that has run there proves that the log has the new agent's facts.
     causeway_harness::eventually("east-0 is back", || {

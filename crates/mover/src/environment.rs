@@ -10,10 +10,17 @@ const GLIBC_FEATURES: [&str; 18] = [
     "lzcnt", "rtm", "avx512f", "avx512dq", "avx512cd", "avx512bw", "avx512vl",
 ];
 
+/// The targets that numpy dispatches to, under its old and new names, by the level that they need.
+const NUMPY_TARGETS: [(u8, &str); 3] = [
+    (3, "AVX F16C FMA3 AVX2 X86_V3"),
+    (4, "AVX512F AVX512CD AVX512_SKX X86_V4"),
+    (5, "AVX512_CLX AVX512_CNL AVX512_ICL AVX512_SPR"),
+];
+
 /// The variables to set in each rank, over those of the user, which `inherited` looks up.
 ///
 /// With no baseline a rank may use all that its first processor has, and moves only to processors
-/// that have it too. With one, the C library, OpenBLAS and MKL are held to it.
+/// that have it too. With one, the C library, OpenBLAS, MKL and numpy are held to it.
 pub fn launch_environment(
     baseline: Option<Cpu>,
     inherited: impl Fn(&str) -> Option<OsString>,
@@ -37,7 +44,13 @@ pub fn launch_environment(
             Some(_) => ("Nehalem", "SSE4_2"),
             None => ("Prescott", "SSE4_2"),
         };
-        for (name, value) in [("OPENBLAS_CORETYPE", openblas), ("MKL_ENABLE_INSTRUCTIONS", mkl)] {
+        let beyond = NUMPY_TARGETS.iter().filter(|(needed, _)| Some(*needed) > level);
+        let numpy = beyond.map(|(_, names)| *names).collect::<Vec<_>>().join(" ");
+        for (name, value) in [
+            ("OPENBLAS_CORETYPE", openblas),
+            ("MKL_ENABLE_INSTRUCTIONS", mkl),
+            ("NPY_DISABLE_CPU_FEATURES", &numpy),
+        ] {
             variables.push((name, inherited(name).unwrap_or_else(|| value.into())));
         }
     }

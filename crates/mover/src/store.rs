@@ -15,6 +15,9 @@ const REMEMBERED_HASHES_MAX: usize = 4096;
 /// The most that travels with one rank. More than this belongs on shared storage.
 pub const SHIPPED_BYTES_MAX: u64 = 4 << 30;
 
+/// Beyond this the oldest files go. A rank that maps one keeps it, and carries it in its next image.
+const KEPT_BYTES_MAX: u64 = 4 * SHIPPED_BYTES_MAX;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Content {
     pub size: u64,
@@ -85,6 +88,7 @@ impl Store {
         file.as_file().set_permissions(fs::Permissions::from_mode(0o555))?;
         // Its name will be taken as proof of its content, also after a power cut.
         file.as_file().sync_all()?;
+        self.prune(KEPT_BYTES_MAX.saturating_sub(content.size));
         fs::create_dir_all(place.parent().unwrap_or(&self.directory))?;
         match file.persist_noclobber(place) {
             // A rank may have mapped the first copy, and would see a replaced one as deleted.
@@ -93,6 +97,29 @@ impl Store {
             }
             _ => Ok(()),
         }
+    }
+
+    fn prune(&self, bytes_max: u64) {
+        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        let folders = entries.filter_map(|entry| {
+            Some((entry.metadata().ok().filter(Metadata::is_dir)?.modified().ok()?, entry.path()))
+        });
+        let mut folders: Vec<_> = folders.collect();
+        folders.sort_unstable();
+        let mut kept = 0;
+        for (_, folder) in folders.into_iter().rev() {
+            kept += bytes_under(&folder);
+            if kept > bytes_max {
+                let _ = fs::remove_dir_all(folder);
+            }
+        }
+    }
+}
+
+fn bytes_under(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.len()),
     }
 }
 
@@ -108,6 +135,23 @@ mod tests {
         }
         let place = store.place(Path::new("/usr/lib/a.so"), content).unwrap();
         assert!(place.starts_with("/store") && place.ends_with("usr/lib/a.so"));
+    }
+
+    #[test]
+    fn pruning_keeps_the_newest_files() {
+        let directory = tempfile::tempdir().unwrap();
+        for age in 0..3 {
+            let folder = directory.path().join(age.to_string());
+            fs::create_dir_all(folder.join("lib")).unwrap();
+            fs::write(folder.join("lib/a.so"), [0; 100]).unwrap();
+            let changed = std::time::UNIX_EPOCH + std::time::Duration::from_secs(1000 - age);
+            File::open(folder).unwrap().set_modified(changed).unwrap();
+        }
+        Store::new(directory.path().into()).prune(250);
+        assert_eq!(
+            ["0", "1", "2"].map(|age| directory.path().join(age).exists()),
+            [true, true, false]
+        );
     }
 
     #[test]

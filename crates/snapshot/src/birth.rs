@@ -47,6 +47,7 @@ pub fn stream(descriptor: i32, inode: Inode) -> Option<usize> {
 pub fn cpu() -> Cpu {
     *CPU.lock().unwrap().get_or_insert_with(|| {
         let first = Cpu::detect();
-        BASELINE.lock().unwrap().map_or(first, |baseline| baseline.common(first))
+        let baseline = *BASELINE.lock().unwrap();
+        baseline.map_or(first, |baseline| Cpu(baseline.0 | Cpu::cryptography().0).common(first))
     })
 }

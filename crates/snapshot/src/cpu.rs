@@ -112,6 +112,11 @@ impl Cpu {
         Self::select(|feature| feature.level <= level.min(4))
     }
 
+    /// What ciphers use wherever they find it, ours included, whatever the job's baseline.
+    pub(crate) fn cryptography() -> Self {
+        Self::select(|feature| matches!(feature.name, "aes" | "pclmulqdq"))
+    }
+
     /// The features that both have.
     pub fn common(self, other: Cpu) -> Cpu {
         Cpu(self.0 & other.0)

@@ -3,7 +3,7 @@
 //! Sleeps and waits fail with EINTR after any handler, whatever its flags, and the signal frame no
 //! longer says which call it was. The sender looks that up beforehand, and the handler checks it.
 
-use libc::{REG_RAX, REG_RCX, REG_RIP};
+use libc::{REG_R10, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI};
 
 use crate::shared::sys::{PAGE, each_line};
 use crate::shared::text::{number, words};
@@ -41,15 +41,15 @@ pub fn hint(thread: i32) -> u64 {
     hint
 }
 
-/// Rewinds a context that has just seen EINTR to the start of its call.
-pub fn restart(context: &mut libc::ucontext_t, hint: u64) {
+/// Rewinds a context that has just seen EINTR to the start of its call, and says whether it did.
+pub fn restart(context: &mut libc::ucontext_t, hint: u64) -> bool {
     let registers = &mut context.uc_mcontext.gregs;
     let address = registers[REG_RIP as usize];
     // The instruction leaves its return address in rcx.
     if registers[REG_RAX as usize] != -i64::from(libc::EINTR)
         || registers[REG_RCX as usize] != address
     {
-        return;
+        return false;
     }
     let length = LOOK_BACK_BYTES.min((address as usize - SYSCALL.len()) % PAGE + SYSCALL.len());
     // SAFETY: these bytes share their pages with the instruction that the thread has just run.
@@ -57,9 +57,36 @@ pub fn restart(context: &mut libc::ucontext_t, hint: u64) {
         unsafe { std::slice::from_raw_parts((address as usize - length) as *const u8, length) };
     let hinted = (hint >> 16 == address as u64).then_some((hint & 0xffff) as i64);
     let call = hinted.filter(|&call| call != libc::SYS_restart_syscall).or_else(|| decode(code));
-    if let Some(call) = call.filter(|_| code.ends_with(&SYSCALL)) {
-        registers[REG_RAX as usize] = call;
-        registers[REG_RIP as usize] = address - SYSCALL.len() as i64;
+    let Some(call) = call.filter(|_| code.ends_with(&SYSCALL)) else { return false };
+    registers[REG_RAX as usize] = call;
+    registers[REG_RIP as usize] = address - SYSCALL.len() as i64;
+    true
+}
+
+/// Makes a restarted wait that ends at a monotonic time end as soon, on a clock that is behind by
+/// `nanoseconds`. Otherwise it could last for the difference between two nodes' uptimes.
+pub fn rebase_deadline(context: &libc::ucontext_t, nanoseconds: i64) {
+    const SECOND: i64 = 1_000_000_000;
+    let register = |which: i32| context.uc_mcontext.gregs[which as usize];
+    let (first, second) = (register(REG_RDI) as i32, register(REG_RSI) as i32);
+    let address = match register(REG_RAX) {
+        libc::SYS_clock_nanosleep
+            if (first, second) == (libc::CLOCK_MONOTONIC, libc::TIMER_ABSTIME) =>
+        {
+            register(REG_RDX)
+        }
+        libc::SYS_futex if second & !libc::FUTEX_PRIVATE_FLAG == libc::FUTEX_WAIT_BITSET => {
+            register(REG_R10)
+        }
+        _ => return,
+    };
+    // SAFETY: the kernel has just read a timespec there, and one that was worked out from a clock
+    // is in writable memory. A constant one, such as "never", is too large to be touched.
+    if let Some(deadline) = unsafe { (address as *mut libc::timespec).as_mut() }
+        && (1..i64::from(i32::MAX)).contains(&deadline.tv_sec)
+    {
+        let rebased = (deadline.tv_sec * SECOND + deadline.tv_nsec - nanoseconds).max(0);
+        (deadline.tv_sec, deadline.tv_nsec) = (rebased / SECOND, rebased % SECOND);
     }
 }
 

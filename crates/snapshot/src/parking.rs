@@ -173,7 +173,7 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
     };
     // SAFETY: the kernel passes a valid context, which only this thread uses.
     let context = unsafe { &mut *context.cast::<libc::ucontext_t>() };
-    interrupted::restart(context, hint);
+    let restarted = interrupted::restart(context, hint);
 
     INSIDE.fetch_add(1, SeqCst);
     let mut converted = Area::EMPTY;
@@ -186,6 +186,10 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
             facts().source.convert(area, &facts().target, &mut converted);
             // Signals stay blocked until sigreturn has read this, so nothing overwrites the stack.
             context.uc_mcontext.fpregs = std::hint::black_box(&raw mut converted).cast();
+            let step = facts().handoff.map_or(0, |handoff| handoff.clock_step_nanoseconds);
+            if restarted && step != 0 {
+                interrupted::rebase_deadline(context, step);
+            }
         }
     }
     if INSIDE.fetch_sub(1, SeqCst) == 1 {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 
+use rustix::process::{WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::shared::text::{Failure, failure};
@@ -69,13 +70,14 @@ pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey 
 
 /// Looks for the obstacles that are neither descriptors nor mappings. It needs no heap.
 pub(crate) fn check_process() -> Result<(), Failure> {
-    for id in procfs::threads()?.iter() {
-        if let Some(child) = procfs::field(format_args!("/proc/self/task/{id}/children"), "", 10) {
-            let name = procfs::word(format_args!("/proc/{child}/comm"), "");
-            return Err(name.map_or(failure!("it has a child process"), |name| {
-                failure!("it has a child process ({name})")
-            }));
-        }
+    let any = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    if rustix::process::waitid(WaitId::All, any).is_ok() {
+        let first = |id| procfs::field(format_args!("/proc/self/task/{id}/children"), "", 10);
+        let child = procfs::threads()?.iter().copied().find_map(first);
+        let name = child.and_then(|child| procfs::word(format_args!("/proc/{child}/comm"), ""));
+        return Err(name.map_or(failure!("it has a child process"), |name| {
+            failure!("it has a child process ({name})")
+        }));
     }
     let says = |name, value: &[u8]| {
         procfs::word(format_args!("/proc/self/status"), name)

@@ -59,6 +59,28 @@ async fn no_sleep_is_cut_short() {
 }
 
 #[tokio::test]
+async fn a_sleep_ends_on_time_on_a_node_with_a_shorter_uptime() {
+    for plain in [false, true] {
+        let mut subject = Subject::new(false);
+        subject.conditions.plain = plain;
+        let mut command = Command::new("unshare");
+        // Only the program itself may start the library's thread.
+        command.args([
+            "--map-current-user",
+            "--time",
+            "--monotonic=86400",
+            "env",
+            "LD_PRELOAD=./libmovable.so",
+        ]);
+        command.arg(subject.compile("deadline.c")).env_remove("LD_PRELOAD");
+        subject.launch(command);
+        subject.wait_until_asleep();
+        subject.relocate().await;
+        subject.finish();
+    }
+}
+
+#[tokio::test]
 async fn fortran_units_and_openmp_move() {
     survives_moves("units.f90").await;
 }

@@ -85,7 +85,10 @@ impl Subject {
         let library = self.directory.path().join("libmovable.so");
         std::fs::copy(build.join("examples/libmovable.so"), &library)
             .expect("run these tests without --test, so that cargo builds the example too");
-        command.env("LD_PRELOAD", library).envs(causeway_mover::launch_environment(None, |_| None));
+        if command.get_envs().all(|(name, _)| name != "LD_PRELOAD") {
+            command.env("LD_PRELOAD", library);
+        }
+        command.envs(causeway_mover::launch_environment(None, |_| None));
         self.process = Some(self.spawn(command).unwrap());
         assert_eq!(self.line(), "ready");
     }
@@ -126,6 +129,13 @@ impl Subject {
 
     pub fn line(&self) -> String {
         self.lines.1.recv_timeout(PATIENCE).expect("the program prints a line")
+    }
+
+    pub fn wait_until_asleep(&self) {
+        let call = || std::fs::read_to_string(format!("/proc/{}/syscall", self.pid())).unwrap();
+        while !call().starts_with(&format!("{} ", libc::SYS_clock_nanosleep)) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub fn has_printed(&self) -> bool {
@@ -190,8 +200,8 @@ impl Subject {
     /// Tells the program to check itself and end.
     pub fn finish(&mut self) {
         std::fs::write(self.directory.path().join("stop"), "").unwrap();
-        assert!(self.wait().success());
         assert_eq!(self.line(), "ok");
+        assert!(self.wait().success());
     }
 }
 
