@@ -12,12 +12,9 @@ use causeway_wire::{MemberId, NodeId};
 
 use crate::tree::{self, Subtree};
 
-/// A hop between nodes costs far more than a message, so teams of nodes are wide.
-const NODES_IN_TEAM_MAX: usize = 32;
+/// A leader sends to its team one by one, and each send to another node costs most of a hop.
+const NODES_IN_TEAM_MAX: usize = 8;
 const RANKS_IN_TEAM_MAX: usize = 16;
-/// In a top team this small, all leaders send to all, which saves the hop back down.
-const NODES_EXCHANGING_MAX: usize = 8;
-const RANKS_EXCHANGING_MAX: usize = 4;
 
 /// Long vectors are cut into slices with different leaders, so that no member carries them all.
 pub(crate) const SLICE_BYTES_MIN: usize = 8 * 1024;
@@ -33,10 +30,12 @@ pub struct Hierarchy {
     /// Position, by rank.
     positions: Vec<u32>,
     domains: Vec<Range<usize>>,
-    /// Whether all members share a node, in which case positions are ranks.
-    pub(crate) one_node: bool,
     /// From the top down.
     teams: Vec<Team>,
+    /// For members that all share a domain: the first of `teams` that lies inside the unit, a node
+    /// or else a rank, whose leader takes part in `doublings`.
+    unit_team: usize,
+    doublings: Vec<Doubling>,
     pub(crate) me: usize,
     /// The first so many ranks give values to a reduction.
     pub(crate) contributors: u32,
@@ -46,7 +45,16 @@ pub struct Hierarchy {
 struct Team {
     groups: Vec<Group>,
     mine: usize,
-    exchanges: bool,
+}
+
+/// One round of recursive doubling: two runs of units swap what they have.
+#[derive(Debug)]
+struct Doubling {
+    own: Group,
+    sibling: Group,
+    /// Positions. Where the runs differ in length, a leader sends to none or to several.
+    to: Vec<usize>,
+    from: usize,
 }
 
 #[derive(Debug)]
@@ -88,12 +96,17 @@ pub(crate) struct Link<'a> {
 pub(crate) struct Role<'a> {
     /// The leaders of the groups under this member, nearest first.
     pub below: Vec<Link<'a>>,
-    /// The largest group that this member leads, unless that is everyone.
-    pub led: Option<&'a Group>,
-    /// The leader of the team that `led` is in.
-    pub above: Option<MemberId>,
-    /// The other leaders in a top team that exchanges, and so has no leader.
-    pub beside: Vec<Link<'a>>,
+    /// The leader of the team above, and the largest group that this member leads.
+    pub above: Option<Link<'a>>,
+    /// Where no one leads everyone: the rounds in which the top leaders inform each other.
+    pub exchanges: Vec<Exchange<'a>>,
+}
+
+pub(crate) struct Exchange<'a> {
+    /// Whose data this member has by then, and sends.
+    pub known: &'a Group,
+    pub to: Vec<MemberId>,
+    pub from: Vec<Link<'a>>,
 }
 
 impl Hierarchy {
@@ -127,31 +140,31 @@ impl Hierarchy {
         let mut range = 0..ranks.len();
         let domains = runs(&range, |seat| seat.0);
         let mut teams: Vec<Team> = Vec::new();
+        let nodes = runs(&range, |seat| seat.1);
+        let units = if nodes.len() > 1 { nodes } else { runs(&range, |seat| seat.2) };
+        let unit = units.partition_point(|unit| unit.end <= me);
+        let doublings = if domains.len() == 1 && units[unit].start == me {
+            Doubling::all(&units, unit)
+        } else {
+            Vec::new()
+        };
+        let mut unit_team = 0;
         while range.len() > 1 {
-            let top = teams.is_empty();
             let nodes = runs(&range, |seat| seat.1);
-            let team = if top && domains.len() > 1 {
-                Team::new(&domains, usize::MAX, usize::MAX, me)
+            let team = if teams.is_empty() && domains.len() > 1 {
+                Team::new(&domains, domains.len(), me)
             } else if nodes.len() > 1 {
-                Team::new(&nodes, NODES_IN_TEAM_MAX, if top { NODES_EXCHANGING_MAX } else { 0 }, me)
+                Team::new(&nodes, NODES_IN_TEAM_MAX, me)
             } else {
-                let ranks = runs(&range, |seat| seat.2);
-                Team::new(&ranks, RANKS_IN_TEAM_MAX, if top { RANKS_EXCHANGING_MAX } else { 0 }, me)
+                Team::new(&runs(&range, |seat| seat.2), RANKS_IN_TEAM_MAX, me)
             };
+            unit_team += usize::from(range.len() > units[unit].len());
             range = team.groups[team.mine].positions.clone();
             teams.push(team);
         }
         let seats = sorted.iter().map(|&(_, _, rank)| (rank, ranks[rank as usize].0)).collect();
-        let one_node = nodes.len() == 1;
-        Hierarchy {
-            seats,
-            positions,
-            domains,
-            one_node,
-            teams,
-            me,
-            contributors: ranks.len() as u32,
-        }
+        let contributors = ranks.len() as u32;
+        Hierarchy { seats, positions, domains, teams, unit_team, doublings, me, contributors }
     }
 
     /// Lets only the first `count` ranks give values to reductions, as on an intercommunicator.
@@ -207,17 +220,36 @@ impl Hierarchy {
         domain.filter(|_| turn.of > 1).map_or(root, |domain| turn.share(domain).start)
     }
 
-    /// The top leader of a strand whose result everyone needs, or `None` for an exchange.
+    /// The top leader of a strand that all take part in, or `None` if domains' leaders exchange.
     pub(crate) fn summit(&self, turn: Turn) -> Option<usize> {
-        let short = turn.of == 1 && self.teams.first().is_some_and(|team| team.exchanges);
-        (!short && self.domains.len() == 1).then(|| turn.share(&(0..self.size())).start)
+        (self.domains.len() == 1).then(|| turn.share(&(0..self.size())).start)
+    }
+
+    /// This member's part in a strand whose result everyone needs. Inside a domain, short data takes
+    /// recursive doubling, which spares one leader from sending to all and needs no way back down.
+    pub(crate) fn role_for_all(&self, turn: Turn) -> Role<'_> {
+        if self.domains.len() > 1 || turn.of > 1 {
+            return self.role(self.summit(turn), turn);
+        }
+        let teams = &self.teams[self.unit_team..];
+        let mut role =
+            self.role_in(teams, teams.first().map(|team| team.groups[0].positions.start), turn);
+        role.exchanges.extend(self.doublings.iter().map(|round| Exchange {
+            known: &round.own,
+            to: round.to.iter().map(|&at| self.member(at)).collect(),
+            from: vec![Link { member: self.member(round.from), group: &round.sibling }],
+        }));
+        role
     }
 
     /// This member's part when `top` leads every group that it is in.
     pub(crate) fn role(&self, top: Option<usize>, turn: Turn) -> Role<'_> {
+        self.role_in(&self.teams, top, turn)
+    }
+
+    fn role_in<'a>(&self, teams: &'a [Team], mut leader: Option<usize>, turn: Turn) -> Role<'a> {
         let mut role = Role::default();
-        let mut leader = top;
-        for team in &self.teams {
+        for team in teams {
             let leads = |group: &Group| {
                 leader
                     .filter(|at| group.positions.contains(at))
@@ -227,13 +259,15 @@ impl Hierarchy {
             // Each leader starts with a different partner, so that no one is everybody's first.
             let others = team.groups[team.mine + 1..].iter().chain(&team.groups[..team.mine]);
             let others = others.map(|group| Link { member: self.member(leads(group)), group });
-            if leader == Some(self.me) {
-                role.below.splice(0..0, others);
-            } else if leads(mine) == self.me {
-                role.led = Some(mine);
-                match leader {
-                    Some(leader) => role.above = Some(self.member(leader)),
-                    None => role.beside.extend(others),
+            match leader {
+                Some(leader) if leader == self.me => drop(role.below.splice(0..0, others)),
+                _ if leads(mine) != self.me => {}
+                Some(leader) => {
+                    role.above = Some(Link { member: self.member(leader), group: mine })
+                }
+                None => {
+                    let to = others.clone().map(|link| link.member).collect();
+                    role.exchanges.push(Exchange { known: mine, to, from: others.collect() });
                 }
             }
             leader = Some(leads(mine));
@@ -242,21 +276,36 @@ impl Hierarchy {
     }
 }
 
+impl Group {
+    fn of(units: &[Range<usize>]) -> Group {
+        Group { positions: units[0].start..units[units.len() - 1].end, forest: OnceLock::new() }
+    }
+}
+
 impl Team {
     /// A team of at most `width` groups, each of which is a power of two of `units`, so that it is
     /// a whole subtree whenever ranks are placed in blocks.
-    fn new(units: &[Range<usize>], width: usize, exchanging_max: usize, me: usize) -> Team {
-        let count = units.len();
-        let narrow = count > width && count <= width * exchanging_max;
-        let each = count.div_ceil(if narrow { exchanging_max } else { width }).next_power_of_two();
-        let groups: Vec<Group> = units
-            .chunks(each)
-            .map(|units| Group {
-                positions: units[0].start..units[units.len() - 1].end,
-                forest: OnceLock::new(),
+    fn new(units: &[Range<usize>], width: usize, me: usize) -> Team {
+        let groups: Vec<Group> =
+            units.chunks(units.len().div_ceil(width).next_power_of_two()).map(Group::of).collect();
+        Team { mine: groups.partition_point(|group| group.positions.end <= me), groups }
+    }
+}
+
+impl Doubling {
+    /// The rounds of the leader of `units[mine]`.
+    fn all(units: &[Range<usize>], mine: usize) -> Vec<Doubling> {
+        let round = |width: usize| {
+            let [own, sibling] =
+                [mine, mine ^ width].map(|unit| units.chunks(width).nth(unit / width));
+            let (own, sibling, offset) = (own?, sibling?, mine % width);
+            Some(Doubling {
+                own: Group::of(own),
+                sibling: Group::of(sibling),
+                to: sibling.iter().skip(offset).step_by(own.len()).map(|unit| unit.start).collect(),
+                from: sibling[offset % sibling.len()].start,
             })
-            .collect();
-        let mine = groups.partition_point(|group| group.positions.end <= me);
-        Team { exchanges: groups.len() <= exchanging_max, groups, mine }
+        };
+        (0..units.len().next_power_of_two().ilog2()).filter_map(|level| round(1 << level)).collect()
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::hierarchy::{Group, Hierarchy, Link, Role, Turn};
+use crate::hierarchy::{Exchange, Group, Hierarchy, Link, Role, Turn};
 use crate::plan::{self, Plan, Span, Step};
 use crate::tree::Subtree;
 
@@ -55,18 +55,12 @@ impl Plan {
         output: Span,
     ) {
         for (turn, bytes) in operands.slices(hierarchy) {
-            let mut strand = Strand::begin(self, hierarchy);
-            let input = operands.input.part(bytes.clone());
-            let (role, total) = if hierarchy.one_node
-                && turn.of == 1
-                && hierarchy.contributors as usize == hierarchy.size()
-            {
-                (Role::default(), Some(strand.double(input)))
-            } else {
-                let role = hierarchy.role(hierarchy.summit(turn), turn);
-                let total = strand.reduce(&role, input, operands.order);
-                (role, total)
-            };
+            let role = hierarchy.role_for_all(turn);
+            let total = Strand::begin(self, hierarchy).reduce(
+                &role,
+                operands.input.part(bytes.clone()),
+                operands.order,
+            );
             let wanted = bytes.start.max(kept.start)..bytes.end.min(kept.end);
             let within = |start| wanted.start - start..wanted.end - start;
             let total = total.unwrap_or_else(|| {
@@ -159,9 +153,7 @@ impl Plan {
             let mut strand = Strand { reuses: true, ..Strand::begin(self, hierarchy) };
             strand.values.insert(Subtree::leaf(rank), input.into());
             role.below.iter().for_each(|link| strand.receive_forest(link, input.length));
-            if let Some(led) = role.led {
-                strand.trade_prefixes(&role, led, input.length);
-            }
+            strand.trade_prefixes(&role, input.length);
             for link in role.below.iter().rev() {
                 let prefixes: Vec<Span> =
                     strand.starts(link.group).map(|start| strand.prefix(start)).collect();
@@ -220,54 +212,31 @@ impl<'a> Strand<'a> {
         let rank = self.hierarchy.rank(self.hierarchy.me) as u32;
         let own = (rank < self.hierarchy.contributors).then(|| Value::from(input));
         if order == Order::Any {
-            let gathered = self.fold(own, &role.below, input.length).map(|value| value.span);
-            gathered
-                .into_iter()
-                .for_each(|span| role.listeners().for_each(|to| self.plan.send(to, span)));
-            let total = self.fold(gathered.map(Value::from), &role.beside, input.length);
-            return total.filter(|_| role.above.is_none()).map(|value| value.span);
+            let mut total = self.fold(own, &role.below, input.length).map(|value| value.span);
+            role.above.zip(total).inspect(|(link, total)| self.plan.send(link.member, *total));
+            for exchange in &role.exchanges {
+                total
+                    .inspect(|&known| exchange.to.iter().for_each(|&to| self.plan.send(to, known)));
+                total = self
+                    .fold(total.map(Value::from), &exchange.from, input.length)
+                    .map(|value| value.span);
+            }
+            return total.filter(|_| role.above.is_none());
         }
         self.values.extend(own.map(|value| (Subtree::leaf(rank), value)));
         role.below.iter().for_each(|link| self.receive_forest(link, input.length));
-        if let Some(led) = role.led {
-            let message = self.forest_message(led);
-            role.listeners().for_each(|to| self.plan.send(to, message));
+        if let Some(above) = role.above {
+            let message = self.forest_message(above.group);
+            self.plan.send(above.member, message);
         }
-        role.beside.iter().for_each(|link| self.receive_forest(link, input.length));
+        for exchange in &role.exchanges {
+            let message = self.forest_message(exchange.known);
+            exchange.to.iter().for_each(|&to| self.plan.send(to, message));
+            exchange.from.iter().for_each(|link| self.receive_forest(link, input.length));
+        }
         role.above
             .is_none()
             .then(|| self.value(Subtree { start: 0, end: self.hierarchy.contributors }).span)
-    }
-
-    /// Climbs the fixed tree on every rank at once: at each level a rank trades its subtree's value
-    /// for the sibling's. On one node a message costs more than a hop, and no rank handles many.
-    fn double(&mut self, input: Span) -> Span {
-        let (hierarchy, mut value) = (self.hierarchy, input);
-        let (me, size) = (hierarchy.me, hierarchy.size());
-        for width in (0..size.next_power_of_two().ilog2()).map(|level| 1 << level) {
-            let [own, sibling] = [me, me ^ width]
-                .map(|rank| rank / width * width)
-                .map(|start| start..size.min(start + width));
-            if sibling.is_empty() {
-                continue;
-            }
-            let offset = me - own.start;
-            sibling
-                .clone()
-                .skip(offset)
-                .step_by(own.len())
-                .for_each(|rank| self.plan.send(hierarchy.member(rank), value));
-            let theirs = Value { span: self.plan.scratch(input.length), spare: true };
-            self.plan
-                .receive(hierarchy.member(sibling.start + offset % sibling.len()), theirs.span);
-            value = if own.start < sibling.start {
-                self.combine(value, theirs)
-            } else {
-                self.combine(theirs.span, value.into())
-            }
-            .span;
-        }
-        value
     }
 
     /// Combines `first` with one value from each link, in the order of their arrival steps.
@@ -325,23 +294,26 @@ impl<'a> Strand<'a> {
     }
 
     /// Gives this group's values to those who need them, and gets what its own prefixes need.
-    fn trade_prefixes(&mut self, role: &Role, led: &Group, length: usize) {
-        let hierarchy = self.hierarchy;
-        let precedes = |a, b| hierarchy.forest(a).first() < hierarchy.forest(b).last();
-        let message = self.forest_message(led);
-        if let Some(above) = role.above {
-            self.plan.send(above, message);
-            let prefixes = self.plan.scratch(self.starts(led).count() * length);
-            self.plan.receive(above, prefixes);
-            for (index, start) in self.starts(led).enumerate() {
+    fn trade_prefixes(&mut self, role: &Role, length: usize) {
+        if let Some(Link { member, group }) = role.above {
+            let message = self.forest_message(group);
+            self.plan.send(member, message);
+            let prefixes = self.plan.scratch(self.starts(group).count() * length);
+            self.plan.receive(member, prefixes);
+            for (index, start) in self.starts(group).enumerate() {
                 self.prefixes.insert(start, prefixes.part(index * length..(index + 1) * length));
             }
         }
-        for link in role.beside.iter().filter(|link| precedes(led, link.group)) {
-            self.plan.send(link.member, message);
-        }
-        for link in role.beside.iter().filter(|link| precedes(link.group, led)) {
-            self.receive_forest(link, length);
+        let hierarchy = self.hierarchy;
+        let precedes = |a, b| hierarchy.forest(a).first() < hierarchy.forest(b).last();
+        for Exchange { known, from: others, .. } in &role.exchanges {
+            let message = self.forest_message(known);
+            for link in others.iter().filter(|link| precedes(known, link.group)) {
+                self.plan.send(link.member, message);
+            }
+            for link in others.iter().filter(|link| precedes(link.group, known)) {
+                self.receive_forest(link, length);
+            }
         }
     }
 

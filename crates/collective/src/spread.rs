@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use causeway_wire::MemberId;
-
 use crate::hierarchy::{Hierarchy, Role, Turn};
 use crate::plan::{self, Plan, Span};
 
@@ -27,7 +25,7 @@ impl Plan {
                     role.above = None;
                     self.send(hierarchy.member(deputy), slice);
                 } else if hierarchy.me == deputy {
-                    role.above = Some(hierarchy.member(root));
+                    self.receive(hierarchy.member(root), slice);
                 }
             }
             self.pass_down(&role, slice);
@@ -54,14 +52,16 @@ impl Plan {
         if total <= GATHERED_WHOLE_BYTES_MAX {
             self.begin_strand();
             self.copy(input, own);
-            let role = hierarchy.role(hierarchy.summit(Turn::ONLY), Turn::ONLY);
+            let role = hierarchy.role_for_all(Turn::ONLY);
             role.below.iter().for_each(|link| self.receive(link.member, of(&link.group.positions)));
-            if let Some(led) = role.led {
-                role.listeners().for_each(|member| self.send(member, of(&led.positions)));
+            role.above.inspect(|link| self.send(link.member, of(&link.group.positions)));
+            for exchange in &role.exchanges {
+                exchange.to.iter().for_each(|&to| self.send(to, of(&exchange.known.positions)));
+                exchange
+                    .from
+                    .iter()
+                    .for_each(|link| self.receive(link.member, of(&link.group.positions)));
             }
-            role.beside
-                .iter()
-                .for_each(|link| self.receive(link.member, of(&link.group.positions)));
             self.pass_down(&role, all);
             return deliver(self, 0..hierarchy.size());
         }
@@ -88,15 +88,8 @@ impl Plan {
     /// Takes `data` from above, and sends it to the groups below, the farthest first.
     pub(crate) fn pass_down(&mut self, role: &Role, data: Span) {
         if let Some(above) = role.above {
-            self.receive(above, data);
+            self.receive(above.member, data);
         }
         role.below.iter().rev().for_each(|link| self.send(link.member, data));
-    }
-}
-
-impl Role<'_> {
-    /// Those who need what this member's group has gathered.
-    pub(crate) fn listeners(&self) -> impl Iterator<Item = MemberId> {
-        self.above.into_iter().chain(self.beside.iter().map(|link| link.member))
     }
 }
