@@ -1,0 +1,31 @@
+# Windows and MPI-IO that leave a rank movable
+
+## Problem
+
+Stock MPICH's I/O layer takes `fcntl` locks for strided writes, atomic mode and the shared pointer, and its
+windows map memory between ranks. A rank that holds either cannot move, and neither works between domains.
+
+## Decisions
+
+All of these were reasoned and then checked for correctness with MPICH's and mpi4py's tests. None was
+chosen by timing.
+
+**Windows are messages.** The library's thread serves each origin's requests in order, so accumulates are
+ordered and atomic with no more machinery, and all state is in the heap.
+
+**`MPI_Win_lock` waits for its grant.** Sending the lock along with the first access would save a round trip.
+But two ranks that lock the same two targets in the same order could then each be granted one, and
+deadlock at their first flush. `MPI_Win_lock_all` is lazy all the same, since asking 2,000 ranks for locks that
+are mostly never used would cost more than it protects. Its requests pass waiting exclusive locks.
+
+**No read-modify-write of a file.** Without locks it would lose others' bytes. A strided write is one
+system call a run, and a collective one with many short runs first exchanges them so that each rank writes
+long stripes. Reads do take gaps along, which is harmless.
+
+**The shared pointer and atomic mode use a window on rank 0.** That reuses the lock service. It costs three
+round trips for each use of the pointer, where an atomic addition would take one; the programs that we
+know of use explicit offsets.
+
+**A served file is synced at each access.** Files that are served from home are consistent only across a
+sync. MPI allows that, but libraries written for POSIX file systems put just a barrier between a write and
+a read. A stale read is a wrong answer, so the default pays a round trip, and a hint turns it off.
