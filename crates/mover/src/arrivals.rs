@@ -113,10 +113,9 @@ impl Arrivals {
 
 /// Deals the common pages out in runs, so that every source sends some and they still compress.
 fn divide(offers: &BTreeMap<MemberId, Arc<Vec<Key>>>, pages_max: usize) -> Shares {
-    let ahead = std::env::var_os("CAUSEWAY_COPY_AHEAD").is_some();
     let mut keys: Vec<Key> = offers.values().flat_map(|keys| keys.iter().copied()).collect();
     keys.sort_unstable();
-    let repeated = keys.chunk_by(Key::eq).filter(|same| same.len() > 1 || ahead);
+    let repeated = keys.chunk_by(Key::eq).filter(|same| same.len() > 1);
     let mut holders: HashMap<Key, usize> =
         repeated.take(pages_max).map(|same| (same[0], same.len())).collect();
     if holders.len() < COMMON_PAGES_MIN {

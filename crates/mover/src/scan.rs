@@ -44,12 +44,6 @@ impl Scan {
                 }
             }
         }
-        if std::env::var_os("CAUSEWAY_COPY_AHEAD").is_some() {
-            std::thread::sleep(std::time::Duration::from_millis(500));
-            let mut pages = std::mem::take(&mut scan.pages);
-            pages.retain(|&(key, address)| scan.read(key, address).is_some());
-            scan.pages = pages;
-        }
         scan.pages.sort_unstable();
         scan.pages.dedup_by_key(|(key, _)| *key);
         scan.pages.sort_unstable_by_key(|(_, address)| *address);

@@ -80,9 +80,7 @@ impl Mover {
         let survey = self.open(Phase::Stage, passage, source, &mut stream).await?;
         let (pid, seed) = (source.pid(), Seed::of(passage));
         let mut scan = None;
-        if source.has_company() && survey.bytes >= SHARING_BYTES_MIN
-            || std::env::var_os("CAUSEWAY_COPY_AHEAD").is_some()
-        {
+        if source.has_company() && survey.bytes >= SHARING_BYTES_MIN {
             let scanned = self.blocking(move |_| Scan::of(scan::rank_pid(pid), seed)).await;
             scan = scanned.inspect_err(|error| tracing::debug!("cannot scan a rank: {error}")).ok();
         }
