@@ -1,0 +1,60 @@
+# Sending fewer bytes
+
+## The problem
+
+A coupled job stands still while its ranks' memory crosses the link, and clouds bill for what leaves them. Four savings were
+on the table: zero pages, compression, pages that ranks have in common, and copying ahead while the rank runs.
+
+## What real ranks hold
+
+The written private pages of running jobs were saved and examined, in chunks of 256 KiB. Sizes are MB over all ranks.
+Speeds are one core's, on a shared machine.
+
+| | OASIS tutorial, 6 ranks | ScaLAPACK LU, 4 | mpi4py with numpy, 6 | MB/s |
+|---|---|---|---|---|
+| Written pages | 40.4 | 7.0 | 108.3 | |
+| of which zero | 3.3 | 0.3 | 1.2 | |
+| of which also in another rank | 4.0 | 0.1 | 1.0 | |
+| LZ4 | 12.4 | 3.6 | 43.2 | 550 to 770 |
+| zstd level 1 | 8.9 | 3.1 | 32.8 | 300 to 470 |
+| zstd 1 after grouping the bytes of doubles | 8.6 | 2.9 | 42.1 | 260 to 400 |
+| zstd 1 with each page sent once | 7.5 | 3.1 | 32.6 | |
+
+These are small programs. No full climate model was at hand.
+
+## Compression: zstd, while the link has work
+
+zstd leaves 15 to 28% fewer bytes than LZ4. Grouping the bytes of doubles gained 4 to 6% on two programs and lost 28% on the
+third, so it is left out. At 400 MB/s one rank's compressor is slower than a 10 Gbit/s link and faster than its share of a busy
+one, and an agent does not know which it faces. So a chunk is compressed only if the one before is still waiting for the
+network. That keeps both busy without a rate estimate. After a chunk that does not shrink by a tenth, up to 16 are not tried.
+
+## Common pages: once for each target node
+
+The guess was that Python ranks would share most of their heap. They share 1%, probably because address randomisation changes the
+pointers in almost every page. What ranks do share is arrays: grids, masks and tables. That saved 16% on OASIS, and a model with large
+replicated tables would save more.
+
+While they run, the ranks that one node will take offer 64-bit hashes of their pages. A page that two offer is fetched once,
+before the stall. A hash that short is safe because the image's checksum is over the real bytes.
+
+Sharing across a whole domain was reasoned through and not built. Nodes would fetch common pages from each other, and without a
+tree the node that holds them is as narrow as the wide-area link. So ranks that go to separate nodes share nothing.
+
+## Copying ahead: built, and removed
+
+The same machinery can send every page ahead that did not change in half a second. It needs no dirty-page tracking, since pages go
+by content. Commit `41669cb` does that when agents have `CAUSEWAY_COPY_AHEAD` set. All ranks moved from one node to another over
+100 Mbit/s and 60 ms, a link slow enough that the shared machine mattered little. Medians of three:
+
+| | Whole resize, s | Stall, s | MB across | Seconds lost in a burst |
+|---|---|---|---|---|
+| mpi4py | 5.3 → 6.9 | 4.9 → 0.9 | 44 → 48 | 5.2 → 4.9 |
+| OASIS | 1.6 → 2.0 | 1.0 → 0.6 | 9.4 → 9.9 | 1.4 → 1.5 |
+| ScaLAPACK | 0.5 → 1.1 | 0.2 → 0.2 | 0.7 → 0.9 | 0.4 → 0.8 |
+| Coupled example, 4 × 20 MB | 8.8 → 11.9 | 8.4 → 7.8 | 91 → 113 | 8.6 → 10.5 |
+
+The stall is the wrong thing to count. While pages go ahead the job runs at its home pace, a third of the pace that it is waiting
+for, so the last column charges that time at two thirds. Then only the program with a static heap gains, by 6%. A model that
+rewrites its fields pays for the link twice. Copying ahead also needs twice the memory on the target, and lengthens a `shrink` that
+has a spot instance's two minutes to finish in.
