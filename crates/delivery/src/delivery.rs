@@ -91,7 +91,7 @@ impl<B: Buffer> Delivery<B> {
             return Some(Completion { token, buffer, outcome: Err(failure) });
         }
         let (pair, common) = self.pair(to).expect("a member that takes messages is not gone");
-        let completion = pair.send(label, buffer, mode, token, common);
+        let completion = pair.send(label, buffer, mode, token, common, network);
         pair.transmit(common, network);
         completion
     }

@@ -42,6 +42,7 @@ impl<B: Buffer> Pair<B> {
             self.records.push(Record::Return { message, label, length: None }, false);
             common.complete(receive.token, receive.buffer, Err(Failure::Sealed));
         }
+        self.loans.clear();
         self.records.push(Record::Ledger, true);
         self.records_in.retain(
             |bytes| !matches!(Body::read(bytes), Some(Body::Record(record)) if record.is_message()),

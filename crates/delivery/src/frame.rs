@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use causeway_wire::Lane;
 
-use crate::message::Label;
+use crate::message::{Label, Loan};
 
 pub const HEAD_BYTES: usize = 12;
 /// The kind and the label before the payload of a [`Record::Whole`].
@@ -30,6 +30,7 @@ const CONFIRM: u8 = 8;
 const PROBE: u8 = 9;
 const STATUS: u8 = 10;
 const SEALED: u8 = 11;
+const COLLECTED: u8 = 12;
 
 /// The low halves of three counters. Windows keep the true values near those that the peer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +79,8 @@ pub enum Payload {
     Held,
     /// It waits for a pull, only because the sender lacks credit.
     Short,
+    /// The receiver may read it where it lies, or else pull it.
+    Lent(Loan),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +105,10 @@ pub enum Record<'a> {
     Pull {
         message: u64,
     },
+    /// A receive has matched this lent message, and has read it.
+    Collected {
+        message: u64,
+    },
     /// A leaver never matched this message. If `length` is given, the payload follows in parts;
     /// if not, the sender still has it.
     Return {
@@ -123,9 +130,10 @@ impl Record<'_> {
     pub fn length(&self) -> usize {
         match self {
             Record::Whole { payload, .. } => WHOLE_PREFIX_BYTES + payload.len(),
+            Record::Announce { payload: Payload::Lent(_), .. } => 47,
             Record::Announce { .. } => 23,
             Record::Tombstone { .. } => 5,
-            Record::Pull { .. } => 9,
+            Record::Pull { .. } | Record::Collected { .. } => 9,
             Record::Return { .. } => 30,
             Record::ReturnPart(part) => 1 + part.len(),
             Record::Ledger => 1,
@@ -139,7 +147,17 @@ impl Record<'_> {
                 write_whole(writer.0, label).copy_from_slice(payload)
             }
             Record::Announce { label, length, payload, synchronous } => {
-                writer.put([ANNOUNCE, payload as u8, synchronous.into()]);
+                writer.put([ANNOUNCE]);
+                match payload {
+                    Payload::Pushed => writer.put([0]),
+                    Payload::Held => writer.put([1]),
+                    Payload::Short => writer.put([2]),
+                    Payload::Lent(Loan(words)) => {
+                        writer.put([3]);
+                        words.iter().for_each(|word| writer.put(word.to_le_bytes()));
+                    }
+                }
+                writer.put([synchronous.into()]);
                 writer.label(label);
                 writer.put(length.to_le_bytes());
             }
@@ -149,6 +167,10 @@ impl Record<'_> {
             }
             Record::Pull { message } => {
                 writer.put([PULL]);
+                writer.put(message.to_le_bytes());
+            }
+            Record::Collected { message } => {
+                writer.put([COLLECTED]);
                 writer.put(message.to_le_bytes());
             }
             Record::Return { message, label, length } => {
@@ -266,14 +288,20 @@ impl<'a> Body<'a> {
     fn read_rare(kind: u8, mut reader: Reader<'a>) -> Option<Self> {
         Some(match kind {
             ANNOUNCE => Body::Record(Record::Announce {
-                payload: *[Payload::Pushed, Payload::Held, Payload::Short]
-                    .get(usize::from(reader.u8()?))?,
+                payload: match reader.u8()? {
+                    0 => Payload::Pushed,
+                    1 => Payload::Held,
+                    2 => Payload::Short,
+                    3 => Payload::Lent(Loan([reader.u64()?, reader.u64()?, reader.u64()?])),
+                    _ => return None,
+                },
                 synchronous: reader.flag()?,
                 label: reader.label()?,
                 length: reader.u64()?,
             }),
             TOMBSTONE => Body::Record(Record::Tombstone { credit: reader.u32()? }),
             PULL => Body::Record(Record::Pull { message: reader.u64()? }),
+            COLLECTED => Body::Record(Record::Collected { message: reader.u64()? }),
             RETURN => {
                 let (follows, message, label) = (reader.flag()?, reader.u64()?, reader.label()?);
                 let length = follows.then_some(reader.u64()?);

@@ -11,6 +11,15 @@ pub trait Buffer: Send + 'static {
     fn length(&self) -> usize;
     fn read(&self, offset: usize, into: &mut [u8]);
     fn write(&mut self, offset: usize, from: &[u8]);
+
+    /// All the packed bytes, if they lie end to end at an address that moving the buffer does not change.
+    fn contiguous(&self) -> Option<&[u8]> {
+        None
+    }
+
+    fn contiguous_mut(&mut self) -> Option<&mut [u8]> {
+        None
+    }
 }
 
 impl Buffer for Vec<u8> {
@@ -25,7 +34,19 @@ impl Buffer for Vec<u8> {
     fn write(&mut self, offset: usize, from: &[u8]) {
         self[offset..][..from.len()].copy_from_slice(from);
     }
+
+    fn contiguous(&self) -> Option<&[u8]> {
+        Some(self)
+    }
+
+    fn contiguous_mut(&mut self) -> Option<&mut [u8]> {
+        Some(self)
+    }
 }
+
+/// Tells a receiver on the same node where to read a payload. Only the network knows what it means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loan(pub [u64; 3]);
 
 /// The caller's name for an operation. It comes back in the [`Completion`].
 pub type Token = u64;

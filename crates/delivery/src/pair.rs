@@ -11,7 +11,7 @@ use crate::common::Common;
 use crate::credit::{Allowance, Grant};
 use crate::frame::{CHUNK_PREFIX_BYTES, HEAD_BYTES, Head, PROMPT, Piece, Signal};
 use crate::limits::{PROBE_AFTER_FAR, PROBE_AFTER_NEAR};
-use crate::message::{Buffer, Returned};
+use crate::message::{Buffer, Loan, Returned};
 use crate::planted::{Bug, planted};
 use crate::receiving::Transfer;
 use crate::records::Records;
@@ -22,6 +22,7 @@ pub const CONFIRM_AFTER_RECORDS: u64 = 64;
 /// What a pair may have in flight and still count as light.
 const LIGHT_RECORDS: u64 = 96;
 const LIGHT_BYTES: u64 = 64 << 10;
+const LIGHT_CHUNKS: u64 = 8;
 /// In a long payload, every so many chunks ask to be confirmed.
 const PROMPT_EVERY_CHUNKS: u64 = 16;
 
@@ -36,14 +37,24 @@ pub struct Route {
     pub urgent: bool,
     /// It stays in the domain, and its pair has so little in flight that it needs no congestion control.
     pub light: bool,
-    /// It was sent before, and lost.
-    pub resent: bool,
+    /// An earlier frame on this route was lost.
+    pub after_loss: bool,
 }
 
 /// Whatever lies between two ranks. It may drop, repeat and reorder frames, but not change them.
 pub trait Network {
     /// Has `write` fill a frame of `length` bytes, or returns `false` to push back.
     fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool;
+
+    /// Lets a receiver read a payload in place until its send completes, if it is close enough for that.
+    fn lend(&self, _to: MemberId, _payload: &[u8]) -> Option<Loan> {
+        None
+    }
+
+    /// Fills `into` from the start of a lent payload, if it can.
+    fn collect(&mut self, _from: MemberId, _loan: Loan, _into: &mut [u8]) -> bool {
+        false
+    }
 }
 
 /// A chunk that is not confirmed. Its bytes stay in the sender's buffer.
@@ -95,6 +106,8 @@ pub struct Pair<B> {
     pub grant: Grant,
     /// Announced payloads that have started to arrive, or been matched.
     pub transfers: FxHashMap<u64, Transfer<B>>,
+    /// Matched messages to read from their sender's memory.
+    pub loans: Vec<(u64, Loan)>,
     /// A returned message whose parts are arriving, and its full length.
     pub returning: Option<(Returned, u64)>,
     pub records_told: u64,
@@ -129,6 +142,7 @@ impl<B: Buffer> Pair<B> {
             chunks_in: Incoming::default(),
             grant: Grant::default(),
             transfers: FxHashMap::default(),
+            loans: Vec::new(),
             returning: None,
             records_told: 0,
             chunks_told: 0,
@@ -172,6 +186,9 @@ impl<B: Buffer> Pair<B> {
         if self.cut {
             return;
         }
+        if !self.loans.is_empty() {
+            self.collect_loans(common, network);
+        }
         let mut done = self.transmit_records(common, network);
         if !self.chunks.is_empty() || !self.pushing.is_empty() {
             done &= self.transmit_chunks(common, network);
@@ -195,7 +212,7 @@ impl<B: Buffer> Pair<B> {
 
     #[inline]
     fn route(&self, lane: Lane, urgent: bool) -> Route {
-        Route { to: self.peer, domain: self.domain, lane, urgent, light: false, resent: false }
+        Route { to: self.peer, domain: self.domain, lane, urgent, light: false, after_loss: false }
     }
 
     /// A head has gone on the small lane. One on the bulk lane may be slow, and does not count.
@@ -209,16 +226,15 @@ impl<B: Buffer> Pair<B> {
     }
 
     #[inline]
-    fn transmit_records(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {
+    pub fn transmit_records(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {
         while let Some(number) = self.records.channel.due(common.limits.window_records) {
             let (head, mut route) = (self.head(number), self.route(Lane::Small, false));
-            route.resent = self.records.channel.was_sent(number);
+            route.after_loss = self.records.channel.was_sent(number);
             let (records, bytes) = self.records.unconfirmed_before(number);
             let body = self.records.body(number);
             route.urgent = body[0] & PROMPT != 0;
-            route.light = !(self.far || route.urgent || route.resent)
-                && records < LIGHT_RECORDS
-                && bytes < LIGHT_BYTES;
+            route.light =
+                !(self.far || route.after_loss) && records < LIGHT_RECORDS && bytes < LIGHT_BYTES;
             let write = |frame: &mut [u8]| head.write(frame).copy_from_slice(body);
             if !network.send(route, HEAD_BYTES + body.len(), write) {
                 return false;
@@ -254,7 +270,12 @@ impl<B: Buffer> Pair<B> {
             let head = self.head(number);
             let write =
                 |frame: &mut [u8]| outbound.read(offset, piece.write(head.write(frame), prompt));
-            if !network.send(self.route(Lane::Bulk, true), bytes, write) {
+            let mut route = self.route(Lane::Bulk, true);
+            route.after_loss = self.chunks.was_sent(number);
+            let rest = (length - offset).div_ceil(chunk_bytes) as u64;
+            route.light = !(self.far || route.after_loss)
+                && number - self.chunks.unconfirmed().start + rest <= LIGHT_CHUNKS;
+            if !network.send(route, bytes, write) {
                 return false;
             }
             common.counters.resent += u64::from(self.chunks.advance());
@@ -305,9 +326,20 @@ impl<B: Buffer> Pair<B> {
         network: &mut impl Network,
     ) -> bool {
         let route = match signal {
-            Signal::Confirm => self.route(Lane::Small, self.owed == Owed::Urgently),
+            Signal::Confirm => {
+                Route { light: !self.far, ..self.route(Lane::Small, self.owed == Owed::Urgently) }
+            }
             Signal::Probe { lane, .. } => self.route(lane, true),
-            Signal::Sealed | Signal::Status { .. } => self.route(Lane::Small, true),
+            Signal::Sealed => self.route(Lane::Small, true),
+            Signal::Status { round, ref missing, .. } => {
+                // A probe for nothing but what was confirmed means that the confirmation was lost.
+                let told = (self.records_told, self.chunks_told)
+                    == (self.records_in.accepted(), self.chunks_in.accepted());
+                Route {
+                    after_loss: round > 0 && missing.is_empty() && told,
+                    ..self.route(Lane::Small, true)
+                }
+            }
         };
         let head = self.head(self.chunks_in.accepted());
         let write = |frame: &mut [u8]| signal.write(head.write(frame));

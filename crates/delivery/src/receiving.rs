@@ -8,7 +8,7 @@ use crate::credit::cost;
 use crate::frame::{Body, Head, PROMPT, Payload, Piece, Record, Signal};
 use crate::matching::{Content, Unexpected};
 use crate::message::{Buffer, Completion, Envelope, Token};
-use crate::pair::{CONFIRM_AFTER_RECORDS, Owed, Pair};
+use crate::pair::{CONFIRM_AFTER_RECORDS, Network, Owed, Pair};
 use crate::planted::{Bug, planted};
 
 /// A receive that has matched a message.
@@ -150,6 +150,7 @@ impl<B: Buffer> Pair<B> {
             }
             Record::Tombstone { credit } => self.free(credit.into(), common),
             Record::Pull { message } => self.on_pull(message, common),
+            Record::Collected { message } => self.on_collected(message, common),
             Record::Return { message, label, length } => {
                 self.on_return(message, label, length, common)
             }
@@ -175,12 +176,40 @@ impl<B: Buffer> Pair<B> {
         receive: Matched<B>,
         common: &mut Common<B>,
     ) -> Option<Completion<B>> {
-        if synchronous || payload != Payload::Pushed && !self.transfers.contains_key(&message) {
+        let started = self.transfers.contains_key(&message);
+        if let (Payload::Lent(loan), false) = (payload, started) {
+            self.loans.push((message, loan));
+            self.make_ready(common);
+        } else if synchronous || payload != Payload::Pushed && !started {
             self.records.push(Record::Pull { message }, true);
             self.make_ready(common);
         }
         self.transfers.entry(message).or_default().receive = Some(receive);
         self.finish_transfer(message, common)
+    }
+
+    /// Reads lent payloads straight into their receives, and pulls those that cannot be read.
+    pub fn collect_loans(&mut self, common: &mut Common<B>, network: &mut impl Network) {
+        let mut loans = std::mem::take(&mut self.loans);
+        for (message, loan) in loans.drain(..) {
+            // A leaver pushes even what it has lent.
+            let untouched = self.transfers.get_mut(&message).filter(|known| known.received == 0);
+            let collected =
+                untouched.and_then(|known| known.receive.as_mut()).is_some_and(|receive| {
+                    let bytes = receive.envelope.length.min(receive.buffer.length());
+                    let into = receive.buffer.contiguous_mut();
+                    into.is_some_and(|into| network.collect(self.peer, loan, &mut into[..bytes]))
+                });
+            if collected {
+                let receive = self.transfers.remove(&message).and_then(|known| known.receive);
+                common.completions.extend(receive.map(|receive| receive.finish(&[])));
+            }
+            let answer =
+                if collected { Record::Collected { message } } else { Record::Pull { message } };
+            self.records.push(answer, !collected);
+            self.transmit_records(common, network);
+        }
+        self.loans = loans;
     }
 
     fn finish_transfer(&mut self, message: u64, common: &mut Common<B>) -> Option<Completion<B>> {

@@ -9,7 +9,7 @@ use crate::credit::cost;
 use crate::frame::{Head, Payload, Record, WHOLE_PREFIX_BYTES, write_whole};
 use crate::limits::WHOLE_BYTES_MAX;
 use crate::message::{Buffer, Completion, Envelope, Failure, Label, Mode, Token};
-use crate::pair::Pair;
+use crate::pair::{Network, Pair};
 use crate::planted::{Bug, planted};
 
 /// A send that has not completed.
@@ -116,6 +116,7 @@ impl<B: Buffer> Pair<B> {
         mode: Mode,
         token: Token,
         common: &mut Common<B>,
+        network: &impl Network,
     ) -> Option<Completion<B>> {
         let envelope = Envelope { peer: self.peer, label, length: buffer.length() };
         let buffers = self.buffers(mode, common);
@@ -132,7 +133,7 @@ impl<B: Buffer> Pair<B> {
                 self.waiting.push_back(Waiting { number, envelope, send });
                 return None;
             }
-            None => self.announce(envelope, send, mode, common)?,
+            None => self.announce(envelope, send, mode, common, network)?,
         };
         Some(Completion { token, buffer, outcome: Ok(envelope) })
     }
@@ -144,9 +145,14 @@ impl<B: Buffer> Pair<B> {
         send: Open<B>,
         mode: Mode,
         common: &mut Common<B>,
+        network: &impl Network,
     ) -> Option<Open<B>> {
         let Envelope { label, length, .. } = envelope;
-        let payload = if !self.far && length > common.limits.unasked_near_bytes {
+        let lendable = send.buffer.contiguous().filter(|_| !self.far && length > WHOLE_BYTES_MAX);
+        let payload = if let Some(loan) = lendable.and_then(|bytes| network.lend(self.peer, bytes))
+        {
+            Payload::Lent(loan)
+        } else if !self.far && length > common.limits.unasked_near_bytes {
             Payload::Held
         } else if self.allowance.spend(cost(length), common.base_units) {
             Payload::Pushed
@@ -178,7 +184,7 @@ impl<B: Buffer> Pair<B> {
         match payload {
             Payload::Pushed => self.push_payload(number),
             Payload::Short if small => self.short.push_back(number),
-            Payload::Short | Payload::Held => {}
+            Payload::Short | Payload::Held | Payload::Lent(_) => {}
         }
         complete
     }
@@ -257,6 +263,14 @@ impl<B: Buffer> Pair<B> {
         self.push_payload(message);
         self.settle(message, common);
         self.make_ready(common);
+    }
+
+    pub fn on_collected(&mut self, message: u64, common: &mut Common<B>) {
+        let Some(outbound) = self.outbound.get_mut(&message) else { return };
+        outbound.unmatched = false;
+        // If a seal has started its chunks, they still need the buffer.
+        outbound.arrived |= !std::mem::replace(&mut outbound.pushed, true);
+        self.settle(message, common);
     }
 
     /// Ends an announced message once the receiver has its envelope and all of its payload.

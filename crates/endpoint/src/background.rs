@@ -141,6 +141,7 @@ impl<L: Layer> Background<L> {
             conversation.ticket = ticket;
         }
         conversation.reconnect_at = Duration::ZERO;
+        locked.endpoint.paths.void_loans();
         match Bells::new() {
             Ok(bells) => locked.endpoint.threads.bells = Some(bells),
             Err(error) => {

@@ -10,6 +10,7 @@ mod connection;
 mod conversation;
 mod direct;
 mod endpoint;
+mod loan;
 mod membership;
 mod moving;
 mod paths;
@@ -23,3 +24,9 @@ pub use clock::now;
 pub use endpoint::Endpoint;
 pub use membership::Adopted;
 pub use runtime::{Guard, Layer, Locked, Runtime, StartError};
+
+fn random<const N: usize>() -> std::io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    let filled = rustix::rand::getrandom(&mut bytes[..], rustix::rand::GetRandomFlags::empty())?;
+    if filled == N { Ok(bytes) } else { Err(std::io::ErrorKind::Interrupted.into()) }
+}

@@ -176,6 +176,7 @@ impl<B: Buffer> Endpoint<B> {
         if matches!(&change, Some(Change::Failure(members)) if members.contains(&self.member)) {
             self.die("the job has declared this rank dead, and goes on without it");
         }
+        self.paths.void_loans();
         let node = |map: &RankMap, member| map.seat(member).map(|seat| seat.node);
         self.paths.domain = node(&map, self.member).map_or(self.paths.domain, NodeId::domain);
         if let Some(old) = self.delivery.map() {
@@ -200,7 +201,7 @@ impl<B: Buffer> Endpoint<B> {
         // Ranks come and go, and those that stay get no new welcome.
         let others = neighbours.iter().filter(|&&(member, _)| member != self.member).count();
         self.membership.welcome.ranks_on_node = others as u32 + 1;
-        let old = std::mem::replace(&mut self.paths.neighbours, neighbours.into_iter().collect());
+        let old = self.paths.set_neighbours(neighbours.into_iter().collect());
         let now = now();
         for (&member, slot) in &self.paths.neighbours {
             if old.get(&member) != Some(slot) {

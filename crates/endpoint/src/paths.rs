@@ -1,11 +1,12 @@
 //! The ways out of a rank: to itself, to a neighbour's ring, straight to another node, or to the agent.
 
-use causeway_delivery::{Network, Route};
+use causeway_delivery::{Loan, Network, Route};
 use causeway_segment::{Address, Bell, HEADER_BYTES, Hop, Parcel, Port, Sleeper};
 use causeway_wire::{DomainId, Lane, MemberId, codec};
 use rustc_hash::FxHashMap;
 
 use crate::direct::{Direct, Handshake};
+use crate::loan::{self, Mark};
 
 const LOOPBACK_BYTES_MAX: usize = 128 << 10;
 
@@ -16,6 +17,9 @@ pub struct Paths {
     pub port: Option<Port>,
     pub neighbours: FxHashMap<MemberId, u32>,
     pub direct: Direct,
+    mark: Option<Mark>,
+    /// The process number of each neighbour that has lent a payload, while its memory can be read.
+    lenders: FxHashMap<MemberId, Option<i32>>,
     /// Parcels from this rank to itself.
     loopback: Vec<u8>,
 }
@@ -28,13 +32,26 @@ impl Paths {
             port: None,
             neighbours: FxHashMap::default(),
             direct: Direct::new(member, None),
+            mark: Mark::new(),
+            lenders: FxHashMap::default(),
             loopback: Vec::new(),
         }
     }
 
     pub fn detach(&mut self) {
         self.port = None;
-        self.neighbours.clear();
+        self.set_neighbours(FxHashMap::default());
+    }
+
+    /// After a move, a send may time out and free what it lent, and a rank's old copy may still be readable.
+    pub fn void_loans(&mut self) {
+        self.mark.iter_mut().for_each(Mark::renew);
+    }
+
+    /// Gives the neighbours as they were.
+    pub fn set_neighbours(&mut self, slots: FxHashMap<MemberId, u32>) -> FxHashMap<MemberId, u32> {
+        self.lenders.clear();
+        std::mem::replace(&mut self.neighbours, slots)
     }
 
     /// Passes on the frames that have come for this rank, and counts them.
@@ -63,10 +80,9 @@ impl Paths {
     }
 
     /// One that finds no room is dropped, and its session is tried again later.
-    #[cold]
     fn send_handshakes(&mut self) {
         for (to, handshake) in self.direct.handshakes.drain(..) {
-            let urgent = matches!(handshake, Handshake::Offer { .. });
+            let urgent = matches!(handshake, Handshake::Offer { .. } | Handshake::Nudge);
             let address = Address { from: self.member, to, lane: Lane::Control, urgent };
             let bytes = codec::encode(&handshake);
             if let Some(port) = &mut self.port {
@@ -87,6 +103,8 @@ impl Paths {
 
     /// Asks for `bell` to be rung. Returns `false` if there is work, so that the caller must not sleep.
     pub fn rest(&mut self, sleeper: Sleeper, bell: &Bell) -> bool {
+        self.direct.nudge();
+        self.send_handshakes();
         self.port.as_mut().is_none_or(|port| port.rest(sleeper, bell)) && self.loopback.is_empty()
     }
 
@@ -100,7 +118,7 @@ impl Paths {
 impl Network for Paths {
     #[inline]
     fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
-        let Route { to, domain, lane, urgent, light, resent } = route;
+        let Route { to, domain, lane, urgent, .. } = route;
         let address = Address { from: self.member, to, lane, urgent };
         if to == self.member {
             let start = self.loopback.len();
@@ -112,17 +130,27 @@ impl Network for Paths {
         }
         let hop = match self.neighbours.get(&to) {
             Some(&slot) => Hop::Neighbour(slot),
-            None if light && self.direct.takes(to, length) => {
+            None if self.direct.takes(route) => {
                 self.direct.send(to, length, write);
                 return true;
             }
-            None => {
-                if resent {
-                    self.direct.close(to);
-                }
-                Hop::Agent(domain)
-            }
+            None => Hop::Agent(domain),
         };
         self.port.as_mut().is_some_and(|port| port.send(hop, address, length, write))
+    }
+
+    fn lend(&self, to: MemberId, payload: &[u8]) -> Option<Loan> {
+        let mark = self.mark.as_ref().filter(|_| self.neighbours.contains_key(&to))?;
+        Some(mark.lend(payload))
+    }
+
+    fn collect(&mut self, from: MemberId, loan: Loan, into: &mut [u8]) -> bool {
+        if from == self.member {
+            return loan::collect(std::process::id() as i32, loan, into);
+        }
+        let holder = || self.port.as_ref()?.holder(*self.neighbours.get(&from)?);
+        let lender = self.lenders.entry(from).or_insert_with(holder);
+        *lender = lender.filter(|&process| loan::collect(process, loan, into));
+        lender.is_some()
     }
 }

@@ -15,6 +15,9 @@ const POLLS_A_LOOK: u32 = 32;
 const SPIN_MAX: Duration = Duration::from_micros(500);
 /// After this long, a spinning thread offers its core to others at each look.
 const SPIN_SELFISHLY: Duration = Duration::from_micros(10);
+/// A rank that shares its core does not spin. It passes the core on this many times before it sleeps,
+/// which is cheaper than being woken when the answer is only a few turns away.
+const YIELDS_MAX: u32 = 32;
 /// A wait this long halves the next spin, so that a rank that waits for the wide area hardly spins.
 const LONG_WAIT: Duration = Duration::from_millis(5);
 /// A yield that takes this long ran someone else, and the thread then does not spin for a while.
@@ -34,7 +37,9 @@ pub(crate) struct Patience {
 #[derive(Default)]
 struct Wait {
     leading: bool,
+    slept: bool,
     polls: u32,
+    yields: u32,
     began: Option<Duration>,
     /// The first look at the clock since anything last happened.
     idle_since: Option<Duration>,
@@ -61,6 +66,7 @@ impl<L: Layer> Guard<'_, L> {
     /// A program that polls in a loop cannot be put to sleep, but it lets others have its core.
     #[inline]
     pub fn poll(&mut self) -> bool {
+        self.locked.endpoint.paths.direct.turn();
         let changed = self.locked.advance(false);
         let polls_a_yield = if self.shares_cores() { 4 } else { 8 * POLLS_A_LOOK };
         let empty_polls = &mut self.locked.endpoint.threads.patience.empty_polls;
@@ -93,6 +99,7 @@ impl<L: Layer> Guard<'_, L> {
     /// Returns when something has happened, or when another thread has had the lock.
     fn step(&mut self, wait: &mut Wait) {
         let locked = &mut *self.locked;
+        locked.endpoint.paths.direct.turn();
         if !wait.leading && !locked.endpoint.threads.led {
             (wait.leading, locked.endpoint.threads.led) = (true, true);
             if let Some(port) = &mut locked.endpoint.paths.port {
@@ -102,7 +109,7 @@ impl<L: Layer> Guard<'_, L> {
         let looks_at_once = self.shares_cores() || !wait.leading;
         loop {
             if self.locked.advance(false) {
-                wait.idle_since = None;
+                (wait.idle_since, wait.yields) = (None, 0);
                 self.locked.wake_waiters(self.turn);
                 // A stream of traffic must not keep the other threads from the lock.
                 return MutexGuard::bump(&mut self.locked);
@@ -120,12 +127,15 @@ impl<L: Layer> Guard<'_, L> {
         }
         let idle = now - *wait.idle_since.get_or_insert(now);
         let patience = &self.locked.endpoint.threads.patience;
-        if looks_at_once || idle >= SPIN_MAX / (1 << patience.halvings) {
-            self.sleep(wait.leading);
+        if looks_at_once && wait.leading && wait.yields < YIELDS_MAX >> patience.halvings {
+            wait.yields += 1;
+            MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
+        } else if looks_at_once || idle >= SPIN_MAX / (1 << patience.halvings) {
+            self.sleep(wait);
         } else if idle < SPIN_SELFISHLY {
             MutexGuard::bump(&mut self.locked);
         } else if now < patience.crowded_until {
-            self.sleep(wait.leading);
+            self.sleep(wait);
         } else {
             MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
             let after = crate::now();
@@ -140,7 +150,8 @@ impl<L: Layer> Guard<'_, L> {
         welcome.ranks_on_node > welcome.cores
     }
 
-    fn sleep(&mut self, leading: bool) {
+    fn sleep(&mut self, wait: &mut Wait) {
+        wait.slept = true;
         let locked = &mut *self.locked;
         locked.hand_over();
         let bell = locked
@@ -148,7 +159,7 @@ impl<L: Layer> Guard<'_, L> {
             .threads
             .bells
             .as_ref()
-            .filter(|_| leading)
+            .filter(|_| wait.leading)
             .map(|bells| bells.waiter.clone());
         let Some(bell) = bell else {
             locked.endpoint.threads.followers += 1;
@@ -181,7 +192,9 @@ impl<L: Layer> Guard<'_, L> {
             let now = now();
             locked.endpoint.profiler.wait_ended(now);
             let halvings = &mut locked.endpoint.threads.patience.halvings;
-            *halvings = if now - began < LONG_WAIT { 0 } else { (*halvings + 1).min(6) };
+            // On a shared core, a wait is long only if it outlasted its yields.
+            let long = now - began >= LONG_WAIT && wait.slept;
+            *halvings = if !long { 0 } else { (*halvings + 1).min(6) };
         }
         if wait.leading {
             locked.endpoint.threads.led = false;

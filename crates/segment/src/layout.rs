@@ -95,10 +95,15 @@ impl File {
     }
 
     pub fn is_occupied(&self, slot: usize) -> bool {
-        !matches!(self.lock(libc::F_GETLK, slot), Ok(libc::F_UNLCK))
+        !self.lock(libc::F_GETLK, slot).is_ok_and(|lock| lock.l_type == libc::F_UNLCK as _)
     }
 
-    fn lock(&self, command: libc::c_int, slot: usize) -> io::Result<libc::c_int> {
+    /// The number by which this process knows the one that holds a slot, if it can see it.
+    pub fn holder(&self, slot: usize) -> Option<i32> {
+        Some(self.lock(libc::F_GETLK, slot).ok()?.l_pid).filter(|&process| process > 0)
+    }
+
+    fn lock(&self, command: libc::c_int, slot: usize) -> io::Result<libc::flock> {
         let mut lock = libc::flock {
             l_type: libc::F_WRLCK as _,
             l_whence: libc::SEEK_SET as _,
@@ -108,7 +113,7 @@ impl File {
         };
         // SAFETY: both commands take a pointer to a `flock`, which outlives the call.
         match unsafe { libc::fcntl(self.0.as_raw_fd(), command, &raw mut lock) } {
-            0 => Ok(lock.l_type.into()),
+            0 => Ok(lock),
             _ => Err(io::Error::last_os_error()),
         }
     }

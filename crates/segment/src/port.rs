@@ -51,6 +51,11 @@ impl Port {
         (vec![self.file.descriptor().as_raw_fd(), ringer.as_raw_fd()], ranges)
     }
 
+    /// The process number of the rank in another slot, if this process can see it.
+    pub fn holder(&self, slot: u32) -> Option<i32> {
+        self.file.holder(slot as usize)
+    }
+
     /// Has `write` fill a frame of `length` bytes in place, unless the ring is full.
     /// The reader hears of it at the next [`Port::flush`].
     #[inline]

@@ -1,11 +1,12 @@
 //! Some ranks and the network between them.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_delivery::{
-    Completion, Delivery, Label, Limits, Mode, Network, Pattern, Returned, Route, TICK, Token,
+    Completion, Delivery, Label, Limits, Loan, Mode, Network, Pattern, Returned, Route, TICK, Token,
 };
 use causeway_wire::{
     Change, DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings, Seat, WorldId,
@@ -30,6 +31,8 @@ pub struct Wire {
     pub frames: u64,
     pub bytes: usize,
     pub from: MemberId,
+    /// If ranks of one domain lend, all that they have lent.
+    pub lent: Option<RefCell<Vec<Vec<u8>>>>,
     /// By the time of arrival, then by the order of sending.
     pub flying: BTreeMap<(u64, u64), (MemberId, MemberId, Vec<u8>)>,
 }
@@ -51,6 +54,20 @@ impl Network for Wire {
                 self.flying.insert((at, self.frames), (self.from, route.to, frame.clone()));
             }
         }
+        true
+    }
+
+    fn lend(&self, _: MemberId, payload: &[u8]) -> Option<Loan> {
+        let mut lent = self.lent.as_ref()?.borrow_mut();
+        lent.push(payload.to_vec());
+        Some(Loan([lent.len() as u64 - 1, 0, 0]))
+    }
+
+    fn collect(&mut self, _: MemberId, Loan([index, ..]): Loan, into: &mut [u8]) -> bool {
+        let Some(lent) = self.lent.as_ref().filter(|_| self.random.random_bool(0.7)) else {
+            return false;
+        };
+        into.copy_from_slice(&lent.borrow()[index as usize][..into.len()]);
         true
     }
 }
@@ -99,6 +116,7 @@ impl Group {
             frames: 0,
             bytes: 0,
             from: member(0),
+            lent: None,
             flying: BTreeMap::new(),
         };
         Self { ranks: (0..domains.len()).map(rank).collect(), wire, map, tokens: 0 }

@@ -63,7 +63,8 @@ impl Run {
             ..Limits::default()
         };
         let limits = if random.random_bool(0.7) { tight } else { Limits::default() };
-        let group = Group::new(&DOMAINS, &settings, &limits, seed);
+        let mut group = Group::new(&DOMAINS, &settings, &limits, seed);
+        group.wire.lent = random.random_bool(0.5).then(Default::default);
         let (sent, receives, dead) = (Vec::new(), Vec::new(), None);
         Self {
             group,

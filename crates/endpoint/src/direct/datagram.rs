@@ -1,0 +1,224 @@
+//! A frame as datagrams: sealed whole, then cut into pieces that the kernel sends in one call.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+
+use aegis::aegis128l::Aegis128L;
+use causeway_wire::{FRAME_BYTES_MAX, MemberId};
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::net::sockopt;
+
+pub type Key = [u8; 16];
+
+/// A piece starts with its sender, the frame's count in its session, its own index, and the last index.
+const HEADER_BYTES: usize = 14;
+/// This fits an MTU of 1,400 with IPv6.
+const PIECE_BYTES: usize = 1352;
+const TAG_BYTES: usize = 16;
+const SEALED_BYTES_MAX: usize = FRAME_BYTES_MAX + TAG_BYTES;
+/// The most that the kernel joins into one read.
+const READ_BYTES: usize = 64 << 10;
+/// The kernel may allow less.
+const SOCKET_BYTES: usize = 4 << 20;
+/// A frame may be overtaken by this many. Delivery drops repeats among them.
+const REORDERING_MAX: u64 = 1024;
+
+/// Each key has one sender, which never uses a count twice.
+fn cipher(key: &Key, count: u64) -> Aegis128L<TAG_BYTES> {
+    Aegis128L::new(key, &u128::from(count).to_le_bytes())
+}
+
+/// Seals frames, in allocations that it reuses.
+#[derive(Default)]
+pub struct Sealer {
+    sealed: Vec<u8>,
+    pieces: Vec<u8>,
+}
+
+impl Sealer {
+    /// The pieces, end to end, of a frame that `write` fills.
+    pub fn seal(
+        &mut self,
+        (from, key, count): (MemberId, &Key, u64),
+        length: usize,
+        write: impl FnOnce(&mut [u8]),
+    ) -> &[u8] {
+        self.sealed.resize(self.sealed.len().max(length + TAG_BYTES), 0);
+        let sealed = &mut self.sealed[..length + TAG_BYTES];
+        let (frame, tag) = sealed.split_at_mut(length);
+        write(frame);
+        tag.copy_from_slice(&cipher(key, count).encrypt_in_place(frame, &[]));
+        let parts = sealed.chunks(PIECE_BYTES - HEADER_BYTES);
+        let last = parts.len() as u8 - 1;
+        self.pieces.clear();
+        for (part, index) in parts.zip(0..) {
+            for field in [&from.0.to_le_bytes()[..], &count.to_le_bytes(), &[index, last], part] {
+                self.pieces.extend_from_slice(field);
+            }
+        }
+        &self.pieces
+    }
+}
+
+pub struct Piece<'a> {
+    pub from: MemberId,
+    pub count: u64,
+    index: u8,
+    last: u8,
+    part: &'a mut [u8],
+}
+
+impl<'a> Piece<'a> {
+    pub fn read(datagram: &'a mut [u8]) -> Option<Self> {
+        let (header, part) = datagram.split_first_chunk_mut::<HEADER_BYTES>()?;
+        let (from, rest) = header.split_first_chunk()?;
+        let (count, &[index, last]) = rest.split_first_chunk()? else { return None };
+        let (from, count) = (MemberId(u32::from_le_bytes(*from)), u64::from_le_bytes(*count));
+        Some(Self { from, count, index, last, part })
+    }
+}
+
+/// The receiving end of a session.
+pub struct Opener {
+    key: Key,
+    newest: u64,
+    /// The frame whose pieces are arriving. They must come in order; otherwise it is lost.
+    partial: Vec<u8>,
+    expected: (u64, u8),
+}
+
+impl Opener {
+    pub fn new(key: Key) -> Self {
+        Self { key, newest: 0, partial: Vec::new(), expected: (0, 0) }
+    }
+
+    /// Passes on the frame that a piece completes, if it is authentic and recent. `spare` lends the
+    /// room to join pieces in, so that idle sessions hold none.
+    pub fn open(&mut self, piece: Piece<'_>, spare: &mut Vec<u8>, take: impl FnOnce(&[u8])) {
+        let Piece { count, index, last, part, .. } = piece;
+        if last == 0 {
+            return self.unseal(count, part, take);
+        }
+        if index == 0 {
+            self.partial = std::mem::take(spare);
+            self.partial.clear();
+        } else if self.expected != (count, index)
+            || self.partial.len() + part.len() > SEALED_BYTES_MAX
+        {
+            return;
+        }
+        self.partial.extend_from_slice(part);
+        self.expected = (count, index.wrapping_add(1));
+        if index == last {
+            *spare = std::mem::take(&mut self.partial);
+            self.unseal(count, spare, take);
+        }
+    }
+
+    fn unseal(&mut self, count: u64, sealed: &mut [u8], take: impl FnOnce(&[u8])) {
+        if self.newest.saturating_sub(count) < REORDERING_MAX
+            && let Some((frame, tag)) = sealed.split_last_chunk_mut()
+            && cipher(&self.key, count).decrypt_in_place(frame, tag, &[]).is_ok()
+        {
+            self.newest = self.newest.max(count);
+            take(frame);
+        }
+    }
+}
+
+pub struct Socket {
+    pub udp: Arc<UdpSocket>,
+    state: UdpSocketState,
+    read: Vec<u8>,
+}
+
+impl Socket {
+    pub fn bind(address: IpAddr) -> io::Result<Self> {
+        let udp = UdpSocket::bind((address, 0))?;
+        let state = UdpSocketState::new((&udp).into())?;
+        sockopt::set_socket_recv_buffer_size(&udp, SOCKET_BYTES)?;
+        sockopt::set_socket_send_buffer_size(&udp, SOCKET_BYTES)?;
+        Ok(Self { udp: Arc::new(udp), state, read: vec![0; READ_BYTES] })
+    }
+
+    /// Whether the kernel gave room enough for several senders' chunks.
+    pub fn is_roomy(&self) -> bool {
+        sockopt::socket_recv_buffer_size(&*self.udp).is_ok_and(|bytes| bytes >= SOCKET_BYTES)
+    }
+
+    /// What the kernel refuses is lost, like any other datagram.
+    pub fn send(&self, destination: SocketAddr, pieces: &[u8]) {
+        for contents in pieces.chunks(PIECE_BYTES * self.state.max_gso_segments()) {
+            let segment_size = (contents.len() > PIECE_BYTES).then_some(PIECE_BYTES);
+            let transmit =
+                Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            let _ = self.state.try_send((&*self.udp).into(), &transmit);
+        }
+    }
+
+    /// The pieces of one read, unless nothing has come.
+    #[inline]
+    pub fn receive(&mut self) -> Option<impl Iterator<Item = Piece<'_>>> {
+        let (mut into, mut meta) = ([IoSliceMut::new(&mut self.read)], [RecvMeta::default()]);
+        self.state.recv((&*self.udp).into(), &mut into, &mut meta).ok()?;
+        let [RecvMeta { len, stride, .. }] = meta;
+        Some(self.read.get_mut(..len)?.chunks_mut(stride.max(1)).filter_map(Piece::read))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const KEY: Key = [7; 16];
+
+    fn sealed(count: u64, length: usize) -> Vec<u8> {
+        Sealer::default()
+            .seal((MemberId(0), &KEY, count), length, |frame| frame.fill(b'x'))
+            .to_vec()
+    }
+
+    fn opened(opener: &mut Opener, mut pieces: Vec<u8>) -> Option<Vec<u8>> {
+        let mut found = None;
+        for piece in pieces.chunks_mut(PIECE_BYTES).filter_map(Piece::read) {
+            opener.open(piece, &mut Vec::new(), |frame| found = Some(frame.to_vec()));
+        }
+        found
+    }
+
+    #[test]
+    fn a_frame_is_unreadable_on_its_way_and_is_dropped_if_changed() {
+        let (mut random, mut opener) = (StdRng::seed_from_u64(0), Opener::new(KEY));
+        for length in [0, 40, 1322, 1323, 5000, FRAME_BYTES_MAX] {
+            let pieces = sealed(1, length);
+            assert!(!pieces.windows(8).any(|window| window == b"xxxxxxxx"));
+            for _ in 0..2000 {
+                let (mut changed, at) = (pieces.clone(), random.random_range(0..pieces.len()));
+                if random.random_bool(0.8) {
+                    changed[at] ^= random.random_range(1..=255);
+                } else {
+                    changed.truncate(at);
+                }
+                // Only the header's fields that find the session and join the pieces are not sealed.
+                match opened(&mut opener, changed) {
+                    Some(frame) => {
+                        assert!(at % PIECE_BYTES < HEADER_BYTES && frame == vec![b'x'; length])
+                    }
+                    None => assert!(opener.partial.len() <= SEALED_BYTES_MAX),
+                }
+            }
+            assert_eq!(opened(&mut opener, pieces), Some(vec![b'x'; length]));
+        }
+    }
+
+    #[test]
+    fn an_old_frame_is_dropped() {
+        let mut opener = Opener::new(KEY);
+        let found = [2000, 1500, 900].map(|count| opened(&mut opener, sealed(count, 1)).is_some());
+        assert_eq!(found, [true, true, false]);
+    }
+}
