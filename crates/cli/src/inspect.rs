@@ -20,6 +20,9 @@ use crate::Globals;
 /// Longer than it takes, by default, to give up on a dead node.
 const CANCEL_WAIT: Duration = Duration::from_secs(20);
 
+/// A cut takes a few seconds to show, so `--force` asks again.
+const ABANDON_PERIOD: Duration = Duration::from_secs(1);
+
 const TOP_PERIOD: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 const PENDING: u8 = 4;
@@ -38,7 +41,12 @@ pub enum Command {
     /// List a job's epochs, also after it has ended
     Epochs { job: String },
     /// End a job everywhere
-    Cancel { job: String },
+    Cancel {
+        job: String,
+        /// Do not wait for domains that are cut off. They end their ranks if they ever return
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
@@ -66,7 +74,7 @@ async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow
             let (job, cluster) = (client.job(&job).await?, client.mesh().cluster());
             print(globals, &epochs::Json(&job, &cluster), || epochs::render(&job, &cluster))?;
         }
-        Command::Cancel { job } => return cancel(client, &job, globals).await,
+        Command::Cancel { job, force } => return cancel(client, &job, force, globals).await,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -93,19 +101,36 @@ async fn top(
     Ok(())
 }
 
-async fn cancel(client: &Client, name: &str, globals: &Globals) -> anyhow::Result<ExitCode> {
+async fn cancel(
+    client: &Client,
+    name: &str,
+    force: bool,
+    globals: &Globals,
+) -> anyhow::Result<ExitCode> {
     let job = client.job(name).await?;
     let had_ended = job.is_closed();
     client.cancel(job.id()).await?;
-    let mut watch = client.watch(job);
-    let closed = tokio::time::timeout(CANCEL_WAIT, watch.wait_for(|job| job.is_closed())).await;
+    let (id, mut watch) = (job.id(), client.watch(job));
+    let abandon = async {
+        while force && client.abandon(id).await.is_ok() {
+            tokio::time::sleep(ABANDON_PERIOD).await;
+        }
+        std::future::pending().await
+    };
+    let closed = tokio::select! {
+        closed = tokio::time::timeout(CANCEL_WAIT, watch.wait_for(|job| job.is_closed())) => closed,
+        never = abandon => never,
+    };
     let (outcome, code, text) = match closed {
         _ if had_ended => ("done", 0, "had already ended"),
+        Ok(Ok(_)) if force => {
+            ("done", 0, "is cancelled, and its ranks are gone from every domain that answers")
+        }
         Ok(Ok(_)) => ("done", 0, "is cancelled, and its ranks are gone"),
         _ => (
             "pending",
             PENDING,
-            "is cancelled, but some nodes have not cleared; see `causeway status`",
+            "is cancelled, but some nodes have not cleared; see `causeway status`, and use --force if their domain is gone for good",
         ),
     };
     print(globals, &serde_json::json!({ "outcome": outcome }), || {

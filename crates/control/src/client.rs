@@ -90,7 +90,8 @@ impl Client {
         self.ask_for_job(Request::Create { spec, seats }).await
     }
 
-    /// Follows a job from the version given, through any fault, until it is closed.
+    /// Follows a job from the version given, through any fault, until it is closed. The
+    /// channel closes if the registrars have lost the job.
     pub fn watch(&self, job: Arc<Job>) -> watch::Receiver<Arc<Job>> {
         let (sender, receiver) = watch::channel(job);
         self.calls.send(Call::Watch(sender)).ok();
@@ -110,6 +111,12 @@ impl Client {
     /// Returns once the job's end is logged. Watch it to learn when its processes are gone.
     pub async fn cancel(&self, job: JobId) -> anyhow::Result<()> {
         self.ask(Request::Cancel(job)).await.map(drop)
+    }
+
+    /// Stops waiting for a cancelled job's nodes in the domains that are cut off now. They kill its
+    /// ranks whenever they return.
+    pub async fn abandon(&self, job: JobId) -> anyhow::Result<()> {
+        self.ask(Request::Abandon(job)).await.map(drop)
     }
 
     /// Sends a signal to every rank, once.
@@ -188,6 +195,7 @@ async fn serve(mesh: Mesh, mut calls: mpsc::UnboundedReceiver<Call>) {
                 watcher.send_replace(job.clone());
             }
         }
+        watchers.retain(|job, _| !output.forgotten.contains(job));
         for (token, answer) in output.replies {
             waiting.remove(&token).map(|sender| sender.send(answer));
         }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_wire::local::CallSite;
-use causeway_wire::{Change, ChangeError, Epoch, MemberId, NodeId, RankMap, WorldId};
+use causeway_wire::{
+    Change, ChangeError, Digest, Epoch, MemberId, NodeId, RankMap, WorldId, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -124,6 +126,7 @@ impl Job {
         }
         let digest = self.chain.last().copied().unwrap_or_default();
         self.chain.push(digest.chain(event));
+        self.kept_bytes += size_of::<Digest>();
         Ok(())
     }
 
@@ -253,6 +256,7 @@ impl Job {
             offered.remove(node);
         }
         if let Some(spawn) = spawn {
+            self.kept_bytes += codec::encode(&spawn).len();
             self.spawns.insert((spawn.parent, spawn.serial), Ok(self.next_world()));
             Arc::make_mut(&mut self.spawned_programs).extend_from_slice(&spawn.programs);
             Arc::make_mut(&mut self.greetings).push(spawn.greeting.clone());
@@ -292,6 +296,7 @@ impl Job {
             Arc::make_mut(&mut self.leavers)
                 .extend(seats.map(|&seat| (seat.member, Leaver { seat, epoch: map.epoch() })));
         }
+        self.kept_bytes += codec::encode(&change).len();
         self.changes.push(Arc::new(change));
         self.latest = Some(Arc::new(map));
         self.extend_drained();

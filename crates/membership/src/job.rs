@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use causeway_wire::{
     AttemptId, Change, Digest, DomainId, Epoch, JobId, JobSpec, MemberId, NodeId, Program,
-    ProgramId, RankMap, Seat, WorldId,
+    ProgramId, RankMap, Seat, WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,8 @@ pub struct Job {
     pub(crate) life: Life,
     /// The log's hash after each event.
     pub(crate) chain: Vec<Digest>,
+    /// About the encoded size of its description and history, which only grow.
+    pub(crate) kept_bytes: usize,
     pub(crate) first: Arc<RankMap>,
     pub(crate) changes: Vec<Arc<Change>>,
     /// The current epoch, once it is not the first.
@@ -103,6 +105,7 @@ impl Job {
             token,
             life: Life::Running,
             chain: vec![first.digest().chain(&(id, token, &spec))],
+            kept_bytes: codec::encode(&(&spec, &first, nodes)).len(),
             spec: Arc::new(spec),
             hosts: Arc::new(first.seats().iter().map(|seat| seat.node).collect()),
             first: Arc::new(first),

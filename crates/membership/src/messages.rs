@@ -106,10 +106,12 @@ pub enum FromCommand {
 pub enum ToCommand {
     /// The sender leads. It closes the link when it stops, so no request outlives its term.
     Lead {
+        lineage: u64,
         term: u64,
     },
     Beat,
     Reply(Token, Reply),
+    /// A drop means that the log has no such job.
     Watched(Item),
 }
 
@@ -128,6 +130,8 @@ pub enum Request {
     },
     Resize(JobId, Resize),
     Cancel(JobId),
+    /// Stops waiting for a cancelled job's nodes in domains that are cut off.
+    Abandon(JobId),
     Signal(JobId, i32),
 }
 

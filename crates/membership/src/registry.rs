@@ -3,15 +3,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use causeway_wire::{Change, JobId, JobSpec, Seat};
+use causeway_wire::{JobId, JobSpec, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::{Event, Job, Jobs, Life, NodeEntry, Token};
 
 const ENDED_JOBS_MAX: usize = 256;
 
-/// The most seats, summed over the first epochs and the changes of the ended jobs that are kept.
-const ENDED_SEATS_MAX: usize = 500_000;
+/// The most history that is kept of ended jobs, and of live ones. With these, a copy of the whole log
+/// fits in one message between registrars.
+const ENDED_BYTES_MAX: usize = 4 << 20;
+const LIVE_BYTES_MAX: usize = 20 << 20;
 
 /// A point in the registrars' log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -89,10 +91,22 @@ impl Registry {
 
     fn archive(&mut self, job: Arc<Job>) {
         self.ended.push_back(job);
-        let mut seats: usize = self.ended.iter().map(|job| weight(job)).sum();
-        while self.ended.len() > ENDED_JOBS_MAX || seats > ENDED_SEATS_MAX && self.ended.len() > 1 {
-            seats -= self.ended.pop_front().map_or(0, |job| weight(&job));
+        let mut bytes: usize = self.ended.iter().map(|job| job.kept_bytes).sum();
+        while self.ended.len() > ENDED_JOBS_MAX || bytes > ENDED_BYTES_MAX && self.ended.len() > 1 {
+            bytes -= self.ended.pop_front().map_or(0, |job| job.kept_bytes);
         }
+    }
+
+    /// Why no job may start or resize, if that is so.
+    pub(crate) fn overflow(&self) -> Option<String> {
+        let largest = self.live.values().max_by_key(|job| job.kept_bytes)?;
+        let bytes: usize = self.live.values().map(|job| job.kept_bytes).sum();
+        let (limit, name) = (LIVE_BYTES_MAX >> 20, &largest.spec().name);
+        (bytes > LIVE_BYTES_MAX).then(|| {
+            format!(
+                "the running jobs' epochs fill the registrars' {limit} MiB; {name:?} has the most"
+            )
+        })
     }
 
     pub fn is_founded(&self) -> bool {
@@ -134,13 +148,4 @@ impl Registry {
     fn all(&self) -> impl Iterator<Item = &Arc<Job>> {
         self.live.values().chain(&self.ended)
     }
-}
-
-fn weight(job: &Job) -> usize {
-    let changes = job.changes.iter().map(|change| match &**change {
-        Change::Move(moves) => moves.len(),
-        Change::Join(seats) => seats.len(),
-        Change::Leave(members) | Change::Failure(members) => members.len(),
-    });
-    job.first.seats().len() + changes.sum::<usize>()
 }

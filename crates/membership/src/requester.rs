@@ -25,6 +25,8 @@ pub struct RequesterOutput {
     pub replies: Vec<(Token, Result<Reply, Unanswered>)>,
     /// Newer versions of watched jobs.
     pub jobs: Vec<Arc<Job>>,
+    /// Watched jobs that the registrars do not know, as when they have all lost their disks.
+    pub forgotten: Vec<JobId>,
 }
 
 #[derive(Debug)]
@@ -37,7 +39,9 @@ struct Open {
 #[derive(Debug)]
 pub struct Requester {
     vigil: Vigil,
-    leader: Option<(HostId, u64)>,
+    leader: Option<HostId>,
+    /// The lineage and term of the newest leader that it has followed.
+    newest: Option<(u64, u64)>,
     heard: Duration,
     next_beat: Duration,
     open: BTreeMap<Token, Open>,
@@ -51,6 +55,7 @@ impl Requester {
         Self {
             vigil: Vigil::new(now),
             leader: None,
+            newest: None,
             heard: now,
             next_beat: now,
             open: BTreeMap::new(),
@@ -81,7 +86,7 @@ impl Requester {
     }
 
     pub fn handle(&mut self, registrar: HostId, link: Link<ToCommand>, now: Duration) {
-        let leads = self.leader.is_some_and(|(leader, _)| leader == registrar);
+        let leads = self.leader == Some(registrar);
         let message = match link {
             Link::Message(message) => message,
             Link::Up | Link::Down => {
@@ -93,11 +98,16 @@ impl Requester {
             }
         };
         match message {
-            ToCommand::Lead { term } if self.leader.is_some_and(|(_, current)| term < current) => {
+            ToCommand::Lead { lineage, term }
+                if self.newest.is_some_and(|newest| lineage == newest.0 && term < newest.1) =>
+            {
                 return self.output.posts.push(Post::Close(registrar));
             }
-            ToCommand::Lead { term } => {
-                if let Some((old, _)) = self.leader.replace((registrar, term)).filter(|_| !leads) {
+            ToCommand::Lead { lineage, term } => {
+                if self.newest.replace((lineage, term)).is_some_and(|newest| newest.0 != lineage) {
+                    self.watched.clone().into_iter().for_each(|job| self.forget(job));
+                }
+                if let Some(old) = self.leader.replace(registrar).filter(|_| !leads) {
                     self.output.posts.push(Post::Close(old));
                 }
                 for job in self.watched.clone() {
@@ -112,7 +122,7 @@ impl Requester {
                     self.output.replies.push((token, Ok(reply)));
                 }
             }
-            ToCommand::Watched(item) => self.update(registrar, &item),
+            ToCommand::Watched(item) => self.update(&item),
         }
         self.heard = now;
     }
@@ -136,24 +146,25 @@ impl Requester {
         std::mem::take(&mut self.output)
     }
 
-    fn update(&mut self, registrar: HostId, item: &Item) {
+    fn update(&mut self, item: &Item) {
         let id = item.job();
         // Events of a watch that was ended and begun again may come before its new opening.
-        if !self.watched.contains(&id)
-            || !matches!(item, Item::Whole(_)) && !self.jobs.contains_key(&id)
-        {
-            return;
-        }
-        if item.apply(&mut self.jobs).is_ok() {
-            self.output.jobs.extend(self.jobs.get(&id).cloned());
-        } else {
-            self.leader = None;
-            self.output.posts.push(Post::Close(registrar));
+        let is_early = matches!(item, Item::Event { .. }) && !self.jobs.contains_key(&id);
+        if self.watched.contains(&id) && !is_early {
+            match item.apply(&mut self.jobs).ok().and_then(|()| self.jobs.get(&id)) {
+                Some(job) => self.output.jobs.push(job.clone()),
+                None => self.forget(id),
+            }
         }
     }
 
+    fn forget(&mut self, job: JobId) {
+        self.unwatch(job);
+        self.output.forgotten.push(job);
+    }
+
     fn send_requests(&mut self, again: bool) {
-        let Some((leader, _)) = self.leader else { return };
+        let Some(leader) = self.leader else { return };
         for (&token, open) in self.open.iter_mut().filter(|(_, open)| again || !open.was_sent) {
             let repeated = std::mem::replace(&mut open.was_sent, true);
             let message = FromCommand::Request { token, repeated, request: open.request.clone() };
@@ -162,7 +173,7 @@ impl Requester {
     }
 
     fn tell_leader(&mut self, message: FromCommand) {
-        if let Some((leader, _)) = self.leader {
+        if let Some(leader) = self.leader {
             self.output.posts.push(Post::Send(leader, message));
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use causeway_registrar::PeerMessage;
 use causeway_wire::{HostId, NodeId};
 use rand::rngs::SmallRng;
@@ -10,6 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::faults::Fault;
 use crate::hosts::NodeEvent;
+use crate::wide_area::End;
 
 pub enum Event {
     Tick(HostId),
@@ -20,6 +22,8 @@ pub enum Event {
     Flush(HostId),
     Peer(HostId, HostId, Box<PeerMessage>),
     Node(NodeId, NodeEvent),
+    /// For one end of the link with this serial number: a datagram, or its deadline.
+    Link(End, u64, Option<Bytes>),
     /// Strikes with a random fault.
     Strike,
     Repair(Fault),

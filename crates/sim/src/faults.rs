@@ -11,6 +11,9 @@ use crate::agenda::Event;
 use crate::scenario::pick;
 use crate::world::{Context, World};
 
+/// After a longer cut, relays start their link afresh.
+const LINK_PATIENCE: Duration = Duration::from_millis(3500);
+
 /// A fault that lasts until it is repaired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -99,7 +102,12 @@ impl World {
             _ => {}
         }
         match fault {
-            Fault::Crash(host) => context.network.crash(host, &mut context.agenda),
+            Fault::Crash(host) => {
+                context
+                    .links
+                    .reset(|(domain, _)| host.role() == Role::Relay && domain == host.domain());
+                context.network.crash(host, &mut context.agenda);
+            }
             Fault::Pause(host) => drop(context.network.paused.insert(host)),
             Fault::Isolate(host) => drop(context.network.isolated.insert(host)),
             Fault::Estrange(relay, node) => {
@@ -125,7 +133,11 @@ impl World {
             Fault::Pause(host) => self.resume(host),
             Fault::Isolate(host) => drop(network.isolated.remove(&host)),
             Fault::Estrange(relay, node) => drop(network.estranged.remove(&(relay, node))),
-            Fault::Cut(from, to) => _ = network.cuts.remove(&(from, to)),
+            Fault::Cut(from, to) => {
+                let since = network.cuts.remove(&(from, to)).unwrap_or_default();
+                let is_long = self.context.agenda.now > since + LINK_PATIENCE;
+                self.context.links.reset(|end| is_long && end == (from, to));
+            }
             Fault::FailingDisk(host) => {
                 self.registrars[&host].disk.0.borrow_mut().is_failing = false
             }

@@ -1,7 +1,7 @@
 //! A whole cluster in one thread and in virtual time, where one seed replays one run.
 //!
-//! The registrars (Raft included), heralds, followers, participants, commands and each rank's
-//! delivery are the real code. The network, disks, processes and MPI programs are models. A run has
+//! The registrars (Raft included), heralds, followers, participants, commands, each rank's
+//! delivery and the links between relays are the real code. The network, disks, processes and MPI programs are models. A run has
 //! a phase of faults and then a healed phase, in which a resize must succeed and every job must
 //! end. The checks in `checks` see only what hosts do, and share no logic with them.
 
@@ -14,6 +14,7 @@ mod hosts;
 mod network;
 mod scenario;
 mod summary;
+mod wide_area;
 mod world;
 
 pub use scenario::{Errand, Scenario, Script};

@@ -20,6 +20,8 @@ pub struct Scenario {
     pub round_trip: Duration,
     /// The share of datagrams that is lost, and likewise repeated, and late. Streams are only late.
     pub loss: f64,
+    /// Whether ranks' frames cross between domains on real links, which hide loss from delivery.
+    pub has_links: bool,
     pub limits: Limits,
     /// The most messages that a rank sends.
     pub messages_each: u32,
@@ -64,6 +66,7 @@ impl Scenario {
             round_trip: Duration::from_millis(random.random_range(30..=160)),
             loss: pick(random, &[0.0, 0.001, 0.01, 0.1]),
             limits: if random.random() { tight_limits() } else { Limits::default() },
+            has_links: random.random(),
             messages_each: 40,
             script: Script::Faults {
                 span: Duration::from_secs(random.random_range(3..=20)),
@@ -84,6 +87,7 @@ impl Scenario {
             jobs: vec![(ranks, RankSettings { elastic: true, ..RankSettings::default() })],
             round_trip: Duration::from_millis(60),
             loss: if matches!(script, Script::Measure(_)) { 0.0 } else { 0.001 },
+            has_links: true,
             limits: Limits::default(),
             messages_each: if matches!(script, Script::Measure(_)) { 0 } else { 3 },
             script,

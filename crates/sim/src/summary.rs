@@ -38,6 +38,8 @@ pub struct Summary {
     pub deaths: u64,
     pub delivered: u64,
     pub returned: u64,
+    /// Frames that a real link carried.
+    pub linked: u64,
     pub finished: u64,
     pub ended_early: u64,
     pub costs: Vec<Cost>,
@@ -48,7 +50,7 @@ impl Summary {
         macro_rules! add {
             ($($field:ident)*) => { $(self.$field += other.$field;)* };
         }
-        add!(runs events time faults done refused pending spawns deaths delivered returned finished ended_early);
+        add!(runs events time faults done refused pending spawns deaths delivered returned linked finished ended_early);
         self.costs.extend(other.costs);
     }
 }

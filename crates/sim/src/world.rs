@@ -14,6 +14,7 @@ use crate::director::{self, Act};
 use crate::faults::Fault;
 use crate::hosts::{Command, Host, Node, NodeEvent, Rank, Registrar, Relay};
 use crate::network::Network;
+use crate::wide_area::Links;
 use crate::{Failure, Scenario, Summary};
 
 /// What every host can reach.
@@ -21,6 +22,7 @@ pub struct Context {
     pub scenario: Scenario,
     pub agenda: Agenda,
     pub network: Network,
+    pub links: Links,
     pub checks: Checks,
     /// Each member's memory. The two copies of a mover share it, since only one of them may run.
     pub ranks: BTreeMap<(JobId, MemberId), Rank>,
@@ -108,6 +110,7 @@ impl World {
             deferred: Vec::new(),
             context: Context {
                 network: Network::new(&scenario),
+                links: Links::default(),
                 checks: Checks::default(),
                 ranks: BTreeMap::new(),
                 spawn_chance: if agenda.chance(0.4) {
@@ -204,6 +207,7 @@ impl World {
             Event::Flush(id) => {
                 self.relays.entry(id).and_modify(|relay| relay.flush(&mut self.context));
             }
+            Event::Link(end, serial, datagram) => self.context.drive_link(end, serial, datagram),
             Event::Strike if *is_calm => {}
             Event::Strike => self.strike(),
             Event::Repair(fault) => self.repair(fault),

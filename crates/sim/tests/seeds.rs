@@ -10,7 +10,7 @@ fn two_thousand_seeds_keep_every_promise() {
     assert_eq!(failures, [], "replay with `cargo run -p causeway-sim -- --seed N --trace`");
     // A simulator that stopped reaching these would pass for nothing.
     let reached = [summary.done, summary.refused, summary.pending, summary.spawns, summary.deaths];
-    let more = [summary.returned, summary.finished, summary.ended_early];
+    let more = [summary.returned, summary.linked, summary.finished, summary.ended_early];
     assert!(reached.iter().chain(&more).all(|&count| count > 100), "{summary:?}");
 }
 

@@ -10,6 +10,7 @@ use super::table::{plain, runs, table};
 const ENDED_SHOWN_MAX: usize = 5;
 const DEATHS_SHOWN_MAX: usize = 5;
 const WAITS_SHOWN_MAX: usize = 32;
+const RANK_LIST_BYTES_MAX: usize = 40;
 
 pub fn render(status: &Status) -> String {
     let ended = status.ended.iter().rev().take(ENDED_SHOWN_MAX).map(|job| {
@@ -116,16 +117,27 @@ fn news(job: &JobStatus) -> String {
     lines.map(|line| plain(&format!("{}: {line}", job.name)) + "\n").collect()
 }
 
-/// Ranks that say the same share a row. The rarest come first, since a culprit is usually alone.
+/// Ranks that say the same share a row; in a large job, so do all that are in the same call. The
+/// rarest come first, since a culprit is usually alone.
 fn rank_waits(job: &JobStatus) -> String {
-    let mut groups: BTreeMap<&str, Vec<u32>> = BTreeMap::new();
-    for wait in &job.rank_waits {
-        groups.entry(&wait.waits_for).or_default().push(wait.rank);
+    let group = |key: fn(&str) -> &str| {
+        let mut groups: BTreeMap<&str, Vec<u32>> = BTreeMap::new();
+        for wait in &job.rank_waits {
+            groups.entry(key(&wait.waits_for)).or_default().push(wait.rank);
+        }
+        Vec::from_iter(groups)
+    };
+    let mut groups = group(|text| text);
+    let is_brief = groups.len() > WAITS_SHOWN_MAX;
+    if is_brief {
+        groups = group(|text| text.split_once(": a ").map_or(text, |(call, _)| call));
     }
-    let mut groups: Vec<_> = groups.into_iter().collect();
     groups.sort_by_key(|(_, ranks)| (ranks.len(), ranks[0]));
-    let rows =
-        groups.iter().take(WAITS_SHOWN_MAX).map(|(text, ranks)| vec![runs(ranks), (*text).into()]);
-    let more = (groups.len() > WAITS_SHOWN_MAX).then(|| vec!["others".into(), "see --json".into()]);
+    let rows = groups.iter().take(WAITS_SHOWN_MAX).map(|(text, ranks)| {
+        let list = runs(ranks);
+        let is_long = list.len() > RANK_LIST_BYTES_MAX;
+        vec![if is_long { format!("{} ranks", ranks.len()) } else { list }, (*text).into()]
+    });
+    let more = is_brief.then(|| vec!["each".into(), "see --json".into()]);
     table("RANKS|WAITING FOR", rows.chain(more))
 }

@@ -150,8 +150,8 @@ impl Coordinator {
                 self.commands.remove(&command);
                 if matches!(link, Link::Up) {
                     self.commands.insert(command, BTreeSet::new());
-                    self.orders
-                        .push(Order::ToCommand(command, ToCommand::Lead { term: self.term }));
+                    let (lineage, term) = (self.registry.position().lineage, self.term);
+                    self.orders.push(Order::ToCommand(command, ToCommand::Lead { lineage, term }));
                 }
                 return;
             }
@@ -169,11 +169,10 @@ impl Coordinator {
                 self.hold(Held { command, token, repeated, request, since: now });
             }
             FromCommand::Watch(id) => {
-                if let Some(job) = self.registry.job(id) {
-                    watched.insert(id);
-                    let whole = ToCommand::Watched(Item::Whole(job.clone()));
-                    self.orders.push(Order::ToCommand(command, whole));
-                }
+                let job = self.registry.job(id).cloned();
+                watched.extend(job.is_some().then_some(id));
+                let item = job.map_or(Item::Drop(id), Item::Whole);
+                self.orders.push(Order::ToCommand(command, ToCommand::Watched(item)));
             }
             FromCommand::Unwatch(id) => drop(watched.remove(&id)),
         }

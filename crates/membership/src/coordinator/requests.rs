@@ -16,7 +16,7 @@ use crate::{
 
 const HELD_MAX: usize = 4096;
 const NAME_BYTES_MAX: usize = 128;
-const SPEC_BYTES_MAX: usize = 4 << 20;
+const SPEC_BYTES_MAX: usize = 2 << 20;
 const SIGNALS_MAX: usize = 10_000;
 
 #[derive(Debug)]
@@ -79,6 +79,12 @@ impl Coordinator {
             }
             Request::Cancel(id) => self.with_job(*id, |this, job| {
                 this.log_unless(job.is_doomed(), job, Event::End(Ending::Cancelled))
+            }),
+            Request::Abandon(id) => self.with_job(*id, |this, job| {
+                let is_cut_off =
+                    |node: &&NodeId| this.domains.is_cut_off(node.domain(), &this.vigil);
+                let nodes: Vec<_> = job.hosts().iter().filter(is_cut_off).copied().collect();
+                this.log_unless(nodes.is_empty() || !job.is_doomed(), job, Event::Lost(nodes))
             }),
             Request::Signal(id, signal) => self.with_job(*id, |this, job| {
                 let is_logged = job.signals.contains(&(held.token, *signal));
@@ -163,7 +169,7 @@ impl Coordinator {
         } else if codec::encode(spec).len() > SPEC_BYTES_MAX {
             Some(format!("a job's command line has at most {SPEC_BYTES_MAX} bytes"))
         } else {
-            None
+            self.registry.overflow()
         };
         problem.map_or(Ok(()), |problem| Err(Obstacle::Lasting(problem)))?;
         let nodes =
@@ -240,6 +246,7 @@ impl Coordinator {
             Misfit::Busy if resize.base == job.epoch() => Obstacle::Passing(misfit.to_string()),
             _ => Obstacle::Lasting(misfit.to_string()),
         })?;
+        self.registry.overflow().map_or(Ok(()), |reason| Err(Obstacle::Lasting(reason)))?;
         let nodes = self.enlist(job.domains(), nodes, Some(job))?;
         Ok(Event::Begin { token, resize: Arc::new(resize), spawn: None, nodes })
     }

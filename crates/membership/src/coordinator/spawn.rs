@@ -11,6 +11,8 @@ use super::ballot::Ballot;
 use crate::timing::SPAWN_DEADLINE;
 use crate::{Event, Finding, Job, Life, MEMBERS_MAX, Misfit, NodeEntry, Resize, Spawn, Token};
 
+const REQUEST_BYTES_MAX: usize = 2 << 20;
+
 impl Coordinator {
     /// Requests wait their turn in the reports, also through a cut.
     pub(super) fn next_spawn(&self, job: &Job, ballot: &Ballot) -> Option<Event> {
@@ -40,6 +42,10 @@ impl Coordinator {
         if !(1..=MEMBERS_MAX).contains(&count) {
             return Err(Misfit::Size.to_string());
         }
+        if codec::encode(&request).len() > REQUEST_BYTES_MAX {
+            return Err(format!("a spawn request has at most {REQUEST_BYTES_MAX} bytes"));
+        }
+        self.registry.overflow().map_or(Ok(()), Err)?;
         let mut loads: BTreeMap<NodeId, u64> = BTreeMap::new();
         for seat in self.registry.live().values().flat_map(|job| job.map().seats()) {
             *loads.entry(seat.node).or_default() += 1;

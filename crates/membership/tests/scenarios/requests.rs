@@ -67,6 +67,20 @@ fn a_resize_is_refused_within_five_seconds_of_a_cut() {
 }
 
 #[test]
+fn a_cancelled_job_waits_for_a_cut_off_domain_until_it_is_abandoned() {
+    let mut bench = Bench::new(false);
+    bench.is_linked = false;
+    bench.pass(5);
+    bench.ask(Token(1), false, Request::Abandon(JOB));
+    assert_eq!(bench.job().version(), 1);
+    bench.ask(Token(2), false, Request::Cancel(JOB));
+    bench.pass(60);
+    assert!(!bench.job().is_closed());
+    bench.ask(Token(3), false, Request::Abandon(JOB));
+    assert_eq!((bench.job().is_closed(), bench.job().exit_code()), (true, 143));
+}
+
+#[test]
 fn a_deadline_refuses_ranks_that_never_gather() {
     let mut bench = Bench::new(true);
     bench.ask(Token(1), false, Request::Resize(JOB, resize(Change::Leave(vec![MemberId(1)]))));

@@ -66,6 +66,11 @@ impl Checks {
         *last = sent.max(*last);
     }
 
+    pub fn see_link(&mut self, sent: &[u8], arrived: &[u8]) {
+        self.summary.linked += u64::from(!sent.is_empty());
+        self.require(sent == arrived, || "a link gave other bytes than it took".into());
+    }
+
     pub fn see_completion(&mut self, id: MessageId, outcome: Result<(), Failure>) {
         match outcome {
             Ok(()) => {

@@ -28,6 +28,9 @@ impl Command {
         let output = self.requester.poll();
         context.network.post(self.id, output.posts, Wire::FromCommand, &mut context.agenda);
         output.jobs.iter().for_each(|job| context.checks.see_version(job));
+        if let Some(job) = output.forgotten.first() {
+            context.checks.fail(format!("the registrars have forgotten {job}"));
+        }
         let mut is_over = output.jobs.iter().any(|job| job.is_closed());
         for (token, reply) in output.replies {
             let outcome = match (reply, &self.request) {

@@ -12,7 +12,7 @@ use causeway_membership::messages::Link;
 use causeway_wire::HostId;
 
 pub use self::command::Command;
-pub use self::node::{Node, NodeEvent};
+pub use self::node::{Frame, Node, NodeEvent};
 pub use self::rank::Rank;
 pub use self::registrar::Registrar;
 pub use self::relay::Relay;

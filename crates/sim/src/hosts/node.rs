@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_delivery::TICK;
+use causeway_delivery::{Route, TICK};
 use causeway_membership::messages::Link;
 use causeway_membership::timing::BEAT;
 use causeway_membership::{
@@ -29,14 +29,18 @@ pub enum NodeEvent {
     Staged(JobId, AttemptId),
     /// A frozen rank, from that node. It is tried again until it is taken or its move is decided.
     Image(NodeId, Key),
-    Frame {
-        source: NodeId,
-        job: JobId,
-        from: MemberId,
-        to: MemberId,
-        bytes: Vec<u8>,
-        sent: Duration,
-    },
+    Frame(Frame),
+}
+
+#[derive(Clone)]
+pub struct Frame {
+    pub source: NodeId,
+    pub target: NodeId,
+    pub bytes: Vec<u8>,
+    job: JobId,
+    from: MemberId,
+    to: MemberId,
+    sent: Duration,
 }
 
 /// A process, and what its keeper holds.
@@ -122,7 +126,7 @@ impl Node {
                     .and_modify(|local| (local.is_due, local.has_started) = (false, true));
                 return self.run(key, context, |_, _| {});
             }
-            NodeEvent::Frame { source, job, from, to, bytes, sent } => {
+            NodeEvent::Frame(Frame { source, job, from, to, bytes, sent, .. }) => {
                 let copy = self.living().find(|(at, copy)| (*at, copy.member) == (job, to));
                 if let Some(key) = copy.filter(|_| context.network.passes(source.0, self.id.0)) {
                     self.run(key, context, |rank, context| {
@@ -202,13 +206,11 @@ impl Node {
             self.touch(context);
         }
         context.ranks.insert((job, copy.member), rank);
-        for (to, bytes) in outbox.frames {
+        for (Route { to, lane, .. }, bytes) in outbox.frames {
             let Some(seat) = self.replica(job).and_then(|job| job.seat(to)) else { continue };
-            for delay in context.network.copies(self.id.0, seat.node.0, &mut context.agenda) {
-                let (source, from, sent) = (self.id, copy.member, context.agenda.now);
-                let frame = NodeEvent::Frame { source, job, from, to, bytes: bytes.clone(), sent };
-                context.agenda.after(delay, Event::Node(seat.node, frame));
-            }
+            let (source, target, from, sent) =
+                (self.id, seat.node, copy.member, context.agenda.now);
+            context.send_frame(lane, Frame { source, target, bytes, job, from, to, sent });
         }
         if let Some(exit) = exit {
             self.kill(key, exit, context);

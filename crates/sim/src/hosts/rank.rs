@@ -44,7 +44,7 @@ pub struct Rank {
 /// The frames that a rank hands to its agent.
 #[derive(Default)]
 pub struct Outbox {
-    pub frames: Vec<(MemberId, Vec<u8>)>,
+    pub frames: Vec<(Route, Vec<u8>)>,
     pub is_full: bool,
 }
 
@@ -53,7 +53,7 @@ impl Network for Outbox {
         if !self.is_full {
             let mut frame = vec![0; length];
             write(&mut frame);
-            self.frames.push((route.to, frame));
+            self.frames.push((route, frame));
         }
         !self.is_full
     }
