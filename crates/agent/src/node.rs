@@ -132,6 +132,9 @@ impl Node {
             .borrow_mut()
             .extract_if(.., |id, _| !jobs.contains_key(id))
             .for_each(|(_, job)| job.disown());
+        if jobs.is_empty() {
+            self.warehouse.sweep();
+        }
         for (&id, replica) in jobs {
             let job = self.job(id);
             job.replica.send_replace(Some(replica.clone()));

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::ffi::OsString;
-use std::fs::{File, Permissions};
+use std::fs::{DirEntry, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use causeway_mesh::Mesh;
 use causeway_wire::HostId;
@@ -18,6 +19,7 @@ use crate::fetch_block;
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Stat};
 
 const BLOCKS_IN_FLIGHT: usize = 16;
+const STORAGE_TIME_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// A file at home that a rank needs in order to start.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +68,21 @@ pub struct Warehouse {
 impl Warehouse {
     pub fn new(directory: PathBuf) -> Self {
         Self { directory, hashes: Arc::default() }
+    }
+
+    /// Deletes what was stored long ago. Call it while no rank runs from the store.
+    pub fn sweep(&self) {
+        let is_old = |entry: &DirEntry| {
+            entry
+                .metadata()
+                .and_then(|found| found.modified())
+                .is_ok_and(|stored| stored.elapsed().is_ok_and(|age| age > STORAGE_TIME_MAX))
+        };
+        for entry in
+            std::fs::read_dir(&self.directory).into_iter().flatten().flatten().filter(is_old)
+        {
+            let _ = std::fs::remove_dir_all(entry.path());
+        }
     }
 
     /// Makes sure that this node has a file with exactly home's contents.
