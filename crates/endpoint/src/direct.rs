@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::random;
 
-/// A pair is busy once it sends this many light frames in one tick.
-const BUSY_FRAMES: u32 = 8;
+/// A pair is busy once it sends and then waits this many times in one tick. A stream that nobody waits
+/// for is cheaper through the agents, which batch it.
+const BUSY_TURNS: u32 = 4;
 /// More frames than this with no wait between them are a burst, which the agents batch.
 const BURST_FRAMES: u32 = 24;
 /// How many senders may share a rank's socket.
@@ -131,7 +132,7 @@ impl Direct {
         self.ticks += 1;
     }
 
-    /// The program waits or tests, so whatever it sends next starts no burst.
+    /// The program waits, so whatever it sends next starts no burst.
     #[inline]
     pub fn turn(&mut self) {
         self.turns += 1;
@@ -162,15 +163,16 @@ impl Direct {
             return false;
         }
         let outbound = self.outbound.entry(route.to).or_default();
+        let in_turn = outbound.in_turn.add(self.turns);
         if let Some(session) = outbound.session.as_ref().filter(|session| session.works) {
-            let takes = outbound.in_turn.add(self.turns) <= BURST_FRAMES
-                && (session.roomy || route.lane == Lane::Small);
+            let takes = in_turn <= BURST_FRAMES && (session.roomy || route.lane == Lane::Small);
             if takes && route.urgent && !self.unheard.contains(&route.to) {
                 self.unheard.push(route.to);
             }
             return takes;
         }
-        if outbound.in_tick.add(self.ticks) == BUSY_FRAMES
+        if in_turn == 1
+            && outbound.in_tick.add(self.ticks) == BUSY_TURNS
             && self.ticks >= outbound.offered_in + outbound.retry_ticks
         {
             outbound.offered_in = self.ticks;

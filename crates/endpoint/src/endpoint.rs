@@ -27,7 +27,7 @@ pub struct Endpoint<B> {
     pub(crate) profiler: Profiler,
     /// Something has happened that the layer above has not been shown.
     pub(crate) changed: bool,
-    unpolled_sends: usize,
+    pub(crate) unpolled_sends: usize,
 }
 
 impl<B: Buffer> Endpoint<B> {

@@ -11,6 +11,8 @@ use crate::{Endpoint, Guard, Layer, now};
 
 /// A wait reads the clock once in this many polls, so that the shortest waits never do.
 const POLLS_A_LOOK: u32 = 32;
+/// A program that tests this many times in vain, and sends nothing meanwhile, is waiting.
+const POLLS_A_WAIT: u32 = 16;
 /// Sleeping costs tens of microseconds, so a rank with a core of its own first spins for this long.
 const SPIN_MAX: Duration = Duration::from_micros(500);
 /// After this long, a spinning thread offers its core to others at each look.
@@ -66,12 +68,16 @@ impl<L: Layer> Guard<'_, L> {
     /// A program that polls in a loop cannot be put to sleep, but it lets others have its core.
     #[inline]
     pub fn poll(&mut self) -> bool {
-        self.locked.endpoint.paths.direct.turn();
+        let sent = self.locked.endpoint.unpolled_sends > 0;
         let changed = self.locked.advance(false);
         let polls_a_yield = if self.shares_cores() { 4 } else { 8 * POLLS_A_LOOK };
         let empty_polls = &mut self.locked.endpoint.threads.patience.empty_polls;
-        *empty_polls = if changed { 0 } else { empty_polls.wrapping_add(1) };
-        if !changed && empty_polls.is_multiple_of(polls_a_yield) {
+        *empty_polls = if changed || sent { 0 } else { empty_polls.wrapping_add(1) };
+        let empty_polls = *empty_polls;
+        if empty_polls == POLLS_A_WAIT {
+            self.locked.endpoint.paths.direct.turn();
+        }
+        if empty_polls > 0 && empty_polls.is_multiple_of(polls_a_yield) {
             self.unlocked(std::thread::yield_now);
         }
         changed

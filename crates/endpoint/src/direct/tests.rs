@@ -31,9 +31,17 @@ fn await_datagram(direct: &Direct) {
     assert_eq!(sleep_on([socket], Some(Duration::from_secs(60))), [true]);
 }
 
+/// Sends and waits in turn, and says whether a session took anything.
+fn converses(sender: &mut Direct) -> bool {
+    (0..100).any(|_| {
+        sender.turn();
+        sender.takes(LIGHT)
+    })
+}
+
 fn opened() -> (Direct, Direct) {
     let [mut sender, mut receiver] = [SENDER, RECEIVER].map(direct);
-    assert!(!(0..BUSY_FRAMES).any(|_| sender.takes(LIGHT)));
+    assert!(!converses(&mut sender));
     pass(&mut sender, &mut receiver);
     pass(&mut receiver, &mut sender);
     assert!(!sender.takes(LIGHT), "the trial has not been answered");
@@ -57,24 +65,26 @@ fn a_session_carries_frames_until_a_loss_and_is_tried_again_later() {
     );
     assert!(!sender.takes(Route { light: false, after_loss: true, ..LIGHT }));
     sender.tick();
-    assert!(!(0..100).any(|_| sender.takes(LIGHT)) && sender.handshakes.is_empty());
+    assert!(!converses(&mut sender) && sender.handshakes.is_empty());
     (0..RETRY_TICKS_MIN).for_each(|_| sender.tick());
-    assert!(!(0..100).any(|_| sender.takes(LIGHT)) && sender.handshakes.len() == 1);
+    assert!(!converses(&mut sender) && sender.handshakes.len() == 1);
 }
 
 #[test]
 fn a_burst_goes_through_the_agents() {
     let (mut sender, _receiver) = opened();
+    sender.turn();
     assert_eq!((0..1000).filter(|_| sender.takes(LIGHT)).count(), BURST_FRAMES as usize);
     sender.turn();
     assert!(sender.takes(LIGHT));
 }
 
 #[test]
-fn a_quiet_pair_opens_no_socket() {
+fn a_pair_that_seldom_waits_opens_no_socket() {
     let mut direct = direct(SENDER);
     for _ in 0..1000 {
-        direct.takes(LIGHT);
+        assert!(!(0..100).any(|_| direct.takes(LIGHT)));
+        direct.turn();
         direct.tick();
     }
     assert!(direct.socket().is_none());
