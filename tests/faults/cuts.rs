@@ -50,6 +50,38 @@ fn a_long_cut_heals_where_home_can_only_dial_out() {
 }
 
 #[test]
+#[ignore = "long"]
+fn a_job_can_be_cancelled_during_a_cut_and_is_cleared_when_that_heals() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    lab.cut("east");
+    lab.causeway("cancel job").exited(4);
+    lab.run("--on home:1,west:1 -n 2 true").wait().succeeded();
+    lab.heal();
+    witness.job.wait().exited(143);
+    lab.wait_until_nodes_are_empty();
+    witness.end();
+}
+
+#[test]
+#[ignore = "long"]
+fn a_rank_that_dies_beyond_a_cut_is_mourned_when_that_heals() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    lab.cut("east");
+    for node in ["east-0", "home-1"] {
+        assert!(lab.signal_named(node, "witness", "KILL"));
+    }
+    lab.kill("east-1");
+    thread::sleep(2 * BRIEFLY);
+    lab.heal();
+    witness.has_ranks(2);
+    let (ending, testimony) = witness.end();
+    ending.succeeded();
+    assert_eq!((testimony.finalised, testimony.died), (2, 3));
+}
+
+#[test]
 fn two_clouds_that_are_cut_from_each_other_talk_through_home() {
     let lab = cluster::lab();
     let witness = Witness::start(&lab, "job", SPREAD);

@@ -11,6 +11,10 @@ use rand::{Rng, SeedableRng};
 
 use crate::cluster::{self, DOMAINS, REGISTRARS};
 
+/// A keeper is the one kind of process on a node that has `keeper` as its first argument.
+const KILL_A_KEEPER: &str =
+    r"sh -c 'kill -KILL $(grep -lszx keepe. /proc/[0-9]*/cmdline | head -n 1 | cut -d/ -f3)'";
+
 #[derive(Default)]
 pub struct Tally {
     faults: AtomicU64,
@@ -163,21 +167,44 @@ impl Chaos<'_> {
         // A lethal silence ends close to the node time-out, on one side or the other.
         let time =
             Duration::from_millis(random.random_range(if lethal { 9000..14_000 } else { 0..3000 }));
-        match random.random_range(0..if lethal { 8 } else { 5 }) {
-            0 | 1 => self.outage(&[&node], time),
-            2 => self.pause(&node, time),
-            3 => self.filter(&node, "reject", time),
-            4 => self.filter(&node, "drop", time),
+        let (lab, node) = (self.lab, &*node);
+        let ranks = |signal| move || _ = lab.signal_named(node, "witness", signal);
+        match random.random_range(0..if lethal { 11 } else { 6 }) {
+            0 | 1 => self.outage(&[node], time),
+            2 => self.pause(node, time),
+            3 => self.filter(node, "reject", time),
+            4 => self.filter(node, "drop", time),
             5 => self.fault(
+                &format!("pause the ranks of {node}"),
+                time,
+                ranks("STOP"),
+                ranks("CONT"),
+            ),
+            6 => self.fault(
                 &format!("kill all of {node}"),
                 time / 10,
-                || self.lab.kill(&node),
-                || self.lab.start(&node),
+                || lab.kill(node),
+                || lab.start(node),
             ),
-            _ => {
-                let kill = || _ = self.lab.signal_named(&node, "witness", "KILL");
-                self.fault(&format!("kill the ranks of {node}"), Duration::ZERO, kill, || {});
+            7 => {
+                let replace = || drop(lab.control(&format!("start {node} --wipe")));
+                self.fault(
+                    &format!("kill {node} and lose its disk"),
+                    time / 10,
+                    || lab.kill(node),
+                    replace,
+                );
             }
+            8 => {
+                let kill = || drop(lab.exec(node, KILL_A_KEEPER));
+                self.fault(&format!("kill a keeper on {node}"), Duration::ZERO, kill, || {});
+            }
+            _ => self.fault(
+                &format!("kill the ranks of {node}"),
+                Duration::ZERO,
+                ranks("KILL"),
+                || {},
+            ),
         }
     }
 
