@@ -12,6 +12,8 @@ mod log;
 mod member;
 mod recovery;
 mod registrar;
+#[cfg(test)]
+mod sample;
 
 pub use daemon::{Timeouts, serve};
 pub use disk::{Directory, Disk};

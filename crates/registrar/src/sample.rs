@@ -1,0 +1,166 @@
+//! The stored log that every later release must open, and how it was made.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_membership::{
+    Cause, Ending, Event, Exit, Incarnation, Job, Life, NodeEntry, Record, Registry, Resize, Spawn,
+    Token,
+};
+use causeway_wire::local::CallSite;
+use causeway_wire::{
+    Change, DomainId, Epoch, HostId, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
+    RankSettings, Role, Seat, SendMode, WorldId, codec,
+};
+
+use crate::format;
+use crate::log::{Amendment, Ballot, Entry, Log};
+use crate::member::Member;
+
+const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/version-1.log");
+
+#[test]
+fn a_log_of_version_one_opens() {
+    let (log, unread) = format::parse(&std::fs::read(VERSION_1).unwrap()).unwrap();
+    let registry = Member::replay(&log).unwrap();
+    assert_eq!(unread, 0);
+    // The first job ended before the snapshot, the second spans it, and the third follows it.
+    for name in ["first", "second", "third"] {
+        let job = registry.find(name).unwrap();
+        let sizes: Vec<_> = job.maps().map(|map| map.seats().len()).collect();
+        assert_eq!(sizes, [3, 3, 4, 5, 4, 3, 2]);
+        assert_eq!((job.life(), job.exit_code()), (Life::Closed(Ending::Finished), 139));
+        assert_eq!(job.failure().unwrap(), "rank 0 (m1) on home-0 was killed by signal 11");
+        assert_eq!((job.verdicts().len(), job.signals().collect()), (5, vec![10]));
+        assert_eq!(job.program(ProgramId(1)).unwrap().arguments, ["--fast"]);
+        assert_eq!(job.spec().settings, settings());
+    }
+}
+
+/// Run once for each new version, under a new name.
+#[test]
+#[ignore = "it writes the sample"]
+fn write_the_sample() {
+    let mut records = vec![Record::Found { lineage: 7 }];
+    records.extend(
+        ["first", "second", "third"]
+            .into_iter()
+            .zip(1..)
+            .flat_map(|(name, id)| life(name, JobId(id))),
+    );
+    let (early, late) = records.split_at(records.len() / 2);
+    let mut registry = Registry::default();
+    early.iter().for_each(|record| drop(registry.apply(record)));
+    let entry = |record: &Record| Entry { term: 2, record: codec::encode(record) };
+    let mut log = Log { entries: early.iter().map(entry).collect(), ..Log::default() };
+    log.compact(log.last_index(), codec::encode(&registry));
+    let mut file = format::whole(&log);
+    for (record, from) in late.iter().zip(log.last_index() + 1..) {
+        let ballot = Ballot { term: 2, vote: 1, commit: from - 1 };
+        file.extend(format::frame(&Amendment { ballot, from, entries: vec![entry(record)] }));
+    }
+    assert!(!Path::new(VERSION_1).exists(), "a stored sample is never rewritten");
+    std::fs::write(VERSION_1, file).unwrap();
+}
+
+fn settings() -> RankSettings {
+    let (send_timeout, history) = (Some(Duration::from_secs(3)), Some("/history".into()));
+    RankSettings { elastic: true, sends: SendMode::Buffered, send_timeout, history }
+}
+
+/// The records of a job to which every kind of event happens.
+fn life(name: &str, id: JobId) -> Vec<Record> {
+    let nodes = [(0, "home-0"), (1, "east-0")].map(|(domain, name)| NodeEntry {
+        id: NodeId::new(DomainId(domain), name),
+        name: name.into(),
+        incarnation: Incarnation(5),
+    });
+    let [home, east] = [nodes[0].id, nodes[1].id];
+    let seat = |member, node, world| Seat {
+        member: MemberId(member),
+        node,
+        world: WorldId(world),
+        program: ProgramId(world),
+    };
+    let program = Program {
+        path: "/bin/model".into(),
+        arguments: vec!["--fast".into()],
+        directory: "/work".into(),
+        number: 0,
+    };
+    let begin = |token, base, change, spawn: Option<Spawn>| {
+        let resize = Resize {
+            base: Epoch(base),
+            change,
+            offer: vec![east],
+            release: vec![],
+            deadline: Duration::from_secs(9),
+        };
+        Event::Begin {
+            token: Token(token),
+            resize: Arc::new(resize),
+            spawn: spawn.map(Arc::new),
+            nodes: nodes.to_vec(),
+        }
+    };
+    let spawn = Spawn {
+        parent: MemberId(1),
+        serial: 1,
+        programs: vec![program.clone()],
+        greeting: vec![1, 2],
+    };
+    let settle = || Event::Settle { stall: Some(Duration::from_millis(120)) };
+    let steps = [
+        vec![
+            begin(1, 0, Change::Move(vec![(MemberId(2), east)]), None),
+            Event::Prepare(None),
+            Event::Commit,
+            settle(),
+        ],
+        vec![
+            begin(2, 1, Change::Move(vec![]), None),
+            Event::Abort("a cut".into()),
+            Event::Refuse(Token(3), "late".into()),
+        ],
+        vec![
+            begin(4, 1, Change::Join(vec![seat(3, home, 0)]), None),
+            Event::Prepare(Some(CallSite(8))),
+            Event::Commit,
+            settle(),
+        ],
+        vec![
+            Event::RefuseSpawn { parent: MemberId(0), serial: 1, reason: "no".into() },
+            Event::Signal(Token(6), 10),
+        ],
+        vec![
+            begin(0, 2, Change::Join(vec![seat(4, east, 1)]), Some(spawn)),
+            Event::Commit,
+            settle(),
+        ],
+        vec![Event::Retire(WorldId(1)), Event::Drained, Event::Departed(Epoch(4))],
+        vec![
+            begin(5, 4, Change::Leave(vec![MemberId(0)]), None),
+            Event::Commit,
+            Event::Drained,
+            settle(),
+        ],
+        vec![Event::Lost(vec![east]), Event::End(Ending::Finished)],
+        vec![Event::Died(vec![(MemberId(1), Cause::Exited(Exit::Signal(11)))]), Event::Close],
+    ];
+    let console = HostId::new(DomainId::HOME, Role::Operator, "run");
+    let spec =
+        JobSpec { name: name.into(), console, programs: vec![program], settings: settings() };
+    let (token, seats) =
+        (Token(id.0.into()), Vec::from_iter((0..3).map(|member| seat(member, home, 0))));
+    let mut job = Job::new(id, token, spec.clone(), seats.clone(), &nodes).unwrap();
+    let appends = steps.concat().into_iter().map(|event| {
+        let version = job.version();
+        job.apply(&event).unwrap();
+        Record::Append { job: id, version, event: Arc::new(event) }
+    });
+    [Record::Create { token, spec, seats, nodes: nodes.to_vec() }]
+        .into_iter()
+        .chain(appends)
+        .collect()
+}
