@@ -11,14 +11,11 @@ use causeway_wire::{AttemptId, codec};
 
 use crate::connection::{self, Connection};
 use crate::waiting::sleep_on;
-use crate::{Endpoint, Layer, Locked, clock, moving, now};
+use crate::{Endpoint, Layer, Locked, clock, direct, moving, now};
 
 /// How long a starting rank tries to reach an agent, which may be restarting.
 const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(60);
 const RECONNECT_GAP: Duration = Duration::from_millis(50);
-
-/// Set to `off`, it keeps all traffic between nodes with the agents.
-const DIRECT_VARIABLE: &str = "CAUSEWAY_DIRECT";
 
 pub struct Conversation {
     pub ticket: Ticket,
@@ -36,6 +33,7 @@ pub enum Request {
 impl Conversation {
     /// Waits for the first welcome and, unless the rank is a joiner, for its first epoch.
     pub fn begin<B: Buffer>(ticket: Ticket) -> io::Result<(Self, Endpoint<B>)> {
+        direct::is_allowed();
         let deadline = Instant::now() + FIRST_CONTACT_WAIT;
         loop {
             match Self::try_begin(ticket.clone()) {
@@ -172,8 +170,7 @@ fn obey<B: Buffer>(
         ToRank::Neighbours(neighbours) => endpoint.on_neighbours(neighbours),
         ToRank::Cut(domains) => endpoint.delivery.set_cut(now(), domains),
         ToRank::Address(address) => {
-            let allowed = std::env::var_os(DIRECT_VARIABLE).is_none_or(|value| value != "off");
-            endpoint.paths.direct.set_address(allowed.then_some(address));
+            endpoint.paths.direct.set_address(direct::is_allowed().then_some(address))
         }
         ToRank::Disrupted => endpoint.delivery.on_new_path(now(), None),
         ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),

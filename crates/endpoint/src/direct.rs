@@ -9,9 +9,10 @@ mod datagram;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use causeway_delivery::Route;
+use causeway_snapshot::{BASELINE_VARIABLE, Cpu};
 use causeway_wire::{FRAME_BYTES_MAX, Lane, MemberId};
 use datagram::{Key, Opener, Sealer, Socket};
 use rustc_hash::FxHashMap;
@@ -32,6 +33,18 @@ const RETRY_TICKS_MAX: u64 = 2048;
 const READS_A_POLL: usize = 4096;
 /// The count of a session's first frame, which only tries the path.
 const TRIAL: u64 = 1;
+
+/// Whether this job's ranks may open sessions. The environment is read once, before the program can change it.
+pub fn is_allowed() -> bool {
+    static ALLOWED: LazyLock<bool> = LazyLock::new(|| {
+        // The cipher picks AVX instructions for good, so a rank that may move to a processor without them has none.
+        let baseline =
+            std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse::<Cpu>().ok());
+        baseline.is_none_or(|cpu| cpu.names().any(|name| name == "avx"))
+            && std::env::var_os("CAUSEWAY_DIRECT").is_none_or(|value| value != "off")
+    });
+    *ALLOWED
+}
 
 /// What two ranks say to each other through their agents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
