@@ -21,11 +21,22 @@ the data, and its answer finds nothing missing. In virtual time, with 5 s of del
 causes probes and no resend; with a tenth of 100 messages lost, exactly ten are sent again. Each resend starts a new
 round, and answers to older rounds are ignored, so many probes in flight cannot multiply it.
 
-The timers can be constants because a needless probe is nearly free. Reports of failures are kept as hints that
+Reports of failures are kept as hints that
 bring the probe forward. Only after a move is data resent unasked: a frozen rank has accepted nothing, and the
 round trip would lengthen the job's stall.
 
 The send path reads no clock. Timers start at the next 25 ms tick, which runs only while something is unsettled.
+
+## Wrong guess: a needless probe is free
+
+That held for one pair, and the timers were made constants on the strength of it. With 1,000 ranks sending 100 messages a
+second each to 64 peers, on a machine short of CPU, delays passed the timers and every pair began to probe. 30 MB of payload
+put 788 MB on the wide area, the median delay reached 14 s, and at 2,000 ranks the job did not finish. In virtual time, one
+message to each of 500 peers with a round trip of 1 s drew 6,500 probes.
+
+A rank's pairs now share one ration of probes. An answer that finds nothing lost shrinks it, and one that finds a loss
+grows it by 16. The same case draws fewer probes than messages, and 500 pairs that all lost a message unreported still recover
+within 250 ms. Timers that follow the measured delay were not tried: the first measurement arrives only after the flood has begun.
 
 ## A deadlock that the first seed found
 

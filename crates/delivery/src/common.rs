@@ -9,6 +9,7 @@ use crate::credit::{Pool, units};
 use crate::limits::Limits;
 use crate::matching::Matcher;
 use crate::message::{Completion, Envelope, Failure, Returned, Token};
+use crate::ration::Ration;
 
 /// The most credit that a receiver keeps to itself until it has something else to say.
 const TELL_BYTES_MAX: usize = 128 << 10;
@@ -37,6 +38,7 @@ pub struct Common<B> {
     pub limits: Limits,
     pub matcher: Matcher<B>,
     pub pool: Pool,
+    pub ration: Ration,
     /// The credit that each pair starts with, and how much freed credit is worth a frame.
     pub base_units: u64,
     pub tell_units: u64,
@@ -61,6 +63,7 @@ impl<B> Common<B> {
             matcher: Matcher::default(),
             pool: Pool::new(limits.pool_bytes),
             limits,
+            ration: Ration::default(),
             base_units: 0,
             tell_units: 0,
             copies_bytes: 0,

@@ -270,17 +270,23 @@ impl<B: Buffer> Delivery<B> {
     /// Sends delayed confirmations, probes silent channels and times sends out.
     pub fn tick(&mut self, now: Duration) {
         let mut ticking = std::mem::take(&mut self.common.ticking);
+        self.common.ration.refill(now, ticking.len());
+        let mut served = 0;
         ticking.retain(|peer| {
             let Some(pair) = self.pairs.get_mut(peer) else { return false };
             pair.ticking = pair.tick(now, &mut self.common);
+            served += usize::from(pair.ticking && !self.common.ration.has_denied());
             pair.ticking
         });
+        // The first pair that was denied a probe goes first next time.
+        ticking.rotate_left(served);
         self.common.ticking = ticking;
         self.common.matcher.shrink();
     }
 
     /// This rank has a new agent, or `peer` has: frames between them were probably lost.
     pub fn on_new_path(&mut self, now: Duration, peer: Option<MemberId>) {
+        self.common.ration.restore();
         match peer {
             None => self.pairs.values_mut().for_each(|pair| pair.suspect(now, &mut self.common)),
             Some(peer) => {

@@ -15,6 +15,7 @@ mod matching;
 mod message;
 mod pair;
 mod planted;
+mod ration;
 mod receiving;
 mod records;
 mod sending;

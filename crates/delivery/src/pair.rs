@@ -357,8 +357,8 @@ impl<B: Buffer> Pair<B> {
         let silent_since = *self.silent_since.get_or_insert(now);
         if !planted(Bug::NeverProbe) {
             let probe_after = if self.far { PROBE_AFTER_FAR } else { PROBE_AFTER_NEAR };
-            self.records.channel.tick(now, probe_after);
-            self.chunks.tick(now, probe_after);
+            self.records.channel.tick(now, probe_after, &mut common.ration);
+            self.chunks.tick(now, probe_after, &mut common.ration);
         }
         let gaps = self.records_in.tick() | self.chunks_in.tick();
         let timing = common

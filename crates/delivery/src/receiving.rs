@@ -90,9 +90,11 @@ impl<B: Buffer> Pair<B> {
             }
             Signal::Probe { round, before, .. } => self.records_in.on_probe(round, before),
             Signal::Status { lane: Lane::Bulk, round, missing } => {
-                self.chunks.on_status(round, missing)
+                self.chunks.on_status(round, missing, &mut common.ration)
             }
-            Signal::Status { round, missing, .. } => self.records.channel.on_status(round, missing),
+            Signal::Status { round, missing, .. } => {
+                self.records.channel.on_status(round, missing, &mut common.ration)
+            }
         }
         self.make_ready(common);
     }

@@ -115,6 +115,30 @@ fn a_slow_network_causes_probes_but_no_resends() {
     assert!(counters.resent == 0 && (1..100).contains(&counters.probes), "{counters:?}");
 }
 
+/// Rank 0 has sent one message to each of 500 others.
+fn fanned_out(delay: u64, loss: f64) -> Group {
+    let mut group = Group::plain(&[0; 501]);
+    (group.wire.weather.delay, group.wire.weather.loss) = (delay, loss);
+    (1..=500).for_each(|to| _ = group.send(0, to, 0, vec![0], Mode::Standard));
+    group.wire.weather.loss = 0.0;
+    group
+}
+
+#[test]
+fn many_slow_pairs_together_send_few_probes() {
+    let mut group = fanned_out(500, 0.0);
+    group.run(1100);
+    let (delivery, probes) = (&group.ranks[0].delivery, group.ranks[0].delivery.counters().probes);
+    assert!(delivery.is_flushed() && probes < 500, "{probes} probes for 500 messages");
+}
+
+#[test]
+fn many_pairs_recover_together_from_a_loss_that_nobody_reports() {
+    let mut group = fanned_out(1, 1.0);
+    group.run(250);
+    assert!(group.ranks[0].delivery.is_flushed());
+}
+
 #[test]
 fn only_what_was_lost_is_sent_again() {
     let mut group = Group::plain(FAR);
