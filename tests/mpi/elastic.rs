@@ -77,6 +77,17 @@ fn the_next_barrier_drops_dead_ranks_from_the_world() {
 }
 
 #[test]
+fn survivors_stay_in_step_wherever_in_a_barrier_a_death_falls() {
+    let lab = three_domains();
+    let line = format!(
+        "--name j --elastic --history h --on home:6,east:6,west:6 -n 18 {}",
+        program("deaths.c")
+    );
+    lab.run(&line).wait().said("deaths: ok with 4 ranks");
+    lab.check("h");
+}
+
+#[test]
 fn a_grid_that_is_handed_over_ends_as_if_one_rank_had_computed_it() {
     let lab = three_domains();
     let job = start(&lab, format!("{} --stop-file stop", example("grid")));

@@ -29,6 +29,8 @@ pub enum ProgramError {
 /// What is known of a program that can start.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
+    /// Every symbol that the file imports.
+    pub imports: BTreeSet<String>,
     /// The MPI calls that the file itself imports. A script or an interpreter has none.
     pub calls: BTreeSet<String>,
     /// Those of them that fail when they are called.
@@ -46,7 +48,7 @@ pub fn check(path: &Path) -> Result<Report, ProgramError> {
         .filter(|symbol| symbol.is_undefined())
         .filter_map(|symbol| symbol.name().ok())
         .collect();
-    let mentions = |text: &str| bytes.windows(text.len()).any(|window| window == text.as_bytes());
+    let mentions = |text: &str| memchr::memmem::find(&bytes, text.as_bytes()).is_some();
     let mut names = file.dynamic_symbols().filter_map(|symbol| symbol.name().ok());
     let uses_mpi = imports.iter().any(|name| call_name(name).is_some());
     if names.any(|name| name.starts_with("ompi_"))
@@ -65,10 +67,10 @@ pub fn check(path: &Path) -> Result<Report, ProgramError> {
         return Err(ProgramError::Static(path.into()));
     }
 
-    let calls: BTreeSet<_> = imports.into_iter().filter_map(call_name).collect();
+    let calls: BTreeSet<_> = imports.iter().filter_map(|name| call_name(name)).collect();
     let working = working_calls();
     let missing_calls = calls.iter().filter(|call| !working.contains(*call)).cloned().collect();
-    Ok(Report { calls, missing_calls })
+    Ok(Report { imports: imports.into_iter().map(Into::into).collect(), calls, missing_calls })
 }
 
 /// The C name of the call behind a C or Fortran symbol.

@@ -188,6 +188,7 @@ impl Address {
     }
 
     /// The program's memory, which it must leave alone until the operation is complete.
+    #[inline]
     pub fn buffer(self, count: impl Into<i64>, datatype: Type) -> Result<Buffer> {
         let count = length(count.into())?;
         if count == 0 && datatype.0 == Type::NULL {
@@ -198,6 +199,7 @@ impl Address {
     }
 
     /// As [`Self::buffer`], starting `offset` bytes further on.
+    #[inline]
     pub fn buffer_at(self, offset: isize, count: usize, datatype: &Datatype) -> Result<Buffer> {
         let bytes =
             count.checked_mul(datatype.size()).filter(|&bytes| bytes <= isize::MAX as usize);

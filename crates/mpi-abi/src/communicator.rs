@@ -143,7 +143,7 @@ calls! {
         store(new, || construct::split(&comm.get()?, colour, key))
     }
 
-    fn Comm_split_type(comm: Comm, kind: i32, _key: i32, hints: i32, new: Out<Comm>) on comm {
+    fn Comm_split_type(comm: Comm, kind: i32, key: i32, hints: i32, new: Out<Comm>) on comm {
         let hints = info::hints(hints)?;
         let resource = match kind {
             TYPE_SHARED => Some(MEMORY),
@@ -155,7 +155,7 @@ calls! {
             UNDEFINED => None,
             _ => return Err(error!(Arg, "{kind} is not a way to split")),
         };
-        store(new, || construct::split_by_node(&comm.get()?, resource))
+        store(new, || construct::split_by_node(&comm.get()?, resource, key))
     }
 
     fn Intercomm_create(local: Comm, leader: i32, bridge: Comm, remote_leader: i32, tag: i32, new: Out<Comm>) on local {

@@ -1,12 +1,12 @@
 //! Starting and ending, versions, time and memory.
 
 use std::ffi::c_char;
+use std::sync::Once;
 
 use causeway_mpi::handler::Scope;
 use causeway_mpi::{Error, Result, info, lifecycle, returned, runtime};
 
 use crate::argument::{Out, items};
-use crate::conversion::publish_markers;
 
 /// `MPI_MAX_PROCESSOR_NAME` and `MPI_MAX_LIBRARY_VERSION_STRING`.
 const NODE_NAME_BYTES: usize = 128;
@@ -21,14 +21,27 @@ fn set_version([major, minor]: [i32; 2], version: Out<i32>, subversion: Out<i32>
     subversion.set(minor)
 }
 
+/// What the first call that starts MPI does to the process as a whole.
+pub fn prepare_process() {
+    extern "C" fn in_forked_child() {
+        runtime::disown();
+    }
+    static DONE: Once = Once::new();
+    DONE.call_once(|| {
+        crate::conversion::publish_markers();
+        // SAFETY: the handler only stores to an atomic, and the library is never unloaded.
+        unsafe { libc::pthread_atfork(None, None, Some(in_forked_child)) };
+    });
+}
+
 calls! {
     fn Init(_count: usize, _arguments: usize) {
-        publish_markers();
+        prepare_process();
         lifecycle::initialise(lifecycle::THREAD_SINGLE).map(drop)
     }
 
     fn Init_thread(_count: usize, _arguments: usize, required: i32, provided: Out<i32>) {
-        publish_markers();
+        prepare_process();
         let level = lifecycle::initialise(required)?;
         provided.checked().map_or(Ok(()), |provided| provided.set(level))
     }

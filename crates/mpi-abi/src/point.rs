@@ -11,7 +11,7 @@ macro_rules! sends {
     ($($blocking:ident $immediate:ident $persistent:ident: $mode:expr;)*) => {$(calls! {
         fn $blocking[c](buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm) on comm {
             let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
-            point::blocking(|engine| point::post_send(engine, to, buffer, $mode))?.into_result().map(drop)
+            point::send(to, buffer, $mode)
         }
 
         fn $immediate[c](

@@ -45,7 +45,7 @@ extern "C" fn at_exit() {
 calls! {
     fn Session_init(_hints: i32, handler: i32, session: Out<Session>) {
         static REGISTERED: Once = Once::new();
-        crate::conversion::publish_markers();
+        crate::environment::prepare_process();
         session.checked()?.set(Session(lifecycle::open_session(handler)?))?;
         // SAFETY: the library is never unloaded, so the function outlives the process's exit.
         REGISTERED.call_once(|| unsafe { libc::atexit(at_exit); });

@@ -26,6 +26,8 @@ pub(crate) struct Membership {
     pub world: Arc<Communicator>,
     pub names: names::Server,
     world_id: WorldId,
+    /// In the newest epoch. Ranks of spawned worlds follow it too, as their parents may leave.
+    first_world_size: usize,
     elastic: bool,
     /// The world barriers that have returned since the last join or leave.
     barriers: u64,
@@ -118,6 +120,7 @@ impl Membership {
             world,
             names: names::Server::default(),
             world_id,
+            first_world_size: endpoint.map().map_or(0, |map| map.world(FIRST_WORLD).count()),
             elastic: welcome.settings.elastic && world_id == FIRST_WORLD,
             barriers: 0,
             resized: None,
@@ -132,18 +135,20 @@ impl Membership {
 
     /// Takes note of the next epoch, on whichever thread it arrives.
     pub fn adopt(&mut self, engine: &mut Engine, Adopted { map, change }: Adopted) {
+        let first_world_size = map.world(FIRST_WORLD).count();
+        let before = std::mem::replace(&mut self.first_world_size, first_world_size);
+        let shrank = (1..before).contains(&first_world_size);
         match change {
             None => self.resized = Some(map),
             Some(Change::Join(seats)) if seats.iter().any(|seat| seat.world == FIRST_WORLD) => {
                 self.resized = Some(map);
             }
-            Some(Change::Leave(leavers)) => {
-                // Other leaves are worlds that have finished, and with them their collective calls.
-                let gathered = matches!(self.stage, Stage::Gathered(_));
-                if gathered && leavers.iter().all(|&leaver| self.world.contains(leaver)) {
-                    communicator::lose(&leavers, false);
-                    self.resized = Some(map);
+            // Any other leave is a whole world that has finished, and with it its collective calls.
+            Some(Change::Leave(leavers)) if shrank => {
+                for broken in communicator::lose(&leavers, false) {
+                    collective::discard_messages(engine, &broken);
                 }
+                self.resized = Some(map);
             }
             Some(Change::Failure(dead)) => {
                 for broken in communicator::lose(&dead, true) {
@@ -291,7 +296,9 @@ fn gather(mut library: Library, attempt: AttemptId) -> Result<bool> {
     let (membership, engine) = library.parts();
     membership.resized = None;
     membership.set_stage(engine.endpoint, Stage::Gathered(attempt));
-    library.wait_until(|engine| (engine.endpoint.notice().decided >= attempt).then_some(()));
+    library.wait_on_membership(|_, engine| {
+        (engine.endpoint.notice().decided >= attempt).then_some(())
+    });
     enter_next_world(library)
 }
 

@@ -110,15 +110,22 @@ pub struct Requests {
 }
 
 impl Requests {
+    #[inline]
     pub(crate) fn insert(&mut self, work: Work) -> RequestId {
+        self.insert_traffic(work, None)
+    }
+
+    #[inline(always)]
+    fn insert_traffic(&mut self, work: Work, traffic: Option<Traffic>) -> RequestId {
+        let stamp = self.finished;
         let request = Request {
             work,
             detached: false,
             abandoned: false,
             partner: None,
             buffered_bytes: 0,
-            traffic: None,
-            stamp: self.finished,
+            traffic,
+            stamp,
         };
         RequestId(self.table.insert(request))
     }
@@ -128,6 +135,7 @@ impl Requests {
         self.insert(Work::Done(outcome.into()))
     }
 
+    #[inline]
     pub(crate) fn finish(&mut self, id: RequestId, outcome: Outcome) {
         self.finished += 1;
         let request = &mut self.table[id.0];
@@ -165,33 +173,22 @@ impl Requests {
         self.detach(id);
     }
 
+    #[inline]
     pub fn is_done(&self, id: RequestId) -> bool {
-        let request = &self.table[id.0];
-        let done = match &request.work {
+        let done = |request: &Request| match &request.work {
             Work::Done(_) | Work::Persistent(_) => true,
             Work::Generalized(generalized) => generalized.complete,
             _ => false,
         };
-        done && request.partner.is_none_or(|partner| self.is_done(partner))
+        // A partner never has one of its own.
+        let request = &self.table[id.0];
+        done(request) && request.partner.is_none_or(|partner| done(&self.table[partner.0]))
     }
 
     /// Orders requests that are done by when they ended.
     pub(crate) fn stamp(&self, id: RequestId) -> u64 {
         let request = &self.table[id.0];
         request.partner.map_or(0, |partner| self.stamp(partner)).max(request.stamp)
-    }
-
-    /// Removes a send, receive or task, if it is done.
-    pub fn take(&mut self, id: RequestId) -> Option<Outcome> {
-        if !self.is_done(id) {
-            return None;
-        }
-        let Request { work: Work::Done(mut outcome), partner, .. } = self.table.remove(id.0) else {
-            unreachable!("the program's own kinds of request end in `request`")
-        };
-        let other = partner.and_then(|partner| self.take(partner)?.error);
-        outcome.error = outcome.error.or(other);
-        Some(outcome)
     }
 
     /// Whether a send or receive on `wanted` is still in progress.
@@ -236,6 +233,24 @@ pub struct Engine<'a> {
 }
 
 impl Engine<'_> {
+    /// Sends if that can complete now. On `false` nothing has happened.
+    #[inline]
+    pub(crate) fn send_at_once(
+        &mut self,
+        to: MemberId,
+        label: Label,
+        buffer: &Buffer,
+        mode: Mode,
+    ) -> bool {
+        let bytes = buffer.contiguous().filter(|_| !history::recording());
+        let sent = bytes.is_some_and(|bytes| self.endpoint.try_send(to, label, bytes, mode));
+        if sent {
+            self.endpoint.profiler().sent(to, buffer.len(), now);
+        }
+        sent
+    }
+
+    #[inline]
     pub(crate) fn send(
         &mut self,
         communicator: Arc<Communicator>,
@@ -244,48 +259,48 @@ impl Engine<'_> {
         buffer: Buffer,
         mode: Mode,
     ) -> RequestId {
+        if self.send_at_once(to, label, &buffer, mode) {
+            return self.requests.insert_traffic(Work::Done(Outcome::EMPTY), Some(Traffic::To(to)));
+        }
         self.endpoint.profiler().sent(to, buffer.len(), now);
-        let id = self.post(communicator, to, label, buffer, mode);
-        self.requests.table[id.0].traffic = Some(Traffic::To(to));
-        id
-    }
-
-    /// Removes a request for the program, if it is done.
-    pub(crate) fn collect(&mut self, id: RequestId) -> Option<Outcome> {
-        let mut next = self.requests.is_done(id).then_some(id);
-        while let Some(request) = next.map(|id| &self.requests.table[id.0]) {
-            match request.traffic {
-                Some(Traffic::To(peer)) => self.endpoint.profiler().send_collected(peer, now),
-                Some(Traffic::From(peer)) => self.endpoint.profiler().received(peer, now),
-                None => {}
-            }
-            next = request.partner;
-        }
-        self.requests.take(id)
-    }
-
-    fn post(
-        &mut self,
-        communicator: Arc<Communicator>,
-        to: MemberId,
-        label: Label,
-        buffer: Buffer,
-        mode: Mode,
-    ) -> RequestId {
-        if !history::recording()
-            && buffer
-                .contiguous()
-                .is_some_and(|bytes| self.endpoint.try_send(to, label, bytes, mode))
-        {
-            return self.requests.finished(Outcome::EMPTY);
-        }
         let operation = history::sent(recorded(to, label), || Fingerprint::of(&buffer.bytes()));
-        let id = self.requests.insert(Work::Send { communicator, to, tag: label.tag, operation });
+        let work = Work::Send { communicator, to, tag: label.tag, operation };
+        let id = self.requests.insert_traffic(work, Some(Traffic::To(to)));
         let completion = self.endpoint.send(to, label, Payload(buffer), mode, id.token(0));
         self.dispatch(completion);
         id
     }
 
+    /// Removes a send, receive or task for the program, if it is done.
+    #[inline]
+    pub(crate) fn collect(&mut self, id: RequestId) -> Option<Outcome> {
+        self.requests.is_done(id).then(|| self.remove_done(id))
+    }
+
+    #[inline]
+    pub(crate) fn remove_done(&mut self, id: RequestId) -> Outcome {
+        let request = self.requests.table.remove(id.0);
+        match request.traffic {
+            Some(Traffic::To(peer)) => self.endpoint.profiler().send_collected(peer, now),
+            Some(Traffic::From(peer)) => self.endpoint.profiler().received(peer, now),
+            None => {}
+        }
+        let Work::Done(mut outcome) = request.work else {
+            unreachable!("the program's own kinds of request end in `request`")
+        };
+        if let Some(partner) = request.partner {
+            outcome.error = outcome.error.or(self.remove_partner(partner).error);
+        }
+        outcome
+    }
+
+    /// Apart, so that [`Self::remove_done`] is not recursive and can be inlined.
+    #[inline(never)]
+    fn remove_partner(&mut self, id: RequestId) -> Outcome {
+        self.remove_done(id)
+    }
+
+    #[inline]
     pub(crate) fn receive(
         &mut self,
         communicator: Arc<Communicator>,
@@ -324,12 +339,17 @@ impl Engine<'_> {
         });
     }
 
-    /// Takes the endpoint's completions, and runs the tasks that they concern.
-    pub(crate) fn advance(&mut self) {
+    /// Wakes the tasks if the set of cut-off domains has changed.
+    pub(crate) fn follow_cuts(&mut self) {
         if !self.requests.cut.iter().eq(self.endpoint.cut()) {
             self.requests.cut = self.endpoint.cut().to_vec();
             self.wake_all();
         }
+    }
+
+    /// Takes the endpoint's completions, and runs the tasks that they concern.
+    #[inline]
+    pub(crate) fn advance(&mut self) {
         if !self.background {
             while let Some(id) = self.requests.deferred.pop() {
                 self.wake(id);

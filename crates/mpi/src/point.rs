@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use causeway_endpoint::{Claim, Failure, Mode, Pattern};
+use causeway_endpoint::{Claim, Failure, Mode, Pattern, now};
 use causeway_history::rank as history;
 
 use crate::engine::{Engine, Outcome, RequestId, Work, status_of};
@@ -30,12 +30,14 @@ pub struct Peer {
 }
 
 impl Peer {
+    #[inline]
     pub fn destination(communicator: Arc<Communicator>, rank: i32, tag: i32) -> Result<Self> {
         ensure!(rank != ANY_SOURCE, Rank, "a message cannot be sent to MPI_ANY_SOURCE");
         ensure!(tag != ANY_TAG, Tag, "a message cannot be sent with MPI_ANY_TAG");
         Self::source(communicator, rank, tag)
     }
 
+    #[inline]
     pub fn source(communicator: Arc<Communicator>, rank: i32, tag: i32) -> Result<Self> {
         ensure!((ANY_TAG..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
         if rank != PROC_NULL && rank != ANY_SOURCE {
@@ -54,6 +56,7 @@ impl Peer {
         }
     }
 
+    #[inline]
     fn pattern(&self) -> Result<Pattern> {
         self.communicator.check_admitted()?;
         let source = match self.rank {
@@ -65,6 +68,7 @@ impl Peer {
     }
 }
 
+#[inline]
 pub fn post_send(
     engine: &mut Engine,
     to: Peer,
@@ -97,6 +101,7 @@ pub fn post_send(
     })
 }
 
+#[inline]
 pub fn post_receive(engine: &mut Engine, from: Peer, buffer: Buffer) -> Result<RequestId> {
     if from.rank == PROC_NULL {
         return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
@@ -118,7 +123,25 @@ pub fn post_exchange(
     Ok(receive)
 }
 
+/// A blocking send. One that completes at once never enters the table of requests.
+#[inline]
+pub fn send(to: Peer, buffer: Buffer, mode: SendMode) -> Result<()> {
+    let mut library = runtime::lock()?;
+    let mut engine = library.engine();
+    if mode == SendMode::Standard
+        && let Some(&member) = to.communicator.peers().members().get(to.rank as usize)
+        && to.communicator.admitted
+        && engine.send_at_once(member, to.communicator.label(to.tag), &buffer, Mode::Standard)
+    {
+        engine.endpoint.profiler().send_collected(member, now);
+        return Ok(());
+    }
+    let id = post_send(&mut engine, to, buffer, mode)?;
+    library.wait(id).into_result().map(drop)
+}
+
 /// Posts a request and waits for it.
+#[inline]
 pub fn blocking(post: impl FnOnce(&mut Engine) -> Result<RequestId>) -> Result<Outcome> {
     let mut library = runtime::lock()?;
     let id = post(&mut library.engine())?;

@@ -86,11 +86,12 @@ impl Requests {
 
 impl Library {
     /// Waits for a send, a receive or a task, and removes it.
+    #[inline]
     pub fn wait(&mut self, id: RequestId) -> Outcome {
-        match self.engine().collect(id) {
-            Some(outcome) => outcome,
-            None => self.wait_until(|engine| engine.collect(id)),
+        if !self.engine().requests.is_done(id) {
+            self.wait_until(|engine| engine.requests.is_done(id).then_some(()));
         }
+        self.engine().remove_done(id)
     }
 
     /// The outcome of a request that is done. Unless it is to be kept, its handle is used up.
@@ -202,6 +203,7 @@ pub fn complete(
 }
 
 /// Posts a request for the program, and gives its handle.
+#[inline]
 pub fn post(post: impl FnOnce(&mut Engine) -> Result<RequestId>) -> Result<i32> {
     Ok(post(&mut runtime::lock()?.engine())?.handle())
 }

@@ -28,6 +28,7 @@ impl State {
             self.membership.adopt(&mut engine, adopted);
             self.membership.names.serve_if_first(&mut engine);
         }
+        engine.follow_cuts();
         engine.advance();
         while let Some(message) = engine.endpoint.next_returned() {
             returned::keep(message, engine.endpoint.member());
@@ -75,9 +76,14 @@ impl Library {
 
     /// Drives progress until `ready` gives a value. Other threads get the lock meanwhile.
     pub fn wait_until<T>(&mut self, mut ready: impl FnMut(&mut Engine) -> Option<T>) -> T {
-        self.wait_on_membership(|_, engine| ready(engine))
+        self.0.wait_until(|state, endpoint| {
+            let mut engine = Engine { requests: &mut state.requests, endpoint, background: false };
+            engine.advance();
+            ready(&mut engine)
+        })
     }
 
+    /// As [`Self::wait_until`]. `ready` sees no notice whose epochs and returns have not been taken.
     pub(crate) fn wait_on_membership<T>(
         &mut self,
         mut ready: impl FnMut(&mut Membership, &mut Engine) -> Option<T>,
@@ -130,8 +136,9 @@ fn started() -> Result<&'static (&'static Runtime<State>, MemberId)> {
     RUNTIME.get().ok_or_else(|| error!(Other, "MPI_Init has not been called"))
 }
 
+#[inline]
 pub fn lock() -> Result<Library> {
-    ensure!(!has_ended(), Other, "MPI has been finalised");
+    ensure!(!has_ended(), Other, "MPI has been finalised, or this process is a fork of a rank");
     ensure!(!task::is_running(), Other, "a reduction operation may not communicate");
     Ok(Library(started()?.0.lock()))
 }
@@ -144,6 +151,11 @@ pub fn member() -> Result<MemberId> {
 /// Whether this process has finalised, left or aborted.
 pub fn has_ended() -> bool {
     ENDED.load(Ordering::Relaxed)
+}
+
+/// Keeps the child of a `fork` from speaking for its parent, whose connections it shares.
+pub fn disown() {
+    ENDED.store(true, Ordering::Relaxed);
 }
 
 /// Returns once all that this process sent is confirmed or returned, and nobody needs it.
@@ -163,7 +175,7 @@ pub(crate) fn leave(mut library: Library) -> ! {
 }
 
 fn await_dismissal(mut library: Library) {
-    library.wait_until(|engine| engine.endpoint.notice().dismissed.then_some(()));
+    library.wait_on_membership(|_, engine| engine.endpoint.notice().dismissed.then_some(()));
     ENDED.store(true, Ordering::Relaxed);
     history::finished();
 }
