@@ -9,6 +9,7 @@ pub const RT_SIGACTION: i64 = 13;
 pub const PIPE: i64 = 22;
 pub const MREMAP: i64 = 25;
 pub const MADVISE: i64 = 28;
+pub const DUP: i64 = 32;
 pub const GETPID: i64 = 39;
 pub const WAIT4: i64 = 61;
 pub const KILL: i64 = 62;

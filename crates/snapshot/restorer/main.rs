@@ -47,6 +47,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
         keeps_ids,
         borrowed_capabilities: false,
         clock_step_nanoseconds: 0,
+        executable: -1,
         greeting: Text::from_bytes(greeting),
     };
     if keeps_ids {
@@ -58,7 +59,8 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
 
     let own_vdso = vdso::park()?;
     memory::unmap_all_but_the_restorer()?;
-    memory::map(&mut stream, |path| arguments.replacement(3, path))?;
+    handoff.executable =
+        memory::map(&mut stream, header.executable, |path| arguments.replacement(3, path))?;
     memory::fill(&mut stream)?;
     // Nothing of the image is trusted until the agent has checked all of it.
     let mut verdict = [0];

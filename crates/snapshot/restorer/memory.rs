@@ -36,18 +36,21 @@ pub fn unmap_all_but_the_restorer() -> Result<(), Failure> {
     Ok(())
 }
 
-/// Makes each mapping of the image's table. `replacement` knows where shipped files are kept.
+/// Makes each mapping of the image's table, and returns a descriptor of the file at the address
+/// `executable`, or -1. `replacement` knows where shipped files are kept.
 pub fn map<'a>(
     stream: &mut Stream,
+    executable: usize,
     replacement: impl Fn(&[u8]) -> Option<&'a [u8]>,
-) -> Result<(), Failure> {
+) -> Result<i32, Failure> {
+    let mut kept = -1;
     // A library's mappings follow each other, so one open serves them all.
     let mut last: Option<(PathText, File, Fingerprint)> = None;
     loop {
         let mut mapping = Mapping::zeroed();
         stream.read(mapping.bytes_mut())?;
         if mapping.kind == Mapping::END {
-            return stream.skip_padding();
+            return stream.skip_padding().map(|()| kept);
         }
         mapping.check()?;
         let mut descriptor = -1;
@@ -67,6 +70,10 @@ pub fn map<'a>(
                 return Err(failure!("{} is a different file on the target", Lossy(path)));
             }
             descriptor = file.0;
+            if mapping.span.range().contains(&executable) {
+                // SAFETY: the call takes no pointer.
+                kept = unsafe { syscall!(linux::DUP, descriptor) }.map_or(-1, |copy| copy as i32);
+            }
         }
         let sharing = match mapping.kind {
             Mapping::ANONYMOUS => linux::MAP_PRIVATE | linux::MAP_ANONYMOUS,

@@ -1,8 +1,6 @@
 //! The process's directory, limits and memory bounds.
 
-use std::os::fd::AsRawFd;
-
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::Mode;
 
 use crate::procfs;
 use crate::shared::sys::{Attempt, File, each_line, syscall};
@@ -27,7 +25,6 @@ const BREAK: usize = 5;
 
 pub struct Attributes {
     directory: PathText,
-    executable: PathText,
     umask: Mode,
     /// Soft and hard.
     limits: [[u64; 2]; LIMITS],
@@ -55,7 +52,6 @@ impl Attributes {
             .or_cannot("read the auxiliary vector")? as u32;
         Ok(Attributes {
             directory: procfs::directory()?,
-            executable: procfs::link(format_args!("/proc/self/exe")).unwrap_or(PathText::EMPTY),
             umask: Mode::from_raw_mode(procfs::status("Umask:", 8).unwrap_or(0o22) as u32),
             limits: std::array::from_fn(limit),
             bounds,
@@ -63,7 +59,11 @@ impl Attributes {
         })
     }
 
-    pub fn restore(&self) -> Result<(), Failure> {
+    pub fn code_address(&self) -> usize {
+        self.bounds.addresses[0] as usize
+    }
+
+    pub fn restore(&self, executable: &File) -> Result<(), Failure> {
         for (resource, [soft, hard]) in self.limits.into_iter().enumerate() {
             // The target's hard limits stand.
             let ceiling = limit(resource)[1];
@@ -84,9 +84,7 @@ impl Attributes {
             unsafe { syscall!(libc::SYS_prctl, libc::PR_SET_MM, libc::PR_SET_MM_MAP, map, size) }
         };
         // Naming the executable needs a capability, and an older kernel has a shorter vector.
-        let executable =
-            rustix::fs::open(self.executable.as_c_str(), OFlags::CLOEXEC, Mode::empty());
-        set(executable.as_ref().map_or(-1, AsRawFd::as_raw_fd), self.bounds.auxiliary_bytes)
+        set(executable.0, self.bounds.auxiliary_bytes)
             .or_else(|_| set(-1, self.bounds.auxiliary_bytes))
             .or_else(|_| set(-1, 0))
             .or_cannot("set the heap's bounds (the kernel needs CONFIG_CHECKPOINT_RESTORE)")

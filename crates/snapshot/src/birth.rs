@@ -1,16 +1,21 @@
 //! Facts about the process from when the library was loaded.
 
+use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
 
-use rustix::fs::Stat;
+use rustix::fs::{AtFlags, FileType, StatxFlags};
 
 use crate::cpu::{BASELINE_VARIABLE, Cpu};
 
 /// A device and an inode.
 pub type Inode = (u64, u64);
 
-pub fn inode(status: &Stat) -> Inode {
-    (status.st_dev, status.st_ino)
+/// Neither of these ever changes, so a network file system is told not to ask its server.
+pub fn identify(file: BorrowedFd) -> Option<(Inode, FileType)> {
+    let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let status = rustix::fs::statx(file, c"", how, StatxFlags::TYPE | StatxFlags::INO).ok()?;
+    let device = rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor);
+    Some(((device, status.stx_ino), FileType::from_raw_mode(status.stx_mode.into())))
 }
 
 /// The launcher's standard streams. A program may later redirect them, or keep them under other numbers.
@@ -31,8 +36,7 @@ extern "C" fn at_load() {
 /// Takes descriptors 0 to 2 to be the launcher's.
 pub fn note_streams() {
     let streams = [rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr()];
-    *STREAMS.lock().unwrap() =
-        streams.map(|stream| rustix::fs::fstat(stream).ok().map(|s| inode(&s)));
+    *STREAMS.lock().unwrap() = streams.map(|stream| identify(stream).map(|(inode, _)| inode));
 }
 
 /// Which of the launcher's streams a descriptor refers to. Two streams may be one pipe or socket.

@@ -19,9 +19,9 @@ const GUARD: u64 = 1 << 58;
 const BATCH_BYTES_MAX: usize = 4 << 20;
 
 pub fn write(socket: RawFd, header: &Header) -> Result<(), Failure> {
-    write_table(socket, header)?;
     let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
     let pagemap = pagemap.or_cannot("open /proc/self/pagemap")?;
+    write_table(socket, header, &pagemap)?;
     let mut pages = Pages { socket, pagemap, index: Index::zeroed(), bytes: 0 };
     mappings::each(|region| match region.classify()? {
         Kind::Kernel | Kind::File { shared: true } => Ok(()),
@@ -31,7 +31,7 @@ pub fn write(socket: RawFd, header: &Header) -> Result<(), Failure> {
     pages.flush().and_then(|()| sys::send(socket, end.bytes())).or_cannot("send the image")
 }
 
-fn write_table(socket: RawFd, header: &Header) -> Result<(), Failure> {
+fn write_table(socket: RawFd, header: &Header, pagemap: &OwnedFd) -> Result<(), Failure> {
     let mut table = Table { socket, page: [0; PAGE], length: 0 };
     table.push(header.bytes())?;
     let mut last = (PathText::EMPTY, Fingerprint::default());
@@ -50,10 +50,7 @@ fn write_table(socket: RawFd, header: &Header) -> Result<(), Failure> {
         }
         if last.0.bytes() != region.name {
             let path = PathText::from_bytes(region.name);
-            last = (
-                path,
-                Fingerprint::open(path.as_c_str()).or_cannot(format_args!("read {path}"))?.1,
-            );
+            last = (path, fingerprint(region, &path, pagemap)?);
         }
         let path = region.original_path();
         (mapping.offset, mapping.fingerprint, mapping.path_length) =
@@ -63,6 +60,23 @@ fn write_table(socket: RawFd, header: &Header) -> Result<(), Failure> {
     })?;
     table.push(Mapping::zeroed().bytes())?;
     table.push(&[0; PAGE][..(PAGE - table.length) % PAGE])
+}
+
+/// Memory shows the file that is really mapped, and costs no round trip to a file server.
+fn fingerprint(
+    region: &Region,
+    path: &PathText,
+    pagemap: &OwnedFd,
+) -> Result<Fingerprint, Failure> {
+    let (first, mut entry) = (region.span.start, [0; 8]);
+    rustix::io::pread(pagemap, &mut entry, (first / PAGE * 8) as u64)
+        .or_cannot("read the pagemap")?;
+    let is_original = region.offset == 0 && !is_written(u64::from_ne_bytes(entry));
+    if is_original && region.protection & READ != 0 && is_backed(first, region) {
+        // SAFETY: the page is readable, and no other thread runs.
+        return Ok(Fingerprint::of(unsafe { &*(first as *const [u8; PAGE]) }));
+    }
+    Ok(Fingerprint::open(path.as_c_str()).or_cannot(format_args!("read {path}"))?.1)
 }
 
 struct Table {

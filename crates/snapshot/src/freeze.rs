@@ -89,6 +89,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         boottime_nanoseconds: sys::clock_nanoseconds(BOOTTIME),
         vector_state,
         vdso,
+        executable: carried.attributes.code_address(),
     };
 
     let mut written = Ok(());
@@ -125,7 +126,7 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };
     let stream: RawFd = carried
         .attributes
-        .restore()
+        .restore(&sys::File(handoff.executable))
         .and_then(|()| carried.descriptors.set_aside(STREAM_DESCRIPTOR))
         .unwrap_or_else(|failure| parking::abandon(STREAM_DESCRIPTOR, &failure))
         .into_raw_fd();

@@ -111,7 +111,7 @@ impl Survey {
                     self.open
                         .push(OpenFile { path: owned(path.bytes()), written: descriptor.writes() });
                 }
-                Ok(descriptors::Kind::Deleted) => self.bytes += descriptor.size,
+                Ok(descriptors::Kind::Deleted) => self.bytes += descriptor.size().unwrap_or(0),
                 Ok(_) => {}
                 Err(failure) => self.add_obstacle(&failure),
             }

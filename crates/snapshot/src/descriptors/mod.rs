@@ -1,5 +1,6 @@
 //! Open descriptors: what each one is, and whether it can move.
 
+mod opening;
 mod saved;
 
 use std::os::fd::{BorrowedFd, RawFd};
@@ -10,6 +11,7 @@ pub use saved::Descriptors;
 use crate::birth::{self, Inode};
 use crate::list::List;
 use crate::procfs::{self, DELETED};
+use crate::shared::sys::Attempt;
 use crate::shared::text::{Failure, PathText, failure};
 
 /// Devices that hold no state, and are the same on every node.
@@ -19,7 +21,6 @@ const PLAIN_DEVICES: [&[u8]; 5] =
 #[derive(Clone, Copy)]
 pub struct Descriptor {
     pub number: RawFd,
-    pub size: u64,
     inode: Inode,
     file_type: FileType,
     flags: OFlags,
@@ -45,16 +46,10 @@ pub fn list(ours: &[RawFd]) -> Result<List<Descriptor>, Failure> {
     for &number in procfs::descriptors()?.iter().filter(|number| !ours.contains(number)) {
         let borrowed = borrow(number);
         // A running process may have closed it since.
-        if let (Ok(status), Ok(flags)) =
-            (rustix::fs::fstat(borrowed), rustix::fs::fcntl_getfl(borrowed))
+        if let (Some((inode, file_type)), Ok(flags)) =
+            (birth::identify(borrowed), rustix::fs::fcntl_getfl(borrowed))
         {
-            descriptors.push(Descriptor {
-                number,
-                size: status.st_size as u64,
-                inode: birth::inode(&status),
-                file_type: FileType::from_raw_mode(status.st_mode),
-                flags,
-            })?;
+            descriptors.push(Descriptor { number, inode, file_type, flags })?;
         }
     }
     Ok(descriptors)
@@ -72,6 +67,10 @@ impl Descriptor {
 
     pub fn writes(&self) -> bool {
         self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
+    }
+
+    pub fn size(&self) -> Result<u64, Failure> {
+        Ok(rustix::fs::fstat(borrow(self.number)).or_cannot("measure a file")?.st_size as u64)
     }
 
     /// What /proc calls it, or nothing if it has been closed.

@@ -9,11 +9,14 @@ use rustix::fs::{self, MemfdFlags, Mode, OFlags, SeekFrom};
 use rustix::io::{self, FdFlags};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
+use super::opening::Opening;
 use super::{Descriptor, Kind, borrow};
 use crate::list::List;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
 use crate::{birth, procfs};
+
+const OPENINGS_MAX: usize = 32;
 
 /// A part of the byte store.
 #[derive(Clone, Copy, Default)]
@@ -103,7 +106,7 @@ impl Descriptors {
         Ok(match (kind, same.next()) {
             (Kind::Deleted | Kind::Pipe, Some(sibling)) => Recipe::Sibling(sibling.number),
             (Kind::Deleted, None) => {
-                let content = self.bytes.grow(descriptor.size as usize)?;
+                let content = self.bytes.grow(descriptor.size()? as usize)?;
                 reopen(number, OFlags::RDONLY)
                     .and_then(|file| sys::fill(file.as_raw_fd(), &mut self.bytes[content.clone()]))
                     .or_cannot(format_args!("read {path}"))?;
@@ -131,9 +134,10 @@ impl Descriptors {
         })
     }
 
+    /// Keeps a path, with a zero after it.
     fn store(&mut self, bytes: &[u8]) -> Result<Stored, Failure> {
-        let place = self.bytes.grow(bytes.len())?;
-        self.bytes[place.clone()].copy_from_slice(bytes);
+        let place = self.bytes.grow(bytes.len() + 1)?;
+        self.bytes[place.clone()][..bytes.len()].copy_from_slice(bytes);
         Ok(place.into())
     }
 
@@ -141,7 +145,11 @@ impl Descriptors {
         &self.bytes[stored.0..stored.1]
     }
 
-    /// Moves a descriptor of the restorer's above all the numbers that the program uses.
+    fn path(&self, stored: Stored) -> &CStr {
+        CStr::from_bytes_until_nul(self.stored(stored)).unwrap_or_default()
+    }
+
+    /// Moves a descriptor above all the numbers that the program uses.
     pub fn set_aside(&self, number: RawFd) -> Result<OwnedFd, Failure> {
         let free = self.saved.last().map_or(0, |last| last.number).max(3) + 1;
         let copy = io::fcntl_dupfd_cloexec(borrow(number), free).or_cannot("copy a descriptor")?;
@@ -152,44 +160,52 @@ impl Descriptors {
     pub fn restore(&self) -> Result<(), Failure> {
         birth::note_streams();
         let streams = [self.set_aside(0)?, self.set_aside(1)?, self.set_aside(2)?];
-        for saved in self.saved.iter() {
-            let opened = self.open(saved, &streams)?;
-            let number = saved.number;
-            if opened.as_raw_fd() == number {
-                let _ = opened.into_raw_fd();
-            } else {
-                // SAFETY: nothing has this number yet.
-                unsafe { syscall!(libc::SYS_dup2, opened.as_raw_fd(), number) }
-                    .or_cannot(format_args!("open descriptor {number}"))?;
+        for batch in self.saved.chunks(OPENINGS_MAX) {
+            for (saved, named) in batch.iter().zip(self.open_named(batch)) {
+                let opened = named.unwrap_or_else(|| self.rebuild(saved, &streams))?;
+                saved.install(opened)?;
             }
-            io::fcntl_setfd(borrow(number), saved.on_exec).or_cannot("set a descriptor's flags")?;
         }
         Ok(())
     }
 
-    fn open(&self, saved: &Saved, streams: &[OwnedFd; 3]) -> Result<OwnedFd, Failure> {
-        let creation = OFlags::CREATE | OFlags::EXCL | OFlags::TRUNC | OFlags::TMPFILE;
-        let flags = saved.flags - creation;
+    fn open_named(&self, batch: &[Saved]) -> [Option<Result<OwnedFd, Failure>>; OPENINGS_MAX] {
+        let path = |at: usize| match batch.get(at)?.recipe {
+            Recipe::Named { path } => Some(self.path(path)),
+            _ => None,
+        };
+        let openings: [Opening; OPENINGS_MAX] = Default::default();
+        for (at, opening) in openings.iter().enumerate() {
+            // SAFETY: signals are blocked during a move, and each is finished below.
+            path(at).inspect(|path| unsafe { opening.start(path, batch[at].opening_flags()) });
+        }
+        std::array::from_fn(|at| {
+            let shown = Lossy(path(at)?.to_bytes());
+            let file = openings[at].finish().or_cannot(format_args!("open {shown} on the target"));
+            // It has some free number, which may be the one that another descriptor needs.
+            Some(file.and_then(|file| self.set_aside(file.into_raw_fd())))
+        })
+    }
+
+    fn rebuild(&self, saved: &Saved, streams: &[OwnedFd; 3]) -> Result<OwnedFd, Failure> {
+        let flags = saved.opening_flags();
         let like = |file: OwnedFd| reopen(file.as_raw_fd(), flags);
-        let opened = match saved.recipe {
-            Recipe::Standard(stream) => {
-                return io::dup(&streams[stream]).or_cannot("copy a stream");
+        match saved.recipe {
+            Recipe::Standard(stream) => io::dup(&streams[stream]).or_cannot("copy a stream"),
+            Recipe::Duplicate(twin) => io::dup(borrow(twin)).or_cannot("copy a descriptor"),
+            Recipe::Sibling(sibling) => reopen(sibling, flags).or_cannot("open a file again"),
+            Recipe::Named { .. } => unreachable!("named files are opened together"),
+            Recipe::Deleted { path, content } => {
+                let path = self.path(path).to_bytes();
+                unnamed_file(path)
+                    .and_then(|file| write_all(file.as_fd(), self.stored(content)).and(like(file)))
+                    .or_cannot(format_args!("write {} on the target", Lossy(path)))
             }
-            Recipe::Duplicate(twin) => return io::dup(borrow(twin)).or_cannot("copy a descriptor"),
-            Recipe::Sibling(sibling) => reopen(sibling, flags).or_cannot("open a file again")?,
-            Recipe::Named { path } => {
-                let path = PathText::from_bytes(self.stored(path));
-                fs::open(path.as_c_str(), flags, Mode::empty())
-                    .or_cannot(format_args!("open {path} on the target"))?
-            }
-            Recipe::Deleted { path, content } => unnamed_file(self.stored(path))
-                .and_then(|file| write_all(file.as_fd(), self.stored(content)).and(like(file)))
-                .or_cannot(format_args!("write {} on the target", Lossy(self.stored(path))))?,
             Recipe::Pipe { capacity, content } => {
                 let (reader, writer) = new_pipe(capacity).or_cannot("make a pipe")?;
                 write_all(writer.as_fd(), self.stored(content))
                     .and(like(reader))
-                    .or_cannot("fill a pipe")?
+                    .or_cannot("fill a pipe")
             }
             Recipe::Event { count, semaphore } => {
                 let mut kind = EventfdFlags::empty();
@@ -197,13 +213,31 @@ impl Descriptors {
                 kind.set(EventfdFlags::NONBLOCK, flags.contains(OFlags::NONBLOCK));
                 let event = rustix::event::eventfd(0, kind).or_cannot("make an eventfd")?;
                 write_all(event.as_fd(), &count.to_ne_bytes()).or_cannot("set an eventfd")?;
-                event
+                Ok(event)
             }
-        };
-        if saved.offset != 0 {
-            fs::seek(&opened, SeekFrom::Start(saved.offset)).or_cannot("seek in a file")?;
         }
-        Ok(opened)
+    }
+}
+
+impl Saved {
+    fn opening_flags(&self) -> OFlags {
+        self.flags - (OFlags::CREATE | OFlags::EXCL | OFlags::TRUNC | OFlags::TMPFILE)
+    }
+
+    /// Gives `opened` this descriptor's number and offset.
+    fn install(&self, opened: OwnedFd) -> Result<(), Failure> {
+        let number = self.number;
+        if self.offset != 0 && !matches!(self.recipe, Recipe::Standard(_)) {
+            fs::seek(&opened, SeekFrom::Start(self.offset)).or_cannot("seek in a file")?;
+        }
+        if opened.as_raw_fd() == number {
+            let _ = opened.into_raw_fd();
+        } else {
+            // SAFETY: nothing has this number yet.
+            unsafe { syscall!(libc::SYS_dup2, opened.as_raw_fd(), number) }
+                .or_cannot(format_args!("open descriptor {number}"))?;
+        }
+        io::fcntl_setfd(borrow(number), self.on_exec).or_cannot("set a descriptor's flags")
     }
 }
 

@@ -13,7 +13,7 @@ use core::ffi::CStr;
 use core::ops::Range;
 
 use super::address::RESTORER;
-use super::sys::{Errno, File, PAGE, syscall};
+use super::sys::{Errno, File, PAGE};
 use super::text::{Failure, Text, failure};
 
 pub const MAGIC: [u8; 8] = *b"cwimage1";
@@ -117,6 +117,8 @@ pub struct Header {
     /// The XSAVE components in which some thread holds data.
     pub vector_state: u64,
     pub vdso: Vdso,
+    /// An address in the code of the main program.
+    pub executable: usize,
 }
 
 // SAFETY: eight-byte integers only.
@@ -133,25 +135,23 @@ impl Header {
     }
 }
 
-/// What identifies a mapped file cheaply. An ELF file's first page holds its build id.
+/// A hash of a file's first page, which in an ELF file holds the build id. It guards against a file
+/// that was mapped or replaced after the agents had compared whole contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
-pub struct Fingerprint {
-    size: usize,
-    first_page: u64,
-}
+pub struct Fingerprint(u64);
 
 impl Fingerprint {
+    pub fn of(page: &[u8; PAGE]) -> Fingerprint {
+        let fnv = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+        Fingerprint(page.iter().fold(0xcbf2_9ce4_8422_2325, fnv))
+    }
+
     pub fn open(path: &CStr) -> Result<(File, Fingerprint), Errno> {
-        const LSEEK: i64 = 8;
-        const FROM_END: usize = 2;
         let file = File::open(path, File::READ_ONLY)?;
         let mut page = [0; PAGE];
         file.fill(&mut page)?;
-        // SAFETY: the call takes no pointer.
-        let size = unsafe { syscall!(LSEEK, file.0, 0, FROM_END) }?;
-        let fnv = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-        Ok((file, Fingerprint { size, first_page: page.iter().fold(0xcbf2_9ce4_8422_2325, fnv) }))
+        Ok((file, Fingerprint::of(&page)))
     }
 }
 
@@ -232,6 +232,8 @@ pub struct Handoff {
     pub borrowed_capabilities: bool,
     /// What to add to the monotonic clock here, to continue from the source's.
     pub clock_step_nanoseconds: i64,
+    /// An open descriptor of the main program, or -1.
+    pub executable: i32,
     pub greeting: Text<512>,
 }
 

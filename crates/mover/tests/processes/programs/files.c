@@ -19,6 +19,10 @@ int main(void) {
     int in_memory = memfd_create("private", 0);
     CHECK(pwrite(in_memory, "memfd", 5, 0) == 5);
 
+    int many[70];
+    for (int at = 0; at < 70; at++) CHECK(lseek(many[at] = open("named", O_RDONLY), at, SEEK_SET) == at);
+    for (int at = 0; at < 70; at += 7) close(many[at]);
+
     int ends[2], event = eventfd(41, EFD_NONBLOCK), noise = open("/dev/urandom", O_RDONLY);
     CHECK(pipe(ends) == 0 && write(ends[1], "piped", 5) == 5 && fcntl(ends[0], F_SETFL, O_NONBLOCK) == 0);
     CHECK(mkdir("inner", 0777) == 0 && symlink("../stop", "inner/stop") == 0);
@@ -37,6 +41,7 @@ int main(void) {
         usleep(50);
     }
 
+    for (int at = 0; at < 70; at++) CHECK(at % 7 == 0 || lseek(many[at], 0, SEEK_CUR) == at);
     CHECK(reads(first, "b") && reads(twin, "c") && reads(separate, "b"));
     CHECK(fcntl(first, F_GETFD) == 0 && fcntl(separate, F_GETFD) == FD_CLOEXEC);
     CHECK(write(scratch, "!", 1) == 1 && reads(scratch_reader, "gone!") && reads(in_memory, "memfd"));
