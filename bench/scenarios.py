@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from causeway_lab import Job, Site
+from causeway_lab import Job, Lab, Site
 
 
 def describe(resize: Any) -> str:
@@ -96,12 +96,13 @@ class Scenarios:
         print(f"and back: {describe(self.resize('shrink', 'east'))}")
         self.stop(job)
 
-    def traffic(self, rates: Sequence[int] = (100, 300, 1000, 3000, 10000)) -> None:
+    def traffic(self, rates: Sequence[int] = (30, 100, 300, 1000, 3000, 10000)) -> None:
         """Raises the rate until the latency shows that it is not held."""
         counts = self.thirds(self.ranks)
         for rate in rates:
             domains = ",".join(map(str, counts))
-            tick_ms = max(0.5, min(5.0, 5000 / rate))
+            # Ranks that share one machine cannot all wake twice a millisecond.
+            tick_ms = max(0.5, self.ranks / 200) if isinstance(self.site, Lab) else 0.5
             options = f"--rate {rate} --domains {domains} --seconds 8 --warm-up 3 --tick-ms {tick_ms}"
             job = self.run(counts, "./traffic", *options.split())
             ending = self.finish(job)
