@@ -32,6 +32,14 @@ sender is replaced by a fresh socket.
 Whoever rings does so first and clears the sleeper's flag second. In the other order, a process killed between the two
 would leave a sleeper that nobody rings again.
 
+## A lost wake-up that the model check missed
+
+A writer that finds its ring full asks for a wake-up, and then checks that the reader's position has not moved since. A
+look at that position for another purpose, between the refusal and the request, refreshed the value that it compared with.
+If the reader had just emptied the ring, the agent then slept with frames for that rank in its overflow queue, probes
+included, and the job hung. The loom test called the ring in a simpler order than the agent does. A lab test that moves
+700 KB messages on three threads found it after about fifty rounds; the loom test now makes the same calls.
+
 ## Who wakes the background thread
 
 Waking it for each message to a rank that is between two MPI calls would put a system call and a contended lock into

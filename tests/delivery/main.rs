@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_harness::{Lab, Program, compile_with};
+use causeway_harness::{Lab, Program, compile_with, eventually};
 
 fn program(name: &str) -> Program {
     compile_with(&format!("tests/delivery/programs/{name}.c"), &["-pthread"])
@@ -65,4 +65,36 @@ fn a_stopped_receiver_holds_up_no_other_pair() {
     job.wait_for_lines("talked", 50);
     lab.write("wake", "");
     job.wait().succeeded();
+}
+
+#[test]
+fn threads_exchange_every_size_while_ranks_move_between_all_kinds_of_path() {
+    let lab = lab();
+    let job = lab.run(&format!("--name job --history history -n 4 {}", program("exchange")));
+    for moves in ["1-2:east", "1:home 3:east", "2-3:home"] {
+        job.wait_for_more("turn ", 6);
+        lab.resize(&format!("move job {moves}")).done();
+    }
+    job.wait_for_more("turn ", 6);
+    lab.write("stop", "");
+    job.wait().succeeded();
+    lab.check("history");
+}
+
+#[test]
+fn a_busy_pair_talks_directly_and_falls_back_when_its_datagrams_are_dropped() {
+    let lab = Lab::up("--domain home:2");
+    let job = lab.run(&format!("--history history -n 2 {}", program("exchange")));
+    // In a lab of one domain, only ranks use UDP.
+    eventually("the ranks talk directly", || {
+        let counters = lab.exec("home-1", "cat /proc/net/snmp").succeeded().stdout;
+        let values = counters.lines().filter_map(|line| line.strip_prefix("Udp: ")).nth(1).unwrap();
+        values.split(' ').next().unwrap().parse::<u64>().unwrap() > 1000
+    });
+    let rules = "table inet test { chain input { type filter hook input priority 0; meta l4proto udp drop; }; }";
+    lab.exec("home-1", &format!("nft '{rules}'")).succeeded();
+    job.wait_for_more("turn ", 50);
+    lab.write("stop", "");
+    job.wait().succeeded();
+    lab.check("history");
 }

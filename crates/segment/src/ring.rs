@@ -72,7 +72,8 @@ fn committed(memory: &impl Memory, position: u64) -> Option<(usize, u64)> {
 pub struct Writer<M> {
     memory: M,
     tail: u64,
-    /// The head as last seen. It is read again only when the ring looks full.
+    /// The head as last seen. It is read again only when the ring looks full, so `stall` can tell
+    /// whether it has moved since a push was refused.
     head: u64,
 }
 
@@ -110,9 +111,8 @@ impl<M: Memory> Writer<M> {
     }
 
     /// Whether the reader has taken all that was written.
-    pub fn is_empty(&mut self) -> bool {
-        self.head = self.memory.load(Word::Head, Acquire);
-        self.head == self.tail
+    pub fn is_empty(&self) -> bool {
+        self.memory.load(Word::Head, Acquire) == self.tail
     }
 
     /// After a refused push, asks the reader for a wake-up. Returns `false` if it has made room meanwhile.
@@ -124,7 +124,7 @@ impl<M: Memory> Writer<M> {
 
     /// Looks at the head only once a page, because that line is the reader's.
     #[inline]
-    fn laps_early(&mut self, line: u64, lines: u64) -> bool {
+    fn laps_early(&self, line: u64, lines: u64) -> bool {
         line >= EARLY_LAP_LINES
             && lines <= PAGE_LINES
             && line % PAGE_LINES + lines >= PAGE_LINES

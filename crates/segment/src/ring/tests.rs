@@ -113,7 +113,11 @@ fn a_stalled_writer_sees_room_or_is_woken() {
         let memory = Model::new();
         let (mut writer, mut reader) = (Writer::resume(memory.clone()), Reader::resume(memory));
         while writer.push(100, |bytes| bytes.fill(1)) {}
-        let stalling = thread::spawn(move || writer.stall());
+        let stalling = thread::spawn(move || {
+            // A party looks at the head here, to decide whether to nudge the reader.
+            writer.is_empty();
+            writer.stall()
+        });
         let woken = take_all(&mut reader, &mut Vec::new()).wake_writer;
         assert!(!stalling.join().unwrap() || woken);
     });
