@@ -169,3 +169,41 @@ fn random_bytes_split_into_parcels_that_stay_within_them() {
         assert!(batch.starts_with(&parcels.concat()));
     }
 }
+
+#[test]
+fn a_hub_that_sleeps_at_every_chance_empties_its_overflow() {
+    const BURSTS: usize = 400;
+    const FRAMES: usize = 48;
+    let mut hub = Hub::create().unwrap();
+    let ((mut port, _), bell) = (attach(&mut hub, 1), Bell::new().unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            for _ in 0..BURSTS {
+                let mut frames = 0;
+                while frames < FRAMES {
+                    nap(&mut port, &bell);
+                    frames += port.receive(|_| {});
+                }
+                assert!(send(
+                    &mut port,
+                    Hop::Agent(DomainId::HOME),
+                    address(2, Lane::Small),
+                    b"more"
+                ));
+            }
+        });
+        for _ in 0..BURSTS {
+            (0..FRAMES)
+                .for_each(|_| deliver(&mut hub, address(1, Lane::Bulk), &[0; FRAME_BYTES_MAX]));
+            let mut asked = false;
+            while !asked {
+                assert!(!hub.rest() || rings(hub.doorbell(), 60), "a wake-up was lost");
+                hub.drain(|_| {
+                    asked = true;
+                    true
+                });
+                hub.flush();
+            }
+        }
+    });
+}
