@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use causeway_wire::MemberId;
+
 use crate::hierarchy::{Hierarchy, Role, Turn};
 use crate::plan::{self, Plan, Span};
 
@@ -83,6 +85,28 @@ impl Plan {
             self.pass_down(&hierarchy.role(Some(chunk.start), turn), of(&chunk));
             deliver(self, chunk);
         }
+    }
+
+    /// An allgather between two sides, neither of which knows its own members' lengths. `input` goes
+    /// to `leaders`, the first member of the other side in each domain. `neighbours` is this side's
+    /// part of this domain, whose first member receives `blocks` and passes them on.
+    pub fn allgather_across(
+        &mut self,
+        neighbours: &Hierarchy,
+        leaders: &[MemberId],
+        input: Span,
+        blocks: &[(MemberId, Span)],
+    ) {
+        self.begin_strand();
+        leaders.iter().for_each(|&leader| self.send(leader, input));
+        let offsets = plan::offsets(blocks.iter().map(|(_, block)| block.length));
+        let all = self.scratch(offsets[blocks.len()]);
+        let gathered = offsets.windows(2).map(|bounds| all.part(bounds[0]..bounds[1])).zip(blocks);
+        if neighbours.me == 0 {
+            gathered.clone().for_each(|(piece, &(from, _))| self.receive(from, piece));
+        }
+        self.pass_down(&neighbours.role(Some(0), Turn::ONLY), all);
+        gathered.for_each(|(piece, &(_, block))| self.copy(piece, block));
     }
 
     /// Takes `data` from above, and sends it to the groups below, the farthest first.

@@ -108,7 +108,9 @@ impl Buffer {
     /// Whether both are the very same stretch of memory.
     pub fn is_same_memory(&self, other: &Buffer) -> bool {
         let contiguous = self.scattered.is_none() && other.scattered.is_none();
-        contiguous && self.length > 0 && (self.address, self.length) == (other.address, other.length)
+        contiguous
+            && self.length > 0
+            && (self.address, self.length) == (other.address, other.length)
     }
 
     /// The bytes in place, if they lie together.
@@ -120,6 +122,21 @@ impl Buffer {
             None => {
                 // SAFETY: the constructor's contract covers `length` bytes at `address`.
                 Some(unsafe { std::slice::from_raw_parts(self.address as *const u8, self.length) })
+            }
+        }
+    }
+
+    /// As [`Buffer::contiguous`], for a buffer that is to be written.
+    #[inline]
+    pub fn contiguous_mut(&mut self) -> Option<&mut [u8]> {
+        match self.scattered {
+            _ if self.length == 0 => Some(&mut []),
+            Some(_) => None,
+            None => {
+                // SAFETY: the constructor's contract covers these bytes, and nothing else uses them.
+                Some(unsafe {
+                    std::slice::from_raw_parts_mut(self.address as *mut u8, self.length)
+                })
             }
         }
     }
@@ -141,11 +158,10 @@ impl Buffer {
     /// Changes the packed bytes: in place if they lie together, and otherwise through a copy.
     #[inline]
     pub fn modify<T>(&self, change: impl FnOnce(&mut [u8]) -> T) -> T {
-        if self.scattered.is_none() && self.length > 0 {
-            // SAFETY: the constructor's contract covers these bytes, and nothing else uses them.
-            return change(unsafe {
-                std::slice::from_raw_parts_mut(self.address as *mut u8, self.length)
-            });
+        if self.scattered.is_none() {
+            let mut view =
+                Buffer { address: self.address, length: self.length, ..Buffer::default() };
+            return change(view.contiguous_mut().unwrap_or_default());
         }
         let mut bytes = self.to_vec();
         let result = change(&mut bytes);

@@ -22,6 +22,14 @@ impl causeway_endpoint::Buffer for Payload {
         self.0.len()
     }
 
+    fn contiguous(&self) -> Option<&[u8]> {
+        self.0.contiguous()
+    }
+
+    fn contiguous_mut(&mut self) -> Option<&mut [u8]> {
+        self.0.contiguous_mut()
+    }
+
     fn read(&self, offset: usize, into: &mut [u8]) {
         self.0.read(offset, into);
     }

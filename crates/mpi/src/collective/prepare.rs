@@ -1,5 +1,6 @@
 //! From a call to its plan.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use causeway_wire::{Epoch, MemberId};
 use smallvec::{SmallVec, smallvec};
 
 use super::call::{Call, Reach, Root, Summary};
-use super::state::{Agreed, Shape, hierarchy_of};
+use super::state::{Agreed, Shape, hierarchy_of, node_of};
 use crate::communicator::Channel;
 use crate::op::Reducer;
 use crate::{Buffer, Communicator, PROC_NULL, Result};
@@ -241,11 +242,14 @@ fn allgather(
         plan.allgather(agreed.hierarchy(communicator), input, &blocks);
         return Ok(plan);
     };
-    // A side does not know its own members' lengths, so it cannot gather them.
     let input =
         input.ok_or_else(|| error!(Buffer, "an intercommunicator takes no MPI_IN_PLACE"))?;
-    let sends: Vec<_> = remote.iter().map(|member| (member, input)).collect();
-    plan.direct(communicator.member(), &sends, &remote.iter().zip(blocks).collect::<Vec<_>>());
+    let (me, domain) = (communicator.member(), |member| node_of(&agreed.map, member).domain());
+    let neighbours = communicator.local.iter().filter(|&member| domain(member) == domain(me));
+    let mut domains = BTreeSet::new();
+    let leaders: Vec<_> = remote.iter().filter(|&member| domains.insert(domain(member))).collect();
+    let blocks: Vec<_> = remote.iter().zip(blocks).collect();
+    plan.allgather_across(&hierarchy_of(&agreed.map, neighbours, me), &leaders, input, &blocks);
     Ok(plan)
 }
 

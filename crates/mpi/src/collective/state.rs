@@ -121,14 +121,17 @@ pub(super) fn everyone(communicator: &Communicator) -> impl Iterator<Item = Memb
     sides.into_iter().flatten().copied()
 }
 
+/// A member with no seat has gone. The plan fails where it needs that member, wherever it is put.
+pub(super) fn node_of(map: &RankMap, member: MemberId) -> NodeId {
+    map.seat(member).map_or(NodeId(HostId(0)), |seat| seat.node)
+}
+
 pub(super) fn hierarchy_of(
     map: &RankMap,
     members: impl Iterator<Item = MemberId>,
     me: MemberId,
 ) -> Hierarchy {
-    // A member with no seat has gone. The plan fails where it needs that member, wherever it is put.
-    let node = |member| map.seat(member).map_or(NodeId(HostId(0)), |seat| seat.node);
-    let ranks: Vec<_> = members.map(|member| (member, node(member))).collect();
+    let ranks: Vec<_> = members.map(|member| (member, node_of(map, member))).collect();
     let me = ranks
         .iter()
         .position(|&(member, _)| member == me)

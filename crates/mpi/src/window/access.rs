@@ -66,7 +66,8 @@ impl Window {
         let (update, data, result) = match &action {
             Action::Put(data) => (Update::Replace, vec![data], None),
             Action::Get(result) => (Update::Leave, vec![], Some(result)),
-            Action::Accumulate { op, data, result } => match reduction(*op, &place.datatype)? {
+            Action::Accumulate { op, data, result } => match reduction(*op, &place.datatype, room)?
+            {
                 Update::Leave if result.is_none() => {
                     return Err(error!(Op, "MPI_NO_OP needs a result buffer"));
                 }
@@ -146,13 +147,13 @@ impl Window {
     }
 }
 
-fn reduction(op: i32, datatype: &Datatype) -> Result<Update> {
+fn reduction(op: i32, datatype: &Datatype, bytes: usize) -> Result<Update> {
     let reduction = Reduction::predefined(op)
         .ok_or_else(|| error!(Op, "a window takes only predefined operations"))?;
     match (reduction, datatype.uniform()) {
         (Reduction::NoOp, _) => Ok(Update::Leave),
         (Reduction::Replace, _) => Ok(Update::Replace),
-        _ if datatype.size() == 0 => Ok(Update::Replace),
+        _ if bytes == 0 => Ok(Update::Replace),
         (_, Some(row)) if reduction.kernel(row).is_some() => {
             Ok(Update::Reduce { op, datatype: row.handle })
         }
