@@ -81,7 +81,7 @@ pub async fn until_closed(
             () = tokio::time::sleep(ENDING_TIME_USUAL), if job.is_doomed() && !delay_told => {
                 delay_told = true;
                 let cause = job.failure().unwrap_or_default();
-                eprintln!("causeway: the job is ending ({cause}), but some nodes have not confirmed that; see `causeway status`");
+                eprintln!("causeway: the job is ending ({cause}), but some nodes have not confirmed that; see `causeway status`, and `causeway cancel --force` if they are gone for good");
             }
         }
     };
