@@ -19,6 +19,10 @@ const OUTGOING_MAX: usize = 4096;
 const INCOMING_MAX: usize = 1024;
 
 const LINKS_MAX: usize = 1 << 16;
+
+/// A link costs little to make again, so one to a host that has gone, such as a command, is not kept long.
+const PATIENCE: Duration = Duration::from_secs(30);
+
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 
 /// The pace at which a peer is dialled again after this host closed its link.
@@ -189,6 +193,7 @@ where
     }
 
     fn adopt(&mut self, stream: Stream) {
+        stream.set_patience(PATIENCE);
         self.serial += 1;
         let (host, serial, service) = (stream.peer(), self.serial, self.service);
         let (outgoing, mut queue) = mpsc::channel(OUTGOING_MAX);

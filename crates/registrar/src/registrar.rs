@@ -168,10 +168,7 @@ impl<D: Disk> Registrar<D> {
         }
         if let Some(coordinator) = self.coordinator.as_mut().filter(|_| now >= self.next_round) {
             self.next_round = now + TICK - RAFT_TICK / 2;
-            let is_up = |id| self.heard.get(&id).is_some_and(|&at| now < at + PEER_SILENCE);
-            let all =
-                self.config.registrars.iter().map(|&id| (id, id == self.config.own || is_up(id)));
-            coordinator.set_registrars(all.collect());
+            coordinator.set_registrars(self.config.roll_call(&self.heard, now));
             coordinator.tick(now);
         }
     }
@@ -276,6 +273,7 @@ impl<D: Disk> Registrar<D> {
         let Config { own, settings, .. } = self.config.clone();
         let coordinator =
             self.coordinator.insert(Coordinator::new(own, term, settings, registry, now));
+        coordinator.set_registrars(self.config.roll_call(&self.heard, now));
         self.heralds.iter().for_each(|&herald| coordinator.handle_herald(herald, Link::Up, now));
         self.commands
             .iter()
@@ -307,6 +305,13 @@ impl<D: Disk> Registrar<D> {
 }
 
 impl Config {
+    /// Each registrar, and whether it has been heard lately.
+    fn roll_call(&self, heard: &BTreeMap<HostId, Duration>, now: Duration) -> Vec<(HostId, bool)> {
+        let is_up =
+            |id| id == self.own || heard.get(&id).is_some_and(|&at| now < at + PEER_SILENCE);
+        self.registrars.iter().map(|&id| (id, is_up(id))).collect()
+    }
+
     fn others(&self) -> impl Iterator<Item = HostId> {
         self.registrars.iter().copied().filter(|&id| id != self.own)
     }

@@ -32,7 +32,7 @@ impl World {
     pub fn strike(&mut self) {
         let Self { context, .. } = self;
         let (scenario, random) = (&context.scenario, &mut context.agenda.random);
-        let longest = pick(random, &[300, 2000, 2000, 6000, 16_000]);
+        let longest = pick(random, &[300, 300, 2000, 2000, 2000, 2000, 6000, 6000, 16_000, 50_000]);
         let span = Duration::from_millis(random.random_range(1..longest));
         let domain = DomainId(random.random_range(0..scenario.domains));
         let other =

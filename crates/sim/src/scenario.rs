@@ -56,8 +56,11 @@ impl Scenario {
         let random = &mut SmallRng::seed_from_u64(!seed);
         let jobs =
             (0..pick(random, &[1, 1, 2])).map(|_| (random.random_range(2..=7), settings(random)));
+        let jobs = jobs.collect();
+        // A few runs outlast every time-out.
+        let span = if random.random_bool(0.03) { 60 } else { random.random_range(3..=20) };
         Self {
-            jobs: jobs.collect(),
+            jobs,
             seed,
             domains: pick(random, &[2, 3, 3, 4]),
             nodes_each: random.random_range(1..=3),
@@ -68,10 +71,7 @@ impl Scenario {
             limits: if random.random() { tight_limits() } else { Limits::default() },
             has_links: random.random(),
             messages_each: 40,
-            script: Script::Faults {
-                span: Duration::from_secs(random.random_range(3..=20)),
-                size: 3,
-            },
+            script: Script::Faults { span: Duration::from_secs(span), size: 3 },
             trace: false,
         }
     }
