@@ -172,11 +172,9 @@ always! {
 
 /// Makes a test named `phases::KIND::PHASE::CASE` for each case in each phase.
 macro_rules! matrix {
-    ($module:ident, $kind:ident, $own:tt) => {
+    ($module:ident, $kind:ident, [$($phase:ident),*], $own:tt) => {
         mod $module {
-            matrix!(@phase staging, $kind, $own);
-            matrix!(@phase preparing, $kind, $own);
-            matrix!(@phase adopting, $kind, $own);
+            $(matrix!(@phase $phase, $kind, $own);)*
         }
     };
     (@phase $phase:ident, $kind:ident, [$($own:tt)*]) => {
@@ -201,6 +199,9 @@ macro_rules! matrix {
     )*};
 }
 
-matrix!(join, Join, [kill_joiner Rank Kill, pause_joiner Rank Pause]);
-matrix!(leave, Leave, [kill_leaver Rank Kill, pause_leaver Rank Pause]);
-matrix!(moves, Move, [kill_new_node NewNode Kill, pause_new_node NewNode Pause, restart_new_node NewNode Restart]);
+matrix!(join, Join, [staging, preparing, adopting], [kill_joiner Rank Kill, pause_joiner Rank Pause]);
+// A leave has nothing to stage.
+matrix!(leave, Leave, [preparing, adopting], [kill_leaver Rank Kill, pause_leaver Rank Pause]);
+matrix!(moves, Move, [staging, preparing, adopting], [
+    kill_new_node NewNode Kill, pause_new_node NewNode Pause, restart_new_node NewNode Restart
+]);

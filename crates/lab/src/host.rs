@@ -31,6 +31,7 @@ struct Init {
     name: String,
     domain: String,
     kind: HostKind,
+    cores_offered: usize,
     program: PathBuf,
     daemon: Option<Pid>,
     daemon_failure: Option<String>,
@@ -99,6 +100,7 @@ impl Init {
             name: name.to_owned(),
             domain,
             kind: host.kind,
+            cores_offered: plan.cores_offered,
             program: std::env::current_exe()?,
             daemon: None,
             daemon_failure: None,
@@ -228,6 +230,7 @@ impl Init {
         command.arg("--cluster").arg(self.directory.cluster_file()).arg("--state").arg(state);
         if self.kind == HostKind::Node {
             command.arg("--library").arg(self.directory.library());
+            command.args(["--cores", &self.cores_offered.to_string()]);
         }
         command.env_clear().envs(environment);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

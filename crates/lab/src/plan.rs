@@ -113,6 +113,9 @@ pub struct Plan {
     pub hosts: Vec<Host>,
     /// The cores that no node has taken. Empty if the rest of the lab may run anywhere.
     pub spare_cores: Vec<usize>,
+    /// What each agent says it has: its own cores, or its share of the machine's. Ranks spin when
+    /// they believe that they have a core each.
+    pub cores_offered: usize,
 }
 
 impl Plan {
@@ -126,13 +129,19 @@ impl Plan {
             ensure!(path.is_dir(), "{context}: not a folder");
         }
         let conditions = Conditions::default().adjusted(&options.conditions)?;
-        let mut plan = Self { options, conditions, hosts: Vec::new(), spare_cores: Vec::new() };
+        let allowed = sched_getaffinity(None)?;
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        let nodes: usize = options.domains.iter().map(|domain| domain.nodes as usize).sum();
+        let share = (cores.len() / nodes.max(1)).max(1);
+        let cores_offered = options.cores_per_node.map_or(share, usize::from);
+        let (hosts, spare_cores) = (Vec::new(), Vec::new());
+        let mut plan = Self { options, conditions, hosts, spare_cores, cores_offered };
         for name in &plan.options.dial_out_only {
             plan.domain(name)?;
         }
         plan.hosts = (0..plan.options.domains.len()).flat_map(|at| plan.hosts_of(at)).collect();
-        if let Some(cores) = plan.options.cores_per_node {
-            plan.pin(cores.into())?;
+        if plan.options.cores_per_node.is_some() {
+            plan.pin(cores)?;
         }
         Ok(plan)
     }
@@ -217,9 +226,8 @@ impl Plan {
     }
 
     /// Gives nodes their cores, out of those that the caller may use, and the rest to the others.
-    fn pin(&mut self, cores_per_node: usize) -> anyhow::Result<()> {
-        let allowed = sched_getaffinity(None)?;
-        let mut free: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    fn pin(&mut self, mut free: Vec<usize>) -> anyhow::Result<()> {
+        let cores_per_node = self.cores_offered;
         let (nodes, others): (Vec<_>, Vec<_>) =
             self.hosts.iter_mut().partition(|host| host.kind == HostKind::Node);
         if nodes.len() * cores_per_node > free.len() {
