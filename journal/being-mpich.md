@@ -48,6 +48,8 @@ One `MPI_Irecv`, `MPI_Isend` and `MPI_Waitall` to self, plus an `MPI_Comm_rank`,
 |---|---|
 | First version | 5,130 |
 | Outcomes handed straight to the caller instead of collected in a list, and fat link-time optimisation | 4,310 |
+| No recursion or second look-up when a request is collected | 4,040 |
 | Stock MPICH 4.0.2 | 1,530 |
 
-The profile that remains is flat: no function has over 7%.
+A blocking send that completes at once skips the table of requests, which took an `MPI_Send` and `MPI_Recv` to self from
+3,800 instructions to 3,160. The profile that remains is flat, with no function over 8%, so we stopped short of MPICH.

@@ -1,7 +1,7 @@
 # Changing the world inside a barrier
 
-All of this was reasoned before it was built. `tests/mpi/elastic.rs` runs each outcome on a lab, but it does not force
-the rare interleavings.
+All of this was reasoned before it was built. `tests/mpi/elastic.rs` runs each outcome on a lab, and kills 14 of 18 ranks at
+seeded moments in a loop of barriers. It cannot force a given interleaving.
 
 ## Agreeing on an offer
 
@@ -40,6 +40,9 @@ Its send has completed, so the error must ride on another call. With `MPI_ERRORS
 - *Fail the next call without doing it.* A program that ignores return codes would skip a barrier or a send, and hang.
 - **Do the call, then return the error** (chosen). A program might take its own send for failed and repeat it, so the
   error has a class of its own, whose text says that the call succeeded.
+
+At first any call carried the code. But a program examines one error with `MPI_Error_class`, whose own code nobody
+reads, and the second returned message would have vanished there. Now only calls that communicate carry it.
 
 Making the barrier wait for the leavers' ledgers would put all returns at one known point. It would also hold every
 survivor for the whole drain, to help only programs that lose messages.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use causeway_endpoint::{Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Token, now};
+use causeway_endpoint::{
+    Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Token, now,
+};
 use causeway_history::rank as history;
 use causeway_history::{Fingerprint, Operation, SendOutcome};
 use causeway_wire::{DomainId, MemberId};
@@ -383,6 +385,12 @@ impl Engine<'_> {
                 let label = communicator.label(*tag);
                 match outcome {
                     Ok(_) => history::send_ended(*operation, SendOutcome::Completed),
+                    // The program took this send for complete, so it comes back as any other such does.
+                    Err(Failure::Returned(_)) if request.detached => {
+                        let (from, payload) = (communicator.member(), buffer.to_vec());
+                        returned::keep(Returned { from, to: *to, label, payload }, from);
+                        return self.requests.finish(id, Outcome::EMPTY);
+                    }
                     Err(Failure::Returned(_)) => history::returned(recorded(*to, label)),
                     Err(_) => history::send_ended(*operation, SendOutcome::Unknown),
                 }

@@ -91,10 +91,11 @@ pub fn post_send(
             check_buffered_room(bytes, engine.requests.buffered_bytes)?;
             let copy = Buffer::from_vec(buffer.to_vec());
             let id = engine.send(communicator, member, label, copy, Mode::Standard);
-            if !engine.requests.is_done(id) {
-                engine.requests.table[id.0].buffered_bytes = bytes;
-                engine.requests.buffered_bytes += bytes;
+            if engine.requests.is_done(id) {
+                return Ok(id);
             }
+            engine.requests.table[id.0].buffered_bytes = bytes;
+            engine.requests.buffered_bytes += bytes;
             engine.requests.detach(id);
             engine.requests.finished(Outcome::EMPTY)
         }

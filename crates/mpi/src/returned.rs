@@ -69,7 +69,8 @@ pub fn are_waiting() -> bool {
 }
 
 /// Reports late errors at the end of `call`, which has itself succeeded. Each goes to its handler.
-/// One whose handler is `MPI_ERRORS_RETURN` becomes this call's code, and the rest wait their turn.
+/// One whose handler is `MPI_ERRORS_RETURN` becomes this call's code if it
+/// communicates, and the rest wait their turn.
 pub fn report_at(call: &str) -> i32 {
     if crate::task::is_running() {
         return 0;
@@ -78,15 +79,42 @@ pub fn report_at(call: &str) -> i32 {
     WAITING.store(false, Ordering::Relaxed);
     loop {
         let Some(error) = locked(&LATE).errors.pop_front() else { return 0 };
-        let code = error.code(&format!("noticed in {call}, which itself succeeded"));
+        let code = || error.code(&format!("noticed in {call}, which itself succeeded"));
         match error.scope().cloned().unwrap_or_else(Scope::unattached) {
             Scope::Return => {
+                let code = if communicates(call) { code() } else { 0 };
+                if code == 0 {
+                    locked(&LATE).errors.push_front(error);
+                }
                 WAITING.store(true, Ordering::Relaxed);
                 return code;
             }
-            scope => scope.invoke(code),
+            scope => scope.invoke(code()),
         }
     }
+}
+
+/// Whether a program can be expected to look at this call's code. Nobody checks `MPI_Comm_rank`'s, or
+/// that of the `MPI_Error_class` with which they examine the error before.
+fn communicates(call: &str) -> bool {
+    const STEMS: [&str; 12] = [
+        "send",
+        "recv",
+        "probe",
+        "_wait",
+        "mpi_test",
+        "barrier",
+        "bcast",
+        "reduce",
+        "gather",
+        "scatter",
+        "alltoall",
+        "mpi_finalize",
+    ];
+    let call = call.to_ascii_lowercase();
+    let local =
+        ["_init", "_cancelled", "_local", "finalized"].iter().any(|mark| call.contains(mark));
+    !local && STEMS.iter().any(|stem| call.contains(stem))
 }
 
 /// Puts what the program can no longer learn in the job's report.

@@ -1,5 +1,5 @@
-/* What four ranks see when the last of them leaves. The argument says how rank 0 hears of a message that
- * comes back: through a `handler`, as a `code`, by `collect`ing it, or as a `fatal` error. */
+/* What four ranks see when the last of them leaves. The argument says how rank 0 hears of two messages that
+ * come back: through a `handler`, as a `code`, by `collect`ing it, or as a `fatal` error. */
 #include "check.h"
 
 enum { LEAVER = 3, IGNORED = 1, FAREWELL = 2, NEVER_SENT = 3 };
@@ -16,17 +16,21 @@ static int note(int code) {
     return code;
 }
 
-static void await_return(const char *manner) {
-    int flag = 0, tag, bytes, payload;
-    MPI_Comm comm;
-    while (strcmp(manner, "collect") && !handled) note(MPI_Iprobe(0, NEVER_SENT, WORLD, &flag, MPI_STATUS_IGNORE)), usleep(1000);
-    while (!handled && !flag) causeway_returned(&flag, &comm, &tag, &bytes, &payload, sizeof payload), usleep(1000);
-    CHECK(flag ? comm == WORLD && tag == IGNORED && bytes == sizeof payload && payload == 77 : handled == 1);
+static void await_both_returns(const char *manner) {
+    static int payload[1 << 20];
+    for (int flag, tag, bytes; handled < 2; usleep(1000)) {
+        MPI_Comm comm;
+        note(MPI_Iprobe(0, NEVER_SENT, WORLD, &flag, MPI_STATUS_IGNORE));
+        if (strcmp(manner, "collect")) continue;
+        causeway_returned(&flag, &comm, &tag, &bytes, payload, sizeof payload);
+        CHECK(!flag || (comm == WORLD && tag == IGNORED && payload[0] == 77 && (bytes == 4 || bytes == sizeof payload)));
+        handled += flag;
+    }
 }
 
 int main(int count, char **words) {
     start(&count, &words);
-    int rank = rank_in(WORLD), value = 77, flag, size;
+    int rank = rank_in(WORLD), value = 77, flag;
     MPI_Comm old;
     MPI_Comm_dup(WORLD, &old);
     MPI_Comm_set_errhandler(old, MPI_ERRORS_RETURN);
@@ -36,7 +40,10 @@ int main(int count, char **words) {
     MPI_Comm_set_errhandler(WORLD, handler);
 
     MPI_Request open;
+    static int large[1 << 20] = {77}, room[(1 << 20) + 100];
+    MPI_Buffer_attach(room, sizeof room);
     if (rank == 0) MPI_Send(&value, 1, MPI_INT, LEAVER, IGNORED, WORLD);
+    if (rank == 0) MPI_Bsend(large, 1 << 20, MPI_INT, LEAVER, IGNORED, WORLD);
     if (rank == 1) MPI_Issend(&value, 1, MPI_INT, LEAVER, IGNORED, old, &open);
     if (rank == 2) MPI_Irecv(&flag, 1, MPI_INT, LEAVER, NEVER_SENT, old, &open);
     if (rank == LEAVER) MPI_Send(&value, 1, MPI_INT, 2, FAREWELL, WORLD);
@@ -45,12 +52,11 @@ int main(int count, char **words) {
     do {
         usleep(1000);
         note(MPI_Barrier(WORLD));
-        note(MPI_Comm_size(WORLD, &size));
-    } while (size == 4);
+    } while (size_of(WORLD) == 4);
     CHECK(rank != LEAVER);
 
     MPI_Status status;
-    if (rank == 0) await_return(words[1]);
+    if (rank == 0) await_both_returns(words[1]);
     if (rank == 1) CHECK(class_of(MPI_Wait(&open, &status)) == CAUSEWAY_ERR_RETURNED);
     if (rank == 2) {
         CHECK(class_of(MPI_Wait(&open, &status)) == MPI_ERR_PROC_ABORTED);
