@@ -1,6 +1,6 @@
 //! `grow` and `shrink` choose by themselves. Two pinned nodes fit a machine of two cores.
 
-use causeway_harness::{Lab, example};
+use causeway_harness::{Lab, compile, example};
 
 use crate::{assert_same_bits, domains};
 
@@ -46,4 +46,14 @@ fn shrink_keeps_a_group_whole_when_other_domains_remain() {
         "{domains}"
     );
     assert_same_bits(&lab, &job, &ensemble);
+}
+
+#[test]
+fn run_says_when_blocking_sends_dominate() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 200");
+    let job = lab
+        .run(&format!("--on home:1,east:1 -n 2 {}", compile("tests/resize/programs/blocking.c")));
+    job.wait_until("run gives its advice", || job.stderr().contains("--sends buffered"));
+    lab.write("stop", "");
+    job.wait().succeeded().said("rank 0 spends");
 }
