@@ -48,6 +48,11 @@ can ever be whole.
   fell back to the plain mode, and all tests passed, because they asked the probe what to expect. They now require namespaces.
 - Pending signals were carried as a mask. A timer's signal is very likely pending at the stop, and arrived without its
   value, which a handler may use as a pointer. Each thread now takes its signals with their details and queues them again.
+- Reading those details took a buffer of 8 KiB on the stopped thread's own stack. A test with the smallest stack that glibc allows
+  crashed the process. The buffer is now 256 bytes.
+- With the job's directory served from home, a rank with one open file stood still for 8 to 11 round trips, not 2 to 4. A trace showed
+  each `fstat`, `open` and `lseek` going home in turn. Files now open in parallel and nothing else asks the server, but for the
+  program's own file: 5 to 8 round trips, and no more for each further file up to 32.
 - A CPU baseline held glibc and the numerical libraries, but not us. Disassembly showed that BLAKE3, which hashes each epoch
   inside the rank, picks AVX-512 once and for all. The library now builds it with SSE2 only.
 

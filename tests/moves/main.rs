@@ -57,7 +57,12 @@ fn output_input_logs_and_clocks_go_on_through_ten_moves() {
 fn the_coupled_model_ends_with_the_bits_of_an_unmoved_run() {
     let lab = Lab::up("--domain home:2 --domain east:2 --rtt-ms 10");
     let model = example("coupled");
-    let job = lab.run(&format!("--name j -n 4 {model} --ocean 2 --history moved --stop-file stop"));
+    // Fortran models are usually run so, and it changes the layout of the whole address space.
+    lab.write("start", r#"ulimit -s "$(ulimit -Hs)"; exec causeway run "$@""#);
+    let job = lab.spawn(
+        "home-login",
+        &format!("bash start --name j -n 4 {model} --ocean 2 --history moved --stop-file stop"),
+    );
     for domain in ["east", "home"].repeat(3) {
         job.wait_for_more("step ", 1);
         lab.resize(&format!("move j 2-3:{domain}")).done();

@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 use rustix::fs::{CWD, Mode, OFlags, RawDir};
 
 use crate::list::List;
-use crate::shared::sys::{Attempt, Errno, PAGE, each_line};
+use crate::shared::sys::{Attempt, Errno, PAGE, each_line_in};
 use crate::shared::text::{Failure, PathText, Text, number, words};
 
 /// What the kernel appends to the path of a file that has none any more.
@@ -48,7 +48,8 @@ fn numbered_entries(path: &CStr, lists_itself: bool) -> Result<List<i32>, Failur
 /// The first word after `name` at the start of a line, if there is such a line.
 pub fn word(path: fmt::Arguments, name: &str) -> Option<Text<32>> {
     let mut found = None;
-    let read = each_line(path, |line| {
+    // This also runs on the stacks of stopped threads, which may be small.
+    let read = each_line_in(&mut [0; 256], path, |line| {
         if let Some(rest) = line.strip_prefix(name.as_bytes()) {
             found.get_or_insert(Text::from_bytes(words(rest).next().unwrap_or_default()));
         }
@@ -74,4 +75,26 @@ pub fn link(path: fmt::Arguments) -> Result<PathText, Errno> {
 
 pub fn directory() -> Result<PathText, Failure> {
     link(format_args!("/proc/self/cwd")).or_cannot("read the working directory")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_long_line_is_cut_and_hides_no_other() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(b"one\n0123456789abcdefghij\n\n12345678\nlast").unwrap();
+        drop(writer);
+        let mut lines = Vec::new();
+        let path = format_args!("/proc/self/fd/{}", reader.as_raw_fd());
+        let keep = |line: &[u8]| {
+            lines.push(String::from_utf8_lossy(line).into_owned());
+            Ok(())
+        };
+        each_line_in(&mut [0; 8], path, keep).unwrap();
+        assert_eq!(lines, ["one", "01234567", "", "12345678", "last"]);
+    }
 }

@@ -98,29 +98,6 @@ impl File {
     pub fn fill(&self, buffer: &mut [u8]) -> Result<usize, Errno> {
         fill(self.0, buffer)
     }
-
-    /// Calls `visit` with each line. A line of more than two pages ends the reading.
-    pub fn each_line(
-        &self,
-        mut visit: impl FnMut(&[u8]) -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
-        let mut buffer = [0; 2 * PAGE];
-        let mut held = 0;
-        loop {
-            let added = self.fill(&mut buffer[held..]).or_cannot("read from /proc")?;
-            held += added;
-            if added == 0 {
-                return if held == 0 { Ok(()) } else { visit(&buffer[..held]) };
-            }
-            let mut start = 0;
-            while let Some(length) = buffer[start..held].iter().position(|&byte| byte == b'\n') {
-                visit(&buffer[start..start + length])?;
-                start += length + 1;
-            }
-            buffer.copy_within(start..held, 0);
-            held -= start;
-        }
-    }
 }
 
 impl Drop for File {
@@ -135,9 +112,39 @@ pub fn each_line(
     path: fmt::Arguments,
     visit: impl FnMut(&[u8]) -> Result<(), Failure>,
 ) -> Result<(), Failure> {
+    each_line_in(&mut [0; 2 * PAGE], path, visit)
+}
+
+/// The same, with lines cut to the length of `buffer`.
+pub fn each_line_in(
+    buffer: &mut [u8],
+    path: fmt::Arguments,
+    mut visit: impl FnMut(&[u8]) -> Result<(), Failure>,
+) -> Result<(), Failure> {
     let name = Text::<64>::format(path);
-    let file = File::open(name.as_c_str(), File::READ_ONLY);
-    file.or_cannot(format_args!("open {name}"))?.each_line(visit)
+    let file =
+        File::open(name.as_c_str(), File::READ_ONLY).or_cannot(format_args!("open {name}"))?;
+    let (mut held, mut is_cut) = (0, false);
+    loop {
+        held += file.fill(&mut buffer[held..]).or_cannot("read from /proc")?;
+        if held == 0 {
+            return Ok(());
+        }
+        let mut start = 0;
+        while start < held {
+            let length = buffer[start..held].iter().position(|&byte| byte == b'\n');
+            if length.is_none() && start > 0 {
+                break;
+            }
+            let end = length.map_or(held, |length| start + length);
+            if !core::mem::replace(&mut is_cut, length.is_none()) {
+                visit(&buffer[start..end])?;
+            }
+            start = held.min(end + 1);
+        }
+        buffer.copy_within(start..held, 0);
+        held -= start;
+    }
 }
 
 /// Reads until `buffer` is full or the stream ends.

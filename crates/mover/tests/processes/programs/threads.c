@@ -2,6 +2,7 @@
 #include <immintrin.h>
 #include <sched.h>
 #include <stdatomic.h>
+#include <sys/auxv.h>
 
 static atomic_int stopping;
 static pthread_barrier_t started;
@@ -59,7 +60,27 @@ static void *block_every_signal(void *unused) {
     return NULL;
 }
 
+/* A stop must fit on the smallest stack there is, also with a signal pending. */
+static void *run_on_little_stack(void *unused) {
+    volatile char used[3000];
+    used[0] = 1;
+    sigset_t one;
+    sigemptyset(&one);
+    sigaddset(&one, SIGUSR1);
+    pthread_sigmask(SIG_BLOCK, &one, NULL);
+    raise(SIGUSR1);
+    while (!stopping) usleep(1000);
+    return NULL;
+}
+
 int main(void) {
+    pthread_t little;
+    pthread_attr_t least;
+    pthread_attr_init(&least);
+    /* The kernel's own signal frame takes up to 12 KiB, on processors with AMX. */
+    pthread_attr_setstacksize(&least, 16384 + getauxval(AT_MINSIGSTKSZ));
+    CHECK(pthread_create(&little, &least, run_on_little_stack, NULL) == 0);
+
     pthread_mutex_t plain = PTHREAD_MUTEX_INITIALIZER, recursive = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
     pthread_rwlock_t shared = PTHREAD_RWLOCK_INITIALIZER;
     pthread_mutex_lock(&plain);
@@ -82,6 +103,7 @@ int main(void) {
         CHECK(sum == 4999950000);
     }
     stopping = 1;
+    CHECK(pthread_join(little, NULL) == 0);
     for (int at = 0; at < count; at++) CHECK(pthread_join(threads[at], NULL) == 0);
     CHECK(pthread_mutex_unlock(&plain) == 0);
     /* The C library does this with the signal that stops threads. */
