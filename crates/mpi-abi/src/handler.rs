@@ -31,15 +31,22 @@ extern "C" fn MPII_Errhandler_set_cxx(
     let Some((kind, function)) = locked(&FUNCTIONS).get(&handle).copied() else { return };
     let kind =
         [Kind::Communicator, Kind::File].iter().take_while(|&&other| other != kind).count() as i32;
-    // SAFETY: the proxy takes a function that was made for this kind of object.
-    let call = move |mut object, mut code| unsafe { proxy(kind, &mut object, &mut code, function) };
+    let call = move |mut object, mut code| {
+        // SAFETY: the proxy takes a function that was made for this kind of object.
+        unsafe { proxy(kind, &mut object, &mut code, function) };
+        // The C++ library would call the handler again if it saw an error.
+        0
+    };
     let _ = handler::replace(handle, Arc::new(call));
 }
 
 fn create(kind: Kind, function: Option<Function>, handle: Out<i32>) -> Result<()> {
     let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
-    // SAFETY: the program gave this function for this purpose.
-    let call = move |mut object, mut code| unsafe { function(&mut object, &mut code, 0) };
+    let call = move |mut object, mut code| {
+        // SAFETY: the program gave this function for this purpose.
+        unsafe { function(&mut object, &mut code, 0) };
+        code
+    };
     handle.checked()?.set(handler::create(kind, Arc::new(call)))?;
     locked(&FUNCTIONS).insert(handle.get()?, (kind, function));
     Ok(())
@@ -77,7 +84,8 @@ macro_rules! handler_calls {
         }
 
         $(fn $call(object: $type, code: i32) {
-            object.with_handler(Slot::scope).map(|scope| scope.invoke(code))
+            object.with_handler(Slot::scope)?.invoke(code);
+            Ok(())
         })?
     })*};
 }
@@ -128,7 +136,10 @@ macro_rules! closure_calls {
         ) {
             let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
             let closure = Closure::new(state, destructor);
-            let call = move |object, code| function(object, code, closure.state());
+            let call = move |object, code| {
+                function(object, code, closure.state());
+                code
+            };
             handle.checked()?.set(handler::create(Kind::$kind, Arc::new(call)))
         }
     })*};

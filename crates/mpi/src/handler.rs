@@ -23,8 +23,8 @@ pub enum Kind {
     Session,
 }
 
-/// Takes the object's C handle and the error code.
-pub type Callback = Arc<dyn Fn(isize, i32) + Send + Sync>;
+/// Takes the object's C handle and the error code, and gives the code that the call is to return.
+pub type Callback = Arc<dyn Fn(isize, i32) -> i32 + Send + Sync>;
 
 static HANDLERS: Table<(Kind, Callback)> = Table::new(NULL, Class::Arg);
 
@@ -132,10 +132,10 @@ impl Scope {
             .unwrap_or(Scope::Fatal)
     }
 
-    /// Runs the handler. No lock may be held.
-    pub fn invoke(&self, code: i32) {
+    /// Runs the handler, and gives the code as it leaves it. No lock may be held.
+    pub fn invoke(&self, code: i32) -> i32 {
         match self {
-            Scope::Return => {}
+            Scope::Return => code,
             Scope::Call(callback, object) => callback(*object, code),
             Scope::Fatal => {
                 let text = crate::error::text_of(code).unwrap_or_else(|_| format!("error {code}"));
@@ -149,6 +149,5 @@ impl Scope {
 /// Gives the error of `call` to the proper handler, and returns its code if the handler returns.
 pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
     let code = error.code(call);
-    error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).invoke(code);
-    code
+    error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).invoke(code)
 }

@@ -89,7 +89,7 @@ pub fn report_at(call: &str) -> i32 {
                 WAITING.store(true, Ordering::Relaxed);
                 return code;
             }
-            scope => scope.invoke(code()),
+            scope => _ = scope.invoke(code()),
         }
     }
 }
