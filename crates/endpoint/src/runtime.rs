@@ -187,9 +187,14 @@ impl<L: Layer> Locked<L> {
                 break;
             }
         }
-        let threads = &mut endpoint.threads;
+        self.keep_ticking();
+    }
+
+    #[inline]
+    pub(crate) fn keep_ticking(&mut self) {
+        let Endpoint { threads, delivery, .. } = &mut self.endpoint;
         if !threads.ticking
-            && endpoint.delivery.needs_tick()
+            && delivery.needs_tick()
             && let Some(bells) = &threads.bells
         {
             threads.ticking = true;

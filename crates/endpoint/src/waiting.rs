@@ -1,9 +1,10 @@
 //! How a thread waits: it spins while that is likely to pay, and then sleeps.
 
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use causeway_segment::Sleeper;
+use causeway_segment::{Port, Sleeper};
 use parking_lot::MutexGuard;
 use rustix::event::{PollFd, PollFlags, Timespec};
 
@@ -22,6 +23,7 @@ const SPIN_SELFISHLY: Duration = Duration::from_micros(10);
 const YIELDS_MAX: u32 = 32;
 /// A wait this long halves the next spin, so that a rank that waits for the wide area hardly spins.
 const LONG_WAIT: Duration = Duration::from_millis(5);
+const HALVINGS_MAX: u32 = 6;
 /// A yield that takes this long ran someone else, and the thread then does not spin for a while.
 const YIELD_TAKEN: Duration = Duration::from_micros(50);
 const CROWDED_FOR: Duration = Duration::from_millis(5);
@@ -35,12 +37,42 @@ pub(crate) struct Patience {
     empty_polls: u32,
 }
 
+enum Pause {
+    Spin,
+    Yield,
+    Sleep,
+}
+
+impl Patience {
+    /// What a thread does after polls that found nothing.
+    fn pause(&self, wait: &mut Wait, spins: bool, now: Duration) -> Pause {
+        let idle = now - *wait.idle_since.get_or_insert(now);
+        let yields = if spins {
+            let spin = SPIN_MAX / (1 << self.halvings);
+            if idle < SPIN_SELFISHLY.min(spin) {
+                return Pause::Spin;
+            }
+            idle < spin && now >= self.crowded_until
+        } else {
+            wait.leading && wait.yields < YIELDS_MAX >> self.halvings
+        };
+        wait.yields += u32::from(yields);
+        if yields { Pause::Yield } else { Pause::Sleep }
+    }
+
+    fn yielded(&mut self, during: Range<Duration>) {
+        if during.end - during.start > YIELD_TAKEN {
+            self.crowded_until = during.end + CROWDED_FOR;
+        }
+    }
+}
+
 /// One call of `wait_until`.
 #[derive(Default)]
 struct Wait {
     leading: bool,
     slept: bool,
-    polls: u32,
+    polls: u64,
     yields: u32,
     began: Option<Duration>,
     /// The first look at the clock since anything last happened.
@@ -104,24 +136,26 @@ impl<L: Layer> Guard<'_, L> {
 
     /// Returns when something has happened, or when another thread has had the lock.
     fn step(&mut self, wait: &mut Wait) {
-        let locked = &mut *self.locked;
-        locked.endpoint.paths.direct.turn();
-        if !wait.leading && !locked.endpoint.threads.led {
-            (wait.leading, locked.endpoint.threads.led) = (true, true);
-            if let Some(port) = &mut locked.endpoint.paths.port {
-                port.attend();
-            }
+        if wait.polls == 0 {
+            // This call may already have done what another thread waits for.
+            self.locked.wake_waiters(self.turn);
         }
-        let looks_at_once = self.shares_cores() || !wait.leading;
+        let Endpoint { threads, paths, .. } = &mut self.locked.endpoint;
+        paths.direct.turn();
+        if !wait.leading && !threads.led {
+            (wait.leading, threads.led) = (true, true);
+            paths.port.iter_mut().for_each(Port::attend);
+        }
+        let spins = wait.leading && !self.shares_cores();
         loop {
+            wait.polls += 1;
             if self.locked.advance(false) {
                 (wait.idle_since, wait.yields) = (None, 0);
                 self.locked.wake_waiters(self.turn);
                 // A stream of traffic must not keep the other threads from the lock.
                 return MutexGuard::bump(&mut self.locked);
             }
-            wait.polls = wait.polls.wrapping_add(1);
-            if looks_at_once || wait.polls.is_multiple_of(POLLS_A_LOOK) {
+            if !spins || wait.polls.is_multiple_of(POLLS_A_LOOK.into()) {
                 break;
             }
             std::hint::spin_loop();
@@ -131,22 +165,15 @@ impl<L: Layer> Guard<'_, L> {
             wait.began = Some(now);
             self.locked.endpoint.profiler.wait_began(now);
         }
-        let idle = now - *wait.idle_since.get_or_insert(now);
-        let patience = &self.locked.endpoint.threads.patience;
-        if looks_at_once && wait.leading && wait.yields < YIELDS_MAX >> patience.halvings {
-            wait.yields += 1;
-            MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
-        } else if looks_at_once || idle >= SPIN_MAX / (1 << patience.halvings) {
-            self.sleep(wait);
-        } else if idle < SPIN_SELFISHLY {
-            MutexGuard::bump(&mut self.locked);
-        } else if now < patience.crowded_until {
-            self.sleep(wait);
-        } else {
-            MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
-            let after = crate::now();
-            if after - now > YIELD_TAKEN {
-                self.locked.endpoint.threads.patience.crowded_until = after + CROWDED_FOR;
+        match self.locked.endpoint.threads.patience.pause(wait, spins, now) {
+            Pause::Spin => MutexGuard::bump(&mut self.locked),
+            Pause::Yield => {
+                MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
+                self.locked.endpoint.threads.patience.yielded(now..crate::now());
+            }
+            Pause::Sleep => {
+                wait.slept = true;
+                self.sleep(wait.leading);
             }
         }
     }
@@ -156,35 +183,30 @@ impl<L: Layer> Guard<'_, L> {
         welcome.ranks_on_node > welcome.cores
     }
 
-    fn sleep(&mut self, wait: &mut Wait) {
-        wait.slept = true;
-        let locked = &mut *self.locked;
-        locked.hand_over();
-        let bell = locked
-            .endpoint
-            .threads
-            .bells
-            .as_ref()
-            .filter(|_| wait.leading)
-            .map(|bells| bells.waiter.clone());
-        let Some(bell) = bell else {
-            locked.endpoint.threads.followers += 1;
+    /// It must follow a poll with the lock held since, so that the port knows which rings are full.
+    fn sleep(&mut self, leading: bool) {
+        self.locked.keep_ticking();
+        let Endpoint { threads, paths, .. } = &mut self.locked.endpoint;
+        let Some(bell) =
+            threads.bells.as_ref().filter(|_| leading).map(|bells| bells.waiter.clone())
+        else {
+            threads.followers += 1;
             self.turn.wait(&mut self.locked);
             self.locked.endpoint.threads.followers -= 1;
             return;
         };
-        if locked.endpoint.paths.rest(Sleeper::Waiter, &bell) {
-            (locked.endpoint.threads.leader_asleep, locked.endpoint.threads.leader_rung) =
-                (true, false);
-            let socket = locked.endpoint.paths.direct.listening().cloned();
+        if paths.rest(Sleeper::Waiter, &bell) {
+            (threads.leader_asleep, threads.leader_rung) = (true, false);
+            let socket = paths.direct.listening().cloned();
             MutexGuard::unlocked(&mut self.locked, move || {
                 let socket = socket.as_ref().map(|socket| socket.as_fd());
                 if let [true, _] = sleep_on([Some(bell.as_fd()), socket], None) {
                     bell.clear(false);
                 }
             });
-            self.locked.endpoint.threads.leader_asleep = false;
-            if self.locked.endpoint.threads.bells.is_none() {
+            let threads = &mut self.locked.endpoint.threads;
+            threads.leader_asleep = false;
+            if threads.bells.is_none() {
                 // The background thread waits for the bell to close before it freezes the rank.
                 self.turn.notify_all();
             }
@@ -193,22 +215,22 @@ impl<L: Layer> Guard<'_, L> {
     }
 
     fn end(&mut self, wait: Wait) {
-        let locked = &mut *self.locked;
+        let Endpoint { threads, paths, profiler, .. } = &mut self.locked.endpoint;
         if let Some(began) = wait.began {
             let now = now();
-            locked.endpoint.profiler.wait_ended(now);
-            let halvings = &mut locked.endpoint.threads.patience.halvings;
+            profiler.wait_ended(now);
             // On a shared core, a wait is long only if it outlasted its yields.
             let long = now - began >= LONG_WAIT && wait.slept;
-            *halvings = if !long { 0 } else { (*halvings + 1).min(6) };
+            threads.patience.halvings =
+                if long { (threads.patience.halvings + 1).min(HALVINGS_MAX) } else { 0 };
         }
         if wait.leading {
-            locked.endpoint.threads.led = false;
+            threads.led = false;
             // What came while this thread attended woke nobody.
-            if locked.endpoint.paths.port.as_mut().is_some_and(|port| !port.depart()) {
-                locked.advance(false);
+            if paths.port.as_mut().is_some_and(|port| !port.depart()) {
+                self.locked.advance(false);
             }
-            locked.wake_waiters(self.turn);
+            self.locked.wake_waiters(self.turn);
         }
     }
 }
