@@ -170,7 +170,7 @@ async fn resize(
     let request = Resize { base: map.epoch(), change, offer, release, deadline };
     let outcome = tokio::select! {
         outcome = scene.client.resize(scene.job.id(), request) => outcome,
-        never = progress::show(mesh, &scene.links, plan.transfer.wide_area_bytes) => match never {},
+        never = async { progress::show(mesh, &scene.links().await, plan.transfer.wide_area_bytes).await } => match never {},
     };
     report.ended();
     let recorded = history.map(|history| {
@@ -183,6 +183,6 @@ async fn resize(
     if let Some(Err(error)) = recorded {
         eprintln!("causeway: the outcome is missing from the job's history: {error}");
     }
-    report.wide_area_bytes = progress::bytes_since(mesh, &scene.links).await;
+    report.wide_area_bytes = progress::bytes_since(mesh, &scene.links().await).await;
     Ok(Some(outcome))
 }

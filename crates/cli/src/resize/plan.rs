@@ -127,7 +127,7 @@ impl<'a> Ranks<'a> {
     ) -> anyhow::Result<Self> {
         let surveys = scene.survey(nodes).await?;
         let workload = if watch { scene.watch().await? } else { None };
-        Ok(Self { scene, links: scene.link_model(), surveys, workload })
+        Ok(Self { scene, links: scene.link_model().await, surveys, workload })
     }
 
     fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {

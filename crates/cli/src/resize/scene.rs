@@ -13,7 +13,8 @@ use causeway_snapshot::{Cpu, Survey};
 use causeway_wire::inquiry::{self, Answers, Inquiry};
 use causeway_wire::local::Question;
 use causeway_wire::{DomainId, JobId, Lane, NodeId, SendMode, codec};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, try_join_all};
 use serde::de::DeserializeOwned;
 
 use super::progress::LINKS_WAIT;
@@ -50,7 +51,8 @@ pub struct Scene<'a> {
     pub client: Client,
     pub job: Arc<Job>,
     pub pool: Pool,
-    pub links: Vec<LinkStatistics>,
+    /// As they were when the command began. A dead relay makes them late, so only their users wait.
+    links: Shared<BoxFuture<'static, Arc<[LinkStatistics]>>>,
     processors: BTreeMap<NodeId, Cpu>,
 }
 
@@ -67,8 +69,10 @@ impl<'a> Scene<'a> {
         let named = named.iter().filter_map(|name| cluster.domain_named(name).ok());
         let wanted = job.domains().into_iter().chain(named.map(|domain| domain.id));
         let wanted = Vec::from_iter(wanted.collect::<BTreeSet<_>>());
-        let (domains, links) = tokio::join!(client.domains(&wanted), mesh.all_links(LINKS_WAIT));
-        let domains = domains?;
+        let domains = client.domains(&wanted).await?;
+        let asker = mesh.clone();
+        let links = async move { Arc::from(asker.all_links(LINKS_WAIT).await) }.boxed().shared();
+        tokio::spawn(links.clone());
 
         let nodes = domains.iter().flat_map(|domain| &domain.nodes);
         let processors = nodes
@@ -89,6 +93,10 @@ impl<'a> Scene<'a> {
         )
     }
 
+    pub async fn links(&self) -> Arc<[LinkStatistics]> {
+        self.links.clone().await
+    }
+
     pub fn node_name(&self, node: NodeId) -> &str {
         self.pool.node(node).map_or_else(|| self.job.node_name(node), |node| &node.name)
     }
@@ -99,10 +107,10 @@ impl<'a> Scene<'a> {
     }
 
     /// Each pair of domains' shortest round trip, and the rate that its relays have reached together.
-    pub fn link_model(&self) -> Links {
+    pub async fn link_model(&self) -> Links {
         let given = self.options.link_mbit.map(|mbit| f64::from(mbit) * 1e6 / 8.0);
         let mut seen: BTreeMap<_, Link> = BTreeMap::new();
-        for link in self.links.iter().filter(|link| link.up) {
+        for link in self.links().await.iter().filter(|link| link.up) {
             let total = seen.entry((link.from.domain(), link.to.domain()));
             let total =
                 total.or_insert(Link { round_trip: link.round_trip, bytes_per_second: 0.0 });
