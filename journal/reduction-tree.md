@@ -34,3 +34,7 @@ maximum is not, since NaN and signed zeros make it depend on the order.
 The tests reduce with a function that is neither commutative nor associative, over random placements,
 and compare with the tree written a second way. They also follow every chain of messages and count its
 crossings.
+
+A fixed order was not quite enough. Placement also decides which *process* adds two values, and programs
+set flush-to-zero or a rounding mode each for itself. So the predefined kernels switch to the standard mode
+while they run. We found this by reading, not from a failure; a test now gives ranks opposite modes.

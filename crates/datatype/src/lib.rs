@@ -4,6 +4,7 @@
 //! with no gaps. A [`Buffer`] presents any memory in that form, so nothing above this crate
 //! knows about strides or displacements.
 
+mod arithmetic;
 mod array;
 mod bounds;
 mod buffer;

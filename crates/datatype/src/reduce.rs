@@ -6,6 +6,7 @@
 use rustc_apfloat::Float;
 use rustc_apfloat::ieee::{Half, Quad, X87DoubleExtended};
 
+use crate::arithmetic::in_standard_mode;
 use crate::{Family, Predefined, Scalar};
 
 /// The bits of a `long double` that are not padding.
@@ -31,8 +32,19 @@ pub enum Reduction {
     NoOp,
 }
 
-/// Sets `right[i] = left[i] op right[i]`, for two packed arrays of one length.
-pub type Kernel = fn(left: &[u8], right: &mut [u8]);
+/// One reduction on one type.
+#[derive(Clone, Copy)]
+pub struct Kernel(Loop);
+
+type Loop = fn(left: &[u8], right: &mut [u8]);
+
+impl Kernel {
+    /// Sets `right[i] = left[i] op right[i]`, for two packed arrays of one length.
+    #[inline]
+    pub fn apply(self, left: &[u8], right: &mut [u8]) {
+        in_standard_mode(self.0, left, right);
+    }
+}
 
 /// Evaluates `$body` with `$name` as the Rust type of a scalar.
 macro_rules! with_number {
@@ -78,7 +90,7 @@ impl Reduction {
         use Family::*;
         use Reduction::*;
         let scalar = datatype.scalar;
-        Some(match (self, datatype.family) {
+        Some(Kernel(match (self, datatype.family) {
             (Replace, _) => |left, right| right.copy_from_slice(left),
             (NoOp, _) => |_, _| {},
             (BitAnd, Integer | Byte) => |left, right| each(left, right, |a: u8, b| a & b),
@@ -89,7 +101,7 @@ impl Reduction {
                 with_number!(scalar, T => self.real_kernel::<T>()?)
             }
             (Sum, Complex) => with_number!(scalar, T => self.real_kernel::<T>()?),
-            (Product, Complex) => with_number!(scalar, T => complex_product::<T> as Kernel),
+            (Product, Complex) => with_number!(scalar, T => complex_product::<T> as Loop),
             (MinLocation | MaxLocation, Pair(Scalar::I32)) => {
                 with_number!(scalar, T => self.location_kernel::<T, i32>())
             }
@@ -97,7 +109,7 @@ impl Reduction {
                 with_number!(scalar, T => self.location_kernel::<T, T>())
             }
             _ => return None,
-        })
+        }))
     }
 
     /// Whether every order and grouping of the operands gives the same bits. No floating-point
@@ -106,7 +118,7 @@ impl Reduction {
         !datatype.scalar.is_floating() && !matches!(self, Reduction::Replace | Reduction::NoOp)
     }
 
-    fn real_kernel<T: Number>(self) -> Option<Kernel> {
+    fn real_kernel<T: Number>(self) -> Option<Loop> {
         Some(match self {
             Reduction::Max => |left, right| each(left, right, |a: T, b| if a > b { a } else { b }),
             Reduction::Min => |left, right| each(left, right, |a: T, b| if a < b { a } else { b }),
@@ -119,7 +131,7 @@ impl Reduction {
         })
     }
 
-    fn location_kernel<T: Number, I: Number>(self) -> Kernel {
+    fn location_kernel<T: Number, I: Number>(self) -> Loop {
         match self {
             Reduction::MinLocation => |left, right| locate::<T, I>(left, right, T::lt),
             _ => |left, right| locate::<T, I>(left, right, T::gt),
@@ -230,6 +242,8 @@ macro_rules! numbers {
 }
 numbers!(i8, i16, i32, i64, i128, u8, u16, u32, u64:
     |value| value.into(), |a, b| a.wrapping_add(b), a.wrapping_sub(b), a.wrapping_mul(b));
-numbers!(f32, f64: |value| value.into(), |a, b| a + b, a - b, a * b);
+// Of two NaNs a processor keeps the first, and a compiler may swap the operands in one part of a loop.
+numbers!(f32, f64: |value| value.into(),
+    |a, b| if a.is_nan() { a } else { a + b }, a - b, if a.is_nan() { a } else { a * b });
 numbers!(Half, X87DoubleExtended, Quad:
     |value| Self::from_u128(value.into()).value, |a, b| (a + b).value, (a - b).value, (a * b).value);

@@ -141,7 +141,7 @@ fn external32_is_big_endian_with_a_four_byte_long() {
 
 fn reduce(reduction: Reduction, name: &str, left: &[u8], right: &[u8]) -> Vec<u8> {
     let mut right = right.to_vec();
-    reduction.kernel(named(name).uniform().unwrap()).unwrap()(left, &mut right);
+    reduction.kernel(named(name).uniform().unwrap()).unwrap().apply(left, &mut right);
     right
 }
 

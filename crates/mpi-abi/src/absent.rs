@@ -13,5 +13,5 @@ absent! {
     MPIX_Stream_recv MPIX_Stream_recv_c MPIX_Stream_send MPIX_Stream_send_c MPIX_Threadcomm_finish
     MPIX_Threadcomm_free MPIX_Threadcomm_init MPIX_Threadcomm_start MPIX_Type_iov MPIX_Type_iov_len
     MPIX_Wait_enqueue MPIX_Waitall_enqueue MPI_Abi_get_fortran_booleans MPI_Abi_set_fortran_booleans
-    MPI_Abi_set_fortran_info MPI_Register_datarep MPI_Register_datarep_c
+    MPI_Abi_set_fortran_info
 }

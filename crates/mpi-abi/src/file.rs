@@ -135,6 +135,14 @@ calls! {
         raised_on(FileHandle::NULL.scope(), || file::delete(name.bytes()?))
     }
 
+    fn Register_datarep[c](name: Text, read: usize, write: usize, extent: usize, _state: usize) {
+        raised_on(FileHandle::NULL.scope(), || {
+            ensure!((1..REPRESENTATION_BYTES).contains(&name.bytes()?.len()), Arg, "the name is empty or too long");
+            ensure!(extent != 0, Arg, "the extent function is null");
+            file::register_representation(name.bytes()?, read != 0 || write != 0)
+        })
+    }
+
     fn File_get_size(file: FileHandle, size: Out<u64>) on file {
         size.set(file.get()?.size()?)
     }
@@ -185,7 +193,7 @@ calls! {
     ) on file {
         let view = file.get()?.view();
         displacement.set(view.displacement)?;
-        representation.set_text(view.representation_name.as_bytes(), REPRESENTATION_BYTES)?;
+        representation.set_text(&view.representation_name, REPRESENTATION_BYTES)?;
         elementary.checked()?.set(view.elementary.share()?)?;
         tile.checked()?.set(view.tile.share()?)
     }

@@ -109,7 +109,7 @@ impl Reducer {
     pub(crate) fn combine(&self, left: &[u8], right: &mut [u8]) {
         match &self.method {
             _ if right.is_empty() => {}
-            Method::Predefined(kernel) => kernel(left, right),
+            Method::Predefined(kernel) => kernel.apply(left, right),
             Method::User(user) => {
                 let (function, datatype, held) = &**user;
                 let (_copy, left_address) = as_laid_out(left.as_ptr() as usize, left, datatype);

@@ -1,5 +1,7 @@
 /* Repeats floating-point reductions whose bits depend on the order of additions, and aborts if a
  * round differs from the first. Rank 0 prints a hash of every rank's results. */
+#include <xmmintrin.h>
+
 #include "../../../examples/common.h"
 
 #define WORLD MPI_COMM_WORLD
@@ -38,8 +40,15 @@ static uint64_t one_round(MPI_Op own, MPI_Comm reversed) {
         MPI_Allreduce(values, results, count, MPI_DOUBLE, own, reversed);
         hash = fold(hash, results, count);
     }
-    MPI_Reduce_scatter_block(values, results, LONG / size, MPI_DOUBLE, MPI_SUM, WORLD);
+    /* Whichever ranks do the additions, their own rounding must not show. */
+    MPI_Allreduce(values, results, LONG, MPI_DOUBLE, MPI_SUM, WORLD);
+    uint64_t nearest = fold(0, results, LONG);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
+    _MM_SET_ROUNDING_MODE(rank % 2 ? _MM_ROUND_UP : _MM_ROUND_DOWN);
+    MPI_Allreduce(values, results, LONG, MPI_DOUBLE, MPI_SUM, WORLD);
+    _MM_SET_ROUNDING_MODE(_MM_ROUND_NEAREST);
+    CHECK(fold(0, results, LONG) == nearest, "a rank's rounding mode changed a sum");
+    MPI_Reduce_scatter_block(values, results, LONG / size, MPI_DOUBLE, MPI_SUM, WORLD);
     hash = mix(fold(fold(hash, results, LONG / size), waiting, LONG) + rank);
     MPI_Allreduce(MPI_IN_PLACE, &hash, 1, MPI_UINT64_T, MPI_BXOR, WORLD);
     return hash;

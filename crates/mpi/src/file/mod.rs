@@ -15,7 +15,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 
 use self::descriptor::{Descriptor, failure};
 pub use self::transfer::{Direction, Position, Transfer};
-pub use self::view::View;
+pub use self::view::{View, register_representation};
 use crate::collective::agree;
 use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Slot};

@@ -1,10 +1,12 @@
 //! Which bytes of a file a rank sees.
 
 use std::ops::Range;
+use std::sync::Mutex;
 
 use super::descriptor::Run;
 use crate::datatype::pack::Representation;
 use crate::datatype::{self, Held};
+use crate::handle::locked;
 use crate::{Datatype, Result};
 
 pub struct View {
@@ -13,10 +15,32 @@ pub struct View {
     pub tile: Held,
     pub representation: Representation,
     /// The name that the program gave the representation.
-    pub representation_name: &'static str,
+    pub representation_name: Vec<u8>,
     /// The bytes of one elementary type in the file.
     unit: usize,
     layout: Datatype,
+}
+
+/// The program's own names for the native representation.
+static REGISTERED: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
+
+fn is_native(name: &[u8]) -> bool {
+    let predefined =
+        [&b"native"[..], b"internal"].iter().any(|known| name.eq_ignore_ascii_case(known));
+    predefined || locked(&REGISTERED).iter().any(|known| known == name)
+}
+
+/// `MPI_Register_datarep`. As in stock MPICH, a representation may not convert data.
+pub fn register_representation(name: &[u8], converts: bool) -> Result<()> {
+    ensure!(
+        !converts,
+        Conversion,
+        "conversion functions are not supported; pass MPI_CONVERSION_FN_NULL"
+    );
+    let taken = is_native(name) || name.eq_ignore_ascii_case(b"external32");
+    ensure!(!taken, DupDatarep, "\"{}\" is taken", name.escape_ascii());
+    locked(&REGISTERED).push(name.to_vec());
+    Ok(())
 }
 
 impl View {
@@ -25,19 +49,22 @@ impl View {
     }
 
     pub fn new(displacement: u64, elementary: i32, tile: i32, name: &[u8]) -> Result<View> {
-        let known = [
-            ("native", Representation::Native),
-            ("internal", Representation::Native),
-            ("external32", Representation::External32),
-        ];
-        let known = known.into_iter().find(|known| known.0.as_bytes().eq_ignore_ascii_case(name));
-        let (representation_name, representation) = known.ok_or_else(|| {
-            error!(UnsupportedDatarep, "\"{}\" is not known", name.escape_ascii())
-        })?;
+        let representation = match name {
+            _ if name.eq_ignore_ascii_case(b"external32") => Representation::External32,
+            _ if is_native(name) => Representation::Native,
+            _ => {
+                return Err(error!(UnsupportedDatarep, "\"{}\" is not known", name.escape_ascii()));
+            }
+        };
+        let representation_name = name.to_vec();
         let (unit, mut layout) = (datatype::committed(elementary)?, datatype::committed(tile)?);
         let whole = layout.size() == 0 || layout.size().checked_rem(unit.size()) == Some(0);
         ensure!(whole, Arg, "the filetype is not made of etypes");
-        ensure!(layout.extent() > 0 || layout.size() == 0, Io, "a filetype's extent must be positive");
+        ensure!(
+            layout.extent() > 0 || layout.size() == 0,
+            Io,
+            "a filetype's extent must be positive"
+        );
         if representation.size(&layout) != layout.size() {
             ensure!(
                 layout.is_packed(),
@@ -68,7 +95,11 @@ impl View {
                 forward &= runs.offset >= lowest && (runs.count == 1 || runs.stride >= step);
                 lowest = runs.offset + (runs.count as i64 - 1) * runs.stride + step;
             });
-            ensure!(forward, Io, "a view's displacements are negative, decrease, or overlap in a file that is written");
+            ensure!(
+                forward,
+                Io,
+                "a view's displacements are negative, decrease, or overlap in a file that is written"
+            );
         }
         Ok(())
     }

@@ -220,7 +220,7 @@ fn apply(
             let kernel =
                 Reduction::predefined(op)?.kernel(Datatype::predefined(datatype)?.uniform()?)?;
             reduced = if fetch { before.clone() } else { std::mem::take(&mut before) };
-            kernel(data, &mut reduced);
+            kernel.apply(data, &mut reduced);
             &reduced
         }
     };
