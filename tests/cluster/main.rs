@@ -128,13 +128,14 @@ fn a_message_that_a_leaver_never_received_comes_back_as_an_error() {
     let lab = lab();
     let program = compile("tests/cluster/programs/unread.c");
     let job = lab
-        .run(&format!("--name job --history history --elastic --on home:2,east:1 -n 3 {program}"));
+        .run(&format!("--name job --history history --elastic --on home:1,east:2 -n 3 {program}"));
     job.wait_for("sent");
     lab.resize("leave job east").done();
     job.wait_for("error 2:");
     lab.write("stop", "");
     job.wait().succeeded().said("with tag 2").said("the open send failed").said("errors in all: 2");
-    lab.check("history").said("1 received, 2 returned");
+    assert!(job.stderr().contains("with tag 4"), "the job's report lacks a leaver's open send");
+    lab.check("history").said("1 received, 3 returned");
 }
 
 #[test]

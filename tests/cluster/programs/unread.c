@@ -1,5 +1,6 @@
 /* Rank 0 sends three messages to the last rank, which receives only the first and is then told to leave.
- * The second send completed long before, and the third is still open. */
+ * The second send completed long before, and the third is still open. So is one from rank 1, which
+ * leaves as well. */
 #include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
@@ -26,6 +27,7 @@ int main(int count, char **words) {
     MPI_Comm_size(MPI_COMM_WORLD, &first_size);
     int leaver = first_size - 1;
     if (rank == leaver) MPI_Recv(&value, 1, MPI_INT, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (rank == 1) MPI_Issend(&value, 1, MPI_INT, leaver, 4, MPI_COMM_WORLD, &open);
     if (rank == 0) {
         MPI_Send(&value, 1, MPI_INT, leaver, 1, MPI_COMM_WORLD);
         MPI_Send(&value, 1, MPI_INT, leaver, 2, MPI_COMM_WORLD);

@@ -120,6 +120,9 @@ impl<'a> Witness<'a> {
         judge_steps(&records);
         judge_files(&records, &shared, testimony.errors == 0);
         judge_messages(&records, &mut testimony, ending.code == 0);
+        if ending.code == 0 && testimony.died == 0 && testimony.errors == 0 {
+            judge_report(&records, &testimony, &ending);
+        }
         let report = self.lab.check(&format!("{}-history", self.name));
         eprintln!("{testimony:?}\n{}", report.stdout.split("\n\n").last().unwrap_or_default());
         (ending, testimony)
@@ -231,4 +234,16 @@ fn judge_messages(records: &BTreeMap<String, Record>, testimony: &mut Testimony,
             "both received and returned: {from} got back {returned} of {most}"
         );
     }
+}
+
+/// What no process received or got back is in the job's report, a line for each message.
+fn judge_report(records: &BTreeMap<String, Record>, testimony: &Testimony, ending: &Finished) {
+    let accounts = records.values().flat_map(|record| record.peers.values());
+    let sent: u64 = accounts.map(|account| account.sent).sum();
+    let reported = ending.stderr.lines().filter(|line| line.contains("a message of")).count();
+    assert_eq!(
+        sent - testimony.received - testimony.returned,
+        reported as u64,
+        "{testimony:?}\n{ending}"
+    );
 }
