@@ -31,9 +31,9 @@ pub struct Operands {
 
 impl Operands {
     /// Each strand's turn, and its bytes of the vector.
-    fn slices(self, hierarchy: &Hierarchy) -> impl Iterator<Item = (Turn, Range<usize>)> {
+    fn slices(self, count: usize) -> impl Iterator<Item = (Turn, Range<usize>)> {
         let items = self.input.length.checked_div(self.item_bytes).unwrap_or(0);
-        Turn::all(hierarchy.slices(self.input.length).min(items)).map(move |turn| {
+        Turn::all(count.min(items)).map(move |turn| {
             let share = turn.share(&(0..items));
             (turn, share.start * self.item_bytes..share.end * self.item_bytes)
         })
@@ -54,7 +54,7 @@ impl Plan {
         kept: Range<usize>,
         output: Span,
     ) {
-        for (turn, bytes) in operands.slices(hierarchy) {
+        for (turn, bytes) in operands.slices(hierarchy.slices_for_all(operands.input.length)) {
             let role = hierarchy.role_for_all(turn);
             let total = Strand::begin(self, hierarchy).reduce(
                 &role,
@@ -80,7 +80,7 @@ impl Plan {
     /// Leaves the reduction in the `output` of rank `root`.
     pub fn reduce(&mut self, hierarchy: &Hierarchy, root: usize, operands: Operands, output: Span) {
         let root = hierarchy.position(root);
-        for (turn, bytes) in operands.slices(hierarchy) {
+        for (turn, bytes) in operands.slices(hierarchy.slices(operands.input.length)) {
             let deputy = hierarchy.deputy(root, turn);
             let role = hierarchy.role(Some(deputy), turn);
             let mut strand = Strand::begin(self, hierarchy);
@@ -147,7 +147,7 @@ impl Plan {
         output: Span,
     ) {
         let rank = hierarchy.rank(hierarchy.me) as u32;
-        for (turn, bytes) in operands.slices(hierarchy) {
+        for (turn, bytes) in operands.slices(hierarchy.slices(operands.input.length)) {
             let (input, output) = (operands.input.part(bytes.clone()), output.part(bytes));
             let role = hierarchy.role(hierarchy.summit(turn), turn);
             let mut strand = Strand { reuses: true, ..Strand::begin(self, hierarchy) };

@@ -124,7 +124,7 @@ struct Case {
 impl Case {
     fn new(seed: u64) -> Case {
         let mut random = StdRng::seed_from_u64(seed);
-        let (size_max, items_max) = [(9, 4), (300, 3), (40, 40), (12, 20_000)][seed as usize % 4];
+        let (size_max, items_max) = [(9, 4), (300, 3), (40, 40), (12, 40_000)][seed as usize % 4];
         let (size, items) = (random.random_range(1..=size_max), random.random_range(1..=items_max));
         Case {
             seats: placement(&mut random, size),
