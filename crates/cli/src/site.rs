@@ -1,5 +1,6 @@
 //! The commands that set up a site and run its relays.
 
+mod doctor;
 mod init;
 mod metrics;
 
@@ -22,6 +23,8 @@ pub enum Command {
     AddDomain(init::Relays),
     /// End a domain's credentials, and write new ones for its next use
     Revoke { domain: String },
+    /// Test this host, the cluster and a program, and say what to fix
+    Doctor(doctor::Arguments),
     /// Run a relay, which joins its domain to the others
     Relay(RelayArguments),
 }
@@ -49,6 +52,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         Command::Init(arguments) => init::init(arguments, globals)?,
         Command::AddDomain(relays) => init::add_domain(relays, globals)?,
         Command::Revoke { domain } => init::revoke(&domain, globals)?,
+        Command::Doctor(arguments) => return doctor::examine(arguments, globals),
         Command::Relay(arguments) => relay(arguments, globals)?,
     }
     Ok(ExitCode::SUCCESS)

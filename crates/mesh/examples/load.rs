@@ -128,6 +128,8 @@ async fn receive_blocks(mut stream: Stream, tally: Arc<Tally>) {
 async fn main() -> anyhow::Result<()> {
     let Arguments { cluster, domain, name, to, rate, streams, start, seconds, warm_up } =
         Arguments::parse();
+    let filter = tracing_subscriber::EnvFilter::from_env("CAUSEWAY_LOG");
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     let cluster = Cluster::load(&cluster)?;
     let mesh = Mesh::join(&cluster, Role::Agent, cluster.domain_named(&domain)?.id, &name).await?;
     let end = start + seconds;

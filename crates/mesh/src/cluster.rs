@@ -1,14 +1,13 @@
 //! The cluster file: which domains exist, and where their relays and the registrars listen.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::Context;
 use causeway_wire::{DomainId, HostId, Role};
 use serde::{Deserialize, Serialize};
+use toml::de::DeTable;
 
-const NAME_BYTES_MAX: usize = 63;
-const RELAYS_MAX: usize = 16;
+use crate::rules::{Mistake, check};
 
 /// A cluster file's contents.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,7 +63,10 @@ impl Cluster {
             .with_context(|| format!("cannot read the cluster file {}", file.display()))?;
         let parse = || {
             let contents: Contents = toml::from_str(&text)?;
-            check(&contents.domain)?;
+            if let Err(mistake) = check(&contents.domain) {
+                let line = line_of(&mistake, &text).unwrap_or(1);
+                anyhow::bail!("line {line}: {mistake}");
+            }
             anyhow::Ok(Cluster { file: std::path::absolute(file)?, domains: contents.domain })
         };
         parse().with_context(|| format!("the cluster file {} is wrong", file.display()))
@@ -125,79 +127,13 @@ impl Registrar {
     }
 }
 
-pub(crate) fn check(domains: &[Domain]) -> anyhow::Result<()> {
-    let Some(home) = domains.first() else { bail!("it has no [[domain]]") };
-    ensure!(
-        home.id == DomainId::HOME,
-        "the first domain is home and must have id 0, but {:?} has id {}",
-        home.name,
-        home.id.0
-    );
-    ensure!(!home.registrars.is_empty(), "the home domain {:?} has no registrar", home.name);
-    let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
-    for domain in domains {
-        ensure!(names.insert(&domain.name), "two domains are named {:?}", domain.name);
-        ensure!(ids.insert(domain.id), "two domains have id {}", domain.id.0);
-        check_domain(domain).with_context(|| format!("in domain {:?}", domain.name))?;
-        let is_open = |domain: &Domain| domain.relays.iter().any(|relay| relay.public.is_some());
-        ensure!(
-            domain.id == DomainId::HOME || is_open(domain) || is_open(home),
-            "{} and {} cannot reach each other; give the relays of one a public address",
-            home.name,
-            domain.name
-        );
+/// The line of the value that a mistake is about, or of the nearest table around it.
+fn line_of(mistake: &Mistake, text: &str) -> Option<usize> {
+    let document = DeTable::parse(text).ok()?;
+    let mut value = document.get_ref().get("domain")?.get_ref().get(mistake.domain)?;
+    if let Some((list, place)) = mistake.host {
+        value = value.get_ref().get(list)?.get_ref().get(place)?;
     }
-    Ok(())
-}
-
-fn check_domain(domain: &Domain) -> anyhow::Result<()> {
-    check_name(&domain.name)?;
-    ensure!(
-        domain.name.starts_with(|first: char| first.is_ascii_alphabetic()),
-        "a domain's name must start with a letter, so that it cannot be read as a rank"
-    );
-    let relays = domain.relays.len();
-    ensure!((1..=RELAYS_MAX).contains(&relays), "it has {relays} relays; give 1 to {RELAYS_MAX}");
-    ensure!(
-        domain.id == DomainId::HOME || domain.registrars.is_empty(),
-        "only the home domain may have registrars"
-    );
-    let relays = domain.relays.iter().map(|relay| (&relay.name, &relay.address));
-    let registrars = domain.registrars.iter().map(|each| (&each.name, &each.address));
-    let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
-    for (name, address) in relays.chain(registrars) {
-        check_name(name)?;
-        check_address(address)?;
-        ensure!(names.insert(name), "two hosts are named {name:?}");
-        ensure!(addresses.insert(address), "two hosts listen at {address}");
-    }
-    domain.relays.iter().flat_map(|relay| &relay.public).try_for_each(|each| check_address(each))
-}
-
-/// Names go into paths, logs and metrics, so they are held to what is plain in all three.
-pub(crate) fn check_name(name: &str) -> anyhow::Result<()> {
-    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-    ensure!(
-        name.len() <= NAME_BYTES_MAX
-            && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && name.bytes().all(plain),
-        "the name {name:?} must be 1 to {NAME_BYTES_MAX} letters, digits, '-', '_' or '.', \
-         and start with a letter or digit"
-    );
-    Ok(())
-}
-
-fn check_address(address: &str) -> anyhow::Result<()> {
-    let named = |(host, port): (&str, &str)| {
-        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-        host.bytes().all(plain)
-            && host.bytes().any(|byte| byte.is_ascii_alphabetic())
-            && port.parse().is_ok_and(|port: u16| port != 0)
-    };
-    let valid = match address.parse::<std::net::SocketAddr>() {
-        Ok(address) => address.port() != 0 && !address.ip().is_unspecified(),
-        Err(_) => address.split_once(':').is_some_and(named),
-    };
-    ensure!(valid, "the address {address:?} must be one host and port, such as 10.0.0.2:7400");
-    Ok(())
+    let start = value.get_ref().get(mistake.key).unwrap_or(value).span().start;
+    Some(text.get(..start)?.matches('\n').count() + 1)
 }

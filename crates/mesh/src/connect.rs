@@ -75,7 +75,7 @@ pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
             let accepted = timeout(HANDSHAKE_TIMEOUT, accept(&host, socket)).await;
             drop(permit);
             match accepted.unwrap_or_else(|_| Err(anyhow!("it did not finish its handshake"))) {
-                Ok((connection, peer)) => serve(&host, connection, peer, false).await,
+                Ok((connection, peer)) => serve(&host, connection, peer).await,
                 Err(error) => tracing::info!("refused a connection from {from}: {error:#}"),
             }
         });
@@ -221,17 +221,16 @@ pub fn dial_direct(host: &Arc<Host>, id: HostId) {
     });
 }
 
-async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer, dialled: bool) {
-    if peer.greeting.purpose == Purpose::Stripe {
+async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer) {
+    if let Purpose::Stripe(lane) = peer.greeting.purpose {
         let same = |hop: &Arc<Hop>| {
             hop.relation == Relation::Wide
                 && hop.peer.get().is_some_and(|own| own.greeting.session == peer.greeting.session)
         };
         if let Some(hop) = host.hop(peer.id).filter(same) {
-            tune(&connection, hop.relation);
-            carrier::stripes::carry(host.clone(), hop, connection).await;
+            carrier::stripes::carry(host.clone(), hop, lane, connection).await;
         }
-    } else if let Some(hop) = admit(host, peer, dialled) {
+    } else if let Some(hop) = admit(host, peer, false) {
         run(host.clone(), hop, connection).await;
     }
 }
@@ -282,6 +281,11 @@ pub fn tune(connection: &Connection, relation: Relation) {
         let _ = socket
             .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(30)));
     }
+}
+
+/// Whether this process may use BBR.
+pub fn has_bbr() -> bool {
+    TcpSocket::new_v4().and_then(|socket| SockRef::from(&socket).set_tcp_congestion(b"bbr")).is_ok()
 }
 
 /// Pings the other end, and returns when it has been silent for too long.

@@ -13,6 +13,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::cluster::{Cluster, Domain};
+use crate::handshake::Tls;
 
 /// The name that every certificate also has. TLS checks this one; we check the grant afterwards.
 pub const SERVER_NAME: &str = "causeway";
@@ -96,6 +97,16 @@ impl Credentials {
             Ok(Credentials { key, certificate, authority })
         };
         load().with_context(|| format!("cannot use the credentials in {}", path.display()))
+    }
+}
+
+impl Cluster {
+    /// The credentials that lie beside this cluster file, and whether each can be used.
+    pub fn check_credentials(&self) -> Vec<(&Domain, Role, anyhow::Result<()>)> {
+        let all = self.domains.iter().flat_map(|domain| ROLES.map(|role| (domain, role)));
+        let present = all.filter(|(domain, role)| path(self, domain, *role).exists());
+        let check = |domain, role| Tls::new(Credentials::load(self, domain, role)?).map(drop);
+        present.map(|(domain, role)| (domain, role, check(domain, role))).collect()
     }
 }
 

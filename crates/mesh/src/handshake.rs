@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use causeway_wire::{DomainId, HostId, PROTOCOL_VERSION, Role, codec};
+use causeway_wire::{DomainId, HostId, Lane, PROTOCOL_VERSION, Role, codec};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -15,8 +15,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::cluster::{Cluster, check_name};
+use crate::cluster::Cluster;
 use crate::credentials::{Credentials, Grant, SERVER_NAME, role_name};
+use crate::rules::check_name;
 
 const GREETING_BYTES_MAX: usize = 1024;
 /// TLS reads one record at a time, so a buffer below it saves most system calls.
@@ -39,8 +40,8 @@ pub struct Greeting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Hop,
-    /// One more connection for the bulk data of the hop with this session.
-    Stripe,
+    /// One more connection for a lane of the hop with this session.
+    Stripe(Lane),
 }
 
 /// An authenticated host at the other end of a connection.
@@ -148,7 +149,7 @@ fn identify(
 ) -> anyhow::Result<Peer> {
     let grant = grant_of(connection.get_ref().1.peer_certificates())?;
     check_grant(grant, cluster)?;
-    check_name(&greeting.name)?;
+    check_name(&greeting.name).map_err(anyhow::Error::msg)?;
     let id = HostId::new(grant.domain, grant.role, &greeting.name);
     let address = SocketAddr::new(address.ip().to_canonical(), address.port());
     Ok(Peer { id, grant, address, greeting })

@@ -165,6 +165,15 @@ impl Host {
         Arc::make_mut(&mut routes).hops.insert(hop.id, hop.clone());
         drop(routes);
         if let Some(old) = &old {
+            if let Some((old, new)) = old.peer.get().zip(hop.peer.get())
+                && hop.relation == Relation::Member
+                && old.address.ip() != new.address.ip()
+            {
+                let (name, old, new) = (&new.greeting.name, old.address.ip(), new.address.ip());
+                tracing::warn!(
+                    "{name} connected from {new} in place of {old}; do two hosts have that name?"
+                );
+            }
             old.close();
         }
         self.hops_changed(hop, old.is_some());

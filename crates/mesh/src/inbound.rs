@@ -15,7 +15,7 @@ use crate::packet::{self, HEADER_BYTES, Header, Kind, Signal};
 /// Past this, a relay marks the streams in a queue that it cannot push back on.
 const CONGESTED_BYTES: usize = 4 << 20;
 /// Past this it drops: one slow host must not hold up a link that all others share.
-const LANE_BYTES_MAX: usize = 32 << 20;
+pub const LANE_BYTES_MAX: usize = 32 << 20;
 /// Past this in all its queues, a relay drops all but control traffic from other relays, and stops
 /// reading from members.
 pub const RELAY_BYTES_MAX: usize = 160 << 20;
@@ -175,9 +175,6 @@ impl Inbound {
             }
             Signal::Domain(domain) if from_above || hop.relation == Relation::Sibling => {
                 host.learn_domains(vec![domain], from_above);
-            }
-            Signal::Widen if hop.relation == Relation::Wide => {
-                hop.carriers.stripes.wanted.notify_one()
             }
             _ => bail!("it sent a signal that is not its to send"),
         }

@@ -6,8 +6,9 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use causeway_wire::DomainId;
 
-use crate::cluster::{self, Cluster, Domain, Registrar, Relay};
+use crate::cluster::{Cluster, Domain, Registrar, Relay};
 use crate::credentials::{Authority, replace_file};
+use crate::rules;
 
 /// The name that [`init`] gives the cluster file.
 pub const CLUSTER_FILE: &str = "cluster.toml";
@@ -44,7 +45,7 @@ pub fn init(
         .map(|(plan, id)| plan.into_domain(DomainId(id)))
         .collect();
     domains.first_mut().context("a cluster needs a domain")?.registrars = registrars;
-    cluster::check(&domains)?;
+    rules::check(&domains)?;
     let cluster = Cluster { file: std::path::absolute(directory.join(CLUSTER_FILE))?, domains };
     ensure!(
         !cluster.file.exists() && !Authority::exists(&cluster),
@@ -71,7 +72,7 @@ pub fn add_domain(file: &Path, plan: DomainPlan) -> anyhow::Result<Cluster> {
     let id = last.checked_add(1).context("a cluster has at most 256 domains")?;
     let domain = plan.into_domain(DomainId(id));
     cluster.domains.push(domain.clone());
-    cluster::check(&cluster.domains)?;
+    rules::check(&cluster.domains)?;
     authority.issue(&cluster, &domain)?;
     replace_file(file, &(std::fs::read_to_string(file)? + &describe(&domain)), 0o644)?;
     Ok(cluster)

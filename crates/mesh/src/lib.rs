@@ -22,8 +22,11 @@ pub mod metrics;
 mod packet;
 mod roster;
 mod routes;
+mod rules;
 mod statistics;
 mod stream;
+#[cfg(test)]
+mod trespass;
 
 pub use cluster::{Cluster, Domain, Registrar, Relay};
 pub use init::{CLUSTER_FILE, DomainPlan, add_domain, init, revoke};
@@ -31,5 +34,5 @@ pub use loopback::Loopback;
 pub use mesh::{Counters, Full, Mesh, Neighbour, Reach, Receiver};
 pub use messages::{MessageReader, MessageWriter, messages};
 pub use packet::DATAGRAM_BYTES_MAX;
-pub use statistics::{Carrier, LinkStatistics};
+pub use statistics::{Carrier, LinkStatistics, RelayReport};
 pub use stream::{Listener, Stream};

@@ -1,6 +1,6 @@
 //! A host's handle on the mesh.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,13 +12,14 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::carrier::quic;
-use crate::cluster::{Cluster, Domain, check_name};
+use crate::cluster::{Cluster, Domain};
 use crate::credentials::{Credentials, role_name};
 use crate::handshake::{Greeting, Purpose, Tls};
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::packet::{DATAGRAM_BYTES_MAX, Header, Kind, payload_bytes};
-use crate::statistics::{self, LinkStatistics};
+use crate::rules::check_name;
+use crate::statistics::{self, LinkStatistics, RelayReport};
 use crate::stream::{Listener, Stream};
 use crate::{connect, roster};
 
@@ -73,6 +74,14 @@ pub struct Counters {
     pub overflowed_packets: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Manner {
+    Usual,
+    TcpOnly,
+    /// Takes no connections.
+    Visitor,
+}
+
 /// A cheap handle. The host runs on the runtime that joined, until [`Mesh::close`].
 #[derive(Clone)]
 pub struct Mesh {
@@ -88,7 +97,7 @@ impl Mesh {
         domain: DomainId,
         name: &str,
     ) -> anyhow::Result<Mesh> {
-        Mesh::start(cluster, role, domain, name, std::env::var_os("CAUSEWAY_QUIC").is_none()).await
+        Mesh::start(cluster, HostId::new(domain, role, name), name, Manner::Usual).await
     }
 
     /// Joins as a relay that leaves UDP unused, for a network that passes it and treats it badly.
@@ -97,22 +106,22 @@ impl Mesh {
         domain: DomainId,
         name: &str,
     ) -> anyhow::Result<Mesh> {
-        Mesh::start(cluster, Role::Relay, domain, name, true).await
+        Mesh::start(cluster, HostId::new(domain, Role::Relay, name), name, Manner::TcpOnly).await
     }
 
     async fn start(
         cluster: &Cluster,
-        role: Role,
-        domain: DomainId,
+        id: HostId,
         name: &str,
-        tcp_only: bool,
+        manner: Manner,
     ) -> anyhow::Result<Mesh> {
-        check_name(name)?;
+        let (domain, tcp_only) = (id.domain(), manner == Manner::TcpOnly);
+        check_name(name).map_err(anyhow::Error::msg)?;
         let entry =
             cluster.domain(domain).with_context(|| format!("there is no domain {domain}"))?;
-        let id = HostId::new(domain, role, name);
-        let listeners = listen(entry, id, name).await?;
-        let tls = Tls::new(Credentials::load(cluster, entry, role)?)?;
+        let tls = Tls::new(Credentials::load(cluster, entry, id.role())?)?;
+        let listeners =
+            if manner == Manner::Visitor { Vec::new() } else { listen(entry, id, name).await? };
         let port = listeners.first().map(TcpListener::local_addr).transpose()?;
         let greeting = Greeting {
             name: name.to_owned(),
@@ -140,6 +149,7 @@ impl Mesh {
             }
             host.spawn(connect::accept_all(host.clone(), listener));
         }
+        host.spawn(roster::follow_file(host.clone()));
         host.spawn(connect::dial_relays(host.clone()));
         Ok(Mesh { host })
     }
@@ -147,12 +157,18 @@ impl Mesh {
     /// Joins as a command, under a fresh name, and waits for a home relay. The error says why
     /// each could not be reached.
     pub async fn operator(cluster: &Cluster) -> anyhow::Result<Mesh> {
+        Mesh::visitor(cluster, Role::Operator, cluster.home()).await
+    }
+
+    /// As [`Mesh::operator`], or with an agent's credentials for a look at any domain.
+    pub async fn visitor(cluster: &Cluster, role: Role, domain: &Domain) -> anyhow::Result<Mesh> {
         let name = format!("command-{:016x}", rand::random::<u64>());
-        let mesh = Mesh::join(cluster, Role::Operator, DomainId::HOME, &name).await?;
+        let mesh =
+            Mesh::start(cluster, HostId::new(domain.id, role, &name), &name, Manner::Visitor)
+                .await?;
         let (mut reach, mut failures) = (mesh.reach(), mesh.host.failures.subscribe());
         let hopeless = async {
-            let _ =
-                failures.wait_for(|failures| failures.len() >= cluster.home().relays.len()).await;
+            let _ = failures.wait_for(|failures| failures.len() >= domain.relays.len()).await;
             tokio::time::sleep(OPERATOR_PATIENCE).await;
         };
         // A relay's advert follows its cluster file, so both are known when this returns.
@@ -168,7 +184,7 @@ impl Mesh {
             () = hopeless => {
                 mesh.close().await;
                 let causes: Vec<_> = mesh.host.failures.borrow().values().cloned().collect();
-                bail!("no relay of {} answers:\n  {}", cluster.home().name, causes.join("\n  "))
+                bail!("no relay of {} answers:\n  {}", domain.name, causes.join("\n  "))
             }
         }
     }
@@ -238,15 +254,25 @@ impl Mesh {
         if self.host.is_relay() { statistics::links(&self.host) } else { Vec::new() }
     }
 
-    /// From any host, the links of every relay that answers within `wait`. One round trip.
-    pub async fn all_links(&self, wait: Duration) -> Vec<LinkStatistics> {
+    /// From any host, the reports of every relay that answers within `wait`. One round trip.
+    pub async fn relay_reports(&self, wait: Duration) -> Vec<RelayReport> {
         let (cluster, reach) = (self.cluster(), self.reach().borrow().clone());
         let domains =
             cluster.domains.iter().filter(|domain| !reach.unreachable.contains(&domain.id));
         let asked = domains
             .flat_map(Domain::relay_ids)
             .map(|relay| statistics::ask(&self.host, relay, wait));
-        futures::future::join_all(asked).await.concat()
+        futures::future::join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    /// The links in [`Mesh::relay_reports`].
+    pub async fn all_links(&self, wait: Duration) -> Vec<LinkStatistics> {
+        self.relay_reports(wait).await.into_iter().flat_map(|report| report.links).collect()
+    }
+
+    /// Why this host cannot reach each relay that it dials and is not connected to.
+    pub fn failures(&self) -> BTreeMap<HostId, String> {
+        self.host.failures.borrow().clone()
     }
 
     pub fn counters(&self) -> Counters {

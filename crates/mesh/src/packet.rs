@@ -106,8 +106,6 @@ pub enum Signal {
     Addresses(Vec<(HostId, SocketAddr)>),
     /// One entry of the sender's cluster file.
     Domain(Domain),
-    /// Asks the relay that dialled to open connections for bulk data.
-    Widen,
 }
 
 #[cfg(test)]

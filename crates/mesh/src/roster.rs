@@ -10,11 +10,12 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::cluster::{self, Cluster, Domain};
+use crate::cluster::{Cluster, Domain};
 use crate::handshake::check_grant;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::packet::Signal;
+use crate::rules;
 
 /// News is gathered for this long, since each piece goes to every member.
 const ADVERT_INTERVAL: Duration = Duration::from_millis(20);
@@ -89,7 +90,8 @@ impl Directory {
 /// An agent listens where its relay saw it come from. It never has to choose among its own
 /// interfaces, some of which lead nowhere.
 fn listening_address(hop: &Hop) -> Option<(HostId, SocketAddr)> {
-    let peer = hop.peer.get().filter(|peer| peer.id.role() == Role::Agent)?;
+    let peer =
+        hop.peer.get().filter(|peer| peer.id.role() == Role::Agent && peer.greeting.port != 0)?;
     Some((peer.id, SocketAddr::new(peer.address.ip(), peer.greeting.port)))
 }
 
@@ -134,7 +136,6 @@ pub fn spread(host: &Arc<Host>) {
     host.spawn(spread_adverts(host.clone()));
     host.spawn(spread_addresses(host.clone()));
     host.spawn(spread_domains(host.clone()));
-    host.spawn(follow_file(host.clone()));
 }
 
 async fn spread_adverts(host: Arc<Host>) {
@@ -170,12 +171,18 @@ async fn spread_domains(host: Arc<Host>) {
     }
 }
 
-/// Reads the cluster file again whenever it changes. A bad one changes nothing.
-async fn follow_file(host: Arc<Host>) {
+/// Reads the cluster file again whenever it changes. A bad one changes nothing. Hosts other than
+/// relays look only while they have no relay to tell them.
+pub async fn follow_file(host: Arc<Host>) {
+    let mut reach = host.reach.subscribe();
     let mut last = Ok(Cluster::clone(&host.cluster()));
     let file = host.cluster().file.clone();
     loop {
+        let _ = reach.wait_for(|reach| host.is_relay() || reach.relays.is_empty()).await;
         sleep(FILE_INTERVAL).await;
+        if !host.is_relay() && !reach.borrow().relays.is_empty() {
+            continue;
+        }
         let file = file.clone();
         let Ok(loaded) = tokio::task::spawn_blocking(move || Cluster::load(&file)).await else {
             return;
@@ -212,7 +219,7 @@ impl Host {
             if domains == cluster.domains {
                 return false;
             }
-            if let Err(error) = cluster::check(&domains) {
+            if let Err(error) = rules::check(&domains) {
                 tracing::warn!(
                     "keeping the cluster as it was, since the change is wrong: {error:#}"
                 );

@@ -26,8 +26,8 @@ pub struct Advert {
 struct Path {
     health: Health,
     hops: Vec<Arc<Hop>>,
-    /// Takes all that must stay in order. A relay that fills one link, not three, fills whole
-    /// parity blocks sooner.
+    /// Takes everything while it works. One busy link fills parity blocks sooner than three, and
+    /// fewer links then compete for the path.
     partner: Option<Arc<Hop>>,
 }
 
@@ -76,12 +76,7 @@ impl Routes {
             header.detours += 1;
             return path.hops.iter().find(|hop| hop.id > own).or(path.hops.first());
         }
-        static ALL_LINKS: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("CAUSEWAY_ALL_LINKS").is_some());
-        if header.kind == Kind::Segment
-            && header.lane == Lane::Bulk
-            && (*ALL_LINKS || path.partner.is_none())
-        {
+        if path.partner.is_none() && header.kind == Kind::Segment && header.lane == Lane::Bulk {
             // A stream restores its own order, so it can use every path at once.
             let start = rand::random_range(0..path.hops.len());
             let hops = path.hops[start..].iter().chain(&path.hops[..start]);

@@ -1,14 +1,17 @@
 //! What relays measure of their wide-area links, and how other hosts ask for it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use causeway_wire::{HostId, Lane};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::carrier::quic;
+use crate::connect;
 use crate::hop::liveness::Health;
 use crate::host::Host;
 use crate::stream::{Listener, Stream};
@@ -43,6 +46,20 @@ pub struct LinkStatistics {
 pub enum Carrier {
     Tcp,
     Quic,
+}
+
+/// What a relay says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayReport {
+    pub relay: HostId,
+    pub links: Vec<LinkStatistics>,
+    /// Why it cannot reach each relay that it dials and is not connected to.
+    pub failures: BTreeMap<HostId, String>,
+    pub clock: SystemTime,
+    pub tcp_only: bool,
+    /// What its kernel lets wait in each link's socket.
+    pub udp_buffer_bytes: usize,
+    pub has_bbr: bool,
 }
 
 /// The counts of one link, which outlive its connections.
@@ -117,17 +134,27 @@ pub async fn sample(host: Arc<Host>) {
 pub async fn serve(host: Arc<Host>, mut listener: Listener) {
     loop {
         let (_, mut writer) = listener.accept().await.messages::<(), _>();
+        let report = RelayReport {
+            relay: host.id,
+            links: links(&host),
+            failures: host.failures.borrow().clone(),
+            clock: SystemTime::now(),
+            tcp_only: host.tcp_only,
+            udp_buffer_bytes: quic::receive_buffer_bytes(),
+            has_bbr: connect::has_bbr(),
+        };
         // One message is always within a stream's buffer, so this does not wait.
-        let _ = writer.send(&links(&host)).await;
+        let _ = writer.send(&report).await;
     }
 }
 
-pub async fn ask(host: &Arc<Host>, relay: HostId, wait: Duration) -> Vec<LinkStatistics> {
+pub async fn ask(host: &Arc<Host>, relay: HostId, wait: Duration) -> Option<RelayReport> {
     let stream = Stream::open(host, relay, SERVICE, Lane::Control);
-    let (mut reader, _writer) = stream.clone().messages::<Vec<LinkStatistics>, ()>();
+    let (mut reader, _writer) = stream.clone().messages::<RelayReport, ()>();
     let answer = tokio::time::timeout(wait, reader.expect()).await;
     stream.abort();
-    let mut links = answer.ok().and_then(Result::ok).unwrap_or_default();
-    links.retain(|link| link.from == relay);
-    links
+    let is_own = |report: &RelayReport| {
+        report.relay == relay && report.links.iter().all(|link| link.from == relay)
+    };
+    answer.ok()?.ok().filter(is_own)
 }

@@ -1,17 +1,19 @@
-//! Bulk data between relays, over several TCP connections.
+//! More TCP connections between two relays, where UDP does not get through.
 //!
-//! With Linux's default limits one connection holds 4 MB, which is 0.5 Gbit/s at 60 ms. Chunks are
-//! therefore numbered, spread over more connections, and put back in order. It also keeps small
-//! messages from waiting behind bulk data.
+//! On one connection a lane waits behind all that the kernel holds of the others, which on a slow
+//! link is seconds. So the first keeps only control traffic, and small messages get one of their
+//! own. With Linux's default limits a connection holds 4 MB, which is 0.5 Gbit/s at 60 ms, so bulk
+//! chunks are numbered, spread over several stripes, and put back in order.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::IoSlice;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use causeway_wire::Lane;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
@@ -20,11 +22,12 @@ use tokio::sync::Notify;
 use super::tcp;
 use crate::connect;
 use crate::handshake::{Connection, Purpose};
-use crate::hop::{CHUNK_BYTES, Hop, Relation};
+use crate::hop::{CHUNK_BYTES, Hop};
 use crate::host::Host;
 use crate::inbound::Inbound;
-use crate::packet::{PACKET_BYTES_MAX, Signal};
+use crate::packet::PACKET_BYTES_MAX;
 
+const QUIC_HEAD_START: Duration = Duration::from_millis(600);
 const STRIPES: usize = 8;
 /// Below this backlog only the first stripe sends, so that light traffic finds its window open.
 const BACKLOG_BYTES: usize = 128 << 10;
@@ -32,10 +35,8 @@ const EARLY_BYTES_MAX: usize = 24 << 20;
 
 #[derive(Default)]
 pub struct Stripes {
-    /// Asks the relay that dialled to open them.
-    pub wanted: Notify,
-    asked: AtomicBool,
-    open: AtomicUsize,
+    /// How many connections each lane has beside the first.
+    open: [AtomicUsize; 3],
     next_to_send: Mutex<u64>,
     arrivals: Mutex<Arrivals>,
     progress: Notify,
@@ -49,44 +50,49 @@ struct Arrivals {
 }
 
 impl Stripes {
-    /// Whether stripes carry the bulk lane. They are opened when it first has much to carry.
-    pub fn take_over(&self, hop: &Hop) -> bool {
-        let busy = hop.relation == Relation::Wide && hop.queued_bytes(Lane::Bulk) >= BACKLOG_BYTES;
-        if busy && !self.asked.swap(true, Relaxed) {
-            if hop.dialled { self.wanted.notify_one() } else { hop.signal(&Signal::Widen) }
-        }
-        self.open.load(Relaxed) > 0
+    pub fn carries(&self, lane: Lane) -> bool {
+        self.open[lane as usize].load(Relaxed) > 0
     }
 }
 
+/// Opens them, unless QUIC takes over first.
 pub async fn open(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
-    hop.carriers.stripes.wanted.notified().await;
     let peer = hop.peer.get().context("a wide-area hop has a peer")?;
-    for _ in 0..STRIPES {
+    if !host.tcp_only {
+        tokio::time::sleep(QUIC_HEAD_START).await;
+    }
+    for lane in std::iter::once(Lane::Small).chain([Lane::Bulk; STRIPES]) {
         let (host, hop) = (host.clone(), hop.clone());
         let (address, session) = (peer.address.to_string(), peer.greeting.session);
         host.clone().spawn(async move {
-            match connect::dial(&host, hop.id, &address, Purpose::Stripe, session).await {
-                Ok((connection, _)) => {
-                    connect::tune(&connection, hop.relation);
-                    carry(host, hop, connection).await;
+            while !hop.carriers.quic.is_active() && !hop.stop.is_cancelled() {
+                match connect::dial(&host, hop.id, &address, Purpose::Stripe(lane), session).await {
+                    Ok((connection, _)) => return carry(host, hop, lane, connection).await,
+                    Err(error) => tracing::info!("no connection for the lane {lane:?}: {error:#}"),
                 }
-                Err(error) => tracing::info!("no connection for bulk data: {error:#}"),
+                tokio::time::sleep(QUIC_HEAD_START).await;
             }
         });
     }
     std::future::pending().await
 }
 
-/// A stripe that fails has lost chunks, so it ends the whole hop.
-pub async fn carry(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
-    let place = hop.carriers.stripes.open.fetch_add(1, Relaxed);
+/// One that fails has lost packets, so it ends the whole hop.
+pub async fn carry(host: Arc<Host>, hop: Arc<Hop>, lane: Lane, connection: Connection) {
+    connect::tune(&connection, hop.relation);
+    let place = hop.carriers.stripes.open[lane as usize].fetch_add(1, Relaxed);
     let (reader, writer) = tokio::io::split(connection);
     let run = async {
-        ensure!(place < STRIPES, "it opened more than {STRIPES} connections for bulk data");
-        tokio::select! {
-            result = read(&host, &hop, reader) => result,
-            result = write(&hop, writer, place) => result,
+        match (lane, place) {
+            (Lane::Small, 0) => {
+                let write =
+                    tcp::write(&hop, writer, &hop.lane_ready[lane as usize], |each| each == lane);
+                tokio::try_join!(tcp::read(&host, &hop, reader), write)
+            }
+            (Lane::Bulk, ..STRIPES) => {
+                tokio::try_join!(read(&host, &hop, reader), write(&hop, writer, place))
+            }
+            _ => bail!("it opened too many connections for the lane {lane:?}"),
         }
     };
     if let Some(Err(error)) = hop.stop.run_until_cancelled(run).await {
@@ -102,7 +108,7 @@ async fn write(
 ) -> anyhow::Result<Infallible> {
     let backlog = if place == 0 { 1 } else { BACKLOG_BYTES };
     while !hop.carriers.quic.is_active() {
-        let ready = hop.bulk_ready.notified();
+        let ready = hop.lane_ready[Lane::Bulk as usize].notified();
         let taken = (hop.queued_bytes(Lane::Bulk) >= backlog).then(|| {
             let mut next = hop.carriers.stripes.next_to_send.lock();
             let packets = hop.take(Lane::Bulk)?;

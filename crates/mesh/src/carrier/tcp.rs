@@ -1,4 +1,4 @@
-//! A hop's first connection: packets back to back over TLS.
+//! Packets back to back over TLS.
 
 use std::convert::Infallible;
 use std::io::IoSlice;
@@ -9,6 +9,7 @@ use anyhow::ensure;
 use causeway_wire::Lane;
 use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::Notify;
 
 use crate::handshake::Connection;
 use crate::hop::liveness::TICK;
@@ -54,14 +55,21 @@ pub async fn read(
     }
 }
 
-pub async fn write(hop: &Hop, mut writer: WriteHalf<Connection>) -> anyhow::Result<Infallible> {
+/// Sends the lanes that `carries` allows at the time. `ready` tells it of more.
+pub async fn write(
+    hop: &Hop,
+    mut writer: WriteHalf<Connection>,
+    ready: &Notify,
+    carries: impl Fn(Lane) -> bool,
+) -> anyhow::Result<Infallible> {
     let mut batch = Vec::new();
-    while !hop.carriers.quic.is_active() {
+    loop {
+        let more = ready.notified();
+        if hop.carriers.quic.is_active() {
+            break;
+        }
         let mut bytes = 0;
-        for lane in Lane::ALL {
-            if lane == Lane::Bulk && hop.carriers.stripes.take_over(hop) {
-                break;
-            }
+        for lane in Lane::ALL.into_iter().filter(|lane| carries(*lane)) {
             while bytes < BATCH_BYTES && batch.len() < BATCH_CHUNKS && hop.queued_bytes(lane) > 0 {
                 let Some(packets) = hop.take(lane) else { break };
                 bytes += packets.len();
@@ -69,7 +77,7 @@ pub async fn write(hop: &Hop, mut writer: WriteHalf<Connection>) -> anyhow::Resu
             }
         }
         if batch.is_empty() {
-            hop.ready.notified().await;
+            more.await;
             continue;
         }
         write_all(&mut writer, batch.iter().map(|packets| IoSlice::new(packets)).collect()).await?;

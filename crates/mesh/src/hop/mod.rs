@@ -135,8 +135,8 @@ pub struct Hop {
     pub stop: CancellationToken,
     /// Wakes the carrier.
     pub ready: Notify,
-    /// Wakes whoever carries bulk data beside the main connection.
-    pub bulk_ready: Notify,
+    /// Wakes the connections that carry one lane each.
+    pub lane_ready: [Notify; 3],
     /// Wakes the watchdog, when `used` is set.
     pub activity: Notify,
     pub used: AtomicBool,
@@ -171,7 +171,7 @@ impl Hop {
             peer: OnceLock::new(),
             stop: CancellationToken::new(),
             ready: Notify::new(),
-            bulk_ready: Notify::new(),
+            lane_ready: Default::default(),
             activity: Notify::new(),
             used: AtomicBool::new(false),
             dropped: AtomicBool::new(false),
@@ -279,8 +279,8 @@ impl Hop {
         if queued == bytes {
             self.ready.notify_one();
         }
-        if lane == Lane::Bulk && self.relation == Relation::Wide {
-            self.bulk_ready.notify_waiters();
+        if self.relation == Relation::Wide {
+            self.lane_ready[lane as usize].notify_waiters();
         }
     }
 

@@ -63,7 +63,9 @@ impl Outgoing {
                 if self.unsent.len() == UNSENT_PIECES_MAX {
                     break;
                 }
-                self.unsent.push_back(Vec::new());
+                // A writer of much data is about to fill the piece, so it is not left to grow.
+                let expected = if bytes.len() > DATA_BYTES_MAX / 2 { DATA_BYTES_MAX } else { 0 };
+                self.unsent.push_back(Vec::with_capacity(expected));
             }
             let Some(last) = self.unsent.back_mut() else { break };
             let (some, more) = rest.split_at(rest.len().min(DATA_BYTES_MAX - last.len()));

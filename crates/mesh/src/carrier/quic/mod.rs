@@ -24,7 +24,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::Notify;
 
 use self::connection::Connection;
-pub use self::socket::bind;
+pub use self::socket::{bind, receive_buffer_bytes};
 use self::timer::Timer;
 use crate::handshake::Peer;
 use crate::hop::{Hop, Relation};

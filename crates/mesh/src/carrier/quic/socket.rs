@@ -31,6 +31,24 @@ pub fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     UdpSocket::from_std(socket.into())
 }
 
+fn enlarge_buffers(socket: &socket2::Socket) -> io::Result<()> {
+    socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
+    // A privileged process may pass the limit.
+    let _ = rustix::net::sockopt::set_socket_recv_buffer_size_force(socket, KERNEL_BUFFER_BYTES);
+    socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)
+}
+
+/// The receive buffer that a link's socket gets on this host.
+pub fn receive_buffer_bytes() -> usize {
+    let measure = || {
+        let socket = socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        enlarge_buffers(&socket)?;
+        socket.recv_buffer_size()
+    };
+    // Linux reports twice what was granted, for its own bookkeeping.
+    measure().unwrap_or(0) / 2
+}
+
 pub struct Socket {
     socket: UdpSocket,
     state: UdpSocketState,
@@ -44,11 +62,7 @@ impl Socket {
         let socket = bind(own)?;
         let options = socket2::SockRef::from(&socket);
         options.connect(&peer.into())?;
-        options.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
-        // Root may pass the limit.
-        let _ =
-            rustix::net::sockopt::set_socket_recv_buffer_size_force(&socket, KERNEL_BUFFER_BYTES);
-        options.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
+        enlarge_buffers(&options)?;
         let state = UdpSocketState::new((&socket).into())?;
         let buffer = vec![0; RECEIVE_BATCH * COALESCED_BYTES_MAX];
         Ok(Socket { socket, state, peer, buffer, gauges: gauges.clone() })

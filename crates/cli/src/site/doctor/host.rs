@@ -1,0 +1,44 @@
+//! What this machine's kernel and processor allow.
+
+use std::fs::File;
+use std::path::Path;
+
+use causeway_mover::Mover;
+
+use super::{Findings, Verdict};
+
+pub async fn examine(findings: &mut Findings) {
+    match tempfile::tempdir().and_then(|state| Ok((Mover::new(state.path())?, state))) {
+        Ok((mover, _state)) => {
+            findings.add(Verdict::Ok, "processor", mover.cpu());
+            findings.add_all(
+                Verdict::Warning,
+                "kernel",
+                lacks(&mover).await,
+                "ranks can move here, and their files can follow",
+            );
+        }
+        Err(error) => findings.add(Verdict::Warning, "kernel", format!("not tested: {error}")),
+    }
+}
+
+async fn lacks(mover: &Mover) -> Vec<String> {
+    let mut lacks = Vec::new();
+    // This file exists only with CONFIG_CHECKPOINT_RESTORE.
+    if !Path::new("/proc/self/timers").exists() {
+        lacks
+            .push("ranks cannot move here; use a kernel with CONFIG_CHECKPOINT_RESTORE".to_owned());
+    }
+    if !mover.keeps_ids().await {
+        lacks.push(
+            "this user cannot make namespaces, so files cannot follow ranks here, and moved ranks \
+             get new process ids; set user.max_user_namespaces above 0, and on Ubuntu \
+             kernel.apparmor_restrict_unprivileged_userns to 0"
+                .to_owned(),
+        );
+    }
+    if let Err(error) = File::options().read(true).write(true).open("/dev/fuse") {
+        lacks.push(format!("files cannot follow ranks here: /dev/fuse: {error}; run `modprobe fuse`, and give it mode 666"));
+    }
+    lacks
+}

@@ -1,0 +1,22 @@
+#cloud-config
+# A node of the domain "east", from an image that has the causeway package.
+# Whoever can read an instance's user data can join the domain: revoke it after the burst.
+users:
+  - default
+  - name: causeway
+    system: true
+write_files:
+  - path: /etc/causeway/cluster.toml
+    encoding: b64
+    content: BASE64_OF_CLUSTER_TOML
+  - path: /etc/causeway/credentials/east/agent.pem
+    encoding: b64
+    content: BASE64_OF_AGENT_PEM
+    owner: causeway
+    permissions: "0600"
+    # The user does not exist yet when other files are written.
+    defer: true
+  - path: /etc/causeway/agent.env
+    content: DOMAIN=east
+runcmd:
+  - [systemctl, enable, --now, causeway-agent]
