@@ -14,6 +14,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+
 ROOT = Path(__file__).resolve().parent.parent
 CAUSEWAY = str(Path(os.environ.get("CAUSEWAY", ROOT / "target/release/causeway")).resolve())
 REFERENCE_LINK = ["--rtt-ms", "60", "--loss-percent", "0.1"]
