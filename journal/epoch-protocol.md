@@ -54,6 +54,9 @@ end. Now those nodes just stop being hosts, and a node kills whatever it holds f
   first recorded "drained" only when all leavers had. A leave that committed while a finished spawned world
   was still draining hung for good. It showed in 1 of the simulator's first 500 seeds, and in no test on real
   hosts. The log now drains one epoch at a time.
+- **Healthy nodes evicted after their relays came back.** A relay that was unplugged, not paused, went on
+  counting its nodes' silence. On its return they had only the second of confirmation in which to reconnect.
+  Two of 200,000 seeds showed it. A relay now counts silence only while it hears the leader.
 - **A job whose cloud is gone for good could never close**, since a cut-off domain is never evicted. Closing
   by time-out would let `run` exit while ranks lived. So the user decides, with `cancel --force`.
 - **`run` would have waited for ever** once all registrars had lost their disks: the new log knew no such

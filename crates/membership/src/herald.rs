@@ -12,7 +12,7 @@ use crate::fold::Fold;
 use crate::job::span;
 use crate::messages::{FromAgent, FromHerald, Link, Post, ToAgent, ToHerald};
 use crate::replica::Replica;
-use crate::timing::{NODE_SUSPECT, NODE_TIMEOUT, Vigil};
+use crate::timing::{NODE_SUSPECT, NODE_TIMEOUT, Vigil, WITNESS_SILENCE};
 use crate::{Feed, Item, Job, NodeInfo, Position, Rejection, Report};
 
 /// The most jobs on which one node may have a report.
@@ -31,6 +31,9 @@ pub struct Herald {
     node_timeout: Duration,
     /// The registrar that it follows, and that one's term.
     leader: Option<(HostId, u64)>,
+    leader_heard: Duration,
+    /// Since when it has heard the leader without a break. Only that time counts against a node.
+    witness_since: Duration,
     replica: Replica,
     agents: BTreeMap<NodeId, Agent>,
     /// Agents that have said hello and wait for a feed, with what each has seen.
@@ -62,6 +65,8 @@ impl Herald {
             vigil: Vigil::new(now),
             node_timeout: NODE_TIMEOUT,
             leader: None,
+            leader_heard: now,
+            witness_since: now,
             replica: Replica::default(),
             agents: BTreeMap::new(),
             waiting: BTreeMap::new(),
@@ -134,6 +139,8 @@ impl Herald {
             Link::Message(_) if !leads => Ok(()),
             Link::Message(ToHerald::Next(position, item)) => self.pass_on(position, &item, now),
             Link::Message(ToHerald::Ping { stamp, position }) => {
+                self.check_witness(now);
+                self.leader_heard = now;
                 // A pong vouches for all that is known here, so that goes first.
                 self.flush();
                 self.tell_leader(FromHerald::Pong { stamp, unreachable: self.unreachable.clone() });
@@ -149,6 +156,7 @@ impl Herald {
 
     pub fn tick(&mut self, now: Duration) {
         self.vigil.observe(now);
+        self.check_witness(now);
         let jobs = self.replica.jobs();
         let is_host =
             |node| jobs.is_some_and(|all| all.values().any(|at| at.hosts().contains(node)));
@@ -158,9 +166,11 @@ impl Herald {
             if silence > NODE_SUSPECT {
                 suspect.push(*node);
             }
-            if silence > self.node_timeout && is_host(node) {
+            if self.vigil.watched(agent.heard.max(self.witness_since)) > self.node_timeout
+                && is_host(node)
+            {
                 silent.insert(*node);
-            } else if silence > self.node_timeout.max(NODE_SUSPECT) {
+            } else if silence > self.node_timeout.max(NODE_SUSPECT) && !is_host(node) {
                 gone.push(*node);
             }
         }
@@ -181,6 +191,15 @@ impl Herald {
         self.open_feeds();
         self.flush();
         std::mem::take(&mut self.output)
+    }
+
+    fn check_witness(&mut self, now: Duration) {
+        if now.saturating_sub(self.leader_heard) > WITNESS_SILENCE {
+            self.witness_since = now;
+            if !std::mem::take(&mut self.silent).is_empty() {
+                self.tell_leader(FromHerald::Silent(BTreeSet::new()));
+            }
+        }
     }
 
     fn follow(&mut self, registrar: HostId, term: u64, now: Duration) {

@@ -3,6 +3,9 @@
 use causeway_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
+const NAME_BYTES_MAX: usize = 255;
+const FEATURE_BYTES_MAX: usize = 4096;
+
 /// One life of an agent process. A later life has a larger number.
 ///
 /// The log names the life that is to start each process. An agent that restarts therefore starts
@@ -22,6 +25,15 @@ pub struct NodeInfo {
     pub memory_bytes: u64,
     /// The processor's features, in the encoding of the crate that moves processes.
     pub cpu_features: Vec<u8>,
+}
+
+impl NodeInfo {
+    /// Whether it is small and plain enough for the log and for messages.
+    pub(crate) fn is_plain(&self) -> bool {
+        self.name.len() <= NAME_BYTES_MAX
+            && !self.name.contains(char::is_control)
+            && self.cpu_features.len() <= FEATURE_BYTES_MAX
+    }
 }
 
 /// The part of a node's description that goes into a job's log.

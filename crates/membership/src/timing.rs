@@ -17,6 +17,10 @@ pub const NODE_SUSPECT: Duration = Duration::from_secs(4);
 /// By default, a node that no live relay of its domain has heard for this long is lost.
 pub const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A relay that has not heard the leader for this long may itself be the one that is unplugged. It
+/// starts every node's time-out afresh.
+pub const WITNESS_SILENCE: Duration = Duration::from_secs(2);
+
 /// The relays must agree for this long that a node is silent, so that a late one can object.
 pub const LOSS_GRACE: Duration = Duration::from_secs(1);
 

@@ -9,7 +9,10 @@ use super::Coordinator;
 use super::ballot::Ballot;
 use super::domains::Cut;
 use crate::planted::{Bug, planted};
-use crate::{Attempt, Cause, Ending, Event, Finding, Job, Life, Phase};
+use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase};
+
+/// The most characters of a node's own words that go into the log.
+const REASON_LENGTH_MAX: usize = 1000;
 
 /// What the leader times for one job.
 #[derive(Debug)]
@@ -129,11 +132,18 @@ impl Coordinator {
     }
 }
 
+fn clip(reason: &str) -> String {
+    reason.chars().take(REASON_LENGTH_MAX).collect()
+}
+
 /// Logs the deaths that have been reported. A domain is believed about its own members only.
 pub(super) fn deaths(job: &Job, ballot: &Ballot) -> Option<Event> {
     let uses_mpi = ballot.findings().any(|(_, finding)| *finding == Finding::UsesMpi);
     let reported = ballot.findings().filter_map(|(domain, finding)| {
         let (member, cause) = match finding {
+            Finding::Death(member, Cause::Exited(Exit::NotStarted(reason))) => {
+                (*member, Cause::Exited(Exit::NotStarted(clip(reason))))
+            }
             Finding::Death(member, cause) => (*member, cause.clone()),
             Finding::SkippedInit(member) if uses_mpi => (*member, Cause::SkippedInit),
             _ => return None,
@@ -165,7 +175,7 @@ pub(super) fn next_of_attempt(
     let mut sites = BTreeSet::new();
     for (_, finding) in ballot.findings().filter(|_| !attempt.is_decided()) {
         match finding {
-            Finding::Refusal(reason) => return Some(Event::Abort(reason.clone())),
+            Finding::Refusal(reason) => return Some(Event::Abort(clip(reason))),
             Finding::Site(site) => drop(sites.insert(*site)),
             _ => {}
         }

@@ -64,7 +64,10 @@ impl Domains {
             FromHerald::Nodes { up, down } => {
                 down.iter().for_each(|node| drop(view.nodes.remove(node)));
                 let room = NODES_MAX.saturating_sub(view.nodes.len());
-                let up = up.into_iter().filter(|node| own.contains(&node.id)).take(room);
+                let up = up
+                    .into_iter()
+                    .filter(|node| own.contains(&node.id) && node.is_plain())
+                    .take(room);
                 view.nodes.extend(up.map(|node| (node.id, node)));
             }
             FromHerald::Silent(nodes) => view.silent = nodes.range(own).copied().collect(),

@@ -94,6 +94,8 @@ impl Coordinator {
     fn domain_named(&self, name: &str) -> Result<DomainId, String> {
         let mut domains = self.settings.domain_names.iter();
         let domain = domains.find(|(_, known)| *known == name).map(|(&id, _)| id);
-        domain.ok_or_else(|| format!("no domain is named {name:?}"))
+        domain.ok_or_else(|| {
+            format!("no domain is named \"{:.64}\"", name.escape_debug().to_string())
+        })
     }
 }

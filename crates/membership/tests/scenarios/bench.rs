@@ -72,6 +72,8 @@ pub struct Bench {
     /// The stage of each node's one rank, if it has called `MPI_Init`, and its exit.
     pub ranks: [(Option<Stage>, Option<Exit>); 2],
     registry: Registry,
+    /// What the leader has sent into a cut.
+    delayed: Vec<Order>,
 }
 
 impl Bench {
@@ -95,6 +97,7 @@ impl Bench {
             replies: BTreeMap::new(),
             ranks: [0, 1].map(|_| (Some(Stage::Running), None)),
             registry,
+            delayed: Vec::new(),
         };
         for domain in [0, 1] {
             bench.coordinator.handle_herald(host(domain, Role::Relay), Link::Up, now);
@@ -140,6 +143,7 @@ impl Bench {
 
     /// Passes messages round for long enough that nothing more follows from them.
     pub fn settle(&mut self) {
+        std::mem::take(&mut self.delayed).into_iter().for_each(|order| self.obey(order));
         for _ in 0..20 {
             for domain in [0, 1] {
                 self.report(domain);
@@ -162,6 +166,9 @@ impl Bench {
             Order::Propose(record) => {
                 self.registry.apply(&record);
                 self.coordinator.commit(&record, self.now);
+            }
+            Order::ToHerald(to, message) if to.domain().0 == 1 && !self.is_linked => {
+                self.delayed.push(Order::ToHerald(to, message))
             }
             Order::ToHerald(to, message) => {
                 let (herald, leader) =

@@ -34,6 +34,14 @@ fn a_fixed_size_job_ends_with_its_first_failure_and_names_it() {
 }
 
 #[test]
+fn a_nodes_words_reach_the_log_cut_short() {
+    let mut bench = Bench::new(false);
+    bench.ranks[1] = (None, Some(Exit::NotStarted("é".repeat(1 << 20))));
+    bench.settle();
+    assert_eq!(bench.job().failure().unwrap().matches('é').count(), 1000);
+}
+
+#[test]
 fn programs_that_never_use_mpi_just_exit() {
     let mut bench = Bench::new(false);
     bench.ranks = [(None, Some(Exit::Code(0))), (None, None)];
@@ -81,6 +89,12 @@ fn a_silent_node_is_lost_but_not_while_its_domain_is_cut_off() {
     (bench.node_speaks, bench.is_linked) = (false, false);
     bench.pass(100);
     assert_eq!(bench.job().life(), Life::Running);
+    // The relay may have been the one that was unplugged, so the node gets its whole time-out.
+    bench.is_linked = true;
+    bench.pass(9);
+    assert_eq!(bench.job().life(), Life::Running);
+    bench.pass(4);
+    assert!(bench.job().is_closed());
 }
 
 #[test]
