@@ -33,6 +33,18 @@ fn survivors_learn_what_a_leaver_never_received_or_sent() {
 }
 
 #[test]
+fn a_message_between_two_leavers_is_in_the_jobs_report() {
+    let lab = three_domains();
+    let job = start(&lab, program("unfinished.c"));
+    job.wait_for("ready");
+    lab.resize("leave j 2-3").done();
+    let finished = stop(&lab, job);
+    for tag in ["4 bytes with tag 1", "4 bytes with tag 2"] {
+        assert_eq!(finished.stderr.matches(tag).count(), 1, "{finished}");
+    }
+}
+
+#[test]
 fn a_returned_message_ends_a_program_that_handles_no_errors() {
     lose_the_last_rank(&three_domains(), "fatal").failed().said("left the job without receiving");
 }

@@ -12,7 +12,7 @@ use slab::Slab;
 
 use crate::request::{Generalized, Persistent};
 use crate::task::Running;
-use crate::{Buffer, Communicator, Error, Result, Status, UNDEFINED, returned};
+use crate::{Buffer, Class, Communicator, Error, Result, Status, UNDEFINED, returned};
 
 pub type Endpoint = causeway_endpoint::Endpoint<Payload>;
 
@@ -199,6 +199,16 @@ impl Requests {
     pub(crate) fn stamp(&self, id: RequestId) -> u64 {
         let request = &self.table[id.0];
         request.partner.map_or(0, |partner| self.stamp(partner)).max(request.stamp)
+    }
+
+    /// The errors of sends that were returned, and that the program has not waited for.
+    pub(crate) fn uncollected_returns(&self) -> impl Iterator<Item = &Error> {
+        self.table.iter().filter_map(|(_, request)| match &request.work {
+            Work::Done(outcome) => {
+                outcome.error.as_ref().filter(|error| error.class() == Class::Returned)
+            }
+            _ => None,
+        })
     }
 
     /// Whether a send or receive on `wanted` is still in progress.
@@ -394,7 +404,11 @@ impl Engine<'_> {
                     Err(Failure::Returned(_)) => history::returned(recorded(*to, label)),
                     Err(_) => history::send_ended(*operation, SendOutcome::Unknown),
                 }
-                (Outcome::from(outcome.map(|_| Status::EMPTY).map_err(Error::from)), communicator)
+                let explain = |failure| match failure {
+                    Failure::Returned(to) => returned::not_received(to, buffer.len(), *tag),
+                    failure => Error::from(failure),
+                };
+                (Outcome::from(outcome.map(|_| Status::EMPTY).map_err(explain)), communicator)
             }
             Work::Receive { communicator, pattern, operation } => {
                 if let Ok(Envelope { peer, label, length }) = outcome {

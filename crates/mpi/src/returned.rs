@@ -43,11 +43,19 @@ pub(crate) fn defer(mut error: Error) {
     WAITING.store(true, Ordering::Relaxed);
 }
 
+fn describe(bytes: usize, tag: i32) -> String {
+    format!("a message of {bytes} bytes with tag {tag}")
+}
+
+pub(crate) fn not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
+    error!(Returned, "member {to} left the job without receiving {}", describe(bytes, tag))
+}
+
 pub(crate) fn keep(message: Returned, this_member: MemberId) {
     let Returned { from, to, label, payload } = message;
     // The steps of a collective call come back too, and that call has failed by itself.
     let Some(context) = Context::of_point_channel(label.context) else { return };
-    let what = format!("a message of {} bytes with tag {}", payload.len(), label.tag);
+    let what = describe(payload.len(), label.tag);
     if from != this_member {
         return runtime::report(&format!(
             "members {from} and {to} both left, and {what} from the first to the second was never received"
@@ -59,7 +67,7 @@ pub(crate) fn keep(message: Returned, this_member: MemberId) {
         let communicator = carrier.as_ref().map_or(communicator::NULL, |carrier| carrier.handle());
         return messages.push_back(Message { communicator, tag: label.tag, payload });
     }
-    let error = error!(Returned, "member {to} left the job without receiving {what}");
+    let error = not_received(to, payload.len(), label.tag);
     defer(error.on(carrier.map_or_else(Scope::unattached, |carrier| carrier.scope())));
 }
 
