@@ -17,8 +17,9 @@ pub const SPREAD: &str = "--on home:2,east:2,west:1 -n 5";
 pub const BRIEFLY: Duration = Duration::from_secs(3);
 pub const PAST_EVERY_TIME_OUT: Duration = Duration::from_secs(40);
 
+/// `FAULTS_LAB` adds options, such as `--block-udp`, to repeat the tests on another kind of cluster.
 pub fn lab() -> Lab {
-    lab_with("")
+    lab_with(&std::env::var("FAULTS_LAB").unwrap_or_default())
 }
 
 pub fn lab_with(options: &str) -> Lab {

@@ -8,7 +8,7 @@ mod chaos;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use causeway_harness::{Lab, Process, Witness, example};
+use causeway_harness::{Finished, Lab, Process, Witness, compile, example};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -43,10 +43,12 @@ fn random_faults_and_resizes_leave_clean_histories() {
     let start = Instant::now();
     while start.elapsed().as_secs() < seconds {
         match soak.random.random_range(0..10) {
-            0..3 => soak.traffic(false),
-            3..6 => soak.traffic(true),
-            6 | 7 => (0..5).for_each(|_| soak.short_job()),
-            _ => soak.model(),
+            0 | 1 => soak.traffic(false),
+            2..5 => soak.traffic(true),
+            5 => (0..5).for_each(|_| soak.short_job()),
+            6 => soak.model(),
+            7 => soak.grid(),
+            _ => soak.medley(),
         }
         lab.wait_until_nodes_are_empty();
         lab.assert_daemons_survived();
@@ -158,24 +160,43 @@ impl<'a> Soak<'a> {
         self.forget_history(&name);
     }
 
+    /// Runs a program that checks itself, prints `step ` and ends on `NAME.stop`, through harmless faults.
+    fn outlast(&mut self, name: &str, line: &str, elastic_ranks: Option<u32>) -> Finished {
+        let job = self.lab.run(&format!("--name {name} --history {name}-history {line}"));
+        job.wait_for("step ");
+        Chaos { elastic_ranks, ..self.chaos(name, &job) }.run(&mut self.random, JOB_TIME);
+        self.lab.write(&format!("{name}.stop"), "");
+        let ending = job.wait().succeeded();
+        eprintln!("{}", self.lab.check(&format!("{name}-history")).stdout);
+        self.forget_history(name);
+        ending
+    }
+
+    fn medley(&mut self) {
+        let (program, name) =
+            (compile("tests/faults/programs/medley.c"), self.next_job("the medley"));
+        self.outlast(&name, &format!("--on home:3,east:2,west:2 -n 7 {program} {name}"), None);
+    }
+
+    /// This program hands its state over at each join and leave.
+    fn grid(&mut self) {
+        let (program, name) = (example("grid"), self.next_job("the grid"));
+        let line = format!("--elastic {SPREAD} {program} --stop-file {name}.stop");
+        self.outlast(&name, &line, Some(5)).said("grid: ok");
+    }
+
     /// The main job: whatever happens to it, the model must end with the bits of a calm run.
     fn model(&mut self) {
         let (lab, model, name) = (self.lab, example("coupled"), self.next_job("the model"));
-        let job = lab.run(&format!("--name {name} --history {name}-history -n 6 {model} --history {name}.out --stop-file {name}.stop"));
-        job.wait_for("step ");
-        self.chaos(&name, &job).run(&mut self.random, JOB_TIME);
-        cluster::settle(lab, &name);
-        lab.write(&format!("{name}.stop"), "");
-        let verdict = job.wait_for("coupled: ok");
-        job.wait().succeeded();
-        lab.check(&format!("{name}-history"));
-        self.forget_history(&name);
+        let line = format!("-n 6 {model} --history {name}.out --stop-file {name}.stop");
+        let output = self.outlast(&name, &line, None).stdout;
+        let verdict = output.lines().find(|line| line.starts_with("coupled: ok")).unwrap();
 
         let steps = verdict.split_whitespace().nth(3).unwrap();
         lab.run(&format!("-n 6 {model} --history calm.out --steps {steps}"))
             .wait()
             .succeeded()
-            .said(&verdict);
+            .said(verdict);
         let [disturbed, calm] =
             [&*name, "calm"].map(|run| fs::read(lab.path(format!("{run}.out"))).unwrap());
         assert!(disturbed == calm, "the model wrote another file than in a calm run");

@@ -195,14 +195,20 @@ static int greet(const char *stop_file) {
     return all[0].stop;
 }
 
-/* The terms differ so much in size that any other order of adding them gives other bits. */
+/* The sum of these ranks' terms in the documented order. They differ so much in size that another
+ * order gives other bits. */
+static double sum_of(int first, int count) {
+    uint64_t draw = mix(first * VARIANTS + step % VARIANTS);
+    if (count == 1) return (double)(int64_t)draw / (1ul << draw % 40) / 3;
+    int left = 1;
+    while (2 * left < count) left *= 2;
+    return sum_of(first, left) + sum_of(first + left, count - left);
+}
+
 static int reduce(void) {
-    static double first[PEERS_MAX + 1][VARIANTS];
-    uint64_t draw = mix(rank * VARIANTS + step % VARIANTS);
-    double term = (double)(int64_t)draw / (1ul << draw % 40) / 3, sum, *known = &first[size][step % VARIANTS];
+    double term = sum_of(rank, 1), sum;
     if (failed(MPI_Allreduce(&term, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD))) return 0;
-    REQUIRE(!*known || *known == sum, "a sum was %a, and is now %a", *known, sum);
-    *known = sum;
+    REQUIRE(sum == sum_of(0, size), "a sum is %a, not %a", sum, sum_of(0, size));
     return 1;
 }
 
@@ -248,9 +254,10 @@ int main(int count, char **words) {
     snprintf(path, sizeof path, "%s/stop", words[1]);
 
     for (int stop = 0; stop != 1;) {
+        /* In an elastic job this never fails. In any other, a death is about to end this process too. */
         if (failed(MPI_Barrier(MPI_COMM_WORLD))) {
-            usleep(1000);
-            continue;
+            fflush(record);
+            pause();
         }
         step += step > 0;
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
