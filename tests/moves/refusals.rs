@@ -72,3 +72,17 @@ fn a_wrapper_script_must_exec() {
     lab.resize("move j 1:east").done();
     finish(&lab, &job);
 }
+
+#[test]
+fn a_rank_never_goes_on_in_another_file_of_the_same_name() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 10 --private-files .");
+    let job = lab.run(&format!("--name j --on east:1 -n 1 {} write:log", program("holder")));
+    job.wait_for("ready");
+    std::fs::rename(lab.path("log"), lab.path("log.1")).unwrap();
+    lab.write("log", "");
+    lab.resize("move j 0:home").refused().said("renamed or replaced");
+    lab.write("drop", "");
+    job.wait_for("dropped");
+    lab.resize("move j 0:home").done();
+    finish(&lab, &job);
+}

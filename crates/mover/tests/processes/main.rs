@@ -114,6 +114,7 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("epoll", "anon_inode:[eventpoll]"),
         ("lock", "it holds a lock on"),
         ("shared", "it has shared memory"),
+        ("linked", "still has another name"),
         ("proc", "/proc/uptime"),
     ] {
         let mut subject = Subject::running("obstacles.c", &[obstacle]);

@@ -113,6 +113,12 @@ impl Descriptor {
             Err(failure!("descriptor {number} is {path}, which belongs to its node"))
         } else if deleted && self.file_type == FileType::Directory {
             Err(failure!("descriptor {number} is the directory {path}"))
+        } else if deleted
+            && !hidden
+            && rustix::fs::fstat(borrow(number)).is_ok_and(|file| file.st_nlink > 0)
+        {
+            // A private copy would hide later writes from whoever opens it by the other name.
+            Err(failure!("descriptor {number} is {path}, which still has another name"))
         } else if deleted {
             Ok(Kind::Deleted)
         } else if procfs::word(format_args!("/proc/self/fdinfo/{number}"), "lock:").is_some() {

@@ -11,12 +11,16 @@ use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
 use super::opening::Opening;
 use super::{Descriptor, Kind, borrow};
+use crate::birth::Inode;
 use crate::list::List;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
 use crate::{birth, procfs};
 
 const OPENINGS_MAX: usize = 32;
+
+/// A path, and what opening it gave.
+type Found<'a> = (&'a [u8], Result<OwnedFd, Errno>);
 
 /// A part of the byte store.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +60,7 @@ enum Recipe {
 #[derive(Clone, Copy)]
 struct Saved {
     number: RawFd,
+    inode: Inode,
     flags: OFlags,
     on_exec: FdFlags,
     offset: u64,
@@ -79,13 +84,32 @@ impl Descriptors {
             let recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
             this.saved.push(Saved {
                 number,
+                inode: descriptor.inode,
                 flags: descriptor.flags,
                 on_exec: io::fcntl_getfd(borrow(number)).or_cannot("read a descriptor's flags")?,
                 offset: fs::tell(borrow(number)).unwrap_or(0),
                 recipe,
             })?;
         }
+        this.check_names()?;
         Ok(this)
+    }
+
+    /// This node is not told when another renames a file, and its old name may now be a new file's.
+    fn check_names(&self) -> Result<(), Failure> {
+        for batch in self.saved.chunks(OPENINGS_MAX) {
+            for (saved, found) in batch.iter().zip(self.open_named(batch, |_| OFlags::PATH)) {
+                let Some((path, found)) = found else { continue };
+                let inode = found.ok().and_then(|file| birth::identify(file.as_fd()));
+                if inode.is_none_or(|(inode, _)| inode != saved.inode) {
+                    return Err(failure!(
+                        "its open file {} has been renamed or replaced",
+                        Lossy(path)
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     fn recipe(
@@ -161,15 +185,25 @@ impl Descriptors {
         birth::note_streams();
         let streams = [self.set_aside(0)?, self.set_aside(1)?, self.set_aside(2)?];
         for batch in self.saved.chunks(OPENINGS_MAX) {
-            for (saved, named) in batch.iter().zip(self.open_named(batch)) {
-                let opened = named.unwrap_or_else(|| self.rebuild(saved, &streams))?;
-                saved.install(opened)?;
+            // Each has some free number, which may be the one that another descriptor needs.
+            let named = self.open_named(batch, Saved::opening_flags).map(|found| {
+                let (path, file) = found?;
+                let file = file.or_cannot(format_args!("open {} on the target", Lossy(path)));
+                Some(file.and_then(|file| self.set_aside(file.into_raw_fd())))
+            });
+            for (saved, named) in batch.iter().zip(named) {
+                saved.install(named.unwrap_or_else(|| self.rebuild(saved, &streams))?)?;
             }
         }
         Ok(())
     }
 
-    fn open_named(&self, batch: &[Saved]) -> [Option<Result<OwnedFd, Failure>>; OPENINGS_MAX] {
+    /// Opens those of a batch that go by their paths.
+    fn open_named(
+        &self,
+        batch: &[Saved],
+        flags: impl Fn(&Saved) -> OFlags,
+    ) -> [Option<Found<'_>>; OPENINGS_MAX] {
         let path = |at: usize| match batch.get(at)?.recipe {
             Recipe::Named { path } => Some(self.path(path)),
             _ => None,
@@ -177,14 +211,9 @@ impl Descriptors {
         let openings: [Opening; OPENINGS_MAX] = Default::default();
         for (at, opening) in openings.iter().enumerate() {
             // SAFETY: signals are blocked during a move, and each is finished below.
-            path(at).inspect(|path| unsafe { opening.start(path, batch[at].opening_flags()) });
+            path(at).inspect(|path| unsafe { opening.start(path, flags(&batch[at])) });
         }
-        std::array::from_fn(|at| {
-            let shown = Lossy(path(at)?.to_bytes());
-            let file = openings[at].finish().or_cannot(format_args!("open {shown} on the target"));
-            // It has some free number, which may be the one that another descriptor needs.
-            Some(file.and_then(|file| self.set_aside(file.into_raw_fd())))
-        })
+        std::array::from_fn(|at| Some((path(at)?.to_bytes(), openings[at].finish())))
     }
 
     fn rebuild(&self, saved: &Saved, streams: &[OwnedFd; 3]) -> Result<OwnedFd, Failure> {
