@@ -57,3 +57,21 @@ fn run_says_when_blocking_sends_dominate() {
     lab.write("stop", "");
     job.wait().succeeded().said("rank 0 spends");
 }
+
+#[test]
+fn grow_names_the_nodes_that_it_has_no_use_for() {
+    // With more nodes than the machine has cores, each offers one.
+    let offered = std::thread::available_parallelism().unwrap().get().max(3);
+    let lab = Lab::up(&format!("--domain home:1 --domain east:{offered} --rtt-ms 20"));
+    let ensemble = format!("-n 2 {} --groups 2 --work 20", example("patterns"));
+    let job = lab.run(&format!("--name members {ensemble} --stop-file stop"));
+    job.wait_for("step 2");
+    let grown = lab.resize("grow members east");
+    let unused = grown.0.json()["plan"]["unused_nodes"].clone();
+    grown.done();
+    let unused: Vec<String> = serde_json::from_value(unused).unwrap();
+    assert_eq!((domains(&lab, "members").as_str(), unused.len()), ("he", offered - 1));
+    unused.iter().for_each(|node| lab.kill(node));
+    job.wait_for_more("step", 2);
+    assert_same_bits(&lab, &job, &ensemble);
+}
