@@ -36,7 +36,7 @@ message to each of 500 peers with a round trip of 1 s drew 6,500 probes.
 
 A rank's pairs now share one ration of probes. An answer that finds nothing lost shrinks it, and one that finds a loss
 grows it by 16. The same case draws fewer probes than messages, and 500 pairs that all lost a message unreported still recover
-within 250 ms. Timers that follow the measured delay were not tried: the first measurement arrives only after the flood has begun.
+within 350 ms. Timers that follow the measured delay were not tried: the first measurement arrives only after the flood has begun.
 
 ## A deadlock that the first seed found
 

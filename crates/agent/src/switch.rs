@@ -1,20 +1,27 @@
 //! The data path: frames between the jobs' segments and the mesh.
 
+mod pace;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Instant;
 
 use causeway_membership::Job;
 use causeway_mesh::{Mesh, Receiver};
 use causeway_segment::{Hub, Parcel};
 use causeway_wire::{HostId, JobId, Lane, MemberId, NodeId};
+use pace::{PAUSE, Pace};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
+
+/// A round of this size fills its writes without a pause, and may have left more behind.
+const FULL_ROUND_BYTES: usize = 48 << 10;
 
 /// Clones share it. A datagram is a job's number, then parcels.
 #[derive(Clone, Default)]
@@ -102,9 +109,14 @@ impl Switch {
         if let Some(address) = own_address(&mesh).await {
             self.0.address.get_or_init(|| address);
         }
+        let mut pace = Pace::new(Instant::now());
         loop {
-            if self.drain(&mesh) {
-                tokio::task::yield_now().await;
+            if self.drain(&mesh, &mut pace) {
+                if pace.pauses(Instant::now()) {
+                    tokio::time::sleep(PAUSE).await;
+                } else {
+                    tokio::task::yield_now().await;
+                }
                 continue;
             }
             tokio::select! {
@@ -115,18 +127,22 @@ impl Switch {
     }
 
     /// Sends a share of what the ranks have written, and says whether more may wait.
-    fn drain(&self, mesh: &Mesh) -> bool {
+    fn drain(&self, mesh: &Mesh, pace: &mut Pace) -> bool {
         let mut busy = false;
         for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
-            let number = job.id().0.to_le_bytes();
+            let (number, mut bytes) = (job.id().0.to_le_bytes(), 0);
             let taken = hub.drain(|parcel| {
                 // For a rank of this node that has not attached yet, the mesh loops back to the hub.
-                let node = job.seat(parcel.address.to).map(|seat| seat.node.0);
-                node.is_none_or(|node| {
-                    mesh.try_send(node, parcel.address.lane, &[&number, parcel.bytes()]).is_ok()
-                })
+                let Some(seat) = job.seat(parcel.address.to) else { return true };
+                let (node, lane) = (seat.node.0, parcel.address.lane);
+                pace.sent(node, lane);
+                bytes += parcel.bytes().len();
+                mesh.try_send(node, lane, &[&number, parcel.bytes()]).is_ok()
             });
             hub.flush();
+            if taken > 0 && (bytes >= FULL_ROUND_BYTES || hub.is_anyone_waiting()) {
+                pace.hurry();
+            }
             busy |= taken > 0 || !hub.rest();
         }
         busy

@@ -12,7 +12,7 @@ use crate::message::{Completion, Envelope, Failure, Returned, Token};
 use crate::ration::Ration;
 
 /// The most credit that a receiver keeps to itself until it has something else to say.
-const TELL_BYTES_MAX: usize = 128 << 10;
+const TELL_BYTES_MAX: usize = 32 << 10;
 
 /// What recovery has cost since the rank started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

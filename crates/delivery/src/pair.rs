@@ -10,7 +10,7 @@ use crate::channel::{Incoming, Outgoing};
 use crate::common::Common;
 use crate::credit::{Allowance, Grant};
 use crate::frame::{CHUNK_PREFIX_BYTES, HEAD_BYTES, Head, PROMPT, Piece, Signal};
-use crate::limits::{PROBE_AFTER_FAR, PROBE_AFTER_NEAR};
+use crate::limits::{CONFIRM_AFTER, PROBE_AFTER_FAR, PROBE_AFTER_NEAR};
 use crate::message::{Buffer, Loan, Returned};
 use crate::planted::{Bug, planted};
 use crate::receiving::Transfer;
@@ -113,6 +113,8 @@ pub struct Pair<B> {
     pub records_told: u64,
     pub chunks_told: u64,
     pub owed: Owed,
+    /// The first tick at which something accepted had not been confirmed.
+    untold_since: Option<Duration>,
     /// The first tick since the last frame came.
     pub silent_since: Option<Duration>,
     /// The count of records in both directions at the last tick.
@@ -147,6 +149,7 @@ impl<B: Buffer> Pair<B> {
             records_told: 0,
             chunks_told: 0,
             owed: Owed::Nothing,
+            untold_since: None,
             silent_since: None,
             traffic_at_tick: 0,
         }
@@ -215,11 +218,17 @@ impl<B: Buffer> Pair<B> {
         Route { to: self.peer, domain: self.domain, lane, urgent, light: false, after_loss: false }
     }
 
+    fn has_told_all(&self) -> bool {
+        (self.records_told, self.chunks_told)
+            == (self.records_in.accepted(), self.chunks_in.accepted())
+    }
+
     /// A head has gone on the small lane. One on the bulk lane may be slow, and does not count.
     #[inline]
     fn told(&mut self) {
         self.records_told = self.records_in.accepted();
         self.grant.tell();
+        self.untold_since = None;
         if self.owed == Owed::Now {
             self.owed = Owed::Nothing;
         }
@@ -333,8 +342,7 @@ impl<B: Buffer> Pair<B> {
             Signal::Sealed => self.route(Lane::Small, true),
             Signal::Status { round, ref missing, .. } => {
                 // A probe for nothing but what was confirmed means that the confirmation was lost.
-                let told = (self.records_told, self.chunks_told)
-                    == (self.records_in.accepted(), self.chunks_in.accepted());
+                let told = self.has_told_all();
                 Route {
                     after_loss: round > 0 && missing.is_empty() && told,
                     ..self.route(Lane::Small, true)
@@ -365,10 +373,8 @@ impl<B: Buffer> Pair<B> {
             .settings
             .send_timeout
             .is_some_and(|timeout| self.time_out(now, timeout, now - silent_since, common));
-        if self.records_told != self.records_in.accepted()
-            || self.chunks_told != self.chunks_in.accepted()
-            || self.grant.untold() >= common.tell_units
-        {
+        let untold = !self.has_told_all();
+        if untold && now - *self.untold_since.get_or_insert(now) >= CONFIRM_AFTER {
             self.owed = self.owed.max(Owed::Now);
         }
         let due = self.owed != Owed::Nothing
@@ -380,7 +386,8 @@ impl<B: Buffer> Pair<B> {
         }
         let traffic = self.records.channel.unconfirmed().end + self.records_in.accepted();
         let busy = std::mem::replace(&mut self.traffic_at_tick, traffic) != traffic;
-        let unsettled = gaps || timing || busy || !(self.is_flushed() || self.cut);
+        let unsettled =
+            gaps || timing || busy || untold && !self.cut || !(self.is_flushed() || self.cut);
         if !unsettled {
             self.silent_since = None;
             self.records.shrink();
@@ -394,7 +401,7 @@ impl<B: Buffer> Pair<B> {
     pub fn suspect(&mut self, now: Duration, common: &mut Common<B>) {
         self.records.channel.suspect(now);
         self.chunks.suspect(now);
-        if !self.is_flushed() || self.owed != Owed::Nothing {
+        if !self.is_flushed() || self.owed != Owed::Nothing || !self.has_told_all() {
             self.make_ready(common);
         }
     }

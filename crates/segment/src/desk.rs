@@ -96,11 +96,13 @@ impl Desks {
     }
 
     #[inline]
+    pub fn is_attended(&self, party: usize) -> bool {
+        self.word(party, ATTENDED_AT).load(SeqCst) != 0
+    }
+
+    #[inline]
     pub fn wake(&mut self, party: usize, urgent: bool) {
-        if !self.ring(party, Sleeper::Waiter)
-            && urgent
-            && self.word(party, ATTENDED_AT).load(SeqCst) == 0
-        {
+        if !self.ring(party, Sleeper::Waiter) && urgent && !self.is_attended(party) {
             self.ring(party, Sleeper::Background);
         }
     }

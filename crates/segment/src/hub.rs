@@ -138,6 +138,11 @@ impl Hub {
         }
     }
 
+    /// Whether any attached rank is in a blocking call.
+    pub fn is_anyone_waiting(&self) -> bool {
+        self.inboxes.slots.values().any(|&slot| self.desks.is_attended(slot))
+    }
+
     /// How many parcels `deliver` has dropped. Their senders send them again.
     pub fn dropped(&self) -> u64 {
         self.inboxes.dropped

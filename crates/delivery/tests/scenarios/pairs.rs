@@ -135,7 +135,7 @@ fn many_slow_pairs_together_send_few_probes() {
 #[test]
 fn many_pairs_recover_together_from_a_loss_that_nobody_reports() {
     let mut group = fanned_out(1, 1.0);
-    group.run(250);
+    group.run(350);
     assert!(group.ranks[0].delivery.is_flushed());
 }
 

@@ -1,0 +1,54 @@
+# Inside a domain: through the agents, or rank to rank
+
+## The problem
+
+An ocean solver makes hundreds of dependent exchanges a step, so latency inside a domain sets the speed of a burst. Through
+the agents a message waits for two more processes to wake. Stock MPI took 12 to 19 µs a hop on the same lab, and the
+agents' path took 127 to 152. But agents batch, and need no connection for each pair of ranks.
+
+## What was built and timed
+
+Eight nodes of a lab with one rank each, on an otherwise idle 32-core virtual machine. Microseconds, medians of three runs
+of `bench/programs/nearby.c` as it was in commit 81c866d. The peers ran over TCP; each cell is the better one's.
+
+| | Agents only (81c866d) | Datagrams, first try (ddaea7f) | Datagrams, kept (6753313) | MPICH 5 or Open MPI 5 |
+|---|---|---|---|---|
+| One hop, 8 B | 135 | 10.8 | 12.3 | 13.9 |
+| One hop, 8 KB | 153 | 53 | 20 | 23 |
+| One hop, 64 KB | 228 | 300 | 86 | 92 |
+| One hop, 4 MB | 6,153 | 5,688 | 5,119 | 2,954 |
+| Halo, 400 B | 166 | 30 | 32 | 40 |
+| Halo, 8 KB | 207 | 126 | 47 | 68 |
+| Halo, 64 KB | 665 | 722 | 333 | 152 |
+| 1,000 sends of 64 B | 944 | 1,959 | 1,545 | 8,495 |
+| Uneven: 16 sends from each rank to one, a halo, a barrier | 532 | 268 | 333 | 327 |
+
+The barrier's algorithm also changed before the third column. The example model, with 8 ranks on 8 cores, made 285 steps a second with
+datagrams and 46 without when it only communicated, and 10.2 against 7.9 with about 100 ms of compute a step.
+
+## Choice
+
+Both. The agents win bursts and streams, and datagrams win every exchange that someone waits for, so the path is chosen
+frame by frame. Delivery already survives loss and reordering, which makes that safe: a session adds no reliability of its own, and
+the first loss closes it. TCP from rank to rank was not built. It would need a descriptor for each peer, all to be closed for a move, and
+its own handshake.
+
+## What the first try got wrong
+
+- It let IP fragment large frames, and sealed them with AES-GCM. An 8 KB frame became six trips through the network
+  stack, and 6.4 µs of cipher at each end. Segmentation offload makes it one trip. AEGIS-128L takes 0.57 µs.
+- Faster AES-GCM libraries exist, but they choose VAES or AVX-512 once at start, and a rank that then moved to an older
+  processor would crash. AEGIS-128L needs only AES-NI and AVX.
+- It sent the first 96 messages of a burst one by one, which doubled the burst's time. The limit is now 24 between two waits.
+- It counted a pair as busy by its messages alone, so a stream that nobody waited for paid a system call for each. It now counts waits.
+
+## What still loses
+
+Payloads of more than 256 KiB stay with the agents, whose one thread copies and encrypts them, at about 0.8 GB/s. Sending them as datagrams
+would need real congestion control, and a background thread that wakes for each. Why the 64 KB halo is twice
+the peers' was not found.
+
+## On one node
+
+Two copies through a ring took 92 µs for 512 KB between two ranks, against 54 to 65 for the peers. The receiver now reads large
+payloads from the sender's memory, and takes 68. With four such pairs at once it takes 146 against their 65, so that gap remains.
