@@ -17,7 +17,7 @@ fn finish(lab: &Lab, job: &Process) -> String {
 
 #[test]
 fn unfinished_operations_and_a_rank_outside_mpi_move() {
-    let lab = Lab::up("--domain home:2 --domain east:2 --rtt-ms 10");
+    let lab = Lab::up("--domain home:2 --domain east:2 --rtt-ms 10 --private-files .");
     let job = lab.run(&format!("--name j -n 4 {}", program("unfinished")));
     job.wait_for("ready");
     for moves in ["0-1:east", "0:home 2-3:east", "1-3:home", "0-3:east"] {

@@ -29,6 +29,16 @@ int main(void) {
     MPI_Isend(&rank, 1, MPI_INT, next, 2, MPI_COMM_WORLD, &requests[1]);
     MPI_Issend(sent, LARGE, MPI_INT, next, 3, MPI_COMM_WORLD, &requests[2]);
     if (rank != 1) MPI_Iallreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, other, &requests[3]);
+
+    MPI_File file;
+    MPI_Win window;
+    int exposed = 0, stored[2] = {-1, -1};
+    MPI_File_open(MPI_COMM_WORLD, "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+    MPI_File_set_view(file, rank * sizeof stored, MPI_INT, MPI_INT, "native", MPI_INFO_NULL);
+    MPI_File_write(file, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_Win_create(&exposed, sizeof exposed, sizeof exposed, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, next, 0, window);
+    MPI_Accumulate(&size, 1, MPI_INT, next, 0, 1, MPI_INT, MPI_SUM, window);
     all_say("ready");
 
     if (rank == 1) {
@@ -49,6 +59,14 @@ int main(void) {
     CHECK(posted == previous && unexpected == previous && threaded == next);
     CHECK(sum == size * (size - 1) / 2);
     for (int at = 0; at < LARGE; at++) CHECK(received[at] == at * size + previous);
+
+    MPI_Accumulate(&rank, 1, MPI_INT, next, 0, 1, MPI_INT, MPI_SUM, window);
+    MPI_Win_unlock(next, window);
+    MPI_Win_free(&window);
+    MPI_File_write_all(file, &size, 1, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_File_read_at(file, 0, stored, 2, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_File_close(&file);
+    CHECK(exposed == size + previous && stored[0] == rank && stored[1] == size);
     all_say("ok");
     MPI_Finalize();
 }
