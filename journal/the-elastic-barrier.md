@@ -47,6 +47,13 @@ reads, and the second returned message would have vanished there. Now only calls
 Making the barrier wait for the leavers' ledgers would put all returns at one known point. It would also hold every
 survivor for the whole drain, to help only programs that lose messages.
 
+## What is cached on the world
+
+At first the world kept all its attributes through a change. A ten-line mpi4py loop then summed 1 over four ranks and got 2:
+mpi4py runs its object collectives on a private duplicate, cached as an attribute, which still had the old members. Deleting
+every attribute would lose a program's own values. A key with a delete function and no copy function says that its value
+belongs to this one communicator, so those are deleted.
+
 ## Handing over
 
 One call cannot serve both directions: leavers must give their state before the change, and joiners can take theirs only

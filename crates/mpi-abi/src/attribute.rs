@@ -81,6 +81,10 @@ impl attribute::Callbacks for Callbacks {
         }
     }
 
+    fn is_cache(&self) -> bool {
+        self.delete.is_some() && self.copy.is_none()
+    }
+
     fn as_any(&self) -> &dyn Any {
         self
     }

@@ -57,6 +57,8 @@ pub trait Callbacks: Send + Sync {
     /// Also gives the copy's value, if it is to have one.
     fn copy(&self, object: i32, key: i32, value: &Value) -> (i32, Option<Value>);
     fn delete(&self, object: i32, key: i32, value: &Value) -> i32;
+    /// Whether a value belongs to one object alone: the key has a delete function and no copy function.
+    fn is_cache(&self) -> bool;
     /// For the binding that made the key to adjust it.
     fn as_any(&self) -> &dyn std::any::Any;
 }
@@ -141,6 +143,14 @@ impl Attributes {
             };
             self.delete(object, key)?;
         }
+    }
+
+    /// Deletes what was cached about an object whose members have changed. Libraries keep a private
+    /// duplicate of a communicator this way, and make it again when they find none.
+    pub fn drop_caches(&self, object: i32) -> Result<()> {
+        let keys: Vec<_> = locked(&self.entries).iter().rev().map(|entry| entry.0).collect();
+        let is_cache = |key: &i32| callbacks(None, *key).is_ok_and(|found| found.is_cache());
+        keys.into_iter().filter(is_cache).try_for_each(|key| self.delete(object, key))
     }
 
     /// Gives a duplicate of `object` the attributes that the copy callbacks ask for.

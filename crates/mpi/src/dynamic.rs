@@ -48,19 +48,22 @@ impl Port {
         letter::label(Context::of(&("port", self)), tag)
     }
 
+    fn name(self) -> String {
+        format!("causeway:{}:{}:{}", self.job, self.owner.0, self.serial)
+    }
+
     fn parse(name: &[u8]) -> Result<Self> {
-        let numbers = str::from_utf8(name).ok().and_then(|name| name.strip_prefix("causeway:"));
-        let numbers = numbers.and_then(|text| text.split(':').map(|n| n.parse().ok()).collect());
-        let Some::<Vec<u32>>(numbers) = numbers.filter(|numbers: &Vec<u32>| numbers.len() == 3)
-        else {
+        let text = str::from_utf8(name).ok().and_then(|name| name.strip_prefix("causeway:"));
+        let numbers: Vec<_> = text.unwrap_or_default().split(':').map(str::parse).collect();
+        let [Ok(its_job), Ok(owner), Ok(serial)] = numbers[..] else {
             return Err(error!(
                 Port,
                 "\"{}\" did not come from MPI_Open_port",
                 name.escape_ascii()
             ));
         };
-        ensure!(numbers[0] == job(), Port, "the port is in another job; start both sides in one");
-        Ok(Self { job: numbers[0], owner: MemberId(numbers[1]), serial: numbers[2] })
+        ensure!(its_job == job(), Port, "the port is in another job; start both sides in one");
+        Ok(Self { job: its_job, owner: MemberId(owner), serial })
     }
 
     /// A call has three letters: the caller's introduction, the owner's, and the caller's word on whether
@@ -120,9 +123,9 @@ fn job() -> u32 {
 }
 
 pub fn open_port() -> Result<String> {
-    let Port { job, owner, serial } = Port::new()?;
-    locked(&OPEN_PORTS).insert(serial);
-    Ok(format!("causeway:{job}:{}:{serial}", owner.0))
+    let port = Port::new()?;
+    locked(&OPEN_PORTS).insert(port.serial);
+    Ok(port.name())
 }
 
 fn own_port(name: &[u8]) -> Result<Port> {
@@ -275,4 +278,23 @@ pub fn disconnect(handle: i32) -> Result<()> {
         .wait_until(|engine| (!engine.requests.any_open_on(&communicator)).then_some(()));
     collective::barrier(&communicator)?;
     free(handle)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ports_name_reads_back_and_any_damage_to_it_is_an_error_or_another_port() {
+        let name = Port { job: job(), owner: MemberId(7), serial: u32::MAX }.name().into_bytes();
+        assert_eq!(Port::parse(&name).unwrap().name().as_bytes(), name);
+        for (at, byte) in (0..name.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+            let mut damaged = name.clone();
+            damaged[at] = byte;
+            match Port::parse(&damaged) {
+                Ok(port) => assert_eq!(port.name().as_bytes() == name, damaged == name),
+                Err(error) => assert_eq!(error.class(), crate::Class::Port),
+            }
+        }
+    }
 }

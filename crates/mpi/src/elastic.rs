@@ -233,11 +233,25 @@ pub fn barrier(communicator: &Arc<Communicator>, site: impl Fn() -> CallSite) ->
     if communicator.handle() != communicator::WORLD {
         return collective::barrier(communicator);
     }
+    following_changes(|| world_barrier(communicator, site))
+}
+
+/// Runs a call that may change the world. If it does, what the program has cached on it goes.
+fn following_changes<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
+    let before = communicator::get(communicator::WORLD)?;
+    let result = call()?;
+    if communicator::get(communicator::WORLD)?.context != before.context && before.admitted {
+        before.properties.attributes.drop_caches(communicator::WORLD)?;
+    }
+    Ok(result)
+}
+
+fn world_barrier(world: &Arc<Communicator>, site: impl Fn() -> CallSite) -> Result<()> {
     let mut library = runtime::lock()?;
     let membership = library.parts().0;
     if !membership.elastic {
         drop(library);
-        return collective::barrier(communicator);
+        return collective::barrier(world);
     }
     if !membership.world.admitted {
         let site = library.unlocked(site);
@@ -347,6 +361,10 @@ pub struct Pending {
 
 /// A barrier on the world that shows all ranks the same pending change, and does not make it.
 pub fn pending() -> Result<Option<Pending>> {
+    following_changes(show_pending)
+}
+
+fn show_pending() -> Result<Option<Pending>> {
     let mut library = runtime::lock()?;
     let membership = library.parts().0;
     membership.hands_over = true;
@@ -379,5 +397,5 @@ pub fn adopt_pending() -> Result<bool> {
         return await_admission(library, HAND_OVER_SITE).map(|()| true);
     }
     let shown = membership.shown.take().ok_or_else(|| error!(Other, "no change is pending"))?;
-    gather(library, shown.attempt)
+    following_changes(|| gather(library, shown.attempt))
 }
