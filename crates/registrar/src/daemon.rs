@@ -50,13 +50,8 @@ pub async fn serve(
     };
     let mut outbound = Links::<(), PeerMessage>::new(&mesh, PEER_SERVICE);
     outbound.dial(config.registrars.iter().copied().filter(|&id| id != mesh.id()));
-    let mut registrar = Registrar::new(config, Directory::open(state)?, clock.now()).with_context(|| {
-        format!(
-            "{} cannot read the log in {}; if the other registrars run, move it away and start again",
-            mesh.name(),
-            state.display()
-        )
-    })?;
+    let mut registrar = Registrar::new(config, Directory::open(state)?, clock.now())
+        .with_context(|| format!("{} cannot use the log in {}", mesh.name(), state.display()))?;
     let mut inbound =
         Links::<_, ()>::listen(&mesh, PEER_SERVICE, |_, peer| is_at_home(peer, Role::Registrar));
     let mut heralds = Links::listen(&mesh, HERALD_SERVICE, |_, peer| peer.role() == Role::Relay);
@@ -110,8 +105,8 @@ fn complain(mesh: &Mesh, missing: &[HostId]) {
     let cluster = mesh.cluster();
     let names: Vec<_> = missing.iter().filter_map(|&id| cluster.host_name(id)).collect();
     tracing::warn!(
-        "{} cannot know that its disk is current until it hears from {}; start that, with an empty \
-         disk if its own is lost",
+        "{} cannot know that its disk is current until it hears from {}; start that, with the same \
+         registrars in its cluster file, and with an empty disk if its own is lost",
         mesh.name(),
         names.join(" and ")
     );

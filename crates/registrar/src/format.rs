@@ -43,8 +43,9 @@ pub fn parse(bytes: &[u8]) -> anyhow::Result<(Log, usize)> {
         version == VERSION,
         "its format is version {version}, and this causeway reads {VERSION}"
     );
-    let mut log: Log =
-        take(&mut rest).filter(Log::is_sound).context("its first part is damaged")?;
+    let mut log: Log = take(&mut rest).filter(Log::is_sound).context(
+        "its first part is damaged. If the other registrars run, move it away and start again",
+    )?;
     let mut unread = rest.len();
     while take::<Amendment>(&mut rest).is_some_and(|amendment| log.amend(amendment)) {
         unread = rest.len();

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Log {
+    /// The registrars, in ascending order. A majority of any other set would not overlap theirs.
+    pub voters: Vec<u64>,
     pub ballot: Ballot,
     pub base: Base,
     /// The first follows the base.
@@ -77,28 +79,23 @@ impl Log {
         self.ballot.commit = self.ballot.commit.max(index);
     }
 
+    fn configuration(&self) -> ConfState {
+        ConfState { voters: self.voters.clone(), ..ConfState::default() }
+    }
+
     fn entry(&self, index: u64) -> Result<&Entry, StorageError> {
         let at = index.checked_sub(self.base.index + 1).ok_or(StorageError::Compacted)?;
         self.entries.get(at as usize).ok_or(StorageError::Unavailable)
     }
 }
 
-/// A log as raft-rs reads it. The voters come from the cluster file and never change.
-pub struct Store {
-    pub log: Log,
-    pub voters: Vec<u64>,
-}
-
-impl Store {
-    fn voters(&self) -> ConfState {
-        ConfState { voters: self.voters.clone(), ..ConfState::default() }
-    }
-}
-
-impl raft::Storage for Store {
+impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Ballot { term, vote, commit } = self.log.ballot;
-        Ok(RaftState::new(HardState { term, vote, commit, ..HardState::default() }, self.voters()))
+        let Ballot { term, vote, commit } = self.ballot;
+        Ok(RaftState::new(
+            HardState { term, vote, commit, ..HardState::default() },
+            self.configuration(),
+        ))
     }
 
     fn entries(
@@ -110,7 +107,7 @@ impl raft::Storage for Store {
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         let mut entries = Vec::new();
         for index in low..high {
-            let Entry { term, record } = self.log.entry(index)?.clone();
+            let Entry { term, record } = self.entry(index)?.clone();
             entries.push(eraftpb::Entry { index, term, data: record.into(), ..Default::default() });
         }
         raft::util::limit_size(&mut entries, bytes_max.into());
@@ -118,29 +115,29 @@ impl raft::Storage for Store {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        if index == self.log.base.index {
-            return Ok(self.log.base.term);
+        if index == self.base.index {
+            return Ok(self.base.term);
         }
-        Ok(self.log.entry(index)?.term)
+        Ok(self.entry(index)?.term)
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.log.base.index + 1)
+        Ok(self.base.index + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.log.last_index())
+        Ok(self.last_index())
     }
 
     fn snapshot(&self, wanted: u64, _: u64) -> raft::Result<Snapshot> {
-        let base = &self.log.base;
+        let base = &self.base;
         if base.index < wanted.max(1) {
             return Err(StorageError::SnapshotTemporarilyUnavailable.into());
         }
         let mut snapshot = Snapshot { data: base.registry.clone().into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.index, metadata.term) = (base.index, base.term);
-        metadata.set_conf_state(self.voters());
+        metadata.set_conf_state(self.configuration());
         Ok(snapshot)
     }
 }

@@ -7,7 +7,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{RawNode, Ready, SnapshotStatus, StateRole};
 
-use crate::log::{Amendment, Ballot, Base, Entry, Log, Store};
+use crate::log::{Amendment, Ballot, Base, Entry, Log};
 use crate::{Config, Disk, Output, PeerMessage, format};
 
 /// In Raft ticks. Each registrar waits a little longer than the one before it in the cluster file,
@@ -21,7 +21,7 @@ const MESSAGE_BYTES_MAX: u64 = 1 << 20;
 const ENTRY_BYTES_MAX: usize = 8 << 20;
 
 pub struct Member {
-    node: RawNode<Store>,
+    node: RawNode<Log>,
     registry: Registry,
     /// The index and term of the last entry that `registry` holds.
     applied: (u64, u64),
@@ -47,9 +47,9 @@ impl Member {
             ..raft::Config::default()
         };
         let (registry, applied) = (decode_base(&log.base)?, (log.base.index, log.base.term));
-        let store = Store { log, voters: config.registrars.iter().map(|id| id.0).collect() };
+
         Ok(Self {
-            node: RawNode::new(&raft, store, &slog::Logger::root(slog::Discard, slog::o!()))?,
+            node: RawNode::new(&raft, log, &slog::Logger::root(slog::Discard, slog::o!()))?,
             registry,
             applied,
             entries_max: config.entries_max,
@@ -67,7 +67,7 @@ impl Member {
     }
 
     pub fn log(&self) -> &Log {
-        &self.node.store().log
+        self.node.store()
     }
 
     pub fn registry(&self) -> &Registry {
@@ -133,7 +133,7 @@ impl Member {
             self.apply(ready.take_committed_entries(), &mut records, output)?;
             let mut rest = self.node.advance(ready);
             if let Some(commit) = rest.commit_index() {
-                self.node.mut_store().log.ballot.commit = commit;
+                self.node.mut_store().ballot.commit = commit;
             }
             messages.extend(rest.take_messages());
             self.apply(rest.take_committed_entries(), &mut records, output)?;
@@ -155,14 +155,13 @@ impl Member {
     }
 
     fn persist(&mut self, ready: &Ready, disk: &mut impl Disk) -> anyhow::Result<()> {
-        let log = &mut self.node.mut_store().log;
+        let log = self.node.mut_store();
         let is_restored = !ready.snapshot().is_empty();
         if is_restored {
             let eraftpb::SnapshotMetadata { index, term, .. } = *ready.snapshot().get_metadata();
             let base = Base { index, term, registry: ready.snapshot().data.to_vec() };
             (self.registry, self.applied) = (decode_base(&base)?, (index, term));
-            *log =
-                Log { ballot: Ballot { commit: index, ..log.ballot }, base, entries: Vec::new() };
+            (log.base, log.entries, log.ballot.commit) = (base, Vec::new(), index);
         }
         let entry =
             |entry: &eraftpb::Entry| Entry { term: entry.term, record: entry.data.to_vec() };
@@ -204,7 +203,7 @@ impl Member {
     }
 
     fn compact(&mut self, disk: &mut impl Disk) -> anyhow::Result<()> {
-        let log = &mut self.node.mut_store().log;
+        let log = self.node.mut_store();
         let bytes: usize = log.entries.iter().map(|entry| entry.record.len()).sum();
         if log.entries.len() >= self.entries_max || bytes >= ENTRY_BYTES_MAX {
             log.compact(self.applied.0, codec::encode(&self.registry));

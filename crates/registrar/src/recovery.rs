@@ -71,9 +71,12 @@ impl Recovery {
         .collect()
     }
 
-    /// Takes an answer to the question that was asked at the time `asked`.
+    /// Takes an answer to the question that was asked at the time `asked`. One from a registrar that
+    /// counts other voters is none.
     pub fn hear(&mut self, from: HostId, asked: Duration, standing: Standing, log: Log) {
-        if let Some(other) = self.others.get_mut(&from).filter(|_| log.is_sound()) {
+        if let Some(other) =
+            self.others.get_mut(&from).filter(|_| log.is_sound() && log.voters == self.log.voters)
+        {
             other.answer =
                 Some(Answer { standing, log, is_late: asked >= self.since + ELECTION_WAIT });
         }

@@ -81,7 +81,14 @@ pub struct Registrar<D> {
 impl<D: Disk> Registrar<D> {
     /// Fails if the disk holds something that it cannot read.
     pub fn new(config: Config, mut disk: D, now: Duration) -> anyhow::Result<Self> {
-        let (log, unread) = format::parse(&disk.read()?)?;
+        let (mut log, unread) = format::parse(&disk.read()?)?;
+        let voters = BTreeSet::from_iter(config.registrars.iter().map(|id| id.0));
+        anyhow::ensure!(
+            log.voters.is_empty() || log.voters.iter().eq(&voters),
+            "it was written for other registrars than the cluster file names. Name the same ones again; \
+             or, with no job running, stop them all and empty their state directories"
+        );
+        log.voters = Vec::from_iter(voters);
         if unread > 0 {
             tracing::warn!(
                 "the last {unread} bytes of the log are torn or damaged, and are dropped"

@@ -53,7 +53,8 @@ fn write_the_sample() {
     let mut registry = Registry::default();
     early.iter().for_each(|record| drop(registry.apply(record)));
     let entry = |record: &Record| Entry { term: 2, record: codec::encode(record) };
-    let mut log = Log { entries: early.iter().map(entry).collect(), ..Log::default() };
+    let mut log =
+        Log { voters: vec![1, 2, 3], entries: early.iter().map(entry).collect(), ..Log::default() };
     log.compact(log.last_index(), codec::encode(&registry));
     let mut file = format::whole(&log);
     for (record, from) in late.iter().zip(log.last_index() + 1..) {

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use causeway_control::{COMMAND_SERVICE, Capacity, Client, Follower, HERALD_SERVICE, run_herald};
+use causeway_membership::Settings;
 use causeway_membership::messages::{FromCommand, FromHerald};
 use causeway_mesh::{Loopback, Mesh};
-use causeway_registrar::{Directory, Gauges, Timeouts, serve};
+use causeway_registrar::{Config, Directory, Gauges, Registrar, Timeouts, serve};
 use causeway_wire::{
-    JobSpec, Lane, MemberId, Program, ProgramId, RankSettings, Role, Seat, WorldId, codec,
+    HostId, JobSpec, Lane, MemberId, Program, ProgramId, RankSettings, Role, Seat, WorldId, codec,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -153,6 +154,25 @@ async fn only_operators_command_and_only_relays_report() {
         stream.write_all(greeting).await.unwrap();
         assert_eq!(stream.read_u8().await.is_ok(), is_admitted, "{:?} on {service}", mesh.id());
     }
+}
+
+#[test]
+fn a_log_serves_only_the_registrars_that_it_was_written_for() {
+    let state = TempDir::new().unwrap();
+    let open = |registrars: &[u64]| {
+        let registrars = registrars.iter().copied().map(HostId).collect();
+        let config = Config {
+            own: HostId(1),
+            registrars,
+            settings: Settings::new([].into()),
+            entries_max: 9,
+            seed: 0,
+        };
+        Registrar::new(config, Directory::open(state.path()).unwrap(), Duration::ZERO)
+    };
+    open(&[1]).unwrap().poll(Duration::ZERO);
+    assert!(open(&[1, 2, 3]).is_err_and(|error| error.to_string().contains("other registrars")));
+    assert!(open(&[1]).is_ok());
 }
 
 #[test]
