@@ -88,6 +88,18 @@ fn traffic_goes_through_home_while_the_clouds_are_cut_apart() {
 }
 
 #[test]
+fn a_job_outlives_a_firewall_that_passes_only_the_start_of_each_udp_flow() {
+    let lab = Lab::up(&format!("{PAIR} {SMALL}"));
+    let rule = "meta l4proto udp ct packets > 12 drop";
+    for host in ["east-relay-0", "east-relay-1"] {
+        lab.exec(host, &format!("nft 'table ip test {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}'")).succeeded();
+    }
+    let witness = Witness::start(&lab, "job", "--wait 120 --on home:1,east:1 -n 2");
+    (0..10).for_each(|_| witness.progresses());
+    assert_eq!(witness.finish().finalised, 2);
+}
+
+#[test]
 fn a_job_outlives_a_shrinking_mtu_and_then_the_end_of_udp() {
     let lab = Lab::up(&format!("{PAIR} {SMALL}"));
     doctor_says(&lab, "home - east: QUIC");

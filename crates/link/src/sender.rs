@@ -11,6 +11,9 @@ use crate::parity::{self, SHARDS_MAX};
 
 /// The most that a lost piece waits for its parity.
 const BLOCK_AGE_MAX: Duration = Duration::from_millis(3);
+/// A burst is over after a gap this long. Its parity then goes at once, since a step of a coupled
+/// model waits for its last packet.
+const BURST_GAP: Duration = Duration::from_micros(700);
 /// Part-filled pieces are at least this far apart, so that a busy link sends full ones.
 const PACKING_INTERVAL: Duration = Duration::from_micros(200);
 /// A piece counts as lost once a datagram sent this much later has arrived.
@@ -51,6 +54,9 @@ pub struct Sender {
     first: u64,
     block: Vec<Bytes>,
     block_due_at: Duration,
+    block_old_at: Duration,
+    /// The block followed a rest, or has a full piece: it is not part of a steady trickle.
+    is_burst: bool,
     closed: Option<Closed>,
     repairs: VecDeque<u64>,
     pub repaired: u64,
@@ -77,6 +83,8 @@ impl Sender {
             first: 0,
             block: Vec::new(),
             block_due_at: Duration::ZERO,
+            block_old_at: Duration::ZERO,
+            is_burst: false,
             closed: None,
             repairs: VecDeque::new(),
             repaired: 0,
@@ -107,7 +115,9 @@ impl Sender {
         if self.block.is_empty() && now > self.block_due_at + BACKLOG_AGE {
             self.idle_at = now;
         }
-        let is_due = self.block.len() == SHARDS_MAX || now >= self.block_due_at;
+        // A gap that the pacer or a late wake-up made is not the end of a burst.
+        let is_over = now >= self.block_due_at && self.unpacked_bytes() == 0;
+        let is_due = self.block.len() == SHARDS_MAX || now >= self.block_old_at || is_over;
         if self.closed.is_none() && !self.block.is_empty() && is_due {
             let shards = std::mem::take(&mut self.block);
             let first = self.next_number() - shards.len() as u64;
@@ -183,8 +193,12 @@ impl Sender {
                 let shard = datagram.slice(HEADER_BYTES..);
                 if self.block.is_empty() {
                     let factor = if channel == Channel::Bulk { BULK_AGE_FACTOR } else { 1 };
-                    self.block_due_at = now + BLOCK_AGE_MAX * factor;
+                    self.is_burst = now > self.block_due_at + BLOCK_AGE_MAX;
+                    self.block_old_at = now + BLOCK_AGE_MAX * factor;
                 }
+                self.is_burst |= shard.len() == LENGTH_BYTES + piece_bytes;
+                let quiet_at = if self.is_burst { now + BURST_GAP } else { Duration::MAX };
+                self.block_due_at = self.block_old_at.min(quiet_at);
                 self.block.push(shard.clone());
                 self.pieces.push_back(Piece { shard, helped_at: None });
                 datagram
@@ -235,7 +249,8 @@ impl Sender {
 
     /// When it will next have something ready without being given more.
     pub fn deadline(&self) -> Option<Duration> {
-        let block = (!self.block.is_empty()).then_some(self.block_due_at);
+        let block = if self.unpacked_bytes() == 0 { self.block_due_at } else { self.block_old_at };
+        let block = (!self.block.is_empty()).then_some(block);
         let partial =
             (self.unpacked_bytes() > 0 && self.has_room()).then_some(self.next_partial_at);
         block.into_iter().chain(partial).min()

@@ -1,16 +1,16 @@
 //! Making hops and keeping them: listening, dialling, and watching the other end.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use causeway_wire::{HostId, Lane, Role};
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{Connection, Greeting, Peer, Purpose, check_grant};
@@ -27,7 +27,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(20);
 const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
 /// Connections that have yet to prove who they are. More are closed at once.
-pub const HANDSHAKES_MAX: usize = 1024;
+const HANDSHAKES_MAX: usize = 2048;
+/// Of those, from one address, so that one stranger cannot lock all others out.
+pub const HANDSHAKES_A_SOURCE_MAX: usize = 128;
 const HOPS_MAX: usize = 8192;
 /// Hosts start in any order, so a relay's absence is worth a warning only after this long.
 const QUIET_START: Duration = Duration::from_secs(5);
@@ -55,7 +57,7 @@ pub fn any_port(like: SocketAddr) -> SocketAddr {
 }
 
 pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
-    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+    let handshakes: Arc<Mutex<Vec<IpAddr>>> = Arc::default();
     let mut warned_at = None;
     loop {
         let (socket, from) = match listener.accept().await {
@@ -69,11 +71,22 @@ pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
                 continue;
             }
         };
-        let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
-        let host = host.clone();
+        let mut sources = handshakes.lock();
+        let from_there = sources.iter().filter(|source| **source == from.ip()).count();
+        if sources.len() >= HANDSHAKES_MAX || from_there >= HANDSHAKES_A_SOURCE_MAX {
+            continue;
+        }
+        sources.push(from.ip());
+        drop(sources);
+        let (host, handshakes) = (host.clone(), handshakes.clone());
         host.clone().spawn(async move {
             let accepted = timeout(HANDSHAKE_TIMEOUT, accept(&host, socket)).await;
-            drop(permit);
+            {
+                let mut sources = handshakes.lock();
+                if let Some(place) = sources.iter().position(|source| *source == from.ip()) {
+                    sources.swap_remove(place);
+                }
+            }
             match accepted.unwrap_or_else(|_| Err(anyhow!("it did not finish its handshake"))) {
                 Ok((connection, peer)) => serve(&host, connection, peer).await,
                 Err(error) => tracing::info!("refused a connection from {from}: {error:#}"),
@@ -258,10 +271,13 @@ fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
 async fn run(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
     tune(&connection, hop.relation);
     let error = tokio::select! {
-        error = carrier::carry(&host, &hop, connection) => error,
-        error = watch(&host, &hop) => error,
+        // In this order a ping leaves in the same write as the packet that prompted it.
+        biased;
         () = hop.stop.cancelled() => anyhow!("it was replaced or refused"),
+        error = watch(&host, &hop) => error,
+        error = carrier::carry(&host, &hop, connection) => error,
     };
+    hop.carriers.quic.note_end(&host, &hop);
     host.remove(&hop);
     tracing::info!("the connection to {} ended: {error:#}", host.describe(hop.id));
 }
@@ -298,14 +314,14 @@ async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
         if hop.liveness.lock().ask(host.now()) {
             hop.signal(&Signal::Ping);
         }
-        loop {
-            sleep(TICK).await;
+        for ticks in std::iter::once(2).chain(std::iter::repeat(1)) {
+            sleep(TICK * ticks).await;
             let mut liveness = hop.liveness.lock();
             if !liveness.is_waiting() {
                 break;
             }
             liveness.look(host.now());
-            if hop.silence() < TICK {
+            if hop.silence() < TICK * ticks {
                 liveness.heard();
             }
             let waited = liveness.waited();

@@ -16,8 +16,9 @@ use crate::packet::{self, HEADER_BYTES, Header, Kind, Signal};
 const CONGESTED_BYTES: usize = 4 << 20;
 /// Past this it drops: one slow host must not hold up a link that all others share.
 pub const LANE_BYTES_MAX: usize = 32 << 20;
-/// Past this in all its queues, a relay drops all but control traffic from other relays, and stops
-/// reading from members.
+/// A queue below this is not what fills a relay, and is spared when others do.
+const HEALTHY_BYTES: usize = 256 << 10;
+/// Past this in all its queues, a relay adds to no long queue.
 pub const RELAY_BYTES_MAX: usize = 160 << 20;
 
 /// Whether `peer`, at the other end of a hop, may hand `own` a packet with these addresses.
@@ -82,7 +83,8 @@ impl Inbound {
             let mut queued = false;
             if destination != host.id {
                 let next = routes.next(host.id, &mut header);
-                queued = next.is_some_and(|next| self.stage(next, header, payload, now));
+                queued =
+                    next.is_some_and(|next| self.stage(next, header, payload, rest.len(), now));
                 host.count_forwarded(next.is_some());
             } else if header.kind == Kind::Segment {
                 host.streams.receive(&host, &header, payload, now);
@@ -115,6 +117,7 @@ impl Inbound {
         next: &Arc<Hop>,
         mut header: Header,
         payload: &[u8],
+        bytes_to_come: usize,
         now: Duration,
     ) -> bool {
         let lane = header.lane;
@@ -122,17 +125,22 @@ impl Inbound {
         if !credited {
             let queued = next.queued_bytes(lane);
             let relay_full = self.host.common.queued_bytes.load(Relaxed) > RELAY_BYTES_MAX;
-            if queued > LANE_BYTES_MAX
-                || relay_full && (lane != Lane::Control || queued > CHUNK_BYTES)
-            {
+            if queued > LANE_BYTES_MAX || relay_full && queued > HEALTHY_BYTES {
                 self.host.overflowed.fetch_add(1, Relaxed);
                 return false;
             }
             header.congested |= queued > CONGESTED_BYTES;
         }
         let key = (next.id, header.destination.domain(), lane);
+        let ways = self.staged.len() + 1;
         let fresh = || Staged { hop: next.clone(), bytes: Vec::new() };
         let staged = self.staged.entry(key).or_insert_with(fresh);
+        if staged.bytes.is_empty() {
+            // A guess at its share of the batch, which saves copying it each time that it grows.
+            let more =
+                if payload.len() < CHUNK_BYTES { bytes_to_come.min(CHUNK_BYTES) / ways } else { 0 };
+            staged.bytes.reserve(HEADER_BYTES + payload.len() + more);
+        }
         header.write(&[payload], &mut staged.bytes);
         if staged.bytes.len() >= CHUNK_BYTES {
             let full = std::mem::replace(staged, fresh());
@@ -171,7 +179,7 @@ impl Inbound {
             }
             Signal::Advert(advert) if from_above => host.hear_advert(hop, advert),
             Signal::Addresses(addresses) if hop.relation == Relation::Uplink => {
-                host.directory.learn(addresses);
+                host.learn_addresses(addresses);
             }
             Signal::Domain(domain) if from_above || hop.relation == Relation::Sibling => {
                 host.learn_domains(vec![domain], from_above);

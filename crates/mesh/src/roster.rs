@@ -43,16 +43,20 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn learn(&self, addresses: Vec<(HostId, SocketAddr)>) {
+    /// Returns the agents whose address is new.
+    fn learn(&self, addresses: Vec<(HostId, SocketAddr)>) -> Vec<(HostId, SocketAddr)> {
+        let mut changed = Vec::new();
         let mut entries = self.entries.lock();
         for (id, address) in addresses {
             if entries.len() < ADDRESSES_MAX || entries.contains_key(&id) {
                 let entry = entries.entry(id).or_default();
                 if entry.address.replace(address) != Some(address) {
                     entry.failed_at = None;
+                    changed.push((id, address));
                 }
             }
         }
+        changed
     }
 
     /// Claims the one dial to `id`, if it is time. Returns the address, and whether the last try
@@ -212,6 +216,18 @@ fn merge(domains: &mut Vec<Domain>, news: Domain, authoritative: bool) {
 }
 
 impl Host {
+    pub fn learn_addresses(&self, addresses: Vec<(HostId, SocketAddr)>) {
+        for (id, address) in self.directory.learn(addresses) {
+            // It has restarted, perhaps on another machine, and the old one may never say so.
+            let is_stale = |hop: &Arc<Hop>| {
+                listening_address(hop).is_some_and(|(_, old)| old.port() != address.port())
+            };
+            if let Some(hop) = self.hop(id).filter(is_stale) {
+                self.remove(&hop);
+            }
+        }
+    }
+
     pub fn learn_domains(&self, news: Vec<Domain>, authoritative: bool) {
         let changed = self.cluster.send_if_modified(|cluster| {
             let mut domains = cluster.domains.clone();

@@ -7,6 +7,8 @@ use causeway_wire::DomainId;
 use crate::cluster::Domain;
 
 const NAME_BYTES_MAX: usize = 63;
+const HOST_BYTES_MAX: usize = 253;
+const REGISTRARS_MAX: usize = 15;
 const RELAYS_MAX: usize = 16;
 
 /// What is wrong, and where.
@@ -93,6 +95,12 @@ fn check_domain(domains: &[Domain], place: usize) -> Result<(), Mistake> {
                 format!("{} must have registrars, and no other domain may", home.name)
             }),
         ),
+        (
+            "registrar",
+            require(registrars.len() <= REGISTRARS_MAX, || {
+                format!("give at most {REGISTRARS_MAX} registrars")
+            }),
+        ),
     ];
     rules.into_iter().try_for_each(|(key, rule)| {
         rule.map_err(|cause| Mistake { domain: place, host: None, key, cause })
@@ -145,6 +153,7 @@ pub fn check_name(name: &str) -> Result<(), String> {
 fn check_address(address: &str) -> Result<(), String> {
     let named = |(host, port): (&str, &str)| {
         is_plain(host)
+            && host.len() <= HOST_BYTES_MAX
             && host.contains(char::is_alphabetic)
             && port.parse().is_ok_and(|port: u16| port != 0)
     };

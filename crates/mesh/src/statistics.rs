@@ -67,6 +67,8 @@ pub struct RelayReport {
 pub struct Gauges {
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
+    /// How long its next connection stays on TCP before it tries QUIC.
+    pub quic_delay: Mutex<Duration>,
     rate: Mutex<Rate>,
 }
 

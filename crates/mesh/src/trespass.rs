@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use causeway_wire::{DomainId, HostId, Lane, PROTOCOL_VERSION, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpStream, UdpSocket};
+use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::mpsc;
 use tokio_rustls::TlsConnector;
 
-use crate::connect::HANDSHAKES_MAX;
+use crate::connect::HANDSHAKES_A_SOURCE_MAX;
 use crate::credentials::{Credentials, SERVER_NAME};
 use crate::handshake::{self, Connection, Greeting, Purpose, Tls};
 use crate::inbound::LANE_BYTES_MAX;
@@ -174,20 +174,20 @@ async fn a_host_that_speaks_as_another_is_cut_off_unheard() {
 }
 
 #[tokio::test]
-async fn silent_connections_are_bounded_and_then_dropped() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+async fn one_strangers_silent_connections_lock_nobody_out_and_are_dropped() {
     let loopback = Loopback::new(&["home"], 1, 1);
     let (_relay, cluster) = (home_relay(&loopback).await, &loopback.cluster);
     let mut sockets = Vec::new();
-    for _ in 0..HANDSHAKES_MAX + 10 {
-        sockets.push(socket(cluster).await);
-    }
-    for socket in sockets.into_iter().rev() {
-        assert_eq!(rest(socket).await, "");
+    for _ in 0..2 * HANDSHAKES_A_SOURCE_MAX {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.9:0".parse().unwrap()).unwrap();
+        sockets
+            .push(socket.connect(cluster.home().relays[0].address.parse().unwrap()).await.unwrap());
     }
     call(cluster, &tls(cluster, "home", Role::Agent), "honest").await.unwrap();
+    for socket in sockets {
+        assert_eq!(rest(socket).await, "");
+    }
 }
 
 #[tokio::test]

@@ -50,9 +50,13 @@ pub struct Congestion {
     judge_from: Duration,
     rest_until: Duration,
     rest: Duration,
+    /// The rate after the last loss.
+    rested_rate: f64,
     /// Rounds of growth since the last sign of the limit. Infinite until the first.
     rounds_grown: f64,
     grown_at: Duration,
+    /// What the path was keeping up with before the last cut. Growth is quick until near it.
+    proven_rate: f64,
     /// Judgements in a row that found a queue.
     cuts: u32,
     /// The rate after the first of them.
@@ -73,8 +77,10 @@ impl Congestion {
             judge_from: now,
             rest_until: now,
             rest: Duration::ZERO,
+            rested_rate: 0.0,
             rounds_grown: f64::INFINITY,
             grown_at: now,
+            proven_rate: 0.0,
             cuts: 0,
             first_cut_rate: RATE_FIRST,
             queue_at_cut: 0.0,
@@ -167,9 +173,16 @@ impl Congestion {
 
     fn cut_for_loss(&mut self, longer: &Stretch, recent: &Stretch, now: Duration) {
         tracing::trace!(self.rate, ?self.limited, ?self.rest, ?longer, "loss");
+        self.proven_rate = 0.0;
         let resting = now < self.rest_until && self.rest >= REST_LONG;
         let backoff = if resting { RESTING_BACKOFF } else { LOSS_BACKOFF };
-        self.cut(self.capacity(longer) * backoff, recent.queue_min, now);
+        let mut rate = self.capacity(longer) * backoff;
+        // Room that a probe found may be only the trough of another flow, so little of it is kept.
+        if self.rest >= REST_LONG && rate < self.rested_rate * 1.25 {
+            rate = rate.min(self.rested_rate * 1.08);
+        }
+        self.cut(rate, recent.queue_min, now);
+        self.rested_rate = self.rate;
         // A deep queue gives warning by its delay, and a host that stalled is no limit at all.
         if longer.queue_max > SHALLOW_QUEUE || now < self.rest_until {
             return;
@@ -177,7 +190,7 @@ impl Congestion {
         // Rests grow to about the time that Cubic needs to regain a window like this link's. The
         // slower of two links therefore rests less, and catches up.
         let window_packets = self.rate * self.round().as_secs_f64() / 1500.0;
-        let longest = Duration::from_secs_f64(window_packets.cbrt() * 2.0).min(REST_MAX);
+        let longest = Duration::from_secs_f64(window_packets.cbrt() * 2.3).min(REST_MAX);
         let recurs = now < self.rest_until + REST_MAX * 2;
         self.rest = if recurs { (self.rest * 3).min(longest).max(REST_MIN) } else { REST_MIN };
         self.rest_until = now + self.rest;
@@ -196,6 +209,10 @@ impl Congestion {
             (self.cuts, self.drain.1, self.rounds_grown) = (0, now, CAUTIOUS_ROUNDS + 2.0);
         } else if uses_rate || self.cuts > 1 {
             self.rest /= 2;
+            let sent_rate = stretch.delivery_rate / stretch.keeping_up;
+            // A sender that stalled, and so sent below its rate, has learnt little about the path.
+            let stalled = sent_rate < self.rate * 0.8;
+            self.proven_rate = if stalled { self.rate * stretch.keeping_up.min(1.0) } else { 0.0 };
             self.cut(self.capacity(stretch) * 0.98, stretch.queue_min, now);
         } else {
             // A light flow is seldom the cause, so it first waits to see whether the queue lasts.
@@ -226,8 +243,9 @@ impl Congestion {
         let patience = if self.rest >= REST_LONG { 8.0 } else { 1.0 };
         let boldness = (self.rounds_grown / patience - CAUTIOUS_ROUNDS).clamp(0.0, 16.0).exp2();
         let step = (cautious.min(0.05).max(one_packet) * boldness)
-            .min(if self.rounds_grown.is_finite() { 0.5 } else { 1.0 });
-        self.rate = (self.rate * (1.0 + step).powf(rounds)).min(RATE_MAX);
+            .min(if self.rounds_grown.is_finite() { 0.25 } else { 1.0 });
+        let regaining = (self.proven_rate / self.rate - 1.0) / 3.0;
+        self.rate = (self.rate * (1.0 + step.max(regaining.min(0.25))).powf(rounds)).min(RATE_MAX);
         self.rounds_grown += rounds;
     }
 }

@@ -80,7 +80,7 @@ fn a_tcp_flow_keeps_half_its_share_and_the_link_is_not_starved() {
             settings.push(Setting { queue_ms, links, tcp_from: Some(tcp_from), ..rest });
         }
     }
-    check(settings, |_, outcome| outcome.tcp >= 0.245 && outcome.goodput > 0.05);
+    check(settings, |_, outcome| outcome.tcp >= 0.25 && outcome.goodput > 0.05);
 }
 
 #[test]

@@ -238,7 +238,10 @@ impl Hop {
         } else {
             sending.outbox.bytes(header.lane) < OWN_QUEUE_BYTES_MAX
         };
-        self.mark_used();
+        // A neighbour matters only once it holds a sender up, and most are sent very little.
+        if self.relation != Relation::Direct || !has_room {
+            self.mark_used();
+        }
         if !has_room {
             sending.starved = true;
             return Err(Full);

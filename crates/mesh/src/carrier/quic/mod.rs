@@ -11,35 +11,36 @@ mod timer;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::BytesMut;
 use causeway_link::{Link, Statistics};
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use self::connection::Connection;
 pub use self::socket::{bind, receive_buffer_bytes};
 use self::timer::Timer;
 use crate::handshake::Peer;
+use crate::hop::liveness::Health;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::inbound::Inbound;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
+const PROBATION: Duration = Duration::from_secs(60);
+const DISTRUST_MAX: Duration = Duration::from_secs(3600);
 /// The most datagrams sent before arrivals get a turn.
 const SEND_BATCH: usize = 176;
 
 /// A hop's share of this carrier.
 #[derive(Default)]
 pub struct Quic {
-    active: AtomicBool,
+    active_since: OnceLock<Duration>,
     knock: Mutex<Option<Knock>>,
     knocked: Notify,
     statistics: Mutex<Option<Statistics>>,
@@ -55,7 +56,20 @@ struct Knock {
 impl Quic {
     /// Whether it has taken the hop's packets over from TCP.
     pub fn is_active(&self) -> bool {
-        self.active.load(Relaxed)
+        self.active_since.get().is_some()
+    }
+
+    /// Some firewalls pass a handshake and then drop the flow. Each time that QUIC falls silent
+    /// soon after it took over, the link stays longer on TCP before the next try.
+    pub fn note_end(&self, host: &Host, hop: &Hop) {
+        let Some(since) = self.active_since.get() else { return };
+        let failed = host.now() < *since + PROBATION && hop.health() != Health::Good;
+        let mut delay = hop.gauges.quic_delay.lock();
+        *delay = if failed {
+            (*delay * 4).clamp(Duration::from_secs(1), DISTRUST_MAX)
+        } else {
+            Duration::ZERO
+        };
     }
 
     pub fn statistics(&self) -> Option<Statistics> {
@@ -83,12 +97,36 @@ pub async fn listen(host: Arc<Host>, socket: UdpSocket) {
 }
 
 /// Waits until QUIC works, which may be never, and then carries the hop until it fails.
+///
+/// It has a thread to itself. On the shared runtime, the tasks that it wakes would run on its
+/// thread, one after the other, while its pacing waited.
 pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
+    let (host, hop, running) = (host.clone(), hop.clone(), host.tasks.token());
+    let (mut sender, result) = oneshot::channel();
+    std::thread::Builder::new().name("link".to_owned()).spawn(move || {
+        let until_unwanted = async {
+            tokio::select! {
+                result = upgrade(&host, &hop) => result,
+                () = sender.closed() => Err(anyhow!("the hop ended")),
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let result =
+            runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(until_unwanted));
+        let _ = sender.send(result);
+        drop(running);
+    })?;
+    result.await.context("the link's thread stopped")?
+}
+
+async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
     let peer = hop
         .peer
         .get()
         .filter(|_| hop.relation == Relation::Wide)
         .context("a wide hop has a peer")?;
+    let distrust = *hop.gauges.quic_delay.lock();
+    tokio::time::sleep(distrust).await;
     let mut delay = Duration::from_secs(1);
     let connection = loop {
         match establish(host, hop, peer).await {
@@ -100,7 +138,7 @@ pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallibl
             delay = (delay * 2).min(RETRY_DELAY_MAX);
         }
     };
-    hop.carriers.quic.active.store(true, Relaxed);
+    let _ = hop.carriers.quic.active_since.set(host.now());
     hop.ready.notify_waiters();
     forward(host, hop, connection).await
 }
@@ -159,7 +197,7 @@ async fn forward(
         connection.flush().await?;
         *hop.carriers.quic.statistics.lock() = Some(link.statistics(now));
         if busy || sent == SEND_BATCH {
-            // The hops that were just given packets get their turn before this one goes on.
+            // Lets the runtime see which sockets are ready, and whether the hop has ended.
             tokio::task::yield_now().await;
             continue;
         }
