@@ -45,8 +45,8 @@ its own handshake.
 ## What still loses
 
 Payloads of more than 256 KiB stay with the agents, whose one thread copies and encrypts them, at about 0.8 GB/s. Sending them as datagrams
-would need real congestion control, and a background thread that wakes for each. Why the 64 KB halo is twice
-the peers' was not found.
+would need real congestion control, and a background thread that wakes for each. A 64 KB message is four datagram calls
+where TCP makes one, and in the table its sender also waited for the confirmation; it now completes from a copy.
 
 ## On one node
 

@@ -90,7 +90,7 @@ pub struct Envelope {
 /// When a send completes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// Inside a domain, a small message completes once it is copied. To another domain, the job's
+    /// Inside a domain, a message that needs no receive completes once it is copied. To another domain, the job's
     /// [`SendMode`](causeway_wire::SendMode) decides.
     Standard,
     /// Only once a receive has matched it.

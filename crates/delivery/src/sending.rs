@@ -161,12 +161,13 @@ impl<B: Buffer> Pair<B> {
         };
         let (small, synchronous) = (length <= WHOLE_BYTES_MAX, mode == Mode::Synchronous);
         let record = Record::Announce { label, length: length as u64, payload, synchronous };
-        let number = self.records.push(record, true);
         let copied = self.buffers(mode, common)
-            && (small || self.far && mode == Mode::Collective)
+            && (small
+                || if self.far { mode == Mode::Collective } else { payload == Payload::Pushed })
             && (payload == Payload::Pushed
                 || self.copies < common.limits.copies_a_pair
                     && common.copies_bytes + length <= common.limits.copies_bytes);
+        let number = self.records.push(record, !copied || payload != Payload::Pushed);
         let (source, complete) = match copied {
             true => (self.count_copy(copy_of(&send.buffer), common), Some(send)),
             false => (Source::Open(send), None),
