@@ -26,6 +26,9 @@ use crate::process::{Process, Tag};
 /// How long a target waits to hear of an attempt from the log, once a source has spoken of it.
 const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
 
+/// By then the streams of an attempt have ended.
+const TRIM_DELAY: Duration = Duration::from_millis(500);
+
 const POLL: Duration = Duration::from_millis(2);
 
 /// The attempt that this node works on. Dropping it stops the work.
@@ -42,6 +45,18 @@ struct Ledger {
     arrivals: Arc<Arrivals>,
     /// An image can arrive before this node has heard that the attempt is being prepared.
     arrived: watch::Sender<BTreeSet<MemberId>>,
+}
+
+impl Drop for Ledger {
+    /// Images pass through the heap in small pieces, and `malloc` would keep tens of megabytes of them.
+    #[allow(unsafe_code)]
+    fn drop(&mut self) {
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(TRIM_DELAY);
+            // SAFETY: it touches only memory that is free.
+            unsafe { libc::malloc_trim(0) };
+        });
+    }
 }
 
 /// What the target's agent needs to go on where the source's stopped.
