@@ -20,8 +20,8 @@ const RANKS_IN_TEAM_MAX: usize = 16;
 pub(crate) const SLICE_BYTES_MIN: usize = 8 * 1024;
 const SLICE_BYTES_PREFERRED: usize = 256 * 1024;
 const SLICES_MAX: usize = 64;
-/// Up to this length, a few whole copies in recursive doubling cost less than many slices.
-const DOUBLED_BYTES_MAX: usize = 128 * 1024;
+/// Below this length, a few whole copies in recursive doubling cost less than many slices.
+const DOUBLED_BYTES_MAX: usize = 32 * 1024;
 
 /// One member's view of a communicator. It keeps twelve bytes a member, and the teams that this
 /// member is in.
@@ -207,7 +207,7 @@ impl Hierarchy {
 
     /// How many slices to cut an allreduce of `bytes` into.
     pub(crate) fn slices_for_all(&self, bytes: usize) -> usize {
-        if self.domains.len() == 1 && bytes <= DOUBLED_BYTES_MAX { 1 } else { self.slices(bytes) }
+        if self.domains.len() == 1 && bytes < DOUBLED_BYTES_MAX { 1 } else { self.slices(bytes) }
     }
 
     /// Divides the members into about `count` ranges, each inside one domain.
