@@ -21,7 +21,7 @@ fn a_remote_rank_uses_homes_directory_like_a_local_one() {
         "set -e; mkdir -p d/e; echo one > d/e/f; echo two >> d/e/f; mv d g; ln -s g/e/f link; ln g/e/f hard
          cat link; truncate -s 3 hard; cat g/e/f; echo; chmod 640 hard; touch -d @86400 hard; stat -c '%s %a %h %Y' hard
          exec 5<> gone; rm gone; echo hidden >&5; cat /proc/self/fd/5; ! rmdir g 2> /dev/null; ! cat absent 2> /dev/null
-         cp /bin/echo tool; ./tool runs; flock hard sh -c '! flock -n hard true'; cd g/e; ls -a . ../..",
+         cp /bin/echo tool; ./tool runs; flock hard sh -c '! flock -n hard true'; test -x tool; test ! -x hard; flock hard sh -c '! timeout 0.3 flock hard true'; cd g/e; ls -a . ../..",
     );
     let run = |domain: &str| {
         fs::create_dir(lab.path(domain)).unwrap();

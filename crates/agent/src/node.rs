@@ -13,6 +13,7 @@ use causeway_mesh::{Cluster, Mesh};
 use causeway_mover::Mover;
 use causeway_wire::{DomainId, JobId, Role, codec};
 use rustix::process::{Resource, Rlimit};
+use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Notify;
 
 use crate::job::LocalJob;
@@ -98,8 +99,8 @@ impl Node {
             tokio::select! {
                 Ok(()) = jobs.changed() => jobs.borrow_and_update().iter().for_each(|jobs| self.follow(jobs)),
                 Ok(()) = reach.changed() => self.jobs.borrow().values().for_each(|job| job.touch()),
-                accepted = ranks.accept() => attend(rank::serve(self.clone(), accepted?.0)),
-                accepted = mounts.accept() => attend(mount::serve(self.clone(), accepted?.0)),
+                stream = accept(&ranks) => attend(rank::serve(self.clone(), stream)),
+                stream = accept(&mounts) => attend(mount::serve(self.clone(), stream)),
                 stream = moves.accept() => attend(moving::serve(self.clone(), stream)),
                 stream = inquiries.accept() => attend(inquiry::serve(self.clone(), stream)),
             }
@@ -140,6 +141,17 @@ impl Node {
             job.replica.send_replace(Some(replica.clone()));
             job.touch();
         }
+    }
+}
+
+/// Outlasts a shortage of descriptors.
+async fn accept(listener: &UnixListener) -> UnixStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => tracing::warn!("cannot accept a local connection: {error}"),
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 }
 

@@ -12,7 +12,7 @@ mod protocol;
 mod remote;
 
 pub use blocks::{fetch_block, serve_domain};
-pub use home::{Marker, Server, Share};
+pub use home::{Marker, Scope, Server, Share};
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
 pub use remote::{MountPlan, mount};

@@ -75,6 +75,10 @@ pub enum Request {
         size: Option<u64>,
         times: [Option<SystemTime>; 2],
     },
+    Access {
+        target: Target,
+        mask: u32,
+    },
     ReadLink(Target),
     List(Target),
     Space(Target),

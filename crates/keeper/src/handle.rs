@@ -35,22 +35,33 @@ impl Keeper {
         let mut command = tokio::process::Command::new("/proc/self/exe");
         command.arg0("causeway").arg("keeper").current_dir("/");
         command.stdin(OwnedFd::from(UnixListener::bind(socket)?));
+        // If the agent dies from here on, the keeper finds this connection closed, and does not wait for a launch.
+        let connection = std::os::unix::net::UnixStream::connect(socket)?;
+        connection.set_nonblocking(true)?;
+        let connection = UnixStream::from_std(connection);
         match extra {
             Some(descriptor) => command.arg("--pass-descriptor").stdout(descriptor),
             None => command.stdout(Stdio::null()),
         };
         let mut process = command.spawn()?;
         tokio::spawn(async move { process.wait().await });
-        let keeper = Self::find(socket.to_owned(), report);
+        let keeper = Self::over(async { connection }, report);
         keeper.send(ToKeeper::Launch(launch));
         Ok(keeper)
     }
 
     /// Connects to a keeper that runs already. The first report is its hello, or that it is gone.
     pub fn find(socket: PathBuf, report: impl Fn(Report) + 'static) -> Self {
+        Self::over(UnixStream::connect(socket), report)
+    }
+
+    fn over(
+        connection: impl Future<Output = io::Result<UnixStream>> + 'static,
+        report: impl Fn(Report) + 'static,
+    ) -> Self {
         let (messages, mut outgoing) = mpsc::unbounded_channel();
         tokio::task::spawn_local(async move {
-            if let Ok(stream) = UnixStream::connect(socket).await {
+            if let Ok(stream) = connection.await {
                 let (mut reader, mut writer) = stream.into_split();
                 tokio::spawn(async move {
                     while let Some(message) = outgoing.recv().await

@@ -1,7 +1,7 @@
 //! The services that `run` offers its job's nodes: context, standard streams and files.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+
 use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, Weak};
@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::input::Feeder;
 use super::output::Printer;
+use super::patient::Patient;
 
 /// How far the console's view of the job may lag a node's.
 const LOG_DELAY_MAX: Duration = Duration::from_secs(60);
@@ -27,10 +28,10 @@ pub struct Console {
     context: Context,
     files: Server,
     marker: Mutex<Weak<Marker>>,
-    printer: Mutex<Printer<File>>,
+    printer: Mutex<Printer<Patient>>,
     feeder: Feeder,
     nodes: watch::Sender<Nodes>,
-    /// The first failure to print.
+    /// A failure of a standard stream, which ends the job.
     pub broken: watch::Sender<Option<io::Error>>,
 }
 
@@ -49,15 +50,19 @@ impl Console {
         files: Server,
         label: bool,
     ) -> io::Result<Arc<Self>> {
-        let own = |stream: &dyn AsFd| stream.as_fd().try_clone_to_owned().map(File::from);
+        let own = |stream: &dyn AsFd| stream.as_fd().try_clone_to_owned().map(Patient::new);
+        let broken = watch::Sender::default();
+        let input_broken = broken.clone();
         let console = Arc::new(Self {
             context,
             files: files.clone(),
             marker: Mutex::default(),
             printer: Mutex::new(Printer::new(own(&io::stdout())?, own(&io::stderr())?, label)),
-            feeder: Feeder::start(own(&io::stdin())?),
+            feeder: Feeder::start(own(&io::stdin())?, move |error| {
+                drop(input_broken.send_replace(Some(error)))
+            }),
             nodes: watch::Sender::default(),
-            broken: watch::Sender::default(),
+            broken,
         });
         tokio::spawn(files.serve_blocks(mesh.clone()));
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);

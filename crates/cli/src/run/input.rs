@@ -1,9 +1,8 @@
 //! Standard input for rank 0, read only as it is asked for, and kept until no move can ask for it again.
 
 use std::collections::VecDeque;
-use std::io::Read;
+use std::io::{self, Read};
 use std::sync::mpsc;
-use std::time::Duration;
 
 use causeway_keeper::{INPUT_BYTES_IN_FLIGHT_MAX, Input};
 use tokio::sync::watch;
@@ -24,7 +23,11 @@ struct Kept {
 }
 
 impl Feeder {
-    pub fn start(mut source: impl Read + Send + 'static) -> Self {
+    /// After a failure the input never ends, so that a rank cannot take a part of it for the whole.
+    pub fn start(
+        mut source: impl Read + Send + 'static,
+        on_failure: impl FnOnce(io::Error) + Send + 'static,
+    ) -> Self {
         let ((sender, kept), (wanted, requests)) =
             (watch::channel(Kept::default()), mpsc::channel());
         std::thread::spawn(move || {
@@ -32,16 +35,12 @@ impl Feeder {
             for offset in requests {
                 while offset >= sender.borrow().end && !sender.borrow().finished {
                     match source.read(&mut piece) {
-                        // A job in the background of a terminal may read again once it is in front.
-                        Err(error)
-                            if matches!(
-                                error.raw_os_error(),
-                                Some(libc::EIO | libc::EAGAIN | libc::EINTR)
-                            ) =>
-                        {
-                            std::thread::sleep(Duration::from_millis(200));
+                        Ok(length) => sender.send_modify(|kept| kept.add(&piece[..length])),
+                        // `nohup` leaves standard input open for writing only.
+                        Err(error) if error.raw_os_error() == Some(libc::EBADF) => {
+                            sender.send_modify(|kept| kept.add(&[]))
                         }
-                        read => sender.send_modify(|kept| kept.add(&piece[..read.unwrap_or(0)])),
+                        Err(error) => return on_failure(error),
                     }
                 }
             }

@@ -6,6 +6,7 @@ mod hydra;
 mod input;
 mod options;
 mod output;
+mod patient;
 mod programs;
 mod supervise;
 
@@ -18,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use causeway_agent::console::Context;
 use causeway_control::Client;
-use causeway_files::Server;
+use causeway_files::{Scope, Server};
 use causeway_history::command::Run;
 use causeway_keeper::Limits;
 use causeway_membership::{DomainView, Job};
@@ -83,7 +84,13 @@ async fn run(
 
     let write_failed = Arc::new(AtomicBool::new(false));
     let noted = write_failed.clone();
-    let files = Server::new(&roots, move |failure| {
+    let secrets = [cluster.file.clone(), cluster.file.with_file_name("credentials")];
+    let scope = Scope {
+        directories: roots,
+        secrets: secrets.iter().filter_map(|path| path.canonicalize().ok()).collect(),
+        home: std::env::home_dir().and_then(|home| home.canonicalize().ok()),
+    };
+    let files = Server::new(scope, move |failure| {
         noted.store(true, Ordering::Relaxed);
         eprintln!("causeway: {failure}");
     })?;

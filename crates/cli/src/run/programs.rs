@@ -65,9 +65,7 @@ pub fn offer(
     program: &Program,
     environment: Vec<(OsString, OsString)>,
 ) -> anyhow::Result<ProgramContext> {
-    let is_outside = |path: &PathBuf| {
-        path.canonicalize().is_ok_and(|real| !server.roots().any(|root| real.starts_with(root)))
-    };
+    let is_outside = |path: &PathBuf| path.canonicalize().is_ok_and(|real| !server.serves(&real));
     // A file that this user may run but not read can still be on every node.
     let ship = |path| server.ship(path).ok();
     let libraries =

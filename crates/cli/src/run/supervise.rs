@@ -89,7 +89,7 @@ pub async fn until_closed(
         Some(error) if error.kind() == io::ErrorKind::BrokenPipe => {
             return Ok(128 | libc::SIGPIPE as u8);
         }
-        Some(error) => anyhow::bail!("cannot write the job's output: {error}"),
+        Some(error) => anyhow::bail!("cannot read the job's input or write its output: {error}"),
         None => {}
     }
     if let Some(failure) = job.failure() {

@@ -7,11 +7,12 @@ mod tree;
 
 use std::collections::HashMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use causeway_mesh::Mesh;
 use causeway_wire::{NodeId, Role};
+use rustix::fs::{Mode, OFlags};
 pub use share::{Marker, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -20,6 +21,7 @@ use crate::programs::Cargo;
 use crate::protocol::Call;
 use blobs::Blobs;
 use session::Session;
+pub use tree::Scope;
 use tree::Tree;
 
 type Sessions = HashMap<(NodeId, u64), Arc<Mutex<Session>>>;
@@ -40,13 +42,12 @@ struct Home {
 }
 
 impl Server {
-    /// Serves what lies under `roots`, which are canonical paths, and nothing else.
     pub fn new(
-        roots: &[PathBuf],
+        scope: Scope,
         on_failed_write: impl Fn(String) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let home = Home {
-            tree: Tree::new(roots)?,
+            tree: Tree::new(scope)?,
             blobs: Blobs::new(),
             on_failed_write: Box::new(on_failed_write),
         };
@@ -56,6 +57,11 @@ impl Server {
     /// The directories served, none inside another.
     pub fn roots(&self) -> impl Iterator<Item = &PathBuf> {
         self.home.tree.roots()
+    }
+
+    /// Whether nodes can reach this canonical path.
+    pub fn serves(&self, path: &Path) -> bool {
+        self.home.tree.open(path.as_os_str(), OFlags::PATH, Mode::empty()).is_ok()
     }
 
     /// Lets nodes fetch a program or library by its hash.

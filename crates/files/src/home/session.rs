@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use rustix::fs::{AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags};
+use rustix::fs::{Access, AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::Home;
@@ -92,6 +92,10 @@ impl Session {
             Request::Close(handle) => {
                 // The caches may go on reading through this descriptor, but its lock must go now.
                 self.open.remove(&handle).map(|open| open.file.unlock()).transpose()?;
+            }
+            Request::Access { target, mask } => {
+                let found = self.find(home, &target)?;
+                rustix::fs::access(path_of(&found), Access::from_bits_truncate(mask))?;
             }
             Request::Barrier => {}
             Request::MakeDirectory { path, mode } => {
@@ -278,7 +282,7 @@ mod tests {
     use std::sync::Mutex;
 
     use super::*;
-    use crate::Server;
+    use crate::{Scope, Server};
 
     fn call(number: u64, request: Request) -> Call {
         Call { number, answered: 0, request }
@@ -287,7 +291,11 @@ mod tests {
     #[test]
     fn a_repeated_append_runs_once() {
         let root = tempfile::tempdir().unwrap();
-        let server = Server::new(&[root.path().into()], |_| {}).unwrap();
+        let server = Server::new(
+            Scope { directories: vec![root.path().into()], ..Scope::default() },
+            |_| {},
+        )
+        .unwrap();
         let (path, handle) = (root.path().join("log"), Handle(1));
         let create = Request::Create { path: path.clone().into(), handle, flags: 1, mode: 0o600 };
         let append =
@@ -307,9 +315,11 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let reports = Arc::new(Mutex::new(Vec::new()));
         let sink = reports.clone();
-        let server =
-            Server::new(&[root.path().into()], move |text| sink.lock().unwrap().push(text))
-                .unwrap();
+        let server = Server::new(
+            Scope { directories: vec![root.path().into()], ..Scope::default() },
+            move |text| sink.lock().unwrap().push(text),
+        )
+        .unwrap();
         let (path, handle) = (root.path().join("field"), Handle(1));
         let write = |offset| Request::Write { handle, offset: Some(offset), bytes: "data".into() };
         let mut session = Session::default();

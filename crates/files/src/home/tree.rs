@@ -3,18 +3,53 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 
+/// What to serve. All paths are canonical.
+#[derive(Default)]
+pub struct Scope {
+    pub directories: Vec<PathBuf>,
+    /// Never served, wherever they lie.
+    pub secrets: Vec<PathBuf>,
+    /// The user's home directory. Its dot files hold keys and start-up scripts, and are served only
+    /// where one of `directories` names them.
+    pub home: Option<PathBuf>,
+}
+
+impl Scope {
+    fn hides(&self, path: &Path) -> bool {
+        let dot_entry = self.home.as_ref().and_then(|home| {
+            let first = path.strip_prefix(home).ok()?.iter().next()?;
+            first.as_encoded_bytes().starts_with(b".").then(|| home.join(first))
+        });
+        let names = |entry: &Path, named: &Path| {
+            named.starts_with(entry) && (path.starts_with(named) || named.starts_with(path))
+        };
+        // With no `..` and no links, a path is the only way to its file.
+        path.components().any(|part| part == Component::ParentDir)
+            || self.secrets.iter().any(|secret| path.starts_with(secret))
+            || dot_entry
+                .is_some_and(|entry| !self.directories.iter().any(|named| names(&entry, named)))
+    }
+
+    /// Whether renaming this path would bring something hidden into view.
+    fn shelters(&self, path: &Path) -> bool {
+        let mut guarded = self.secrets.iter().chain(&self.home).chain(&self.directories);
+        guarded.any(|guarded| guarded.starts_with(path))
+    }
+}
+
 pub struct Tree {
+    scope: Scope,
     roots: Vec<(PathBuf, OwnedFd)>,
 }
 
 impl Tree {
-    pub fn new(roots: &[PathBuf]) -> io::Result<Self> {
-        let mut sorted = roots.to_vec();
+    pub fn new(scope: Scope) -> io::Result<Self> {
+        let mut sorted = scope.directories.clone();
         sorted.sort();
         sorted.dedup_by(|inner, outer| inner.starts_with(outer));
         let open = |root: PathBuf| {
@@ -24,7 +59,7 @@ impl Tree {
             })?;
             Ok((root, descriptor))
         };
-        Ok(Self { roots: sorted.into_iter().map(open).collect::<io::Result<_>>()? })
+        Ok(Self { roots: sorted.into_iter().map(open).collect::<io::Result<_>>()?, scope })
     }
 
     pub fn roots(&self) -> impl Iterator<Item = &PathBuf> {
@@ -33,6 +68,9 @@ impl Tree {
 
     /// Opens a path. The kernel refuses every symbolic link, and every `..` that would leave the root.
     pub fn open(&self, path: &OsStr, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
+        if self.scope.hides(Path::new(path)) {
+            return Err(Errno::ACCESS.into());
+        }
         let beneath = |(root, descriptor): &'_ (PathBuf, OwnedFd)| {
             let rest = Path::new(".").join(Path::new(path).strip_prefix(root).ok()?);
             let confined = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
@@ -50,6 +88,9 @@ impl Tree {
     /// The directory that holds a path's last part, and that part.
     pub fn parent<'a>(&self, path: &'a OsStr) -> io::Result<(OwnedFd, &'a OsStr)> {
         let path = Path::new(path);
+        if self.scope.hides(path) || self.scope.shelters(path) {
+            return Err(Errno::ACCESS.into());
+        }
         let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
         Ok((self.open(parent.as_os_str(), OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?, name))
     }
@@ -65,6 +106,34 @@ mod tests {
     use super::*;
 
     #[test]
+    fn credentials_and_dot_files_at_home_stay_hidden_inside_a_served_directory() {
+        let home = tempfile::tempdir().unwrap();
+        let at = |path: &str| home.path().join(path);
+        for path in
+            [".ssh/key", ".conda/env/python", ".conda/token", "site/credentials/key", "run/.hidden"]
+        {
+            std::fs::create_dir_all(at(path).parent().unwrap()).unwrap();
+            std::fs::write(at(path), "text").unwrap();
+        }
+        let scope = Scope {
+            directories: vec![at(""), at(".conda/env")],
+            secrets: vec![at("site/credentials")],
+            home: Some(at("")),
+        };
+        let tree = Tree::new(scope).unwrap();
+        let opens = |path| tree.open(at(path).as_os_str(), OFlags::RDONLY, Mode::empty()).is_ok();
+        assert!(
+            opens(".conda") && opens(".conda/env/python") && opens("run/.hidden") && opens("site")
+        );
+        for path in [".ssh/key", ".conda/token", "site/credentials/key", "run/../.ssh/key"] {
+            assert!(!opens(path), "{path} was served");
+        }
+        for path in ["site", ".conda", ".bashrc"] {
+            assert!(tree.parent(at(path).as_os_str()).is_err(), "{path} could be renamed or made");
+        }
+    }
+
+    #[test]
     fn nothing_outside_the_roots_can_be_opened() {
         let top = tempfile::tempdir().unwrap();
         let root = top.path().join("job");
@@ -74,7 +143,11 @@ mod tests {
         }
         std::os::unix::fs::symlink(top.path(), root.join("up")).unwrap();
         std::os::unix::fs::symlink("../secret", root.join("link")).unwrap();
-        let tree = Tree::new(&[root.clone(), root.join("inner")]).unwrap();
+        let tree = Tree::new(Scope {
+            directories: vec![root.clone(), root.join("inner")],
+            ..Scope::default()
+        })
+        .unwrap();
         let opens = |path: &str| {
             tree.open(top.path().join(path).as_os_str(), OFlags::RDONLY, Mode::empty()).is_ok()
         };

@@ -9,10 +9,10 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags,
+    AccessFlags, Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags,
     KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
     ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite,
-    Request as Caller, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+    Request as Caller, RequestId, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
 };
 
 use super::volume::Volume;
@@ -125,7 +125,7 @@ impl Filesystem {
             let stays = volume.leads_to_local(&path);
             let stat = match outcome {
                 Ok(Answer::Stat(stat)) => stat,
-                Err(libc::ENOENT) if stays => waypoint(&path),
+                Err(_) if stays => waypoint(&path),
                 other => return reply.error(errno(other)),
             };
             let trust = match kind(stat.mode) {
@@ -197,6 +197,17 @@ impl fuser::Filesystem for Filesystem {
             times,
         };
         self.call(request, move |_, outcome| attr(reply, ino, outcome));
+    }
+
+    fn access(&self, _: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        let request = Request::Access { target: self.target(ino), mask: mask.bits() as u32 };
+        self.call(request, |_, outcome| done(reply, outcome));
+    }
+
+    /// Every other call ends once home answers, as a call to a disk does.
+    fn interrupt(&self, _: &Caller, request: RequestId) -> Result<(), Errno> {
+        self.0.state().lock_waiters.remove(&request.0);
+        Ok(())
     }
 
     fn readlink(&self, _: &Caller, ino: INodeNo, reply: ReplyData) {
@@ -496,7 +507,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn flock(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         _: LockOwner,
@@ -510,8 +521,10 @@ impl fuser::Filesystem for Filesystem {
             LockType::Write => Lock::Exclusive,
             _ => Lock::None,
         };
+        let waiter = wait.then(|| caller.request_id().0);
+        self.0.state().lock_waiters.extend(waiter);
         self.spawn(|volume| async move {
-            done(reply, volume.lock(ino, Handle(handle.0), lock, wait).await)
+            done(reply, volume.lock(ino, Handle(handle.0), lock, waiter).await)
         });
     }
 }

@@ -1,6 +1,6 @@
 //! One mounted directory: what is open in it, what may be believed, and the writes that are on their way.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -34,6 +34,8 @@ pub struct State {
     pub inodes: Inodes,
     files: HashMap<Handle, OpenFile>,
     pub listings: HashMap<Handle, Vec<(OsString, u32)>>,
+    /// The requests that wait for a lock and have not been interrupted.
+    pub lock_waiters: HashSet<u64>,
 }
 
 #[derive(Default)]
@@ -53,8 +55,12 @@ impl Volume {
         reader: Reader,
         runtime: tokio::runtime::Handle,
     ) -> Arc<Self> {
-        let state =
-            State { inodes: Inodes::new(root), files: HashMap::new(), listings: HashMap::new() };
+        let state = State {
+            inodes: Inodes::new(root),
+            files: HashMap::new(),
+            listings: HashMap::new(),
+            lock_waiters: HashSet::new(),
+        };
         Arc::new(Self { session, runtime, reader, local, state: Mutex::new(state) })
     }
 
@@ -161,11 +167,24 @@ impl Volume {
         self.state().files.get(&handle).and_then(|file| file.failure).map_or(Ok(Answer::Done), Err)
     }
 
-    pub async fn lock(&self, inode: INodeNo, handle: Handle, lock: Lock, wait: bool) -> Outcome {
+    /// With a `waiter`, tries until it has the lock or that request is interrupted.
+    pub async fn lock(
+        &self,
+        inode: INodeNo,
+        handle: Handle,
+        lock: Lock,
+        waiter: Option<u64>,
+    ) -> Outcome {
         loop {
             match self.session.ask(Request::Lock { handle, lock }).await {
-                Err(libc::EWOULDBLOCK) if wait => tokio::time::sleep(LOCK_RETRY_DELAY).await,
+                Err(libc::EWOULDBLOCK) if let Some(waiter) = waiter => {
+                    if !self.state().lock_waiters.contains(&waiter) {
+                        return Err(libc::EINTR);
+                    }
+                    tokio::time::sleep(LOCK_RETRY_DELAY).await;
+                }
                 outcome => {
+                    self.state().lock_waiters.retain(|&other| Some(other) != waiter);
                     // Whoever held the lock before may have changed the file.
                     self.state().inodes.get(inode).change();
                     return outcome;
