@@ -1,6 +1,6 @@
 # Changing the world inside a barrier
 
-All of this was reasoned before it was built. `tests/mpi/elastic.rs` runs each outcome on a lab, and kills 14 of 18 ranks at
+Where no observation is given, a choice was only reasoned. `tests/mpi/elastic.rs` runs each outcome on a lab, and kills 14 of 18 ranks at
 seeded moments in a loop of barriers. It cannot force a given interleaving.
 
 ## Agreeing on an offer
@@ -19,8 +19,24 @@ plain barrier does, and an offer that some have not heard of costs one more step
 | The whole stack | An interpreter's own frames need not repeat, so a join might never match |
 | **The frames in the first file outside the MPI libraries**, as offsets | Chosen |
 
-An error in this choice refuses a join rather than admitting at the wrong place, except in Python, where all sites are
-equal. The stack is walked only while joiners wait.
+In Python all sites are equal.
+
+### Peeled loops
+
+We took it for rare that a compiler copies a call. Then we counted the `MPI_Barrier` calls in gcc 12's output for four small
+loops. At `-O2` and `-O3`, the two that test `first` or `step > 0` had two copies. Joiners would wait at a copy that nobody
+reaches again, and every join would be refused.
+
+| Option | Verdict |
+|---|---|
+| Compare source lines | Needs `-g` |
+| Let a first barrier that never recurs stand for the second | A real set-up barrier looks the same, and its joiners would be a barrier out of step |
+| **Compare what followed each** | Chosen. A joiner will do what the founders did after their first barrier, and that must fit what they now do after the loop's |
+
+The comparison covers the names of the collective calls in order, whether any message was posted, the address of the first
+buffer, and the next barrier. It is evidence and not proof: an outer loop's barrier that has not come round yet, followed by
+exactly the inner loop's calls on the same variable, would be mistaken for a copy. A loop that passes no buffer gives no
+evidence, and is refused. Once the first barrier recurs, all tracing stops, and the stack is walked only while joiners wait.
 
 ## A death in mid-barrier
 

@@ -62,6 +62,24 @@ fn joiners_are_admitted_only_at_their_own_call_site_in_fortran() {
 }
 
 #[test]
+fn a_peeled_copy_of_the_loops_barrier_admits_joiners_and_a_set_up_barrier_does_not() {
+    let lab = three_domains();
+    let job = start(&lab, format!("{} peeled", program("first_barrier.c")));
+    job.wait_for("ranks 4");
+    for ranks in [5, 6] {
+        lab.resize("join j east:1").done();
+        job.wait_for(&format!("ranks {ranks}"));
+    }
+    stop(&lab, job);
+
+    let lab = three_domains();
+    let job = start(&lab, format!("{} set-up", program("first_barrier.c")));
+    job.wait_for("ranks 4");
+    lab.resize("join j east:1 --deadline 3").refused();
+    assert!(!stop(&lab, job).stdout.contains("ranks 5"));
+}
+
+#[test]
 fn a_joiner_that_communicates_too_early_is_refused_and_the_job_goes_on() {
     let lab = three_domains();
     let job = start(&lab, program("survivors.c"));

@@ -1,11 +1,18 @@
 //! Tells one call of `MPI_Barrier` in a program's code from another.
 
+use std::collections::BTreeMap;
 use std::ffi::{CStr, c_void};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Mutex;
 
+use causeway_mpi::handle::locked;
 use causeway_wire::local::CallSite;
 
 const FRAMES_MAX: usize = 64;
+const KNOWN_MAX: usize = 256;
+
+/// The sites of stacks seen before, because `dladdr` searches a whole symbol table.
+static KNOWN: Mutex<BTreeMap<Vec<usize>, CallSite>> = Mutex::new(BTreeMap::new());
 
 /// A return address, in terms that do not depend on where its file was loaded.
 struct Frame {
@@ -36,7 +43,17 @@ pub fn current() -> CallSite {
     let mut addresses = [std::ptr::null_mut(); FRAMES_MAX];
     // SAFETY: the array has room for the number of frames that is asked for.
     let depth = unsafe { libc::backtrace(addresses.as_mut_ptr(), FRAMES_MAX as i32) };
-    let frames = addresses[..depth as usize].iter().map_while(|&address| locate(address));
+    let stack: Vec<_> =
+        addresses[..depth as usize].iter().map(|&address| address as usize).collect();
+    let mut known = locked(&KNOWN);
+    if known.len() >= KNOWN_MAX {
+        known.clear();
+    }
+    *known.entry(stack).or_insert_with_key(|stack| site_of(stack))
+}
+
+fn site_of(stack: &[usize]) -> CallSite {
+    let frames = stack.iter().map_while(|&address| locate(address as *mut c_void));
     let callers: Vec<_> = frames.skip_while(|frame| frame.is_binding).collect();
     let mut hasher = DefaultHasher::new();
     for frame in callers.iter().take_while(|frame| frame.base == callers[0].base) {

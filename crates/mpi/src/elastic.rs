@@ -17,6 +17,7 @@ use causeway_wire::{AttemptId, Change, DomainId, MemberId, NodeId, RankMap, Seat
 use crate::communicator::{self, Context, Properties};
 use crate::engine::{Endpoint, Engine, RequestId};
 use crate::runtime::{self, Library};
+use crate::sites::Sites;
 use crate::{Buffer, Communicator, Group, Result, collective, names};
 
 /// Only the world that `run` started is joined and left.
@@ -43,6 +44,7 @@ pub(crate) struct Membership {
     /// The offer that all ranks were shown, until they adopt it.
     shown: Option<Offer>,
     stage: Stage,
+    sites: Sites,
 }
 
 /// The survivors' search for the furthest of them.
@@ -130,6 +132,7 @@ impl Membership {
             hands_over: false,
             shown: None,
             stage: Stage::Running,
+            sites: Sites::default(),
         }
     }
 
@@ -228,7 +231,7 @@ fn words(buffer: &Buffer) -> impl Iterator<Item = u64> {
         .map(move |at| u64::from_ne_bytes(std::array::from_fn(|byte| bytes[at * 8 + byte])))
 }
 
-/// `MPI_Barrier`. `site` is asked only while joiners wait.
+/// `MPI_Barrier`. `site` walks the stack, so it is asked only when it matters.
 pub fn barrier(communicator: &Arc<Communicator>, site: impl Fn() -> CallSite) -> Result<()> {
     if communicator.handle() != communicator::WORLD {
         return collective::barrier(communicator);
@@ -248,19 +251,26 @@ fn following_changes<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
 
 fn world_barrier(world: &Arc<Communicator>, site: impl Fn() -> CallSite) -> Result<()> {
     let mut library = runtime::lock()?;
-    let membership = library.parts().0;
-    if !membership.elastic {
+    if !library.parts().0.elastic {
         drop(library);
         return collective::barrier(world);
     }
-    if !membership.world.admitted {
-        let site = library.unlocked(site);
-        return await_admission(library, site);
+    let (membership, engine) = library.parts();
+    let wanted = engine.endpoint.notice().offer.as_ref().and_then(|offer| offer.site);
+    if !membership.hands_over && (wanted.is_some() || membership.sites.are_watched()) {
+        let here = library.unlocked(site);
+        let membership = library.parts().0;
+        membership.sites.visit(here);
+        if !membership.world.admitted {
+            return await_admission(library, here);
+        }
     }
-    let hands_over = membership.hands_over;
-    let acceptable =
-        |offer: &Offer| !hands_over && offer.site.is_none_or(|theirs| theirs == site());
-    match vote(&mut library, acceptable)? {
+    let membership = library.parts().0;
+    membership.world.check_admitted()?;
+    let (open, admitted) =
+        (!membership.hands_over, wanted.filter(|&site| membership.sites.admit(site)));
+    match vote(&mut library, |offer| open && offer.site.is_none_or(|site| Some(site) == admitted))?
+    {
         Some(offer) => gather(library, offer.attempt).map(drop),
         None => Ok(()),
     }

@@ -28,6 +28,7 @@ pub mod point;
 pub mod request;
 pub mod returned;
 pub mod runtime;
+pub mod sites;
 mod status;
 pub mod task;
 pub mod topology;

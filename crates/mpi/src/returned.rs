@@ -12,6 +12,7 @@ use crate::communicator::{self, Context};
 use crate::engine::recorded;
 use crate::handle::locked;
 use crate::handler::Scope;
+use crate::sites::Purpose;
 use crate::{Class, Error, Result, runtime};
 
 /// A returned message, for a program that collects them.
@@ -90,7 +91,9 @@ pub fn report_at(call: &str) -> i32 {
         let code = || error.code(&format!("noticed in {call}, which itself succeeded"));
         match error.scope().cloned().unwrap_or_else(Scope::unattached) {
             Scope::Return => {
-                let code = if communicates(call) { code() } else { 0 };
+                // Nobody reads the code of `MPI_Comm_rank`, or of the `MPI_Error_class` with which
+                // they examine the error before this one.
+                let code = if Purpose::of(call) != Purpose::Other { code() } else { 0 };
                 if code == 0 {
                     locked(&LATE).errors.push_front(error);
                 }
@@ -100,29 +103,6 @@ pub fn report_at(call: &str) -> i32 {
             scope => _ = scope.invoke(code()),
         }
     }
-}
-
-/// Whether a program can be expected to look at this call's code. Nobody checks `MPI_Comm_rank`'s, or
-/// that of the `MPI_Error_class` with which they examine the error before.
-fn communicates(call: &str) -> bool {
-    const STEMS: [&str; 12] = [
-        "send",
-        "recv",
-        "probe",
-        "_wait",
-        "mpi_test",
-        "barrier",
-        "bcast",
-        "reduce",
-        "gather",
-        "scatter",
-        "alltoall",
-        "mpi_finalize",
-    ];
-    let call = call.to_ascii_lowercase();
-    let local =
-        ["_init", "_cancelled", "_local", "finalized"].iter().any(|mark| call.contains(mark));
-    !local && STEMS.iter().any(|stem| call.contains(stem))
 }
 
 /// Puts what the program can no longer learn in the job's report.
