@@ -1,0 +1,54 @@
+# Testing faults on the real lab
+
+The simulator drives the protocol cores. These tests are for what it cannot reach: the agent, the library's
+threads, the sockets, moves and files, and the seams between them.
+
+## Aiming at a phase
+
+A phase of a resize lasts about one round trip, 20 ms in these tests.
+
+| Option | Verdict |
+|---|---|
+| Hooks in the daemons that stop at a phase | Exact, but test code in the product, and a stopped daemon is a fault of its own |
+| Gates in the test program | Can hold a join or leave, but not a move's staging or any adoption |
+| Poll `status` | It waits for other domains' relays, so its answer is a phase late |
+| **Raise the round trip to 400 ms, and follow the log** (chosen) | No hook, and the fault lands where it would by chance |
+
+In one full run on a heavily loaded machine, 153 of 169 faults landed in the phase aimed at. The other 16 were all
+aimed at a leave's staging, which does not exist. They had passed while testing nothing, and were removed.
+Because a fault can still land late, a test requires only what is promised wherever it lands.
+
+The step in delay turned out to be a fault too; see below. It was kept, since routes do change.
+
+## Can these tests fail?
+
+The simulator's 16 planted bugs were switched on, one at a time, in a build of the real daemons, and each was run
+against the one or two tests that looked most likely. The first try missed three that it should have caught:
+
+| Planted bug | Why it was missed | The test now |
+|---|---|---|
+| No duplicate filter | Nothing is resent unless a probe finds it missing, so a *killed* relay causes no duplicate | Pauses a relay, which delivers its stale frames when it resumes |
+| A restarted registrar trusts its disk | The registrar that was to miss a decision was paused, and read it from its socket afterwards | Drops that host's packets |
+| A node is lost on one relay's word | No test made the relays disagree | Makes two of three deaf to a node |
+
+Ten of the 16 are now caught: six by the program's own record or its job failing, two by `causeway check`, one as
+a hang, and one by a lost epoch. Six are not, in the tests tried: confirming after the seal, never probing, two
+kinds of missing vote, restarting a founder, and calling a move done early. Each needs a window of microseconds or
+is covered by a second mechanism, which is a guess and was not traced. The simulator is the check for those.
+
+## What they found
+
+| Finding | Found by | Cause |
+|---|---|---|
+| A job hung for ever after a cut had healed | The soak, within minutes of its faults being allowed to overlap. 15 minutes of one fault at a time had been clean | An agent told a rank only of *changes* in the cut-off domains. If the cut healed while the agent was restarting, the rank kept the old set |
+| A healthy domain was declared cut off | The step in delay, in about 15 of 209 tests | The kernel's BBR kept its old minimum round trip for 10 s and fell to 0.5 Mbit/s. Pings waited behind 128 kB of data in the same connection. Control traffic now has its own |
+| One returned message in 27,046 was reported to nobody | Balancing the ledgers against the job's report | A leaver's open request came back from another leaver, and the program exited before it could ask |
+| The leading registrar grew to 92 MB over 600 resize cycles | Running the leak test by hand for longer; 100 cycles fitted inside its margin | Each finished command's link was kept for ten minutes, with its copy of the job. It is now kept for 30 s: after 400 cycles in two minutes the leader held 30 MB instead of 47, which is bounded but not flat |
+| A node that had just returned was listed, and then refused as lost | One run of the test that fences a node | The set of lost nodes was renewed only on a timer |
+
+Two failures were the tests' own. A relay's descriptors rose in steps of eight, which was a fixed pool of TCP
+connections opening on first use, so the leak test now bounds those by themselves. And `run` was expected to exit
+when its job was cancelled during a cut, which nothing promises.
+
+Where UDP is blocked, the step in delay still starves the job's own data for those 10 s. Tests with a 12 s deadline
+are then refused, truthfully, before their fault is injected, so they fail with `FAULTS_LAB=--block-udp`.
