@@ -76,11 +76,16 @@ impl Descriptors {
     pub fn save(stream: RawFd) -> Result<Descriptors, Failure> {
         let mut this = Descriptors { saved: List::new(), bytes: List::new() };
         let all = super::list(&[stream])?;
-        for (at, descriptor) in all.iter().enumerate() {
+        let classify = |descriptor: &Descriptor| {
             let number = descriptor.number;
             let path =
                 descriptor.path().ok_or_else(|| failure!("descriptor {number} has no name"))?;
-            let kind = descriptor.classify(&path, &all)?;
+            Ok((descriptor.classify(&path, &all)?, path))
+        };
+        // Saving closes copies of descriptors, which would drop a record lock on the same file.
+        all.iter().try_for_each(|descriptor| classify(descriptor).map(drop))?;
+        for (at, descriptor) in all.iter().enumerate() {
+            let (number, (kind, path)) = (descriptor.number, classify(descriptor)?);
             let recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
             this.saved.push(Saved {
                 number,
