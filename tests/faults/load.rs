@@ -33,9 +33,9 @@ fn rank_zero_leaves_until_no_founder_is_left() {
     assert_eq!((testimony.finalised, testimony.left), (3, 3));
 }
 
-/// Over TCP, a relay opens eight more connections to each of its six peers when it first has bulk
-/// data for that one, which may be in any cycle.
-const WIDE_AREA_CONNECTIONS_MAX: u64 = 6 * (1 + 8);
+/// Over TCP, a relay has two connections to each of its six peers, and opens eight more when it first
+/// has bulk data for that one, which may be in any cycle.
+const WIDE_AREA_CONNECTIONS_MAX: u64 = 6 * (2 + 8);
 
 /// Compares every daemon after the first fifth of the cycles with itself at the end.
 fn stays_flat(cycles: usize, options: &str, cycle: [&str; 2]) {
