@@ -42,7 +42,8 @@ That was wrong above 16 KB. The gap had been in the transport of 8 KB messages, 
 
 On one node the 8 B allreduce is still two to four times the best peer's. A profile shows no hot spot:
 each of the three rounds is an ordinary message, numbered, kept and matched so that it survives a move, and
-a plain round trip is slower than the best peer's by a like factor. Slots in shared memory for each
+a plain round trip is slower than the best peer's by a like factor. Setting a call up and
+ending it takes 0.6 µs with no messages at all, in a development build on a loaded machine. Slots in shared memory for each
 communicator would avoid that, but they would be state outside the rank's heap, which a move or an agent's
 restart would have to account for. We did not build them.
 

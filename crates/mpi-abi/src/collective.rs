@@ -177,7 +177,9 @@ fn rooted(communicator: &Communicator, root: i32, own: Whole, all: impl Pieces) 
         Root::Here if communicator.remote.is_some() => [Vec::new(), by_rank(all, communicator)?],
         Root::Here => {
             let (own, all) = (own.input()?, by_rank(all, communicator)?);
-            check_apart(own.as_ref().is_some_and(|own| own.is_same_memory(&all[communicator.rank].1)))?;
+            check_apart(
+                own.as_ref().is_some_and(|own| own.is_same_memory(&all[communicator.rank].1)),
+            )?;
             [own.map(|own| (root, own)).into_iter().collect(), all]
         }
     })
@@ -207,7 +209,9 @@ fn alltoall(communicator: &Communicator, from: impl Pieces, into: impl Pieces) -
     let in_place = from.address().is_in_place() && communicator.remote.is_none();
     let receives = by_rank(into, communicator)?;
     let sends = if in_place { receives.clone() } else { by_rank(from, communicator)? };
-    check_apart(!in_place && sends.iter().zip(&receives).all(|(from, into)| from.1.is_same_memory(&into.1)))?;
+    check_apart(
+        !in_place && sends.iter().zip(&receives).all(|(from, into)| from.1.is_same_memory(&into.1)),
+    )?;
     Ok(Call::Exchange { name: "alltoall", sends, receives, in_place })
 }
 
@@ -242,7 +246,12 @@ fn reduction(reach: Reach, from: Whole, into: Whole, op: i32) -> Result<Call> {
     let (reducer, input, output) = (Reducer::new(op, from.2.0)?, from.input()?, into.buffer()?);
     // Both may be `MPI_BOTTOM`. The first rank of an exclusive scan has no output, but must fail too.
     let both_used = !output.is_empty() || matches!(reach, Reach::Scan { .. }) && from.1 > 0;
-    check_apart(both_used && from.0.value() == into.0.value() && from.0.value() != 0 && input.as_ref().is_some_and(|input| !input.is_empty()))?;
+    check_apart(
+        both_used
+            && from.0.value() == into.0.value()
+            && from.0.value() != 0
+            && input.as_ref().is_some_and(|input| !input.is_empty()),
+    )?;
     Ok(Call::Reduce { reach, input, output, reducer })
 }
 

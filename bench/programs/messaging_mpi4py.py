@@ -43,7 +43,7 @@ def slowest(call: Call, calls: int) -> float:
     WORLD.Barrier()
     began = MPI.Wtime()
     if not all(map(call, range(calls))):
-        print("messaging.py: FAILED: a wrong value arrived", file=sys.stderr, flush=True)
+        print("messaging_mpi4py.py: FAILED: a wrong value arrived", file=sys.stderr, flush=True)
         WORLD.Abort(1)
     return float(WORLD.allreduce(MPI.Wtime() - began, MPI.MAX))
 
