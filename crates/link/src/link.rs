@@ -134,7 +134,7 @@ impl Link {
             self.pacer.rest();
             return None;
         };
-        if !self.pacer.allows(self.congestion.rate(now), now) {
+        if !self.pacer.allows(self.congestion.rate(now), self.congestion.catch_up(), now) {
             return None;
         }
         let header = self.header(now);

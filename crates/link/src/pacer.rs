@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-/// The burst after a rest. A sender that was waiting and woke late may catch up on more.
+/// The burst after a rest.
 const BURST: Duration = Duration::from_micros(500);
-const CATCH_UP: Duration = Duration::from_millis(3);
 const BURST_BYTES_MIN: f64 = 16_000.0;
 /// Waking more often than this costs more than it smooths.
 const QUANTUM: Duration = Duration::from_micros(250);
@@ -20,11 +19,12 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    /// Whether a datagram that is ready may go. `rate` is in bytes a second.
-    pub fn allows(&mut self, rate: f64, now: Duration) -> bool {
+    /// Whether a datagram that is ready may go. `rate` is in bytes a second. A sender that was
+    /// waiting and woke late may make up for `catch_up` of that time at once.
+    pub fn allows(&mut self, rate: f64, catch_up: Duration, now: Duration) -> bool {
         if now > self.filled_at {
             let elapsed = now - self.filled_at;
-            let depth = if self.resume_at.is_some() { CATCH_UP } else { BURST };
+            let depth = if self.resume_at.is_some() { catch_up } else { BURST };
             let most = (rate * depth.as_secs_f64()).max(BURST_BYTES_MIN).max(self.tokens);
             self.tokens = (self.tokens + rate * elapsed.as_secs_f64()).min(most);
             if let Some(resume_at) = self.resume_at {

@@ -314,7 +314,9 @@ async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
         if hop.liveness.lock().ask(host.now()) {
             hop.signal(&Signal::Ping);
         }
-        for ticks in std::iter::once(2).chain(std::iter::repeat(1)) {
+        // Wide-area hops are few, and their round trip already adds to the time to notice a pause.
+        let first = if hop.relation == Relation::Wide { 1 } else { 2 };
+        for ticks in std::iter::once(first).chain(std::iter::repeat(1)) {
             sleep(TICK * ticks).await;
             let mut liveness = hop.liveness.lock();
             if !liveness.is_waiting() {

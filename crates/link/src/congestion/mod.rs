@@ -36,8 +36,10 @@ const CUTS_MAX: u32 = 3;
 /// Rounds of growth before it speeds up.
 const CAUTIOUS_ROUNDS: f64 = 6.0;
 /// A round in which the pacer held data back for this long shows a use for a higher rate.
-const LIMITED_MIN: Duration = Duration::from_millis(3);
+const LIMITED_MIN: Duration = Duration::from_micros(1500);
 const DRAIN_SECONDS_MAX: f64 = 0.4;
+const CATCH_UP: Duration = Duration::from_millis(4);
+const CATCH_UP_SHALLOW: Duration = Duration::from_micros(600);
 const ROUND_MIN: Duration = Duration::from_millis(10);
 const DATAGRAMS_MIN: f64 = 4.0;
 
@@ -59,6 +61,8 @@ pub struct Congestion {
     proven_rate: f64,
     /// Judgements in a row that found a queue.
     cuts: u32,
+    /// Cuts for loss since the last for a queue.
+    losses_unwarned: u32,
     /// The rate after the first of them.
     first_cut_rate: f64,
     queue_at_cut: f64,
@@ -82,6 +86,7 @@ impl Congestion {
             grown_at: now,
             proven_rate: 0.0,
             cuts: 0,
+            losses_unwarned: 0,
             first_cut_rate: RATE_FIRST,
             queue_at_cut: 0.0,
             round: (now, Duration::ZERO),
@@ -91,6 +96,11 @@ impl Congestion {
 
     pub fn rate(&self, now: Duration) -> f64 {
         if now < self.drain.1 { self.rate * self.drain.0 } else { self.rate }
+    }
+
+    /// The longest burst that the path is trusted with. A deep queue would have shown its delay.
+    pub fn catch_up(&self) -> Duration {
+        if self.losses_unwarned > 1 { CATCH_UP_SHALLOW } else { CATCH_UP }
     }
 
     /// The most bytes on their way. It binds only when reports stop, as they do in a cut.
@@ -173,7 +183,7 @@ impl Congestion {
 
     fn cut_for_loss(&mut self, longer: &Stretch, recent: &Stretch, now: Duration) {
         tracing::trace!(self.rate, ?self.limited, ?self.rest, ?longer, "loss");
-        self.proven_rate = 0.0;
+        (self.proven_rate, self.losses_unwarned) = (0.0, self.losses_unwarned + 1);
         let resting = now < self.rest_until && self.rest >= REST_LONG;
         let backoff = if resting { RESTING_BACKOFF } else { LOSS_BACKOFF };
         let mut rate = self.capacity(longer) * backoff;
@@ -208,7 +218,7 @@ impl Congestion {
             self.rate = self.rate.max(self.first_cut_rate);
             (self.cuts, self.drain.1, self.rounds_grown) = (0, now, CAUTIOUS_ROUNDS + 2.0);
         } else if uses_rate || self.cuts > 1 {
-            self.rest /= 2;
+            (self.rest, self.losses_unwarned) = (self.rest / 2, 0);
             let sent_rate = stretch.delivery_rate / stretch.keeping_up;
             // A sender that stalled, and so sent below its rate, has learnt little about the path.
             let stalled = sent_rate < self.rate * 0.8;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// The time between looks at an unanswered ping. A busy hop is pinged every second one.
+/// The time between looks at an unanswered ping, and the least between two pings.
 pub const TICK: Duration = Duration::from_millis(40);
 /// A wrong suspicion costs only some repeated packets, so it may come this early.
 const SUSPECT_AFTER: Duration = Duration::from_millis(180);

@@ -1,0 +1,44 @@
+# Streams that outlive relays
+
+## The problem
+
+Control traffic, console output, files and process images all need a reliable byte stream between hosts that cannot reach each
+other, and none of them may notice a relay's death. An image must also be able to use all three relays at once.
+
+## Options (reasoned, not built)
+
+| Option | Verdict |
+|---|---|
+| Splice TCP connections at the relays | A dead relay breaks the stream, and each user would need its own way to resume. One stream uses one relay |
+| QUIC end to end, in the relays' datagrams | A second encryption and a second congestion controller on top of the link's. Spreading over relays looks like loss to it |
+| **Numbered pieces, kept at the two ends** (chosen) | Small, because hops are already reliable and push back |
+
+Since hops lose nothing, a gap almost always means that another relay was faster. So a gap triggers nothing. Pieces are sent again
+only after a *disruption*, which the relay that saw a hop fail reports to its domain, or after a time-out. Even then one piece goes
+first and the rest wait for its answer; otherwise a paused host would be sent its whole window at every time-out.
+
+## Noticing a paused relay
+
+Pinging every 50 ms would find a pause in time, but with 500 agents and three relays that is 30,000 pings a second in an idle
+cluster. So pings follow traffic, and an idle hop is pinged every 1.5 s. A late hop is only *suspect*: it is avoided while another
+works, and nothing is closed. A false alarm on a busy machine therefore costs some repeated packets and no more.
+
+Three things were wrong at first:
+
+- **Agents pinged each other in the same way.** In a profile of sparse traffic at 500 nodes, each lone datagram cost three writes and two
+  extra wake-ups. An agent has no second way to a neighbour, so it now pings one only when its queue to it is full.
+- **A slow link was taken for a cut.** The fault tests raise the round trip from 20 to 400 ms. Linux's BBR then keeps its old minimum for
+  10 s and falls to 0.1 to 0.5 Mbit/s, and a ping waited seconds behind the 128 kB that the kernel held. The first fix, that a hop
+  which brings any bytes is not down, was right and not enough, because the registrars' own pings waited there too. On TCP, control
+  traffic now has a connection to itself.
+- **A full relay dropped packets for everyone.** Five paused hosts could fill its memory limit, and it then refused small messages for
+  healthy ones as well. This was found by reading. Short queues are now spared.
+
+## Hop credit
+
+A fixed window an agent cannot be right: one agent needs megabytes to fill a link, and 500 agents with that window queue a second
+of traffic. The relay instead watches how long packets wait, and gives all busy agents one common window that makes that 6 ms. Equal
+windows in a first-in, first-out queue are also fair shares, so there is no scheduler. In a model with 1, 8 and 100 greedy senders the
+wait stays under 20 ms and shares within 20% (`hop/credit.rs`).
+
+Credit stops at the wide area. Carrying it on to the receiving agent would let one stalled node block a link that all share.
