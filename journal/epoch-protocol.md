@@ -57,6 +57,9 @@ end. Now those nodes just stop being hosts, and a node kills whatever it holds f
 - **Healthy nodes evicted after their relays came back.** A relay that was unplugged, not paused, went on
   counting its nodes' silence. On its return they had only the second of confirmation in which to reconnect.
   Two of 200,000 seeds showed it. A relay now counts silence only while it hears the leader.
+- **A node that had just returned was lost again.** The leader listed it at once, but took it off its list of
+  silent nodes only at the next tick. A lab test that joined ranks there 40 ms after its return found this. The
+  simulator did not, since it accepts the loss of any node that has been out for long.
 - **A job whose cloud is gone for good could never close**, since a cut-off domain is never evicted. Closing
   by time-out would let `run` exit while ranks lived. So the user decides, with `cancel --force`.
 - **`run` would have waited for ever** once all registrars had lost their disks: the new log knew no such

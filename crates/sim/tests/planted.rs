@@ -2,7 +2,8 @@
 
 use causeway_sim::{Scenario, run};
 
-const SEEDS_MAX: u64 = 2000;
+/// The rarest bug shows in about one seed of 500, and any change to the protocols reshuffles them.
+const SEEDS_MAX: u64 = 10_000;
 
 /// `plant` switches the bug on or off.
 fn assert_caught(plant: impl Fn(bool)) {

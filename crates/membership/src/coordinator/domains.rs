@@ -70,7 +70,13 @@ impl Domains {
                     .take(room);
                 view.nodes.extend(up.map(|node| (node.id, node)));
             }
-            FromHerald::Silent(nodes) => view.silent = nodes.range(own).copied().collect(),
+            FromHerald::Silent(nodes) => {
+                // At once, since a node that is back may be given ranks before the next tick.
+                self.silent_since.retain(|node, _| {
+                    !own.contains(node) || nodes.contains(node) || planted(Bug::OneWitness)
+                });
+                view.silent = nodes.range(own).copied().collect();
+            }
             FromHerald::Pong { stamp, unreachable } => {
                 let stamp = stamp.min(now);
                 (view.answered, view.unreachable) = (Some(stamp), unreachable);

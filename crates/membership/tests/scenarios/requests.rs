@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use causeway_membership::messages::{Reply, Request};
-use causeway_membership::{Outcome, Resize, Token};
-use causeway_wire::{Change, Epoch, MemberId};
+use causeway_membership::messages::{FromHerald, Link, Reply, Request};
+use causeway_membership::{NodeInfo, Outcome, Resize, Token};
+use causeway_wire::{Change, DomainId, Epoch, MemberId, NodeId, Role};
 
-use crate::bench::{Bench, JOB, node, seats, spec};
+use crate::bench::{Bench, JOB, host, node, seats, spec};
 
 fn resize(change: Change) -> Resize {
     Resize {
@@ -116,4 +116,21 @@ fn the_late_first_copy_of_a_refused_request_is_refused_too() {
     bench.ask(Token(1), false, Request::Resize(JOB, offer));
     assert!(refusal(&bench, 1).is_some());
     assert_eq!(bench.job().epoch(), Epoch(0));
+}
+
+#[test]
+fn a_lost_node_that_returns_can_take_ranks_at_once() {
+    let mut bench = Bench::new(false);
+    let other = NodeInfo { id: NodeId::new(DomainId(1), "other"), ..node(1) };
+    let relay_says = |bench: &mut Bench, message| {
+        bench.coordinator.handle_herald(host(1, Role::Relay), Link::Message(message), bench.now);
+    };
+    relay_says(&mut bench, FromHerald::Silent([other.id].into()));
+    bench.pass(5);
+    relay_says(&mut bench, FromHerald::Silent([].into()));
+    relay_says(&mut bench, FromHerald::Nodes { up: vec![other.clone()], down: vec![] });
+    let change = Change::Move(vec![(MemberId(0), other.id)]);
+    bench.ask(Token(1), false, Request::Resize(JOB, resize(change)));
+    assert_eq!(refusal(&bench, 1), None);
+    assert!(bench.job().hosts().contains(&other.id));
 }
