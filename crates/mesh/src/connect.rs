@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -30,6 +30,7 @@ const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
 const HANDSHAKES_MAX: usize = 2048;
 /// Of those, from one address, so that one stranger cannot lock all others out.
 pub const HANDSHAKES_A_SOURCE_MAX: usize = 128;
+const LOCAL_BUFFER_BYTES: usize = 1 << 20;
 const HOPS_MAX: usize = 8192;
 /// Hosts start in any order, so a relay's absence is worth a warning only after this long.
 const QUIET_START: Duration = Duration::from_secs(5);
@@ -290,6 +291,15 @@ pub fn tune(connection: &Connection, relation: Relation) {
     // Cubic collapses under random loss, and BBR's pacing only delays a local burst.
     let wide = relation == Relation::Wide;
     let _ = socket.set_tcp_congestion(if wide { b"bbr" } else { b"cubic" });
+    // The same goes for the receiving kernel, whose buffer would grow to many milliseconds. A size
+    // that is set no longer grows, so it is set only where the system allows all of it.
+    static MAY_FIX_BUFFER: LazyLock<bool> = LazyLock::new(|| {
+        let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
+        limit.trim().parse().is_ok_and(|limit: usize| limit >= LOCAL_BUFFER_BYTES)
+    });
+    if !wide && *MAY_FIX_BUFFER {
+        let _ = socket.set_recv_buffer_size(LOCAL_BUFFER_BYTES);
+    }
     if wide {
         // Closing resets, which tells the other relay at once even if only this direction works.
         let _ = socket.set_linger(Some(Duration::ZERO));

@@ -92,6 +92,14 @@ fn a_longer_route_is_not_taken_for_a_queue() {
 }
 
 #[test]
+fn a_path_that_stalls_is_not_taken_for_a_full_one() {
+    let rest = Setting { bulk: true, mbit: 1000.0, links: 3, loss: 0.001, ..QUIET };
+    check([2, 10, 30].map(|stall_ms| Setting { stall_ms, ..rest }), |_, outcome| {
+        outcome.goodput > 0.7
+    });
+}
+
+#[test]
 fn twice_the_load_that_fits_keeps_the_link_full_of_data() {
     let overload = Setting { messages_a_second: 780_000.0, ..QUIET };
     check([0.0, 0.001].map(|loss| Setting { loss, ..overload }), |_, outcome| {

@@ -28,6 +28,8 @@ pub struct Setting {
     pub tcp_from: Option<u64>,
     /// What the way out grows by after one second.
     pub detour_ms: u64,
+    /// The longest time for which the path stands still, which it does about half of the time.
+    pub stall_ms: u64,
     pub seconds: u64,
     /// Figures leave out the time before this.
     pub warm_up: u64,
@@ -43,6 +45,7 @@ pub const QUIET: Setting = Setting {
     bulk: false,
     tcp_from: None,
     detour_ms: 0,
+    stall_ms: 0,
     seconds: 8,
     warm_up: 3,
 };
@@ -113,12 +116,20 @@ pub fn run(setting: Setting) -> Outcome {
     let (fates, zero) = (VecDeque::new(), Duration::ZERO);
     let mut tcp = Cubic { window: 10.0, peak: None, fates, recovering_until: zero, credit: 0.0 };
     let (mut forth, mut back) = (VecDeque::new(), VecDeque::new());
-    let (mut now, mut free_at) = (zero, zero);
+    let (mut now, mut free_at, mut stalled_until) = (zero, zero, zero);
     let (mut latencies, mut delivered, mut tcp_bytes, mut wire_bytes) = (Vec::new(), 0, 0, 0);
     while now < Duration::from_secs(setting.seconds) {
         now += STEP;
         let counts = usize::from(now >= Duration::from_secs(setting.warm_up));
-        while let Some((_, at, datagram)) = forth.pop_front_if(|(due, _, _)| *due <= now) {
+        if setting.stall_ms > 0
+            && now > stalled_until
+            && random.random_ratio(1, 5 * setting.stall_ms as u32)
+        {
+            stalled_until =
+                now + Duration::from_micros(random.random_range(0..setting.stall_ms * 1000));
+        }
+        let is_due = |(due, _, _): &mut (Duration, _, _)| stalled_until.max(*due) <= now;
+        while let Some((_, at, datagram)) = forth.pop_front_if(is_due) {
             let Flow { ends, unread, .. }: &mut Flow = &mut flows[at as usize];
             let sink = |channel, bytes: &[u8]| {
                 delivered += counts * bytes.len();
