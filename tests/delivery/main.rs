@@ -98,3 +98,9 @@ fn a_busy_pair_talks_directly_and_falls_back_when_its_datagrams_are_dropped() {
     job.wait().succeeded();
     lab.check("history");
 }
+
+#[test]
+fn the_background_thread_takes_none_of_the_programs_signals() {
+    let lab = Lab::up("--domain home:1");
+    lab.run(&format!("-n 2 {}", program("signals"))).wait().succeeded();
+}

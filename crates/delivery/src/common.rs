@@ -43,6 +43,8 @@ pub struct Common<B> {
     pub base_units: u64,
     pub tell_units: u64,
     pub copies_bytes: usize,
+    /// The length of a payload for which the last frame found no memory.
+    pub unallocated_bytes: Option<usize>,
     /// This rank is a leaver, and has sealed.
     pub sealed: bool,
     pub closed: FxHashMap<MemberId, Closed>,
@@ -67,6 +69,7 @@ impl<B> Common<B> {
             base_units: 0,
             tell_units: 0,
             copies_bytes: 0,
+            unallocated_bytes: None,
             sealed: false,
             closed: FxHashMap::default(),
             ready: VecDeque::new(),

@@ -14,22 +14,11 @@ use crate::departure::close;
 use crate::limits::Limits;
 use crate::matching::{Content, Unexpected};
 use crate::message::{
-    Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Token,
+    Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Overrun, Pattern, Returned, Token,
 };
 use crate::pair::{Network, Pair};
 use crate::planted::{Bug, planted};
 use crate::receiving::Matched;
-
-/// More messages wait for a receive than [`Limits::envelopes`] allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "more than {limit} messages have arrived that no receive has matched, the last from member \
-     {from}; receive them sooner, or make the senders wait"
-)]
-pub struct Overrun {
-    pub limit: usize,
-    pub from: MemberId,
-}
 
 /// Where the members are.
 #[derive(Default)]
@@ -224,10 +213,9 @@ impl<B: Buffer> Delivery<B> {
         }
         let limit = common.limits.envelopes;
         if common.matcher.unexpected_count() > limit {
-            Err(Overrun { limit, from })
-        } else {
-            Ok(())
+            return Err(Overrun::Envelopes { limit, from });
         }
+        common.unallocated_bytes.take().map_or(Ok(()), |bytes| Err(Overrun::Memory { bytes, from }))
     }
 
     /// Sends what has become due. Returns whether any pair had something.

@@ -21,10 +21,11 @@ mod records;
 mod sending;
 
 pub use common::Counters;
-pub use delivery::{Delivery, Overrun};
+pub use delivery::Delivery;
 pub use limits::{Limits, TICK, WHOLE_BYTES_MAX};
 pub use message::{
-    Buffer, Claim, Completion, Envelope, Failure, Label, Loan, Mode, Pattern, Returned, Token,
+    Buffer, Claim, Completion, Envelope, Failure, Label, Loan, Mode, Overrun, Pattern, Returned,
+    Token,
 };
 pub use pair::{Network, Route};
 #[cfg(feature = "planted-bugs")]

@@ -118,6 +118,21 @@ pub enum Failure {
     Sealed,
 }
 
+/// A rank cannot hold what has come for it, and the job cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Overrun {
+    #[error(
+        "more than {limit} messages have arrived that no receive has matched, the last from member \
+         {from}; receive them sooner, or make the senders wait"
+    )]
+    Envelopes { limit: usize, from: MemberId },
+    #[error(
+        "there is no memory for a message of {bytes} bytes from member {from}; post its receive \
+         sooner, or give the rank more memory"
+    )]
+    Memory { bytes: usize, from: MemberId },
+}
+
 /// The end of a send or a receive.
 #[derive(Debug)]
 pub struct Completion<B> {

@@ -247,7 +247,10 @@ impl<B: Buffer> Pair<B> {
             _ if offset > transfer.received + window_bytes => return None,
             _ => {
                 let (heap, end) = (&mut transfer.heap, offset + bytes.len());
-                heap.try_reserve_exact(length.saturating_sub(heap.len())).ok()?;
+                if heap.try_reserve_exact(length.saturating_sub(heap.len())).is_err() {
+                    common.unallocated_bytes = Some(length);
+                    return None;
+                }
                 if heap.len() == offset {
                     heap.extend_from_slice(bytes);
                 } else {

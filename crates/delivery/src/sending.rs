@@ -163,7 +163,8 @@ impl<B: Buffer> Pair<B> {
         let record = Record::Announce { label, length: length as u64, payload, synchronous };
         let copied = self.buffers(mode, common)
             && (small
-                || if self.far { mode == Mode::Collective } else { payload == Payload::Pushed })
+                || self.far && mode == Mode::Collective
+                || payload == Payload::Pushed && length <= common.limits.unasked_near_bytes)
             && (payload == Payload::Pushed
                 || self.copies < common.limits.copies_a_pair
                     && common.copies_bytes + length <= common.limits.copies_bytes);

@@ -20,10 +20,12 @@ pub fn start<L: Layer>(
     runtime: &'static Runtime<L>,
     conversation: Option<Conversation>,
 ) -> io::Result<()> {
-    // The program's signals are for its own threads. Faults and the freeze's real-time signal get through.
-    use Signal::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP};
-    let is_fault = |signal| matches!(signal, SIGBUS | SIGFPE | SIGILL | SIGSEGV | SIGTRAP);
-    let blocked: SigSet = Signal::iterator().filter(|&signal| !is_fault(signal)).collect();
+    // The program's signals are for its own threads. The freeze uses one that no mask can block.
+    let mut blocked = SigSet::all();
+    for fault in [Signal::SIGBUS, Signal::SIGFPE, Signal::SIGILL, Signal::SIGSEGV, Signal::SIGTRAP]
+    {
+        blocked.remove(fault);
+    }
     let mask = blocked.thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
     let mut background = Background { runtime, conversation, tick_at: None, calls: 0 };
     let thread = std::thread::Builder::new().name("causeway".to_owned()).spawn(move || {

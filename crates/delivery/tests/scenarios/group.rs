@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_delivery::{
-    Completion, Delivery, Label, Limits, Loan, Mode, Network, Pattern, Returned, Route, TICK, Token,
+    Completion, Delivery, Label, Limits, Loan, Mode, Network, Overrun, Pattern, Returned, Route,
+    TICK, Token,
 };
 use causeway_wire::{
     Change, DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings, Seat, WorldId,
@@ -83,6 +84,7 @@ pub struct Group {
     pub ranks: Vec<Rank>,
     pub wire: Wire,
     pub map: Arc<RankMap>,
+    pub overruns: Vec<Overrun>,
     tokens: Token,
 }
 
@@ -119,7 +121,13 @@ impl Group {
             lent: None,
             flying: BTreeMap::new(),
         };
-        Self { ranks: (0..domains.len()).map(rank).collect(), wire, map, tokens: 0 }
+        Self {
+            ranks: (0..domains.len()).map(rank).collect(),
+            wire,
+            map,
+            overruns: Vec::new(),
+            tokens: 0,
+        }
     }
 
     pub fn plain(domains: &[u8]) -> Self {
@@ -185,7 +193,8 @@ impl Group {
             {
                 let (from, to, frame) = entry.remove();
                 if self.ranks[to.index()].alive {
-                    self.ranks[to.index()].delivery.on_frame(from, &frame).unwrap();
+                    self.overruns
+                        .extend(self.ranks[to.index()].delivery.on_frame(from, &frame).err());
                 }
             }
             let now = self.now();

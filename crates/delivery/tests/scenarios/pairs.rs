@@ -212,7 +212,7 @@ fn one_envelope_past_the_limit_is_an_error() {
     (0..4).for_each(|tag| _ = group.send(0, 1, tag, vec![], Mode::Standard));
     let frames = std::mem::take(&mut group.wire.flying).into_values();
     let take = |(from, _, frame): (_, _, Vec<u8>)| group.ranks[1].delivery.on_frame(from, &frame);
-    let overrun = Err(Overrun { limit: 3, from: member(0) });
+    let overrun = Err(Overrun::Envelopes { limit: 3, from: member(0) });
     assert_eq!(frames.map(take).collect::<Vec<_>>(), [Ok(()), Ok(()), Ok(()), overrun]);
 }
 
@@ -299,7 +299,7 @@ fn a_dead_member_is_fenced_and_what_touched_it_is_unknown() {
 /// Damaged frames cannot come through the authenticated network. Even so, none may crash a rank.
 #[test]
 fn damaged_frames_cause_no_panic() {
-    let mut malformed = 0;
+    let (mut malformed, mut overruns) = (0, 0);
     for seed in 0..400 {
         let mut group = Group::new(FAR, &RankSettings::default(), &Limits::default(), seed);
         group.wire.weather.loss = 0.1;
@@ -327,6 +327,7 @@ fn damaged_frames_cause_no_panic() {
             group.run(20);
         }
         malformed += group.ranks[0].delivery.counters().malformed;
+        overruns += group.overruns.len();
     }
-    assert!(malformed > 100);
+    assert!(malformed > 100 && overruns > 0, "some lengths must be too large to allocate");
 }

@@ -191,6 +191,7 @@ impl Run {
             assert_eq!((member(sent.from), member(sent.to)), (from, to));
             number
         };
+        assert_eq!(self.group.overruns, []);
         let mut fates = vec![0; self.sent.len()];
         let mut newest = BTreeMap::new();
         for &(at, token) in &self.receives {
