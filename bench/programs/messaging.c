@@ -27,7 +27,7 @@ static void allreduce(void) {
     expect(in, 1, size * round_ + size * (size - 1) / 2);
 }
 
-/* The root changes with each call, so that calls cannot overlap. */
+/* The root changes with each call, so that it cannot run ahead of the others. */
 static void bcast(void) {
     int root = (long)round_ % size;
     if (rank == root) stamp(in, 1, round_);
