@@ -45,3 +45,12 @@ is not offered at all, since a second change could leave its times as they are.
 The first log benchmark took 60 ms a line, which looked like write-behind failing. It used `dprintf`,
 which calls `fstat` for every line, and `fstat` asks home. `fprintf` with `fflush` does not. Answering
 `fstat` locally would be fast, but `MPI_File_get_size` needs it exact, so it stays a round trip.
+
+## Once a domain, but only if nodes agree on the relay
+
+Each block belongs to one of the domain's relays, chosen by hash among those that answer. With 500 ranks
+reading 64 MiB, the file crossed the link 1.5 times on an idle machine, where parity explains 1.13. Counting
+at home, on a busy machine with 200 readers, gave 137 reads for 65 blocks. The readers themselves made a
+relay slow enough to count as paused for a moment, and each node then asked another relay, which fetched
+the block again. A relay now keeps its blocks for 2 s after it stops answering: 65 reads, in three runs of
+three. The price is that a dead relay holds a read up for those 2 s.

@@ -166,7 +166,7 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
             }
             MountRequest::Block(_, key) => {
                 MessageWriter::new(stream)
-                    .send(&causeway_files::fetch_block(&node.mesh, console, key).await)
+                    .send(&node.fetcher.fetch(console, key).await)
                     .await?;
             }
             MountRequest::Ready(_) => {

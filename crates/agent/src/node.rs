@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use anyhow::Context;
 use causeway_control::{Capacity, Follower};
-use causeway_files::Warehouse;
+use causeway_files::{Fetcher, Warehouse};
 use causeway_membership::Jobs;
 use causeway_mesh::{Cluster, Mesh};
 use causeway_mover::Mover;
@@ -41,6 +41,7 @@ pub struct Node {
     pub switch: Switch,
     pub mover: Mover,
     pub warehouse: Warehouse,
+pub fetcher: Fetcher,
     jobs: RefCell<BTreeMap<JobId, Rc<LocalJob>>>,
     job_added: Notify,
 }
@@ -77,7 +78,8 @@ impl Node {
         Ok(Self {
             follower: Follower::start(&mesh, capacity, state.directory())?,
             warehouse: Warehouse::new(state.directory().join("programs")),
-            switch: Switch::default(),
+            fetcher: Fetcher::start(&mesh),
+switch: Switch::default(),
             jobs: RefCell::default(),
             job_added: Notify::new(),
             cores,

@@ -74,7 +74,7 @@ impl LocalJob {
         let land = async |cargo: &Cargo| match self
             .node
             .warehouse
-            .land(&self.node.mesh, console, cargo)
+            .land(&self.node.fetcher, console, cargo)
             .await
         {
             Ok(Landed::InPlace) => Ok(None),

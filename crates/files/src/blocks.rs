@@ -1,11 +1,14 @@
 //! The way of a block from home to a node: through one relay of the node's domain, which keeps it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use causeway_mesh::{Mesh, Stream};
+use causeway_mesh::{Mesh, Reach, Stream};
+use futures::FutureExt;
+use tokio::sync::watch;
 use causeway_wire::{HostId, Lane, Role};
 
 use crate::cache::BlockCache;
@@ -19,28 +22,55 @@ const RELAY_CACHE_BYTES: usize = 128 << 20;
 /// How long a reachable host may ignore a request before it counts as gone.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Fetches a block that `console` serves, for as long as it takes. `None` means that the file has
-/// changed or the console is gone.
-pub async fn fetch_block(mesh: &Mesh, console: HostId, key: BlockKey) -> Option<Bytes> {
-    let mut reach = mesh.reach();
-    loop {
+/// How long a relay keeps its blocks after it stops answering. One that is only busy, which many
+/// readers make it, would otherwise have its blocks fetched from home again by the others.
+const RELAY_GRACE: Duration = Duration::from_secs(2);
+
+/// A node's way to blocks. Clones share it.
+#[derive(Clone)]
+pub struct Fetcher {
+    mesh: Mesh,
+    relays: watch::Receiver<BTreeSet<HostId>>,
+}
+
+impl Fetcher {
+    pub fn start(mesh: &Mesh) -> Self {
+        let (sender, relays) = watch::channel(BTreeSet::new());
+        tokio::spawn(follow_relays(mesh.reach(), sender));
+        Self { mesh: mesh.clone(), relays }
+    }
+
+    /// Fetches a block that `console` serves, for as long as it takes. `None` means that the file
+    /// has changed or the console is gone.
+    pub async fn fetch(&self, console: HostId, key: BlockKey) -> Option<Bytes> {
         // Every node picks the same relay for a block, and a relay's death moves only its own blocks.
-        let weight =
-            |relay: &HostId| BuildHasherDefault::<DefaultHasher>::default().hash_one((relay, key));
-        let relay = reach
-            .wait_for(|reach| !reach.relays.is_empty())
-            .await
-            .ok()?
-            .relays
-            .iter()
-            .copied()
-            .max_by_key(weight)?;
+        let weight = |relay: &HostId| BuildHasherDefault::<DefaultHasher>::default().hash_one((relay, key));
+        let mut relays = self.relays.clone();
+        loop {
+            let relay = relays.wait_for(|relays| !relays.is_empty()).await.ok()?.iter().copied().max_by_key(weight)?;
+            tokio::select! {
+                answer = ask(&self.mesh, relay, console, key) => match answer {
+                    Ok(block) => return block,
+                    Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+                },
+                () = relays.wait_for(|relays| !relays.contains(&relay)).map(drop) => {}
+            }
+        }
+    }
+}
+
+async fn follow_relays(mut reach: watch::Receiver<Reach>, relays: watch::Sender<BTreeSet<HostId>>) {
+    let mut missed: BTreeMap<HostId, Instant> = BTreeMap::new();
+    loop {
+        let answering = reach.borrow_and_update().relays.clone();
+        relays.send_modify(|relays| {
+            relays.extend(&answering);
+            missed.retain(|relay, _| !answering.contains(relay) && relays.contains(relay));
+            relays.retain(|relay| answering.contains(relay) || missed.entry(*relay).or_insert_with(Instant::now).elapsed() < RELAY_GRACE);
+        });
         tokio::select! {
-            answer = ask(mesh, relay, console, key) => match answer {
-                Ok(block) => return block,
-                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
-            },
-            _ = reach.wait_for(|reach| !reach.relays.contains(&relay)) => {}
+            changed = reach.changed() => if changed.is_err() { return },
+            () = tokio::time::sleep(RELAY_GRACE / 4), if !missed.is_empty() => {}
         }
     }
 }

@@ -11,7 +11,7 @@ mod programs;
 mod protocol;
 mod remote;
 
-pub use blocks::{fetch_block, serve_domain};
+pub use blocks::{Fetcher, serve_domain};
 pub use home::{Marker, Scope, Server, Share};
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};

@@ -9,13 +9,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_mesh::Mesh;
 use causeway_wire::HostId;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::fetch_block;
+use crate::Fetcher;
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Stat};
 
 const BLOCKS_IN_FLIGHT: usize = 16;
@@ -86,7 +85,7 @@ impl Warehouse {
     }
 
     /// Makes sure that this node has a file with exactly home's contents.
-    pub async fn land(&self, mesh: &Mesh, console: HostId, cargo: &Cargo) -> io::Result<Landed> {
+    pub async fn land(&self, fetcher: &Fetcher, console: HostId, cargo: &Cargo) -> io::Result<Landed> {
         if self.holds(cargo.path(), cargo).await {
             return Ok(Landed::InPlace);
         }
@@ -95,7 +94,7 @@ impl Warehouse {
         if !self.holds(&path, cargo).await {
             std::fs::create_dir_all(&directory)?;
             let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-            fetch(mesh, console, cargo, file.as_file_mut()).await?;
+            fetch(fetcher, console, cargo, file.as_file_mut()).await?;
             file.as_file().set_permissions(Permissions::from_mode(0o700))?;
             // A program cannot be started while a descriptor is open for writing it.
             file.into_temp_path().persist(&path)?;
@@ -124,7 +123,7 @@ impl Warehouse {
     }
 }
 
-async fn fetch(mesh: &Mesh, console: HostId, cargo: &Cargo, file: &mut File) -> io::Result<()> {
+async fn fetch(fetcher: &Fetcher, console: HostId, cargo: &Cargo, file: &mut File) -> io::Result<()> {
     let changed = || {
         io::Error::other(format!(
             "{} has changed at home since the job began",
@@ -134,7 +133,7 @@ async fn fetch(mesh: &Mesh, console: HostId, cargo: &Cargo, file: &mut File) -> 
     let keys =
         (0..cargo.size.div_ceil(BLOCK_BYTES)).map(|index| BlockKey { blob: cargo.blob(), index });
     let mut blocks = futures::stream::iter(keys)
-        .map(|key| fetch_block(mesh, console, key))
+        .map(|key| fetcher.fetch(console, key))
         .buffered(BLOCKS_IN_FLIGHT);
     let mut hasher = blake3::Hasher::new();
     while let Some(block) = blocks.next().await {

@@ -64,6 +64,7 @@ impl Blobs {
     /// A block, if the file still has the contents that were offered.
     pub fn read(&self, key: BlockKey) -> Option<Bytes> {
         let blob = self.offered.lock().unwrap().get(&key.blob)?.upgrade()?;
+        tracing::debug!("block {} of inode {} leaves home", key.index, blob.stat.inode);
         let offset = key.index.checked_mul(BLOCK_BYTES)?;
         let mut block = vec![0; blob.stat.size.checked_sub(offset)?.min(BLOCK_BYTES) as usize];
         blob.file.read_exact_at(&mut block, offset).ok()?;
