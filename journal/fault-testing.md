@@ -46,6 +46,10 @@ is covered by a second mechanism, which is a guess and was not traced. The simul
 | The leading registrar grew to 92 MB over 600 resize cycles | Running the leak test by hand for longer; 100 cycles fitted inside its margin | Each finished command's link was kept for ten minutes, with its copy of the job. It is now kept for 30 s: after 400 cycles in two minutes the leader held 30 MB instead of 47, which is bounded but not flat |
 | A node that had just returned was listed, and then refused as lost | One run of the test that fences a node | The set of lost nodes was renewed only on a timer |
 
+They missed one that the simulator found: relays that had been unplugged for over 10 s evicted
+their nodes on returning. Every test had killed or paused relays, which resets their timers. One now unplugs them,
+and the soak's link faults sometimes outlast the node time-out.
+
 Two failures were the tests' own. A relay's descriptors rose in steps of eight, which was a fixed pool of TCP
 connections opening on first use, so the leak test now bounds those by themselves. And `run` was expected to exit
 when its job was cancelled during a cut, which nothing promises.

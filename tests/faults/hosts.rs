@@ -60,6 +60,33 @@ fn a_job_runs_and_resizes_while_a_relay_of_each_domain_stays_paused() {
     cluster::recovers(&lab, witness);
 }
 
+/// Unlike dead or paused relays, these watch every node go silent.
+#[test]
+#[ignore = "long"]
+fn relays_that_were_unplugged_for_long_evict_nobody() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    let relays: Vec<_> = ["east", "home"].into_iter().flat_map(cluster::relays).collect();
+    relays.iter().for_each(|relay| cluster::filter(&lab, relay, "drop"));
+    thread::sleep(PAST_EVERY_TIME_OUT);
+    relays.iter().for_each(|relay| cluster::unfilter(&lab, relay));
+    cluster::recovers(&lab, witness);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_whole_cluster_that_stood_still_for_long_goes_on() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    lab.plan().hosts.iter().for_each(|host| lab.pause(&host.name));
+    thread::sleep(PAST_EVERY_TIME_OUT);
+    for host in &lab.plan().hosts {
+        lab.resume(&host.name);
+        thread::sleep(Duration::from_millis(150));
+    }
+    cluster::recovers(&lab, witness);
+}
+
 #[test]
 fn ranks_carry_on_when_their_agents_are_killed_and_restarted() {
     let lab = cluster::lab();

@@ -116,23 +116,26 @@ impl Chaos<'_> {
         self.fault(line, time, || drop(self.lab.control(line)), || drop(self.lab.control(repair)));
     }
 
-    fn filter(&self, host: &str, verdict: &str, time: Duration) {
-        let (strike, repair) =
-            (|| cluster::filter(self.lab, host, verdict), || cluster::unfilter(self.lab, host));
-        self.fault(&format!("{verdict} the packets of {host}"), time, strike, repair);
+    fn filter(&self, hosts: &[&str], verdict: &str, time: Duration) {
+        let strike = || hosts.iter().for_each(|host| cluster::filter(self.lab, host, verdict));
+        let repair = || hosts.iter().for_each(|host| cluster::unfilter(self.lab, host));
+        self.fault(&format!("{verdict} the packets of {hosts:?}"), time, strike, repair);
     }
 
     fn strike_links(&self, random: &mut StdRng) {
-        let time = Duration::from_millis(random.random_range(0..5000));
+        // No fault here may cost a node its place, even one that outlasts the node time-out.
+        let range_ms = if random.random_bool(0.15) { 10_000..16_000 } else { 0..5000 };
+        let time = Duration::from_millis(random.random_range(range_ms));
         let at = random.random_range(0..3);
         let (domain, other) = (DOMAINS[at], DOMAINS[(at + random.random_range(1..3)) % 3]);
         let relays = cluster::relays(domain);
         let relay = relays.choose(random).unwrap();
-        match random.random_range(0..9) {
+        match random.random_range(0..10) {
             0 | 1 => self.outage(&[relay], time),
             2 => self.outage(&relays.each_ref().map(String::as_str), time),
             3 => self.pause(relay, time),
-            4 => self.filter(relay, "drop", time),
+            4 => self.filter(&[relay], "drop", time),
+            8 => self.filter(&relays.each_ref().map(String::as_str), "drop", time),
             5 => self.network(&format!("cut {domain}"), "heal", time),
             6 => self.network(&format!("cut {domain} --one-way"), "heal", time),
             7 => self.network(&format!("cut {domain} {other}"), "heal", time),
@@ -151,7 +154,7 @@ impl Chaos<'_> {
             0 | 1 => self.outage(&[registrar], time),
             2 => self.outage(&REGISTRARS, time),
             3 => self.pause(registrar, time),
-            4 => self.filter(registrar, "drop", time),
+            4 => self.filter(&[registrar], "drop", time),
             _ => self.fault(
                 "pause run",
                 time,
@@ -172,8 +175,8 @@ impl Chaos<'_> {
         match random.random_range(0..if lethal { 11 } else { 6 }) {
             0 | 1 => self.outage(&[node], time),
             2 => self.pause(node, time),
-            3 => self.filter(node, "reject", time),
-            4 => self.filter(node, "drop", time),
+            3 => self.filter(&[node], "reject", time),
+            4 => self.filter(&[node], "drop", time),
             5 => self.fault(
                 &format!("pause the ranks of {node}"),
                 time,
