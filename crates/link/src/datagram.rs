@@ -126,6 +126,8 @@ pub struct Arrivals {
     pub bytes: u64,
     /// The least one-way delay since the last status, in microseconds above an arbitrary zero.
     pub delay: Option<i32>,
+    /// The longest that a datagram waited in the receiving host since then, in microseconds.
+    pub waited: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -164,6 +166,7 @@ mod tests {
             datagrams: long,
             bytes: long,
             delay: Some(i32::MIN),
+            waited: short,
         };
         let status = Status { arrivals, channels: [gaps.clone(), gaps] };
         assert!(HEADER_BYTES + causeway_wire::codec::encode(&status).len() <= DATAGRAM_BYTES_MIN);

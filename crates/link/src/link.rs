@@ -156,7 +156,8 @@ impl Link {
             (now.as_micros() as u64 - self.arrivals.arrived_at).try_into().unwrap_or(u32::MAX);
         let arrivals = Arrivals { held_for, ..self.arrivals };
         let status = Status { arrivals, channels: self.receivers.each_mut().map(Receiver::report) };
-        (self.arrivals.delay, self.owes_status, self.status_sent_at) = (None, false, now);
+        (self.arrivals.delay, self.arrivals.waited) = (None, 0);
+        (self.owes_status, self.status_sent_at) = (false, now);
         Header { content: Content::Status { probe }, ..self.header(now) }.write(&mut self.buffer);
         self.buffer.put_slice(&codec::encode(&status));
         self.buffer.split().freeze()
@@ -196,6 +197,8 @@ impl Link {
     ) -> Result<(), Violation> {
         let header = Header::read(&datagram)?;
         self.count(&header, datagram.len(), now.saturating_sub(waited.min(WAIT_FORGIVEN)));
+        let waited = waited.as_micros().try_into().unwrap_or(u32::MAX);
+        self.arrivals.waited = self.arrivals.waited.max(waited);
         let body = datagram.slice(HEADER_BYTES..);
         let channel = match header.content {
             Content::Data { channel, number } => {

@@ -27,6 +27,9 @@ const POLICED_LOSS: f64 = 0.04;
 const LOSS_BACKOFF: f64 = 0.85;
 /// A loss while this link rests is another flow asking for room.
 const RESTING_BACKOFF: f64 = 0.75;
+/// The shortest wait, in seconds, that is a stall; and about what a socket holds by Linux's default.
+const STALL_MIN: f64 = 0.001;
+const SOCKET_BYTES_MIN: f64 = 150e3;
 const REST_MIN: Duration = Duration::from_millis(100);
 const REST_MAX: Duration = Duration::from_secs(16);
 /// After rests this long, the limit is taken to be shared with TCP, and is approached gently.
@@ -61,11 +64,11 @@ pub struct Congestion {
     proven_rate: f64,
     /// Judgements in a row that found a queue.
     cuts: u32,
-    /// Cuts for loss since the last for a queue.
-    losses_unwarned: u32,
-    /// The rate after the first of them.
+    /// The rate after the first of them, and the queue at the last.
     first_cut_rate: f64,
     queue_at_cut: f64,
+    /// Cuts for loss since the last for a queue.
+    losses_unwarned: u32,
     /// When the current round began, and the pacer's count at that time.
     round: (Duration, Duration),
     /// How long the pacer held data back in each of the last two rounds, latest first.
@@ -183,6 +186,12 @@ impl Congestion {
 
     fn cut_for_loss(&mut self, longer: &Stretch, recent: &Stretch, now: Duration) {
         tracing::trace!(self.rate, ?self.limited, ?self.rest, ?longer, "loss");
+        if longer.waited_max > STALL_MIN && longer.waited_max * self.rate > SOCKET_BYTES_MIN {
+            // The other host stalled for long enough to overflow its socket, which says nothing of
+            // the path. Only a share of the loss is given up, and no rest follows.
+            let kept = 1.0 - (longer.lost / longer.sent / 2.0).clamp(0.0, 0.3);
+            return self.cut(self.rate * kept, recent.queue_min, now);
+        }
         (self.proven_rate, self.losses_unwarned) = (0.0, self.losses_unwarned + 1);
         let resting = now < self.rest_until && self.rest >= REST_LONG;
         let backoff = if resting { RESTING_BACKOFF } else { LOSS_BACKOFF };

@@ -37,6 +37,8 @@ pub struct Stretch {
     /// The least and the greatest queue, in seconds.
     pub queue_min: f64,
     pub queue_max: f64,
+    /// The longest wait in the receiving host, in seconds.
+    pub waited_max: f64,
 }
 
 pub struct Path {
@@ -166,8 +168,10 @@ impl Path {
     pub fn stretch(&self, span: Duration, since: Duration) -> Option<Stretch> {
         let last = self.samples.back()?;
         let (mut queue_min, mut queue_max) = (last.queue, last.queue);
+        let mut waited_max = 0.0f64;
         for first in self.samples.iter().rev().take_while(|each| each.sent_at >= since) {
             (queue_min, queue_max) = (queue_min.min(first.queue), queue_max.max(first.queue));
+            waited_max = waited_max.max(f64::from(first.arrivals.waited) / 1e6);
             let arriving =
                 last.arrivals.arrived_at.saturating_sub(first.arrivals.arrived_at) as f64 / 1e6;
             if arriving >= span.as_secs_f64() {
@@ -183,6 +187,7 @@ impl Path {
                     keeping_up,
                     queue_min,
                     queue_max,
+                    waited_max,
                 });
             }
         }
