@@ -14,7 +14,8 @@ use crate::runtime::{self, Library};
 use crate::task::{Io, Task};
 use crate::{Buffer, Datatype, Error, PROC_NULL, Result, Status};
 
-/// An access copies its data. Past this many bytes of such copies, the next waits for them to go.
+/// An access copies its data, here or at the target. Past this many bytes of such copies, the next
+/// access waits for them to go.
 const OPEN_BYTES_MAX: usize = 64 << 20;
 
 /// The memory of a target that an access names.
@@ -131,7 +132,7 @@ impl Window {
     ) -> RequestId {
         let mut shared = locked(&self.shared);
         *shared.open.entry(target).or_default() += 1;
-        shared.open_bytes += message.len();
+        shared.open_bytes += cost(&message, reply.as_ref());
         drop(shared);
         let (context, shared) = (context(&self.communicator), self.shared.clone());
         library.engine().start(Exchange {
@@ -165,6 +166,11 @@ fn reduction(op: i32, datatype: &Datatype, bytes: usize) -> Result<Update> {
 enum Reply {
     Data(Buffer),
     Verdict,
+}
+
+/// The memory that an open request takes on either side. Even the smallest takes a head's worth.
+fn cost(message: &Buffer, reply: Option<&Reply>) -> usize {
+    message.len().max(HEAD_BYTES) + if let Some(Reply::Data(room)) = reply { room.len() } else { 0 }
 }
 
 /// One request, until it is sent and any reply has come.
@@ -236,7 +242,7 @@ impl Task for Exchange {
             return None;
         }
         let mut shared = locked(&self.shared);
-        shared.open_bytes -= self.message.len();
+        shared.open_bytes -= cost(&self.message, self.reply.as_ref());
         *shared.open.get_mut(&self.target)? -= 1;
         if shared.open[&self.target] == 0 {
             shared.open.remove(&self.target);
