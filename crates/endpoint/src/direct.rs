@@ -115,6 +115,8 @@ pub struct Direct {
     turns: u64,
     sealer: Sealer,
     spare: Vec<u8>,
+    /// A datagram has gone since the caller last cleared this.
+    pub expects: bool,
     /// For the caller to send through the agent.
     pub handshakes: Vec<(MemberId, Handshake)>,
 }
@@ -233,6 +235,7 @@ impl Direct {
             && let (Some(socket), Some(address)) = (&self.socket, session.address)
         {
             session.count += 1;
+            self.expects = true;
             let seal = (self.member, &session.key, session.count);
             socket.send(address, self.sealer.seal(seal, length, write));
         }

@@ -18,9 +18,9 @@ const POLLS_A_WAIT: u32 = 16;
 const SPIN_MAX: Duration = Duration::from_micros(500);
 /// After this long, a spinning thread offers its core to others at each look.
 const SPIN_SELFISHLY: Duration = Duration::from_micros(10);
-/// A rank that shares its core does not spin. It passes the core on this many times before it sleeps,
-/// which is cheaper than being woken when the answer is only a few turns away.
-const YIELDS_MAX: u32 = 32;
+/// A rank that shares its core sleeps at once, since each turn that it takes in vain costs a context switch.
+/// But one that has sent a datagram expects an answer, and is often the last awake. It yields this many times first.
+const YIELDS_MAX: u32 = 64;
 /// A wait this long halves the next spin, so that a rank that waits for the wide area hardly spins.
 const LONG_WAIT: Duration = Duration::from_millis(5);
 const HALVINGS_MAX: u32 = 6;
@@ -45,7 +45,7 @@ enum Pause {
 
 impl Patience {
     /// What a thread does after polls that found nothing.
-    fn pause(&self, wait: &mut Wait, spins: bool, now: Duration) -> Pause {
+    fn pause(&self, wait: &mut Wait, spins: bool, expects: bool, now: Duration) -> Pause {
         let idle = now - *wait.idle_since.get_or_insert(now);
         let yields = if spins {
             let spin = SPIN_MAX / (1 << self.halvings);
@@ -54,7 +54,7 @@ impl Patience {
             }
             idle < spin && now >= self.crowded_until
         } else {
-            wait.leading && wait.yields < YIELDS_MAX >> self.halvings
+            wait.leading && expects && wait.yields < YIELDS_MAX >> self.halvings
         };
         wait.yields += u32::from(yields);
         if yields { Pause::Yield } else { Pause::Sleep }
@@ -165,7 +165,8 @@ impl<L: Layer> Guard<'_, L> {
             wait.began = Some(now);
             self.locked.endpoint.profiler.wait_began(now);
         }
-        match self.locked.endpoint.threads.patience.pause(wait, spins, now) {
+        let Endpoint { threads, paths, .. } = &self.locked.endpoint;
+        match threads.patience.pause(wait, spins, paths.direct.expects, now) {
             Pause::Spin => MutexGuard::bump(&mut self.locked),
             Pause::Yield => {
                 MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
@@ -225,7 +226,7 @@ impl<L: Layer> Guard<'_, L> {
                 if long { (threads.patience.halvings + 1).min(HALVINGS_MAX) } else { 0 };
         }
         if wait.leading {
-            threads.led = false;
+            (threads.led, paths.direct.expects) = (false, false);
             // What came while this thread attended woke nobody.
             if paths.port.as_mut().is_some_and(|port| !port.depart()) {
                 self.locked.advance(false);
