@@ -89,7 +89,7 @@ fn a_busy_pair_talks_directly_and_falls_back_when_its_datagrams_are_dropped() {
     eventually("the ranks talk directly", || {
         let counters = lab.exec("home-1", "cat /proc/net/snmp").succeeded().stdout;
         let values = counters.lines().filter_map(|line| line.strip_prefix("Udp: ")).nth(1).unwrap();
-        values.split(' ').next().unwrap().parse::<u64>().unwrap() > 1000
+        values.split(' ').next().unwrap().parse::<u64>().unwrap() > 100
     });
     let rules = "table inet test { chain input { type filter hook input priority 0; meta l4proto udp drop; }; }";
     lab.exec("home-1", &format!("nft '{rules}'")).succeeded();

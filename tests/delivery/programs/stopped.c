@@ -22,6 +22,8 @@ int main(void) {
         }
     } else {
         MPI_Request requests[MESSAGES];
+        /* Until all have left the first barrier, one of them may still need rank 1. */
+        MPI_Barrier(others);
         if (rank == 0) CHECK(kill(process, SIGSTOP) == 0);
         MPI_Barrier(others);
         fill(bytes, BYTES, rank);
