@@ -80,9 +80,7 @@ pub fn resize_until(lab: &Lab, line: &str, phase: &str) -> Process {
     let phases = lab.spawn_causeway("lab phases job");
     phases.wait_for("idle");
     let command = lab.spawn_causeway(&format!("--json {line}"));
-    command.wait_until(phase, || {
-        !phases.lines_with(phase).is_empty() || phases.lines_with("idle").len() > 1
-    });
+    command.wait_until(phase, || !phases.lines_with(phase).is_empty() || !command.is_running());
     let now = phases.lines_with("").pop().unwrap_or_default();
     eprintln!("aiming at {phase}, striking in {now}");
     if now == "idle" {

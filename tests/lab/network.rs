@@ -131,6 +131,10 @@ fn stock_mpi_runs_across_an_open_lab() {
     let _server = network.serve("west-0", 7500);
     assert!(network.reaches("east-1", "tcp", "west-0", 7500) >= 10.0);
     let hello = compile("tests/lab/programs/hello.c");
-    let line = format!("mpiexec -hosts home-0,east-0,west-0 -n 3 {hello}");
-    network.lab.exec("home-login", &line).succeeded().said("east-0 met 3").said("west-0 met 3");
+    let job = network
+        .lab
+        .spawn("home-login", &format!("mpiexec -hosts home-0,east-0,west-0 -n 3 {hello}"));
+    for host in ["home-0", "east-0", "west-0"] {
+        job.wait_for(&format!("{host} met 3"));
+    }
 }

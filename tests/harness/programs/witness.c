@@ -223,6 +223,13 @@ static void drain(void) {
         }
         while (receive_one()) continue;
     }
+    /* A last message that timed out may have arrived all the same, and then another follows it. */
+    MPI_Request all_sent;
+    MPI_Ibarrier(MPI_COMM_WORLD, &all_sent);
+    for (int done = 0; !done; usleep(1000)) {
+        if (failed(MPI_Test(&all_sent, &done, MPI_STATUS_IGNORE))) break;
+        while (receive_one()) continue;
+    }
 }
 
 /* A leaver exits inside a barrier, so this runs at exit. */

@@ -9,5 +9,6 @@ int main(int count, char **words) {
     MPI_Get_processor_name(host, &length);
     MPI_Allreduce(&one, &ranks, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
     printf("%s met %d\n", host, ranks);
+    fflush(stdout);
     MPI_Finalize();
 }
