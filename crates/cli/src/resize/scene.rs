@@ -27,6 +27,7 @@ const INQUIRY_WAIT: Duration = Duration::from_secs(10);
 const REACH_WAIT: Duration = Duration::from_secs(2);
 
 const WATCH_FIRST: Duration = Duration::from_secs(1);
+const WATCH_STEP_MIN: Duration = Duration::from_millis(200);
 const WATCH_MAX: Duration = Duration::from_secs(8);
 
 /// What a link is taken to be until the relays know better.
@@ -156,7 +157,8 @@ impl<'a> Scene<'a> {
                 .collect();
             let confirmed = self.job.spec().settings.sends == SendMode::Confirmed;
             let workload = Workload::new(&self.pool, self.job.map(), &observations, confirmed);
-            period += WATCH_FIRST;
+            // A large job is read less often, since each reading takes longer.
+            period += WATCH_STEP_MIN.max(3 * reading_at.elapsed());
             if workload.is_steady() || period > limit || self.options.watch.is_some() {
                 return Ok(Some(workload));
             }
