@@ -47,3 +47,5 @@ test, with one leaver, passed. The seeded scenarios failed at seed 0.
 
 Accepting late messages and returning them would have reopened a leaver that had already said it was drained.
 Instead a sealed rank's confirmations, which are not numbered, say that it is sealed.
+
+After that fix, 40,000 seeds passed, and 20,000 again once moves, loans and the ration were added.

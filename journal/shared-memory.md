@@ -20,7 +20,7 @@ of quiet ones.
 A record is committed by its first word, so the reader needs no separate index. The usual price is clearing the next
 line's first word, which takes that line from the reader just before it polls it. Here the word holds the record's
 position, and the writer clears the next one only if an old payload happens to look like it. The loom tests write
-exactly such payloads.
+exactly such payloads, and fail when the check is taken out.
 
 ## Doorbells (reasoned)
 

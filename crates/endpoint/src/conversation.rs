@@ -33,6 +33,7 @@ pub enum Request {
 impl Conversation {
     /// Waits for the first welcome and, unless the rank is a joiner, for its first epoch.
     pub fn begin<B: Buffer>(ticket: Ticket) -> io::Result<(Self, Endpoint<B>)> {
+        // This reads the environment now, and not later on the background thread.
         direct::is_allowed();
         let deadline = Instant::now() + FIRST_CONTACT_WAIT;
         loop {

@@ -1,8 +1,8 @@
 //! Messages, as the layer above sends and receives them.
 
 use causeway_delivery::{
-    Buffer, Claim, Completion, Counters, Delivery, Envelope, Failure, Label, Limits, Mode, Pattern,
-    Returned, Token,
+    Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Mode, Pattern, Returned,
+    Token,
 };
 use causeway_placement::Profiler;
 use causeway_wire::MemberId;
@@ -133,10 +133,6 @@ impl<B: Buffer> Endpoint<B> {
     /// The endpoint counts waits here. The layer above counts the program's messages and collectives.
     pub fn profiler(&mut self) -> &mut Profiler {
         &mut self.profiler
-    }
-
-    pub fn counters(&self) -> Counters {
-        self.delivery.counters()
     }
 
     /// Takes in what has arrived, and sends what is due.

@@ -18,7 +18,7 @@ mod runtime;
 mod waiting;
 
 pub use causeway_delivery::{
-    Buffer, Claim, Completion, Counters, Envelope, Failure, Label, Mode, Pattern, Returned, Token,
+    Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Token,
 };
 pub use clock::now;
 pub use endpoint::Endpoint;

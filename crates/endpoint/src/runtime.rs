@@ -91,14 +91,6 @@ impl<L: Layer> Runtime<L> {
             text.to_str().and_then(Ticket::from_text).ok_or(StartError(malformed))
         };
         let ticket = std::env::var_os(TICKET_VARIABLE).map(parse).transpose()?;
-        Self::start_with(ticket, build)
-    }
-
-    /// As `start`, with the ticket given.
-    pub fn start_with(
-        ticket: Option<Ticket>,
-        build: impl FnOnce(&mut Endpoint<L::Buffer>) -> L,
-    ) -> Result<&'static Self, StartError> {
         let fail = |what: &str, error| StartError(format!("{what} on {}: {error}", host_name()));
         let (conversation, mut endpoint) = match ticket {
             None => (None, alone()),

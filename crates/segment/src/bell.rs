@@ -42,7 +42,12 @@ impl Bell {
 
     /// Takes one ring away. With `all`, takes them all, at the cost of one more system call.
     pub fn clear(&self, all: bool) {
-        while self.socket.recv(&mut []).is_ok() && all {}
+        // The bound is above the kernel's queue, and keeps an endless ringer from holding this thread.
+        for _ in 0..if all { 4096 } else { 1 } {
+            if self.socket.recv(&mut []).is_err() {
+                break;
+            }
+        }
     }
 
     pub(crate) fn name(&self) -> u64 {
