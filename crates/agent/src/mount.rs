@@ -165,9 +165,7 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
                 .await?;
             }
             MountRequest::Block(_, key) => {
-                MessageWriter::new(stream)
-                    .send(&node.fetcher.fetch(console, key).await)
-                    .await?;
+                MessageWriter::new(stream).send(&node.fetcher.fetch(console, key).await).await?;
             }
             MountRequest::Ready(_) => {
                 let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();

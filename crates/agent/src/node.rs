@@ -41,7 +41,7 @@ pub struct Node {
     pub switch: Switch,
     pub mover: Mover,
     pub warehouse: Warehouse,
-pub fetcher: Fetcher,
+    pub fetcher: Fetcher,
     jobs: RefCell<BTreeMap<JobId, Rc<LocalJob>>>,
     job_added: Notify,
 }
@@ -79,7 +79,7 @@ impl Node {
             follower: Follower::start(&mesh, capacity, state.directory())?,
             warehouse: Warehouse::new(state.directory().join("programs")),
             fetcher: Fetcher::start(&mesh),
-switch: Switch::default(),
+            switch: Switch::default(),
             jobs: RefCell::default(),
             job_added: Notify::new(),
             cores,

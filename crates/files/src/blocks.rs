@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use causeway_mesh::{Mesh, Reach, Stream};
+use causeway_wire::{HostId, Lane, Role};
 use futures::FutureExt;
 use tokio::sync::watch;
-use causeway_wire::{HostId, Lane, Role};
 
 use crate::cache::BlockCache;
 use crate::protocol::BlockKey;
@@ -44,10 +44,17 @@ impl Fetcher {
     /// has changed or the console is gone.
     pub async fn fetch(&self, console: HostId, key: BlockKey) -> Option<Bytes> {
         // Every node picks the same relay for a block, and a relay's death moves only its own blocks.
-        let weight = |relay: &HostId| BuildHasherDefault::<DefaultHasher>::default().hash_one((relay, key));
+        let weight =
+            |relay: &HostId| BuildHasherDefault::<DefaultHasher>::default().hash_one((relay, key));
         let mut relays = self.relays.clone();
         loop {
-            let relay = relays.wait_for(|relays| !relays.is_empty()).await.ok()?.iter().copied().max_by_key(weight)?;
+            let relay = relays
+                .wait_for(|relays| !relays.is_empty())
+                .await
+                .ok()?
+                .iter()
+                .copied()
+                .max_by_key(weight)?;
             tokio::select! {
                 answer = ask(&self.mesh, relay, console, key) => match answer {
                     Ok(block) => return block,
@@ -66,7 +73,10 @@ async fn follow_relays(mut reach: watch::Receiver<Reach>, relays: watch::Sender<
         relays.send_modify(|relays| {
             relays.extend(&answering);
             missed.retain(|relay, _| !answering.contains(relay) && relays.contains(relay));
-            relays.retain(|relay| answering.contains(relay) || missed.entry(*relay).or_insert_with(Instant::now).elapsed() < RELAY_GRACE);
+            relays.retain(|relay| {
+                answering.contains(relay)
+                    || missed.entry(*relay).or_insert_with(Instant::now).elapsed() < RELAY_GRACE
+            });
         });
         tokio::select! {
             changed = reach.changed() => if changed.is_err() { return },

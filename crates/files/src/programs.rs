@@ -85,7 +85,12 @@ impl Warehouse {
     }
 
     /// Makes sure that this node has a file with exactly home's contents.
-    pub async fn land(&self, fetcher: &Fetcher, console: HostId, cargo: &Cargo) -> io::Result<Landed> {
+    pub async fn land(
+        &self,
+        fetcher: &Fetcher,
+        console: HostId,
+        cargo: &Cargo,
+    ) -> io::Result<Landed> {
         if self.holds(cargo.path(), cargo).await {
             return Ok(Landed::InPlace);
         }
@@ -123,7 +128,12 @@ impl Warehouse {
     }
 }
 
-async fn fetch(fetcher: &Fetcher, console: HostId, cargo: &Cargo, file: &mut File) -> io::Result<()> {
+async fn fetch(
+    fetcher: &Fetcher,
+    console: HostId,
+    cargo: &Cargo,
+    file: &mut File,
+) -> io::Result<()> {
     let changed = || {
         io::Error::other(format!(
             "{} has changed at home since the job began",
