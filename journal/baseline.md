@@ -31,3 +31,19 @@ Commit `a06cbdf`, tagged `baseline`: the first on which the main job ran from st
 The first run was on a machine with a load average near 140. It gave 7,260 steps an hour, *0.86* times never
 bursting, with correct bits. A burst needs sixteen free cores where home needs four, and its slowest core sets
 the pace. Only figures from an idle machine are published.
+
+## A comparison that flattered
+
+At `d4ad15a` the burst made 26,100 steps an hour, and 1.28 times stop-and-restart. The steps of each second showed
+why: the restarted job ran at 7.8 steps a second in the clouds, on the placement where the moved one ran at 10.2. The
+benchmark ended it with a stop file, and its rank 0, now remote, asked home for that file twice a second. The stop
+file now lies outside the served folder. The baseline's 1.22 has the same flaw, and should not be quoted.
+
+The same effect is real for any program that polls a file from afar, and the planner does not forecast it.
+
+## Where the gain since the baseline came from
+
+The burst phase went from 7.58 to 10.17 steps a second, and the longest steps at the two moves from 1.6 s to 0.9
+and 0.7 s. At the baseline about 33 ms of each step was not compute. A pipeline ran almost as slowly with the links'
+delay taken away, which pointed at exchanges inside a domain, each through two agents that shared the ranks' cores.
+Direct paths between ranks, and QUIC between relays, both came in between; they were not measured apart here.
