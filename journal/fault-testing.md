@@ -44,6 +44,7 @@ is covered by a second mechanism, which is a guess and was not traced. The simul
 | A healthy domain was declared cut off | The step in delay, in about 15 of 209 tests | The kernel's BBR kept its old minimum round trip for 10 s and fell to 0.5 Mbit/s. Pings waited behind 128 kB of data in the same connection. Control traffic now has its own |
 | One returned message in 27,046 was reported to nobody | Balancing the ledgers against the job's report | A leaver's open request came back from another leaver, and the program exited before it could ask |
 | The leading registrar grew to 92 MB over 600 resize cycles | Running the leak test by hand for longer; 100 cycles fitted inside its margin | Each finished command's link was kept for ten minutes, with its copy of the job. It is now kept for 30 s: after 400 cycles in two minutes the leader held 30 MB instead of 47, which is bounded but not flat |
+| A healthy node was evicted after its relays had been unplugged for 14.6 s | The soak, seven minutes after its link faults were allowed to last that long. A test with 40 s had passed | Connections inside a domain were left to TCP's back-off, which next tried at about 26 s, while relays redialled each other at once. So the relays heard the leader, and no agent, for 11 s |
 | A node that had just returned was listed, and then refused as lost | One run of the test that fences a node | The set of lost nodes was renewed only on a timer |
 
 They missed one that the simulator found: relays that had been unplugged for over 10 s evicted

@@ -60,17 +60,34 @@ fn a_job_runs_and_resizes_while_a_relay_of_each_domain_stays_paused() {
     cluster::recovers(&lab, witness);
 }
 
+fn unplug(hosts: &[String], time: Duration) {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    hosts.iter().for_each(|host| cluster::filter(&lab, host, "drop"));
+    thread::sleep(time);
+    hosts.iter().for_each(|host| cluster::unfilter(&lab, host));
+    cluster::recovers(&lab, witness);
+}
+
 /// Unlike dead or paused relays, these watch every node go silent.
 #[test]
 #[ignore = "long"]
 fn relays_that_were_unplugged_for_long_evict_nobody() {
-    let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", SPREAD);
-    let relays: Vec<_> = ["east", "home"].into_iter().flat_map(cluster::relays).collect();
-    relays.iter().for_each(|relay| cluster::filter(&lab, relay, "drop"));
-    thread::sleep(PAST_EVERY_TIME_OUT);
-    relays.iter().for_each(|relay| cluster::unfilter(&lab, relay));
-    cluster::recovers(&lab, witness);
+    unplug(&[cluster::relays("east"), cluster::relays("home")].concat(), PAST_EVERY_TIME_OUT);
+}
+
+/// TCP resends after about 6, 13 and 26 s. Each of these outages ends just after one of those, so a
+/// connection that is left to the kernel stays silent for as long again.
+#[test]
+#[ignore = "long"]
+fn relays_that_return_during_tcps_back_off_evict_nobody() {
+    unplug(&cluster::relays("east"), Duration::from_millis(14_200));
+}
+
+#[test]
+#[ignore = "comes close to the node time-out, which needs a quiet machine"]
+fn a_node_that_returns_during_tcps_back_off_keeps_its_ranks() {
+    unplug(&["east-1".to_owned()], Duration::from_millis(7200));
 }
 
 #[test]
