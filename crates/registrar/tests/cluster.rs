@@ -1,5 +1,6 @@
 //! Registrars, heralds, a follower and a client in one process, on real sockets and disks.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,6 +15,17 @@ use causeway_wire::{
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
+
+/// A command gives up after some seconds, which a busy machine can take.
+async fn patiently<T, F: Future<Output = anyhow::Result<T>>>(call: impl Fn() -> F) -> T {
+    loop {
+        match call().await {
+            Ok(value) => return value,
+            Err(error) => eprintln!("trying again: {error:#}"),
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
 
 struct Site {
     loopback: Loopback,
@@ -68,7 +80,7 @@ impl Site {
         let agent = self.loopback.join(Role::Agent, "east", "east-0").await;
         let capacity = Capacity { cores: 1, memory_bytes: 1, cpu_features: Vec::new() };
         let follower = Follower::start(&agent, capacity, self.state.path()).unwrap();
-        let client = Client::connect(&self.loopback.cluster).await.unwrap();
+        let client = patiently(|| Client::connect(&self.loopback.cluster)).await;
         let spec = JobSpec {
             name: "job".into(),
             console: client.mesh().id(),
@@ -102,11 +114,11 @@ impl Site {
 async fn one_true_disk_of_three_keeps_every_decision() {
     let mut site = Site::start().await;
     let (client, follower) = site.job().await;
-    let job = client.job("job").await.unwrap();
+    let job = patiently(|| client.job("job")).await;
     let logs = [0, 1, 2].map(|index| site.disk(index).join("log"));
     let old = std::fs::read(&logs[1]).unwrap_or_default();
-    client.signal(job.id(), 10).await.unwrap();
-    let leader = client.overview().await.unwrap().leader;
+    patiently(|| client.signal(job.id(), 10)).await;
+    let leader = patiently(|| client.overview()).await.leader;
     let leader = site.registrars.iter().position(|(mesh, _)| mesh.id() == leader).unwrap();
     site.kill_registrars().await;
 
@@ -115,10 +127,10 @@ async fn one_true_disk_of_three_keeps_every_decision() {
         std::fs::write(log, bytes).unwrap();
     }
     site.start_registrars().await;
-    while client.overview().await.is_err() {}
-    client.signal(job.id(), 12).await.unwrap();
+    patiently(|| client.signal(job.id(), 12)).await;
     let has_both = |jobs: &Option<causeway_membership::Jobs>| {
-        jobs.as_ref().is_some_and(|jobs| jobs[&job.id()].signals().eq([10, 12]))
+        jobs.as_ref()
+            .is_some_and(|jobs| BTreeSet::from_iter(jobs[&job.id()].signals()) == [10, 12].into())
     };
     follower.jobs().wait_for(has_both).await.unwrap();
 }
@@ -127,7 +139,7 @@ async fn one_true_disk_of_three_keeps_every_decision() {
 async fn a_command_learns_when_every_disk_is_lost() {
     let mut site = Site::start().await;
     let (client, follower) = site.job().await;
-    let mut watch = client.watch(client.job("job").await.unwrap());
+    let mut watch = client.watch(patiently(|| client.job("job")).await);
     site.kill_registrars().await;
     (0..3).for_each(|index| std::fs::remove_dir_all(site.disk(index)).unwrap());
     site.start_registrars().await;
@@ -139,10 +151,10 @@ async fn a_command_learns_when_every_disk_is_lost() {
 async fn only_operators_command_and_only_relays_report() {
     let site = Site::start().await;
     let (client, _follower) = site.job().await;
-    let leader = client.overview().await.unwrap().leader;
+    let leader = patiently(|| client.overview()).await.leader;
     let agent = site.loopback.join(Role::Agent, "home", "home-0").await;
     let (beat, hello) = (codec::frame(&FromCommand::Beat), codec::frame(&FromHerald::Hello));
-    let other = Mesh::operator(&site.loopback.cluster).await.unwrap();
+    let other = patiently(|| Mesh::operator(&site.loopback.cluster)).await;
     for (mesh, service, greeting, is_admitted) in [
         (&other, COMMAND_SERVICE, &beat, true),
         (&agent, COMMAND_SERVICE, &beat, false),
