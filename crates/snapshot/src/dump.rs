@@ -15,9 +15,6 @@ const SWAPPED: u64 = 1 << 62;
 const FROM_FILE: u64 = 1 << 61;
 const GUARD: u64 = 1 << 58;
 
-/// An index is sent before its pages, so this much is examined before any of it leaves.
-const BATCH_BYTES_MAX: usize = 4 << 20;
-
 pub fn write(socket: RawFd, header: &Header) -> Result<(), Failure> {
     let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
     let pagemap = pagemap.or_cannot("open /proc/self/pagemap")?;
@@ -145,7 +142,7 @@ impl Pages {
     }
 
     fn add_page(&mut self, page: usize, protection: usize) -> Result<(), Errno> {
-        if self.index.count == Index::RUNS_MAX || self.bytes >= BATCH_BYTES_MAX {
+        if self.index.count == Index::RUNS_MAX || self.bytes >= Index::BYTES_MAX {
             self.flush()?;
         }
         self.bytes += PAGE;

@@ -214,9 +214,15 @@ const _: () = assert!(size_of::<Index>() == PAGE);
 
 impl Index {
     pub const RUNS_MAX: usize = 170;
+    /// An index is sent before its pages, so this much is examined before any of it leaves.
+    pub const BYTES_MAX: usize = 4 << 20;
 
     pub fn checked_runs(&self) -> Result<&[Run], Failure> {
-        let valid = |run: &Run| run.span.is_usable() && run.protection <= READ | WRITE | EXECUTE;
+        let valid = |run: &Run| {
+            run.span.is_usable()
+                && run.span.length() <= Self::BYTES_MAX
+                && run.protection <= READ | WRITE | EXECUTE
+        };
         let runs = self.runs.get(..self.count).filter(|runs| runs.iter().all(valid));
         runs.ok_or_else(|| failure!("the image holds a damaged index"))
     }
