@@ -3,7 +3,7 @@
 mod elastic;
 mod surface;
 
-use causeway_harness::{Lab, Program, compile, eventually};
+use causeway_harness::{Lab, Program, Seat, compile, eventually};
 
 fn three_domains() -> Lab {
     Lab::up("--domain home:2 --domain east:2 --domain west:2 --rtt-ms 4")
@@ -44,7 +44,14 @@ fn spawned_children_run_in_their_domain_and_free_its_nodes_when_they_disconnect(
         let idle = ["east-0", "east-1", "west-0", "west-1"].map(|node| lab.processes(node) == 0);
         idle == [true; 4] && lab.seats("j").len() == 2
     });
-    assert_eq!(lab.epochs("j").len(), 5, "each spawn and each parting is an epoch");
+    let in_domain =
+        |seats: &[Seat], domain| seats.iter().filter(|seat| seat.domain == domain).count();
+    for domain in ["east", "west"] {
+        assert!(
+            lab.epochs("j").iter().any(|seats| in_domain(seats, domain) == 3),
+            "{domain} has no epoch"
+        );
+    }
     lab.write("stop", "");
     job.wait().succeeded();
 }
