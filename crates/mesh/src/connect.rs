@@ -31,6 +31,7 @@ const HANDSHAKES_MAX: usize = 2048;
 /// Of those, from one address, so that one stranger cannot lock all others out.
 pub const HANDSHAKES_A_SOURCE_MAX: usize = 128;
 const LOCAL_BUFFER_BYTES: usize = 1 << 20;
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 const HOPS_MAX: usize = 8192;
 /// Hosts start in any order, so a relay's absence is worth a warning only after this long.
 const QUIET_START: Duration = Duration::from_secs(5);
@@ -299,6 +300,10 @@ pub fn tune(connection: &Connection, relation: Relation) {
     });
     if !wide && *MAY_FIX_BUFFER {
         let _ = socket.set_recv_buffer_size(LOCAL_BUFFER_BYTES);
+    }
+    if !wide {
+        // A host that was unplugged would otherwise stay silent all through TCP's back-off.
+        let _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX));
     }
     if wide {
         // Closing resets, which tells the other relay at once even if only this direction works.

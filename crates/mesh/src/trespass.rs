@@ -201,7 +201,9 @@ async fn a_host_that_does_not_read_fills_a_bounded_queue_and_blocks_nobody() {
         loopback.join(Role::Agent, "home", "b").await,
     );
     soon(async {
-        while relays[0].counters().overflowed_packets < 100 {
+        // The kernel gives up on it after a while, which on a slow machine may come first.
+        let is_connected = || relays[0].neighbours().iter().any(|each| each.id == stalled);
+        while relays[0].counters().overflowed_packets < 100 && is_connected() {
             if sender.try_send(stalled, Lane::Bulk, &[&[0; 60_000]]).is_err() {
                 sender.room().await;
             }
