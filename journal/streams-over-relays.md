@@ -23,8 +23,11 @@ Pinging every 50 ms would find a pause in time, but with 500 agents and three re
 cluster. So pings follow traffic, and an idle hop is pinged every 1.5 s. A late hop is only *suspect*: it is avoided while another
 works, and nothing is closed. A false alarm on a busy machine therefore costs some repeated packets and no more.
 
-Three things were wrong at first:
+Four things were wrong at first:
 
+- **A cloud's last relay sent packets for its own absent hosts back home.** With no other relay of its domain alive, it took home's word that home could
+  reach that domain. Home rightly closed the link for the false source, several times a second. It showed as one failure in fifteen of the test that replaces
+  a relay; the guess was congestion control, and the logs said otherwise.
 - **Agents pinged each other in the same way.** In a profile of sparse traffic at 500 nodes, each lone datagram cost three writes and two
   extra wake-ups. An agent has no second way to a neighbour, so it now pings one only when its queue to it is full.
 - **A slow link was taken for a cut.** The fault tests raise the round trip from 20 to 400 ms. Linux's BBR then keeps its old minimum for

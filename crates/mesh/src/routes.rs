@@ -48,8 +48,10 @@ impl Routes {
         relays.sort_by_key(|hop| hop.id);
         let paths = cluster.domains.iter().filter_map(|domain| {
             let inside = relays.iter().filter(|hop| hop.id.domain() == domain.id);
+            // No path to this host's own domain leads through another.
+            let others = relays.iter().filter(|_| domain.id != own.domain());
             let mut path = best(inside.map(|hop| (*hop, hop.health())))
-                .or_else(|| best(relays.iter().map(|hop| (*hop, onward(hop, domain.id)))))?;
+                .or_else(|| best(others.map(|hop| (*hop, onward(hop, domain.id)))))?;
             let partner = partner(own, cluster, domain.id);
             path.partner = path.hops.iter().find(|hop| Some(hop.id) == partner).cloned();
             Some((domain.id, path))

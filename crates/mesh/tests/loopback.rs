@@ -168,3 +168,20 @@ async fn dropped_streams_deliver_and_leave_nothing_behind() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_clouds_last_relay_drops_what_it_cannot_deliver_and_does_not_send_it_home() {
+    let cluster = Loopback::new(&["home", "east"], 1, 1);
+    let relays = cluster.start_relays().await;
+    let (near, far) = (agent(&cluster, "home", "a").await, agent(&cluster, "east", "b").await);
+    serve_echo(&far);
+    check_echo(&near, far.id(), 10, tokio::time::sleep(Duration::from_millis(100))).await;
+    let (absent, before) = (HostId::new(DomainId(1), Role::Agent, "absent"), relays[1].counters());
+    soon(async {
+        while relays[1].counters().unroutable_packets == before.unroutable_packets {
+            let _ = near.try_send(absent, Lane::Small, &[b"lost"]);
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    })
+    .await;
+}
