@@ -7,7 +7,7 @@ TCP with BBR at 0.1% loss, 100 ms over QUIC streams, and 59 ms over QUIC datagra
 congestion control kept probing into loss on shallow queues. Ours must find the rate, keep the queue under 10 ms, ignore 1% of
 random loss, and leave TCP half of its share.
 
-TCP was built first and stays as the fallback. At `ae23041`, with a million messages a second at 1% loss, TCP gave a p99 of 153 ms and
+TCP was built first and stays as the fallback. At `1c33304`, with a million messages a second at 1% loss, TCP gave a p99 of 153 ms and
 the link 34 ms, for 1.18 and 1.29 wide-area bytes a byte. Current figures are in `docs/performance/relays.md`.
 
 ## Choices
@@ -33,7 +33,7 @@ Most of this was found in `crates/link/tests/paths`, which runs the real link ag
 | Tried | What happened | Now |
 |---|---|---|
 | Loss counts when one window has more than chance explains | Slow links had too few packets in a window to see it, and took congestion for 3% of background loss. Nine links on a 2 ms queue cost 1.53 bytes a byte; beside three, Cubic got 0% | A cumulative-sum test, and background loss is learnt only while there is no queue |
-| Rest after a loss, and forget the rest when growth gets fast | The link that forgot took all, while the others were cut at each of its probes. Cubic got 2 to 4% | Rests are forgotten only with time, and little of what a probe finds is kept. Cubic gets 27 to 35% |
+| Rest after a loss, and forget the rest when growth gets fast | The link that forgot took all, while the others were cut at each of its probes. Cubic got 2 to 4% | Rests are forgotten only with time, and little of what a probe finds is kept. Cubic gets 27 to 34% |
 | Less parity whenever the link is full | Small messages beside bulk data had a p99 of 120 ms on a 160 ms path | Each channel judges its own backlog: 13 ms |
 | Ignore a queue that outlasts six cuts, for 5 s | It could not follow a longer route, whose delay stays | Take the delay as the new base |
 | Do that after any three cuts | It adopted its own queue: a p99 of 71 ms on a 200 ms buffer | Only cuts that the queue does not answer count, and a sender held by its window is cut to what it delivers |
@@ -43,7 +43,7 @@ The last is the lesson: the model had no noise, so it could not show the worst f
 
 ## What is still weak
 
-- Beside Cubic on a deep queue with no loss, the model gives the link 7 to 17%, since Cubic grows too slowly to be told from a shrinking
+- Beside Cubic on a deep queue with no loss, the model gives the link 8 to 14%, since Cubic grows too slowly to be told from a shrinking
   link. Ignoring the queue instead gave about 27% on a 100 ms buffer, and still 11% on a 20 ms one. Competing harder means filling the queue, which is what small messages
   cannot afford.
 - On a shallow queue the rests that leave room for TCP also leave 19 to 28% of the link unused when there is no TCP, headers and parity included.
@@ -52,4 +52,6 @@ The last is the lesson: the model had no noise, so it could not show the worst f
 - It needs large UDP buffers, which only root can allow. With them held to 208 kB, on a machine with a load average over 100, bulk data got 0.7 Gbit/s
   where it had got 3, and a million messages a second fell to a quarter. Reporting the receiver's stalls, so that their losses start no rest, doubled
   the second figure and left the first. Several sockets for each link might do better.
+- One relay forwarded 1.2 to 1.6 M messages a second, not 2.5 M, on machines that were short of processor time. It was not shown whether the link's
+  one thread or the machine is the bound. The thread of its own was reasoned from a profile, and has no clean comparison.
 - Bursty loss, real policers and real network cards were not tried.
