@@ -99,7 +99,7 @@ impl Member {
 }
 
 impl History {
-    /// Reads a directory. This takes about 100 bytes of memory for each message.
+    /// Reads a directory. This takes about 150 bytes of memory for each message.
     pub fn read(directory: &Path) -> Result<Self, ReadError> {
         let unreadable =
             |path: &Path, cause| ReadError::Unreadable { path: path.to_owned(), cause };
