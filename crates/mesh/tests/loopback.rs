@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use causeway_mesh::{Loopback, Mesh, Reach, Receiver};
+use causeway_mesh::{Carrier, Loopback, Mesh, Reach, Receiver};
 use causeway_wire::{DomainId, HostId, Lane, Role};
 use rand::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -59,8 +59,19 @@ impl Receiver for Collector {
 
 #[tokio::test]
 async fn datagrams_cross_in_order_under_back_pressure() {
-    let cluster = Loopback::new(&["home", "east"], 1, 1);
-    cluster.start_relays().await;
+    // Order holds while a link stays as it is. So only one relay dials, and QUIC takes over first.
+    let mut cluster = Loopback::new(&["home", "east"], 1, 1);
+    let text = std::fs::read_to_string(&cluster.cluster.file).unwrap();
+    let public = cluster.cluster.domains[1].relays[0].public.take().unwrap();
+    std::fs::write(&cluster.cluster.file, text.replace(&format!(", public = {public:?}"), ""))
+        .unwrap();
+    let relays = cluster.start_relays().await;
+    soon(async {
+        while relays.iter().any(|relay| relay.links()[0].carrier != Carrier::Quic) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
     let (near, far) = (agent(&cluster, "home", "a").await, agent(&cluster, "east", "b").await);
     let (sender, mut arrivals) = mpsc::unbounded_channel();
     far.set_receiver(Collector(sender));
