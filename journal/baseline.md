@@ -39,6 +39,12 @@ why: the restarted job ran at 7.8 steps a second in the clouds, on the placement
 benchmark ended it with a stop file, and its rank 0, now remote, asked home for that file twice a second. The stop
 file now lies outside the served folder. The baseline's 1.22 has the same flaw, and should not be quoted.
 
+Measured again at `e8e4367`, the burst made 26,220 steps an hour and stop-and-restart 25,800: **1.02 times**, where
+the guess had been that a live move would win clearly. Its stalls are a third as long, but `grow` first watches the job
+for over a second and a half, at home speed. Stamping events all the time would let it plan at once, at ten times the
+cost for each message; for a burst of hours that is a poor trade, so it was not built. Against never bursting the
+ratio was 2.82.
+
 The same effect is real for any program that polls a file from afar, and the planner does not forecast it.
 
 ## Where the gain since the baseline came from
