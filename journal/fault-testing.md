@@ -57,3 +57,21 @@ when its job was cancelled during a cut, which nothing promises.
 
 Where UDP is blocked, the step in delay still starves the job's own data for those 10 s. Tests with a 12 s deadline
 are then refused, truthfully, before their fault is injected, so they fail with `FAULTS_LAB=--block-udp`.
+
+## Runs
+
+All on one shared 32-core machine, at a load average of 30 to 160, with development builds.
+
+| What | Commit | Result |
+|---|---|---|
+| Soak, seeds 0 to 3 side by side, 51 minutes each. Link faults then lasted at most 5 s | 68c7adf | Clean: 388 jobs, 5,785 faults, 3,752 resizes done, 141 ranks of elastic jobs killed, 252 million witness messages |
+| Soak, seeds 40 to 42, 10 minutes each, with link faults of up to 16 s | df426f5 | Clean: 65 jobs, 760 faults, 444 resizes done |
+| Soak altered to 120 ranks on 36 nodes at 300 messages a second each, 10 minutes | 640f03b | Clean |
+| Every cluster and fault test | df426f5 | 202 of 202 |
+| The same | ac7f309 | 201 of 202; see below |
+| The same with UDP blocked | 68c7adf | 188 of 195: three deadlines, three from the leak test's bound on connections, and the returned node |
+| The short part, one test at a time on two cores | b8e17c8 | 37 of 37, in under 7 minutes |
+
+**Not explained.** Once, in `hosts::all_relays_at_home_die_for_longer_than_every_time_out_and_return`, the job went
+on correctly after the outage, but none of its output reached `run` in the next 120 s. The relays had been killed
+just after its first line. No daemon logged anything, and the cause was not found.
