@@ -49,6 +49,8 @@ The last is the lesson: the model had no noise, so it could not show the worst f
 - On a shallow queue the rests that leave room for TCP also leave 19 to 28% of the link unused when there is no TCP, headers and parity included.
 - Cubic's share on a shallow queue is close to the limit of 25%, and small changes to the controller moved it between 15 and 45%.
 - At 160 ms and 1% loss, bulk data adds 14 ms to small messages in the model, not 10. Overshoot lasts a round trip.
+- At 20 Mbit/s, bulk data misses both aims in the model: it gets as little as 69% of the link, and adds up to 11.1 ms.
+- So the model's tests guard what was reached, not the aims. They allow 15 ms at 160 ms and at 20 Mbit/s, 60% of the link at 20 Mbit/s, 70% on a shallow queue, and 5% beside Cubic.
 - It needs large UDP buffers, which only root can allow. With them held to 208 kB, on a machine with a load average over 100, bulk data got 0.7 Gbit/s
   where it had got 3, and a million messages a second fell to a quarter. Reporting the receiver's stalls, so that their losses start no rest, doubled
   the second figure and left the first. Several sockets for each link might do better.

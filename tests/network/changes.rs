@@ -21,18 +21,6 @@ pub fn start(lab: &Lab, wanted: impl Fn(&str) -> bool) {
     hosts.filter(|name| *name != "home-login" && wanted(name)).for_each(|name| lab.start(name));
 }
 
-/// A link that is being made again is a short cut, during which a resize is rightly refused.
-fn resize_when_connected(lab: &Lab, line: &str) {
-    eventually("the resize is not refused for a cut", || {
-        let outcome = lab.causeway(line);
-        let is_cut = outcome.code == 3 && outcome.stderr.contains("east");
-        if !is_cut {
-            outcome.succeeded();
-        }
-        !is_cut
-    });
-}
-
 #[test]
 fn a_job_grows_into_a_domain_that_was_added_after_it_began() {
     let lab = Lab::up(&format!("{CLOUDS} {SMALL} --no-daemons"));
@@ -66,7 +54,7 @@ fn the_only_relay_of_each_domain_is_replaced_by_one_at_another_address() {
     start(&lab, |host| host.ends_with("relay-1"));
     witness.progresses();
     doctor_says(&lab, "home 1, east 1");
-    resize_when_connected(&lab, "move job 1:home");
+    lab.resize("move job 1:home").done();
     assert_eq!(witness.finish().finalised, 2);
 }
 
@@ -102,11 +90,11 @@ fn traffic_goes_through_home_while_the_clouds_are_cut_apart() {
 #[test]
 fn a_job_outlives_a_firewall_that_passes_only_the_start_of_each_udp_flow() {
     let lab = Lab::up(&format!("{PAIR} {SMALL}"));
-    let witness = Witness::start(&lab, "job", "--on home:1,east:1 -n 2");
     let rule = "meta l4proto udp ct packets > 12 drop";
     for host in ["east-relay-0", "east-relay-1"] {
         lab.exec(host, &format!("nft 'table ip test {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}'")).succeeded();
     }
+    let witness = Witness::start(&lab, "job", "--wait 120 --on home:1,east:1 -n 2");
     (0..10).for_each(|_| witness.progresses());
     assert_eq!(witness.finish().finalised, 2);
 }
@@ -124,7 +112,7 @@ fn a_job_outlives_a_shrinking_mtu_and_then_the_end_of_udp() {
         )
     };
     on_relays(&drop("udp length > 1280"));
-    resize_when_connected(&lab, "move job 0:east 1:home");
+    lab.resize("move job 0:east 1:home").done();
     witness.progresses();
     on_relays(&drop("meta l4proto udp"));
     doctor_says(&lab, "UDP does not pass");

@@ -109,7 +109,9 @@ fn each_daemon_serves_metrics_on_loopback_alone() {
 fn doctor_names_what_is_wrong_from_any_domain() {
     let lab = Lab::up(&format!("--domain home:1 --domain east:1 {SMALL}"));
     doctor_says(&lab, "home 1, east 1");
-    lab.causeway(&format!("doctor {}", example("coupled"))).said("MPI calls are provided");
+    lab.causeway(&format!("doctor {}", example("coupled")))
+        .succeeded()
+        .said("MPI calls are provided");
     lab.causeway(&format!("doctor {}", compile("tests/network/programs/spawner.c")))
         .said("it calls popen, and a rank cannot move while it has a child process");
     lab.causeway("doctor no-such-program").exited(1).said("cannot read no-such-program");
