@@ -72,6 +72,10 @@ All on one shared 32-core machine, at a load average of 30 to 160, with developm
 | The same with UDP blocked | 68c7adf | 188 of 195: three deadlines, three from the leak test's bound on connections, and the returned node |
 | The short part, one test at a time on two cores | b8e17c8 | 37 of 37, in under 7 minutes |
 
-**Not explained.** Once, in `hosts::all_relays_at_home_die_for_longer_than_every_time_out_and_return`, the job went
-on correctly after the outage, but none of its output reached `run` in the next 120 s. The relays had been killed
-just after its first line. No daemon logged anything, and the cause was not found.
+That one failure was in `hosts::all_relays_at_home_die_for_longer_than_every_time_out_and_return`. The job went on
+correctly after the outage, but none of its output reached `run` in the next 120 s. Reading the code found nothing,
+and twelve repeats passed. Further repeats passed too, but over a quarter took 15 s or more longer than the rest: the
+test's patience had been hiding the stall. A trace of a stalled `run` showed new pieces arriving and being
+acknowledged, and none delivered. A stream took the acknowledgement of a *later* piece for progress, so while
+output kept coming, the time-out for a lost piece never fired. With only the oldest piece counting as progress, 40 of
+40 runs took 45 to 47 s.
