@@ -151,12 +151,13 @@ impl Outgoing {
         for at in places.into_iter().flatten() {
             progress |= self.sent[at].take().is_some();
         }
+        // Only the oldest piece's arrival puts the time-out off: later ones may pass a lost one for ever.
         while self.sent.pop_front_if(|piece| piece.is_none()).is_some() {
             self.first += 1;
+            (self.progress_at, self.timeouts) = (now, 0);
         }
         if progress {
             self.round_trip = (self.round_trip * 3 + now.saturating_sub(echo).min(TIMEOUT_MAX)) / 4;
-            (self.progress_at, self.timeouts) = (now, 0);
         }
         if let Some(doubt) = self.doubt.take_if(|doubt| echo >= *doubt) {
             let lost =
