@@ -54,3 +54,12 @@ at home, on a busy machine with 200 readers, gave 137 reads for 65 blocks. The r
 relay slow enough to count as paused for a moment, and each node then asked another relay, which fetched
 the block again. A relay now keeps its blocks for 2 s after it stops answering: 65 reads, in three runs of
 three. The price is that a dead relay holds a read up for those 2 s.
+
+## Reading further ahead does not help
+
+One reader got 46, 41 and 43% of a 5 Gbit/s link with 48 MiB of read-ahead (`f13d08c`), which is little more than
+the link holds, so the window was the suspect. With 96 MiB (`cf764fe`) it got 44, 43 and 44%, and the window went back
+to 48. The next suspect is a block's copies on its way through the relay, the agent and the mount.
+
+The carrier mattered more. Timed in turn with `f13d08c` on QUIC, `baseline` on TCP wrote at 24 to 26% of the link
+against 69 to 83%, and read at 18 to 28%.

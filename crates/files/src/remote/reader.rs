@@ -10,8 +10,8 @@ use super::agent::{Agent, RETRY_DELAY};
 use crate::cache::BlockCache;
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, MountRequest};
 
-const CACHE_BYTES: usize = 256 << 20;
-const BLOCKS_AHEAD_MAX: u64 = 96;
+const CACHE_BYTES: usize = 128 << 20;
+const BLOCKS_AHEAD_MAX: u64 = 48;
 
 #[derive(Clone)]
 pub struct Reader {
