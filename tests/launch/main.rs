@@ -127,3 +127,20 @@ fn no_process_outlives_an_interrupted_job_or_a_closed_pipe() {
     assert_eq!(piped.stdout, "y\n");
     eventually("east-0 runs only its agent", || lab.processes("east-0") == idle);
 }
+
+#[test]
+fn commands_that_a_rank_leaves_in_the_background_do_not_pile_up() {
+    let lab = Lab::up(LAB);
+    lab.write(
+        "leave",
+        r#"for step in $(seq 50); do (true &); done
+           for try in $(seq 600); do
+               read -r children < /proc/$PPID/task/$PPID/children
+               [ "$children" = $$ ] && exec grep SigBlk /proc/self/status
+               sleep 0.1
+           done
+           exit 1"#,
+    );
+    let finished = lab.run("-n 1 sh leave").wait().succeeded();
+    assert_eq!(finished.stdout, "SigBlk:\t0000000000000000\n");
+}

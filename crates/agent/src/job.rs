@@ -38,6 +38,7 @@ pub struct LocalJob {
     pub setting: OnceCell<Setting>,
     pub terminal: RefCell<Option<Terminal>>,
     changed: Notify,
+    unreviewed: Notify,
     over: CancellationToken,
 }
 
@@ -54,6 +55,7 @@ impl LocalJob {
             setting: OnceCell::new(),
             terminal: RefCell::default(),
             changed: Notify::new(),
+            unreviewed: Notify::new(),
             over: CancellationToken::new(),
         });
         job.spawn(job.clone().follow());
@@ -67,7 +69,18 @@ impl LocalJob {
 
     /// Asks for a review, because a fact has changed.
     pub fn touch(&self) {
-        self.changed.notify_one();
+        self.changed.notify_waiters();
+        self.unreviewed.notify_one();
+    }
+
+    /// Waits until `look` finds something. It looks again at each [`Self::touch`].
+    pub async fn until<T>(&self, mut look: impl FnMut() -> Option<T>) -> T {
+        loop {
+            match look() {
+                Some(found) => return found,
+                None => self.changed.notified().await,
+            }
+        }
     }
 
     pub fn with_process<T>(
@@ -108,22 +121,21 @@ impl LocalJob {
                 repeat |= job.is_doomed();
             }
             tokio::select! {
-                () = self.changed.notified() => {}
+                () = self.unreviewed.notified() => {}
                 () = tokio::time::sleep(REPEAT_DELAY), if repeat => {}
             }
         }
         // What a joiner printed before it failed may be the only clue to why.
-        let last_words = async {
-            while !self.processes.borrow().values().all(|process| process.finished) {
-                self.changed.notified().await;
-            }
-        };
+        let last_words = self.until(|| {
+            self.processes.borrow().values().all(|process| process.finished).then_some(())
+        });
         let _ = tokio::time::timeout(CONSOLE_SILENCE_MAX, last_words).await;
         self.processes
             .take()
             .iter()
             .for_each(|(&copy, process)| self.dismiss_keeper(copy, process));
         self.terminal.take();
+        self.touch();
         self.over.cancel();
     }
 

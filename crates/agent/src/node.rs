@@ -12,7 +12,7 @@ use causeway_membership::Jobs;
 use causeway_mesh::{Cluster, Mesh};
 use causeway_mover::Mover;
 use causeway_wire::{DomainId, JobId, Role, codec};
-use rustix::process::{Resource, Rlimit};
+
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Notify;
 
@@ -51,8 +51,6 @@ pub async fn run(
     options: Options,
     started: impl AsyncFnOnce(&Mesh, &Follower) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let node = Rc::new(Node::start(options).await?);
     started(&node.mesh, &node.follower).await?;
     for (job, kept) in node.state.keepers()? {

@@ -131,26 +131,20 @@ impl LocalJob {
 
     /// Finds the process that holds a ticket, once the job's log and its keepers are known.
     async fn identify(&self, member: MemberId, secret: u64) -> anyhow::Result<(Arc<Job>, CopyId)> {
-        loop {
-            let job = self.replica().await;
-            let (found, unknown) = {
-                let processes = self.processes.borrow();
-                let holds =
-                    |copy: &CopyId| copy.member == member && processes[copy].tag().secret == secret;
-                let found = processes.keys().copied().find(holds);
+        self.replica().await;
+        let look = || {
+            let processes = self.processes.borrow();
+            let holder = processes
+                .iter()
+                .find(|(copy, process)| copy.member == member && process.tag().secret == secret);
+            match holder {
                 // A rank closes one connection before it opens the next, but they can be seen in either order.
-                let is_early = |copy: &CopyId| processes[copy].link.is_some();
-                (
-                    found.filter(|copy| !is_early(copy)),
-                    found.is_some() || processes.values().any(|process| process.unknown),
-                )
-            };
-            match found {
-                Some(copy) => return Ok((job, copy)),
-                None if unknown => tokio::time::sleep(std::time::Duration::from_millis(2)).await,
-                None => bail!("no process here has its ticket"),
+                Some((&copy, process)) => process.link.is_none().then_some(Some(copy)),
+                None => processes.values().all(|process| !process.unknown).then_some(None),
             }
-        }
+        };
+        let copy = self.until(look).await.context("no process here has its ticket")?;
+        Ok((self.replica().await, copy))
     }
 
     fn welcome(

@@ -2,12 +2,12 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
-use rustix::process::{Pid, PidfdFlags, Signal, WaitOptions, WaitStatus};
+use rustix::process::{Pid, Signal, WaitOptions, WaitStatus};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use crate::EXTRA_DESCRIPTOR;
@@ -15,8 +15,8 @@ use crate::protocol::{Ending, Launch};
 
 pub struct Child {
     pub pid: Pid,
-    /// Readable once the process has ended.
-    pub ended: OwnedFd,
+    /// Readable once the process, or an orphan that it left, has ended.
+    pub deaths: OwnedFd,
 }
 
 impl Child {
@@ -48,6 +48,7 @@ impl Child {
     ) -> io::Result<Self> {
         launch.limits.apply()?;
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+        let (deaths, no_signals) = watch_deaths()?;
         // As with `mpiexec`, a bare name may mean a file in the job's directory.
         let here = Path::new(".").join(&launch.program);
         let mut command =
@@ -64,6 +65,7 @@ impl Child {
                 for signal in 1..libc::SIGSYS {
                     libc::signal(signal, libc::SIG_DFL);
                 }
+                libc::sigprocmask(libc::SIG_SETMASK, &no_signals, std::ptr::null_mut());
                 libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
                 if let Some(number) = extra_number
                     && (libc::dup2(number, EXTRA_DESCRIPTOR) < 0
@@ -74,15 +76,45 @@ impl Child {
                 Ok(())
             });
         }
-        let pid = Pid::from_child(&command.spawn()?);
-        Ok(Self { pid, ended: rustix::process::pidfd_open(pid, PidfdFlags::empty())? })
+        Ok(Self { pid: Pid::from_child(&command.spawn()?), deaths })
     }
 
-    /// Collects the status of a process that has ended.
-    pub fn reap(self) -> io::Result<Ending> {
+    /// Collects whatever has ended, and gives the process's own ending if it is among them. A model
+    /// that starts a command in the background at each step would otherwise use up the process ids.
+    pub fn collect(&self) -> io::Result<Option<Ending>> {
+        rustix::io::read(&self.deaths, &mut [0; size_of::<libc::signalfd_siginfo>()])?;
+        while let Some((pid, status)) = rustix::process::wait(WaitOptions::NOHANG)? {
+            if pid == self.pid {
+                return Ok(Some(ending(status)));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn kill(&self) -> io::Result<Ending> {
+        send_signal(self.pid.as_raw_pid(), libc::SIGKILL);
         let (_, status) = rustix::process::waitpid(Some(self.pid), WaitOptions::empty())?
             .expect("a blocking wait");
         Ok(ending(status))
+    }
+}
+
+/// Turns SIGCHLD into a descriptor. Also gives the empty set, with which a child undoes that.
+#[allow(unsafe_code)]
+fn watch_deaths() -> io::Result<(OwnedFd, libc::sigset_t)> {
+    // SAFETY: the sets are plain data on the stack, and the descriptor is new.
+    unsafe {
+        let mut empty = std::mem::zeroed();
+        libc::sigemptyset(&mut empty);
+        let mut set = empty;
+        libc::sigaddset(&mut set, libc::SIGCHLD);
+        // If the agent's parent left it ignored, the kernel would discard every exit status.
+        libc::signal(libc::SIGCHLD, libc::SIG_DFL);
+        libc::sigprocmask(libc::SIG_BLOCK, &set, std::ptr::null_mut());
+        match libc::signalfd(-1, &set, libc::SFD_CLOEXEC) {
+            -1 => Err(io::Error::last_os_error()),
+            descriptor => Ok((OwnedFd::from_raw_fd(descriptor), empty)),
+        }
     }
 }
 

@@ -95,7 +95,7 @@ impl Keeper {
             }
             let [connecting, speaking, ended] = self.wait()?;
             if ended {
-                self.reap()?;
+                self.end_child(Child::collect)?;
             }
             if speaking {
                 self.receive();
@@ -113,12 +113,12 @@ impl Keeper {
         }
     }
 
-    /// Sleeps until there is work. Says whether it is a new agent, a message, or the process's end.
+    /// Sleeps until there is work. Says whether it is a new agent, a message, or a process's end.
     fn wait(&self) -> io::Result<[bool; 3]> {
         let watched = [
             Some(self.listener.as_fd()),
             self.agent.as_ref().map(AsFd::as_fd),
-            self.child.as_ref().map(|child| child.ended.as_fd()),
+            self.child.as_ref().map(|child| child.deaths.as_fd()),
         ];
         let readable =
             watched.into_iter().flatten().chain(self.outputs.readable().map(AsFd::as_fd));
@@ -189,8 +189,7 @@ impl Keeper {
                 pid.into_iter().for_each(|pid| child::send_signal(-pid, signal))
             }
             ToKeeper::Kill => {
-                pid.into_iter().for_each(|pid| child::send_signal(pid, libc::SIGKILL));
-                self.reap()?;
+                self.end_child(|child| child.kill().map(Some))?;
                 child::kill_descendants();
             }
             ToKeeper::Taken(before) => self.outputs.confirm(before),
@@ -207,9 +206,9 @@ impl Keeper {
         Ok(())
     }
 
-    fn reap(&mut self) -> io::Result<()> {
-        if let Some(child) = self.child.take() {
-            self.ending = Some(child.reap()?);
+    fn end_child(&mut self, end: fn(&Child) -> io::Result<Option<Ending>>) -> io::Result<()> {
+        if let Some(ending) = self.child.as_ref().map_or(Ok(None), end)? {
+            (self.child, self.ending) = (None, Some(ending));
             self.linger_until = Some(Instant::now() + LINGER_TIME_MAX);
         }
         Ok(())

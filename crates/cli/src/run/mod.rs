@@ -27,7 +27,6 @@ use causeway_mesh::Cluster;
 use causeway_placement::{Node, Pool};
 use causeway_wire::{DomainId, JobSpec, Program, RankSettings, Seat, SendMode};
 pub use hydra::as_mpiexec;
-use rustix::process::{Resource, Rlimit};
 
 use crate::Globals;
 use console::Console;
@@ -46,8 +45,7 @@ pub fn execute(Command::Run(options): Command, globals: &Globals) -> anyhow::Res
     let programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
     let limits = Limits::current();
     // Every file that a remote rank has open is open here.
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    crate::raise_descriptor_limit()?;
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
