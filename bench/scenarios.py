@@ -1,5 +1,6 @@
 """Measurements at scale, for a lab or for separate machines. Domains are called home, east and west."""
 
+import argparse
 import statistics
 import threading
 import time
@@ -15,13 +16,32 @@ def describe(resize: Any) -> str:
     return f"{resize['seconds']:.2f} s{stalled}, {resize['wide_area_bytes'] / 1e6:.1f} MB across"
 
 
+def report_traffic(rate: int, job: Job, ending: str) -> float:
+    """Gives the p99 across domains, in milliseconds."""
+    within, across = (job.next_line(kind, seen=0)[1] for kind in ["within", "across"])
+    print(f"{rate} a second a rank: {ending.split()[-1]} a second in all; {within}; {across}")
+    return float(across.split()[4])
+
+
+def add_options(parser: argparse.ArgumentParser, ranks: int) -> None:
+    def numbers(text: str) -> list[int]:
+        return [int(word) for word in text.split(",")]
+
+    parser.add_argument("--ranks", type=int, default=ranks, help="the job's full size (%(default)s)")
+    parser.add_argument("--rates", type=numbers, default="30,100,300,1000,3000,10000", help="messages a second a rank (%(default)s)")
+    parser.add_argument("--history", action="store_true", help="record and check each job's history")
+
+
 class Scenarios:
-    """`ranks` is the job's full size. `strike` kills a relay, and `mend` brings it back."""
+    """`settings` are those of `add_options`. `strike` kills a relay, and `mend` brings it back."""
 
     def __init__(
-        self, site: Site, ranks: int, strike: Callable[[], None] | None, mend: Callable[[], None], history: bool
+        self, site: Site, settings: argparse.Namespace, strike: Callable[[], None] | None, mend: Callable[[], None]
     ) -> None:
-        self.site, self.ranks, self.strike, self.mend, self.history = site, ranks, strike, mend, history
+        self.site, self.strike, self.mend = site, strike, mend
+        self.ranks: int = settings.ranks
+        self.rates: list[int] = settings.rates
+        self.history: bool = settings.history
         self.jobs = 0
         self.name = ""
 
@@ -96,20 +116,29 @@ class Scenarios:
         print(f"and back: {describe(self.resize('shrink', 'east'))}")
         self.stop(job)
 
-    def traffic(self, rates: Sequence[int] = (30, 100, 300, 1000, 3000, 10000)) -> None:
+    def traffic_words(self, rate: int) -> list[str]:
+        domains = ",".join(map(str, self.thirds(self.ranks)))
+        # Ranks that share one machine cannot all wake twice a millisecond.
+        tick_ms = max(0.5, self.ranks / 200) if isinstance(self.site, Lab) else 0.5
+        return f"./traffic --rate {rate} --domains {domains} --warm-up 3 --tick-ms {tick_ms}".split()
+
+    def traffic(self) -> None:
         """Raises the rate until the latency shows that it is not held."""
-        counts = self.thirds(self.ranks)
-        for rate in rates:
-            domains = ",".join(map(str, counts))
-            # Ranks that share one machine cannot all wake twice a millisecond.
-            tick_ms = max(0.5, self.ranks / 200) if isinstance(self.site, Lab) else 0.5
-            options = f"--rate {rate} --domains {domains} --seconds 8 --warm-up 3 --tick-ms {tick_ms}"
-            job = self.run(counts, "./traffic", *options.split())
-            ending = self.finish(job)
-            within, across = (job.next_line(kind, seen=0)[1] for kind in ["within", "across"])
-            print(f"{rate} a second a rank: {ending.split()[-1]} a second in all; {within}; {across}")
-            if float(across.split()[4]) > 500:
+        for rate in self.rates:
+            job = self.run(self.thirds(self.ranks), *self.traffic_words(rate), "--seconds", 8)
+            if report_traffic(rate, job, self.finish(job)) > 500:
                 break
+
+    def loaded(self) -> None:
+        """A move under the highest rate of traffic, with a relay killed in the middle."""
+        rate, moved = self.rates[-1], f"0-{self.ranks // 16}"
+        job = self.run_until_stopped(self.thirds(self.ranks), *self.traffic_words(rate))
+        job.next_line("second 3 ", seen=0)
+        out = self.resize("move", f"{moved}:east")
+        back = self.resize("move", f"{moved}:home", struck_after=out["seconds"] / 2)
+        print(f"move ranks {moved} under traffic: {describe(out)}")
+        print(f"and back{', a relay killed' if self.strike else ''}: {describe(back)}")
+        report_traffic(rate, job, self.stop(job))
 
     def communicators(self) -> None:
         job = self.run(self.thirds(self.ranks), "./communicators")
