@@ -13,7 +13,7 @@ use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
 use causeway_mover::{Arrivals, Passage, Refusal, Restorer, Served, Source, Staged, Target};
 use causeway_wire::local::{Question, ToRank};
-use causeway_wire::{AttemptId, Change, HostId, JobId, Lane, MemberId, codec};
+use causeway_wire::{AttemptId, Change, DomainId, HostId, JobId, Lane, MemberId, codec};
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
@@ -233,6 +233,10 @@ impl Source for Departing<'_> {
 
     fn has_company(&self) -> bool {
         self.has_company
+    }
+
+    fn is_at_home(&self) -> bool {
+        self.job.node.follower.node().0.domain() == DomainId::HOME
     }
 
     async fn survey(&self) -> io::Result<Vec<u8>> {

@@ -71,7 +71,8 @@ impl Node {
         let machine = rustix::system::sysinfo();
         let cores = options.cores.unwrap_or(std::thread::available_parallelism()?.get() as u32);
         let memory_bytes = machine.totalram * u64::from(machine.mem_unit);
-        let capacity = Capacity { cores, memory_bytes, cpu_features: codec::encode(&mover.cpu()) };
+        let capacity =
+            Capacity { cores, memory_bytes, cpu_features: codec::encode(&mover.platform()) };
         let mesh = Mesh::join(&options.cluster, Role::Agent, options.domain, &options.name).await?;
         Ok(Self {
             follower: Follower::start(&mesh, capacity, state.directory())?,

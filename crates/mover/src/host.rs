@@ -28,6 +28,9 @@ pub trait Source {
     /// Whether the attempt brings other ranks to the same node, with which it could share pages.
     fn has_company(&self) -> bool;
 
+    /// Whether this node is in the domain that the rank will return to.
+    fn is_at_home(&self) -> bool;
+
     /// The rank's answer to `Question::Survey`.
     async fn survey(&self) -> io::Result<Vec<u8>>;
 

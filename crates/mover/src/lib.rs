@@ -11,6 +11,7 @@ mod host;
 mod manifest;
 mod memory;
 mod pages;
+mod platform;
 mod protocol;
 mod scan;
 mod source;
@@ -24,14 +25,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use arrivals::Arrivals;
-use causeway_snapshot::carrier::{self, Mode};
+use causeway_snapshot::carrier;
 pub use causeway_snapshot::{Cpu, Survey};
 use causeway_wire::AttemptId;
 pub use environment::launch_environment;
 pub use host::{Passage, Restorer, Source, Target};
+pub use platform::Platform;
 pub use source::Staged;
 pub use target::Served;
-use tokio::sync::OnceCell;
 pub use transfer::Sent;
 
 /// The name of the mesh service that [`Mover::serve`] answers.
@@ -63,10 +64,8 @@ impl From<io::Error> for Refusal {
 pub struct Mover(Arc<Shared>);
 
 struct Shared {
-    cpu: Cpu,
+    platform: Platform,
     restorer: PathBuf,
-    /// Probed when the first rank arrives.
-    mode: OnceCell<Mode>,
     store: store::Store,
 }
 
@@ -81,43 +80,15 @@ impl Mover {
         file.as_file().set_permissions(std::fs::Permissions::from_mode(0o755))?;
         file.into_temp_path().persist(&restorer)?;
 
-        let mut cpu = Cpu::detect();
-        if let Ok(text) = std::env::var(CPU_VARIABLE) {
-            let limit =
-                text.parse().map_err(|error| io::Error::other(format!("{CPU_VARIABLE}: {error}")));
-            cpu = cpu.common(limit?);
-        }
         Ok(Self(Arc::new(Shared {
-            cpu,
+            platform: Platform::detect(&restorer)?,
             restorer,
-            mode: OnceCell::new(),
             store: store::Store::new(state.join(carrier::SHIPPED_DIRECTORY)),
         })))
     }
 
-    /// The features that this node offers.
-    pub fn cpu(&self) -> Cpu {
-        self.0.cpu
-    }
-
-    /// Whether ranks that arrive here keep their pid, their thread ids and their monotonic clock.
-    pub async fn keeps_ids(&self) -> bool {
-        self.mode().await == Mode::Namespaces
-    }
-
-    async fn mode(&self) -> Mode {
-        let probe = self.blocking(|shared| {
-            let mut command = std::process::Command::new(&shared.restorer);
-            if command.arg(carrier::PROBE_ARGUMENT).output().is_ok_and(|end| end.status.success()) {
-                return Mode::Namespaces;
-            }
-            tracing::warn!(
-                "this node forbids user, pid or time namespaces, so ranks that move here get new \
-                 process ids and another monotonic clock"
-            );
-            Mode::Plain
-        });
-        *self.0.mode.get_or_init(|| probe).await
+    pub fn platform(&self) -> Platform {
+        self.0.platform
     }
 
     /// Keeps file system work off the thread that carries the node's traffic.

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use causeway_snapshot::{Cpu, Survey};
+use causeway_snapshot::{Needs, Survey};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
@@ -30,7 +30,7 @@ const LOCAL_FILE_SYSTEMS: [u32; 8] = [
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub bytes: u64,
-    cpu: Cpu,
+    pub needs: Needs,
     directory: Option<Entry>,
     open: Vec<Entry>,
     pub mapped: Vec<Entry>,
@@ -117,7 +117,7 @@ impl Manifest {
         let directory = Some(&survey.directory).filter(|directory| !directory.is_empty());
         Ok(Manifest {
             bytes: survey.bytes,
-            cpu: survey.cpu,
+            needs: survey.needs,
             directory: directory.map(|directory| needed(directory, directory)).transpose()?,
             open: open.collect(),
             mapped: mapped.collect::<Result<_, _>>()?,
@@ -131,14 +131,8 @@ impl Manifest {
         self.open.retain(|entry| !served(entry));
     }
 
-    /// Checks all but memory, and looks for each mapped file.
-    pub fn check(&self, cpu: Cpu, store: &Store) -> Result<Vec<Found>, Refusal> {
-        if let Some(missing) = cpu.lacks(self.cpu) {
-            return Err(Refusal::new(format_args!(
-                "the target's CPU lacks {missing}; start the job with a --cpu-baseline that all \
-                 its nodes have"
-            )));
-        }
+    /// Checks the directory and the open files, and looks for each mapped file.
+    pub fn check(&self, store: &Store) -> Result<Vec<Found>, Refusal> {
         if let Some(directory) = self.directory.as_ref().filter(|entry| !entry.is_shared()) {
             return Err(Refusal::new(format_args!(
                 "the target does not see its working directory, {}",
@@ -223,7 +217,7 @@ mod tests {
             let other = self.directory.path().join("other");
             fs::write(&other, content).unwrap();
             fs::rename(other, self.file()).unwrap();
-            manifest.check(Cpu(0), &self.store)
+            manifest.check(&self.store)
         }
 
         fn open(&self, written: bool) -> Survey {

@@ -152,6 +152,9 @@ impl Mover {
         stream: &mut (impl AsyncWrite + Unpin),
     ) -> Result<Survey, Refusal> {
         let mut survey = clear_survey(source).await?;
+        if source.is_at_home() {
+            self.platform().admit_return(survey.needs)?;
+        }
         let unserved = |path: &std::ffi::OsString| !source.serves(Path::new(path));
         survey.open.retain(|file| unserved(&file.path));
         survey.mapped.retain(|file| unserved(&file.local_path));

@@ -69,12 +69,13 @@ impl Mover {
         mut manifest: Manifest,
     ) -> Result<Checked, Refusal> {
         let arrivals = target.admit(passage).await.map_err(Refusal)?;
+        self.platform().admit(manifest.needs)?;
         manifest.forget(|path| target.serves(passage.job, path));
         let served =
             manifest.mapped.iter().map(|entry| target.serves(passage.job, entry.path.as_ref()));
         let served: Vec<_> = served.collect();
         self.blocking(move |shared| {
-            let found = manifest.check(shared.cpu, &shared.store)?;
+            let found = manifest.check(&shared.store)?;
             let found = found.into_iter().zip(served);
             let found = found.map(|(found, served)| if served { Found::InPlace } else { found });
             Ok(Checked {
@@ -96,8 +97,6 @@ impl Mover {
         let available = self.blocking(|_| memory::available_bytes()).await;
         arrivals.reserve(member, checked.bytes, available)?;
         let (files, entries): (Vec<_>, Vec<_>) = checked.missing()?.into_iter().unzip();
-        // The probe is due before the first image, and costs no stall here.
-        self.mode().await;
 
         let mut keys: Vec<Key> = protocol::read(stream).await?;
         keys.truncate(OFFERED_PAGES_MAX);
@@ -147,7 +146,7 @@ impl Mover {
         });
         let replacements: Vec<_> = replacements.collect::<Result<_, _>>()?;
         let arguments =
-            carrier::restorer_arguments(self.mode().await, TICKET_VARIABLE, replacements);
+            carrier::restorer_arguments(self.platform().mode(), TICKET_VARIABLE, replacements);
         let note = protocol::read(stream).await?;
         let (socket, theirs) = ImageSocket::pair()?;
         let restorer =

@@ -2,10 +2,24 @@
 
 use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{AtFlags, FileType, StatxFlags};
+use serde::{Deserialize, Serialize};
 
 use crate::cpu::{BASELINE_VARIABLE, Cpu};
+
+/// Set to `allow` in a job's environment, lets its ranks move to nodes that forbid namespaces.
+pub const NEW_IDS_VARIABLE: &str = "CAUSEWAY_NEW_IDS";
+
+/// What a process asks of any node that it moves to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Needs {
+    /// The features that it may rely on.
+    pub cpu: Cpu,
+    /// Its pid, its thread ids and its monotonic clock must go on.
+    pub same_ids: bool,
+}
 
 /// A device and an inode.
 pub type Inode = (u64, u64);
@@ -22,6 +36,7 @@ pub fn identify(file: BorrowedFd) -> Option<(Inode, FileType)> {
 static STREAMS: Mutex<[Option<Inode>; 3]> = Mutex::new([None; 3]);
 static BASELINE: Mutex<Option<Cpu>> = Mutex::new(None);
 static CPU: Mutex<Option<Cpu>> = Mutex::new(None);
+static ALLOWS_NEW_IDS: AtomicBool = AtomicBool::new(false);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -31,6 +46,8 @@ extern "C" fn at_load() {
     note_streams();
     *BASELINE.lock().unwrap() =
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
+    let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");
+    ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
 }
 
 /// Takes descriptors 0 to 2 to be the launcher's.
@@ -44,6 +61,10 @@ pub fn stream(descriptor: i32, inode: Inode) -> Option<usize> {
     let streams = STREAMS.lock().unwrap();
     let own = descriptor as usize;
     [own, 1, 2, 0].into_iter().find(|&stream| streams.get(stream) == Some(&Some(inode)))
+}
+
+pub fn needs() -> Needs {
+    Needs { cpu: cpu(), same_ids: !ALLOWS_NEW_IDS.load(Ordering::Relaxed) }
 }
 
 /// The features that the process may rely on. They are fixed before its first move, since a

@@ -29,6 +29,7 @@ mod thread;
 mod timers;
 mod vectors;
 
+pub use birth::{NEW_IDS_VARIABLE, Needs};
 pub use clock::now;
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use freeze::{Outcome, freeze};

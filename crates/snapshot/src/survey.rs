@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shared::text::{Failure, failure};
 use crate::timers::Timers;
-use crate::{Cpu, birth, descriptors, mappings, procfs};
+use crate::{Needs, birth, descriptors, mappings, procfs};
 
 /// More would not help the user.
 const OBSTACLES_MAX: usize = 8;
@@ -20,8 +20,7 @@ const OBSTACLES_MAX: usize = 8;
 pub struct Survey {
     /// The memory that an image would hold, before zero pages are dropped.
     pub bytes: u64,
-    /// The features that it may rely on.
-    pub cpu: Cpu,
+    pub needs: Needs,
     /// Why the process cannot move, each as a clause such as "descriptor 7 is a socket".
     pub obstacles: Vec<String>,
     pub directory: OsString,
@@ -51,7 +50,7 @@ pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey 
     let kilobytes = ["RssAnon:", "VmSwap:"].map(|name| procfs::status(name, 10).unwrap_or(0));
     let mut survey = Survey {
         bytes: kilobytes.iter().sum::<u64>() * 1024,
-        cpu: birth::cpu(),
+        needs: birth::needs(),
         first_pid: (!crate::freeze::has_moved()).then(std::process::id),
         ..Survey::default()
     };

@@ -8,8 +8,9 @@ use anyhow::Context;
 use causeway_control::Client;
 use causeway_membership::Job;
 use causeway_mesh::{LinkStatistics, Mesh};
+use causeway_mover::Platform;
 use causeway_placement::{Link, Links, Observation, Pool, Profile, READING_GAP_MAX, Workload};
-use causeway_snapshot::{Cpu, Survey};
+use causeway_snapshot::Survey;
 use causeway_wire::inquiry::{self, Answers, Inquiry};
 use causeway_wire::local::Question;
 use causeway_wire::{DomainId, JobId, Lane, NodeId, SendMode, codec};
@@ -54,7 +55,7 @@ pub struct Scene<'a> {
     pub pool: Pool,
     /// As they were when the command began. A dead relay makes them late, so only their users wait.
     links: Shared<BoxFuture<'static, Arc<[LinkStatistics]>>>,
-    processors: BTreeMap<NodeId, Cpu>,
+    processors: BTreeMap<NodeId, Platform>,
 }
 
 impl<'a> Scene<'a> {
@@ -102,9 +103,9 @@ impl<'a> Scene<'a> {
         self.pool.node(node).map_or_else(|| self.job.node_name(node), |node| &node.name)
     }
 
-    /// Whether a node's processor has all that a rank may use. The target checks again before a move.
+    /// Whether a node has all that a rank needs. The target checks again before a move.
     pub fn can_run(&self, node: NodeId, survey: &Survey) -> bool {
-        self.processors.get(&node).is_none_or(|cpu| cpu.lacks(survey.cpu).is_none())
+        self.processors.get(&node).is_none_or(|platform| platform.admit(survey.needs).is_ok())
     }
 
     /// Each pair of domains' shortest round trip, and the rate that its relays have reached together.

@@ -10,23 +10,27 @@ mod verdicts;
 
 use std::process::Command;
 
-use subject::{Conditions, Subject};
+use subject::Subject;
 
 const MOVES: usize = 10;
+
+fn choose_ids(subject: &mut Subject, command: &mut Command, new: bool) {
+    if new {
+        subject.forbid_namespaces();
+        command.env("CAUSEWAY_NEW_IDS", "allow");
+    }
+    assert_eq!(subject.mover.platform().keeps_ids, !new, "these tests need user namespaces");
+}
 
 /// Moves a program with and without namespaces and root, through kernels with the same vdso and others.
 async fn survives_moves(source: &str) {
     for (plain, unprivileged) in [(false, false), (false, true), (true, true)] {
         let mut subject = Subject::new(unprivileged);
-        subject.conditions.plain = plain;
         let mut command = Command::new(subject.compile(source));
-        if !plain {
-            assert!(subject.mover.keeps_ids().await, "these tests need user namespaces");
-            command.env("KEEPS_IDS", "1");
-        }
+        choose_ids(&mut subject, &mut command, plain);
         subject.launch(command);
         for round in 0..MOVES {
-            subject.conditions = Conditions { plain, other_kernel: round % 4 == 2 };
+            subject.conditions.other_kernel = round % 4 == 2;
             subject.relocate().await;
         }
         subject.finish();
@@ -41,6 +45,18 @@ async fn memory_of_every_kind_moves() {
 #[tokio::test]
 async fn threads_keep_their_registers_and_locks() {
     survives_moves("threads.c").await;
+}
+
+#[tokio::test]
+async fn a_node_without_namespaces_takes_no_rank_and_lets_none_leave_home() {
+    let mut subject = Subject::running("threads.c", &[]);
+    subject.forbid_namespaces();
+    for (leaves_home, cause) in [(false, "the target forbids"), (true, "it could not return")] {
+        subject.conditions.leaves_home = leaves_home;
+        let refusal = subject.stage().await.unwrap_err().0;
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    subject.finish();
 }
 
 #[tokio::test]
@@ -62,8 +78,8 @@ async fn no_sleep_is_cut_short() {
 async fn a_sleep_ends_on_time_on_a_node_with_a_shorter_uptime() {
     for plain in [false, true] {
         let mut subject = Subject::new(false);
-        subject.conditions.plain = plain;
         let mut command = Command::new("unshare");
+        choose_ids(&mut subject, &mut command, plain);
         // Only the program itself may start the library's thread.
         command.args([
             "--map-current-user",

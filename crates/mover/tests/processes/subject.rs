@@ -26,10 +26,10 @@ const NOBODY: u32 = 65534;
 /// What the next target is like.
 #[derive(Clone, Copy, Default)]
 pub struct Conditions {
-    /// It forbids namespaces.
-    pub plain: bool,
     /// Its kernel has another vdso.
     pub other_kernel: bool,
+    /// The rank goes there from home.
+    pub leaves_home: bool,
 }
 
 pub struct Subject {
@@ -66,6 +66,28 @@ impl Subject {
             lines: mpsc::channel(),
             attempt: AttemptId(0),
         }
+    }
+
+    /// Starts the agent again where `unshare` fails, as it does in most containers.
+    pub fn forbid_namespaces(&mut self) {
+        let step = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+        let mut steps = [
+            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+            step(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::SYS_unshare as u32),
+            step(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32),
+            step(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+        ];
+        let state = self.directory.path().to_owned();
+        let confined = std::thread::spawn(move || {
+            let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+            rustix::thread::set_no_new_privs(true).unwrap();
+            // SAFETY: the filter outlives the call, and binds this thread alone.
+            let set =
+                unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &filter) };
+            assert_eq!(set, 0);
+            Mover::new(&state).unwrap()
+        });
+        self.mover = confined.join().unwrap();
     }
 
     /// Builds one of `programs/` in the subject's directory.
@@ -228,6 +250,10 @@ impl Source for Subject {
         false
     }
 
+    fn is_at_home(&self) -> bool {
+        self.conditions.leaves_home
+    }
+
     async fn survey(&self) -> io::Result<Vec<u8>> {
         self.agent().write_all(&codec::encode(&ToRank::Ask(Question::Survey)))?;
         codec::read(&mut self.agent())
@@ -261,9 +287,6 @@ impl Target for Subject {
 
     async fn start(&self, _: Passage, mut restorer: Restorer, note: Vec<u8>) -> io::Result<()> {
         assert_eq!(note, b"note");
-        if self.conditions.plain {
-            restorer.arguments[0] = "plain".into();
-        }
         if self.conditions.other_kernel {
             restorer.image = with_other_vdso_layout(restorer.image.into())?.into();
         }

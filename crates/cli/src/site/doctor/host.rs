@@ -7,14 +7,14 @@ use causeway_mover::Mover;
 
 use super::{Findings, Verdict};
 
-pub async fn examine(findings: &mut Findings) {
+pub fn examine(findings: &mut Findings) {
     match tempfile::tempdir().and_then(|state| Ok((Mover::new(state.path())?, state))) {
         Ok((mover, _state)) => {
-            findings.add(Verdict::Ok, "processor", mover.cpu());
+            findings.add(Verdict::Ok, "processor", mover.platform().cpu);
             findings.add_all(
                 Verdict::Warning,
                 "kernel",
-                lacks(&mover).await,
+                lacks(&mover),
                 "ranks can move here, and their files can follow",
             );
         }
@@ -22,17 +22,17 @@ pub async fn examine(findings: &mut Findings) {
     }
 }
 
-async fn lacks(mover: &Mover) -> Vec<String> {
+fn lacks(mover: &Mover) -> Vec<String> {
     let mut lacks = Vec::new();
     // This file exists only with CONFIG_CHECKPOINT_RESTORE.
     if !Path::new("/proc/self/timers").exists() {
         lacks
             .push("ranks cannot move here; use a kernel with CONFIG_CHECKPOINT_RESTORE".to_owned());
     }
-    if !mover.keeps_ids().await {
+    if !mover.platform().keeps_ids {
         lacks.push(
-            "this user cannot make namespaces, so files cannot follow ranks here, and moved ranks \
-             get new process ids; set user.max_user_namespaces above 0, and on Ubuntu \
+            "this user cannot make namespaces, so neither ranks nor their files can move \
+             here; set user.max_user_namespaces above 0, and on Ubuntu \
              kernel.apparmor_restrict_unprivileged_userns to 0"
                 .to_owned(),
         );

@@ -66,7 +66,7 @@ pub fn examine(arguments: Arguments, globals: &Globals) -> anyhow::Result<ExitCo
         program::examine(program, &mut findings);
     }
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        host::examine(&mut findings).await;
+        host::examine(&mut findings);
         match globals.cluster_file() {
             Ok(file) => network::examine(file, arguments.domain.as_deref(), &mut findings).await,
             Err(error) => {

@@ -22,7 +22,7 @@
 static inline int running(void) { return access("stop", F_OK) != 0; }
 
 /* Whether process ids and thread ids stay the same. */
-static inline int keeps_ids(void) { return getenv("KEEPS_IDS") != NULL; }
+static inline int keeps_ids(void) { return getenv("CAUSEWAY_NEW_IDS") == NULL; }
 
 static inline void say(const char *line) {
     puts(line);
