@@ -104,3 +104,11 @@ fn the_background_thread_takes_none_of_the_programs_signals() {
     let lab = Lab::up("--domain home:1");
     lab.run(&format!("-n 2 {}", program("signals"))).wait().succeeded();
 }
+
+#[test]
+fn a_send_is_cancelled_unless_a_receive_has_matched_it() {
+    let lab = lab();
+    let job = lab.run(&format!("--history history --on home:3,east:1 -n 4 {}", program("cancel")));
+    job.wait().succeeded();
+    lab.check("history");
+}

@@ -189,6 +189,13 @@ impl<B: Buffer> Delivery<B> {
         Some(Completion { token, buffer: posted.buffer, outcome: Err(Failure::Cancelled) })
     }
 
+    /// Tries to take a send back. It completes either way, and needs no receive for that.
+    pub fn cancel_send(&mut self, to: MemberId, token: Token) {
+        if let Some(pair) = self.pairs.get_mut(&to) {
+            pair.cancel(token, &mut self.common);
+        }
+    }
+
     #[inline]
     pub fn next_completion(&mut self) -> Option<Completion<B>> {
         self.common.completions.pop_front()

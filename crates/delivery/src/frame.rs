@@ -31,6 +31,8 @@ const PROBE: u8 = 9;
 const STATUS: u8 = 10;
 const SEALED: u8 = 11;
 const COLLECTED: u8 = 12;
+const CANCEL: u8 = 13;
+const CANCELLED: u8 = 14;
 
 /// The low halves of three counters. Windows keep the true values near those that the peer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +111,16 @@ pub enum Record<'a> {
     Collected {
         message: u64,
     },
+    /// Asks for an announced message back, unless a receive has matched it.
+    Cancel {
+        message: u64,
+        /// Its payload has left, or will leave, all the same.
+        pushed: bool,
+    },
+    /// No receive has matched this message, and none will.
+    Cancelled {
+        message: u64,
+    },
     /// A leaver never matched this message. If `length` is given, the payload follows in parts;
     /// if not, the sender still has it.
     Return {
@@ -133,7 +145,8 @@ impl Record<'_> {
             Record::Announce { payload: Payload::Lent(_), .. } => 47,
             Record::Announce { .. } => 23,
             Record::Tombstone { .. } => 5,
-            Record::Pull { .. } | Record::Collected { .. } => 9,
+            Record::Pull { .. } | Record::Collected { .. } | Record::Cancelled { .. } => 9,
+            Record::Cancel { .. } => 10,
             Record::Return { .. } => 30,
             Record::ReturnPart(part) => 1 + part.len(),
             Record::Ledger => 1,
@@ -171,6 +184,14 @@ impl Record<'_> {
             }
             Record::Collected { message } => {
                 writer.put([COLLECTED]);
+                writer.put(message.to_le_bytes());
+            }
+            Record::Cancel { message, pushed } => {
+                writer.put([CANCEL, pushed.into()]);
+                writer.put(message.to_le_bytes());
+            }
+            Record::Cancelled { message } => {
+                writer.put([CANCELLED]);
                 writer.put(message.to_le_bytes());
             }
             Record::Return { message, label, length } => {
@@ -302,6 +323,10 @@ impl<'a> Body<'a> {
             TOMBSTONE => Body::Record(Record::Tombstone { credit: reader.u32()? }),
             PULL => Body::Record(Record::Pull { message: reader.u64()? }),
             COLLECTED => Body::Record(Record::Collected { message: reader.u64()? }),
+            CANCEL => {
+                Body::Record(Record::Cancel { pushed: reader.flag()?, message: reader.u64()? })
+            }
+            CANCELLED => Body::Record(Record::Cancelled { message: reader.u64()? }),
             RETURN => {
                 let (follows, message, label) = (reader.flag()?, reader.u64()?, reader.label()?);
                 let length = follows.then_some(reader.u64()?);

@@ -4,6 +4,7 @@
 //! rank. Start at [`Delivery`]. A message goes through `sending`, `records` and `pair` at its sender,
 //! and through `receiving` and `matching` at its receiver.
 
+mod cancelling;
 mod channel;
 mod common;
 mod credit;

@@ -214,6 +214,21 @@ impl<B> Matcher<B> {
         self.nodes.try_remove(key).map(|node| node.message)
     }
 
+    /// Drops a sender's message by its number, unless it has been taken or set aside.
+    pub fn withdraw_message(&mut self, from: MemberId, number: u64) -> bool {
+        let mut key = self.sources.get(&from).map_or(NONE, |source| source.unexpected.last);
+        while let Some(node) =
+            self.nodes.get(key as usize).filter(|node| node.message.number >= number)
+        {
+            if node.message.number == number {
+                self.set_aside(key as usize);
+                return self.remove(key as usize).is_some();
+            }
+            key = node.before[OF_SOURCE];
+        }
+        false
+    }
+
     /// Takes every message, those set aside too, in each sender's order.
     pub fn remove_all(&mut self) -> Vec<Unexpected> {
         for source in self.sources.values_mut().chain([&mut self.any]) {

@@ -112,7 +112,7 @@ pub enum Failure {
     Unknown(MemberId),
     #[error("the send to member {0} timed out; its outcome is unknown until the cut heals")]
     TimedOut(MemberId),
-    #[error("the receive was cancelled")]
+    #[error("the operation was cancelled")]
     Cancelled,
     #[error("this rank has left the job")]
     Sealed,

@@ -43,11 +43,20 @@ pub struct Transfer<B> {
     received: usize,
     pub complete: bool,
     charged: bool,
+    /// Its sender has taken it back, so it is dropped once it is complete.
+    pub cancelled: bool,
 }
 
 impl<B> Default for Transfer<B> {
     fn default() -> Self {
-        Self { receive: None, heap: Vec::new(), received: 0, complete: false, charged: false }
+        Self {
+            receive: None,
+            heap: Vec::new(),
+            received: 0,
+            complete: false,
+            charged: false,
+            cancelled: false,
+        }
     }
 }
 
@@ -153,6 +162,8 @@ impl<B: Buffer> Pair<B> {
             Record::Tombstone { credit } => self.free(credit.into(), common),
             Record::Pull { message } => self.on_pull(message, common),
             Record::Collected { message } => self.on_collected(message, common),
+            Record::Cancel { message, pushed } => self.on_cancel(message, pushed, common),
+            Record::Cancelled { message } => self.on_cancelled(message, common),
             Record::Return { message, label, length } => {
                 self.on_return(message, label, length, common)
             }
@@ -214,8 +225,13 @@ impl<B: Buffer> Pair<B> {
         self.loans = loans;
     }
 
-    fn finish_transfer(&mut self, message: u64, common: &mut Common<B>) -> Option<Completion<B>> {
-        self.transfers.get(&message).filter(|known| known.complete && known.receive.is_some())?;
+    pub fn finish_transfer(
+        &mut self,
+        message: u64,
+        common: &mut Common<B>,
+    ) -> Option<Completion<B>> {
+        let known = self.transfers.get(&message).filter(|known| known.complete);
+        known.filter(|known| known.receive.is_some() || known.cancelled)?;
         let transfer = self.transfers.remove(&message)?;
         if transfer.charged {
             self.free(cost(transfer.received), common);

@@ -49,6 +49,12 @@ pub enum Source<B> {
     Copy(Vec<u8>),
 }
 
+impl<B> Source<B> {
+    pub fn into_open(self) -> Option<Open<B>> {
+        if let Source::Open(send) = self { Some(send) } else { None }
+    }
+}
+
 /// An announced message.
 pub struct Outbound<B> {
     pub envelope: Envelope,
@@ -56,9 +62,9 @@ pub struct Outbound<B> {
     pub charged: bool,
     /// The send is synchronous, and no receive has matched it.
     pub unmatched: bool,
-    pushed: bool,
+    pub pushed: bool,
     /// All its chunks are confirmed.
-    arrived: bool,
+    pub arrived: bool,
 }
 
 impl<B: Buffer> Outbound<B> {
@@ -337,16 +343,23 @@ impl<B: Buffer> Pair<B> {
         running
     }
 
+    /// Whether no frame of an announced message has been sent.
+    pub fn has_not_left(&self, message: u64) -> bool {
+        let queued = self.pushing.iter().position(|&queued| queued == message);
+        let untouched = self.outbound.get(&message).is_some_and(|outbound| !outbound.pushed)
+            || queued.is_some_and(|at| at > 0 || self.pushed_bytes == 0);
+        untouched && !self.records.channel.was_sent(message)
+    }
+
     /// Frees the buffer of an announced message. If any of it may have arrived, the receiver may be
     /// waiting for the rest, so a copy goes on in its place.
-    fn abandon(&mut self, message: u64, common: &mut Common<B>) -> Option<Open<B>> {
+    pub fn abandon(&mut self, message: u64, common: &mut Common<B>) -> Option<Open<B>> {
+        self.outbound.get(&message).filter(|outbound| outbound.is_open())?;
+        let has_not_left = self.has_not_left(message);
         let mut outbound = self.outbound.remove(&message)?;
-        let Source::Open(send) = outbound.source else { return None };
-        let queued = self.pushing.iter().position(|&queued| queued == message);
-        let untouched =
-            !outbound.pushed || queued.is_some_and(|at| at > 0 || self.pushed_bytes == 0);
-        if untouched && !self.records.channel.was_sent(message) {
-            queued.map(|at| self.pushing.remove(at));
+        let send = outbound.source.into_open()?;
+        if has_not_left {
+            self.pushing.retain(|&queued| queued != message);
             let spent = if outbound.charged { cost(outbound.envelope.length) } else { 0 };
             self.records.bury(message, spent as u32);
         } else {

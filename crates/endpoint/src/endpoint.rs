@@ -120,6 +120,12 @@ impl<B: Buffer> Endpoint<B> {
         self.delivery.cancel(token)
     }
 
+    /// Tries to take a send back. Its completion comes from `next_completion`.
+    pub fn cancel_send(&mut self, to: MemberId, token: Token) {
+        self.delivery.cancel_send(to, token);
+        self.transmit();
+    }
+
     #[inline]
     pub fn next_completion(&mut self) -> Option<Completion<B>> {
         self.delivery.next_completion()

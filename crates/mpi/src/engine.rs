@@ -65,6 +65,12 @@ pub struct Outcome {
 impl Outcome {
     pub const EMPTY: Outcome = Outcome { status: Status::EMPTY, error: None };
 
+    fn cancelled() -> Self {
+        let mut outcome = Outcome::EMPTY;
+        outcome.status.set_cancelled(true);
+        outcome
+    }
+
     pub fn into_result(self) -> Result<Status> {
         self.error.map_or(Ok(self.status), Err)
     }
@@ -401,6 +407,10 @@ impl Engine<'_> {
                         returned::keep(Returned { from, to: *to, label, payload }, from);
                         return self.requests.finish(id, Outcome::EMPTY);
                     }
+                    Err(Failure::Cancelled) => {
+                        history::send_ended(*operation, SendOutcome::Cancelled);
+                        return self.requests.finish(id, Outcome::cancelled());
+                    }
                     Err(Failure::Returned(_)) => history::returned(recorded(*to, label)),
                     Err(_) => history::send_ended(*operation, SendOutcome::Unknown),
                 }
@@ -468,11 +478,7 @@ fn received(
             });
             Outcome { status, error }
         }
-        Err(Failure::Cancelled) => {
-            let mut outcome = Outcome::EMPTY;
-            outcome.status.set_cancelled(true);
-            outcome
-        }
+        Err(Failure::Cancelled) => Outcome::cancelled(),
         Err(failure) => Outcome::from(Err(failure.into())),
     }
 }

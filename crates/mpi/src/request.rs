@@ -248,7 +248,7 @@ pub fn free(handle: i32) -> Result<()> {
     reap_generalized(library, id)
 }
 
-/// Withdraws a receive that has not matched. A send always runs to its end, as MPI 4 allows.
+/// Withdraws a receive or a send that has not matched. A send that is complete stays sent.
 pub fn cancel(handle: i32) -> Result<()> {
     let mut library = runtime::lock()?;
     let mut engine = library.engine();
@@ -261,6 +261,10 @@ pub fn cancel(handle: i32) -> Result<()> {
         Work::Receive { .. } => {
             let completion = engine.endpoint.cancel(id.token(0));
             engine.dispatch(completion);
+        }
+        &Work::Send { to, .. } => {
+            engine.endpoint.cancel_send(to, id.token(0));
+            engine.advance();
         }
         Work::Generalized(generalized) => {
             let (callbacks, complete) = (generalized.callbacks.clone(), generalized.complete);

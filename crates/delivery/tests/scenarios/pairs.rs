@@ -331,3 +331,36 @@ fn damaged_frames_cause_no_panic() {
     }
     assert!(malformed > 100 && overruns > 0, "some lengths must be too large to allocate");
 }
+
+#[test]
+fn a_send_that_waits_for_its_receive_can_be_cancelled_and_frees_its_credit() {
+    for (domains, length, mode) in [
+        (NEAR, 8, Mode::Synchronous),
+        (NEAR, 1 << 20, Mode::Standard),
+        (FAR, 1 << 20, Mode::Synchronous),
+    ] {
+        let mut group = Group::plain(domains);
+        for _ in 0..100 {
+            let send = group.send(0, 1, 0, vec![1; length], mode);
+            group.ranks[0].delivery.cancel_send(member(1), send);
+            group.run(61);
+            assert_eq!(outcome(&group, send), Some(Err(Failure::Cancelled)));
+        }
+        let receive = group.receive(1, None, None, 1 << 20);
+        group.send(0, 1, 0, vec![2; 60_000], Mode::Standard);
+        group.run(30);
+        assert_eq!(outcome(&group, receive), Some(Ok(60_000)), "one trip, so it had credit");
+    }
+}
+
+#[test]
+fn a_send_that_a_cut_holds_back_is_cancelled_at_once() {
+    let mut group = Group::plain(FAR);
+    set_cut(&mut group, true);
+    for length in [8, 1 << 20] {
+        let send = group.send(0, 1, 0, vec![1; length], Mode::Standard);
+        group.ranks[0].delivery.cancel_send(member(1), send);
+        group.run(1);
+        assert_eq!(outcome(&group, send), Some(Err(Failure::Cancelled)));
+    }
+}

@@ -21,6 +21,7 @@ struct Sent {
     tag: i32,
     length: usize,
     token: Token,
+    cancelled: bool,
 }
 
 /// A payload starts with its message's number, and the rest follows from that.
@@ -91,11 +92,20 @@ impl Run {
             let modes = [Mode::Standard, Mode::Standard, Mode::Collective, Mode::Synchronous];
             let mode = modes[random.random_range(0..4)];
             let token = self.group.send(at, peer, tag, payload(self.sent.len(), length), mode);
-            self.sent.push(Sent { from: at, to: peer, tag, length, token });
+            self.sent.push(Sent { from: at, to: peer, tag, length, token, cancelled: false });
         } else {
             let (source, tag) =
                 (random.random_bool(0.7).then_some(peer), random.random_bool(0.7).then_some(tag));
             self.receives.push((at, self.group.receive(at, source, tag, LENGTH_MAX)));
+        }
+    }
+
+    fn cancel(&mut self) {
+        let back = self.random.random_range(0..12);
+        let Some(sent) = self.sent.iter_mut().nth_back(back) else { return };
+        if self.group.ranks[sent.from].alive && !self.leavers.contains(&sent.from) {
+            self.group.ranks[sent.from].delivery.cancel_send(member(sent.to), sent.token);
+            sent.cancelled = true;
         }
     }
 
@@ -211,7 +221,10 @@ impl Run {
             let touched_dead = self.dead.is_some_and(|dead| dead == sent.from || dead == sent.to);
             let expected = match outcome {
                 Some(Err(Failure::Returned(_))) => 0..=0,
+                Some(Err(Failure::Cancelled)) if sent.cancelled => 0..=0,
                 Some(Err(Failure::TimedOut(_))) => 0..=1,
+                // A leaver goes without hearing how its cancellation ended.
+                Some(Ok(_)) if sent.cancelled && self.leavers.contains(&sent.from) => 0..=1,
                 None if self.dead == Some(sent.from) => 0..=1,
                 Some(Ok(_) | Err(Failure::Unknown(_))) if touched_dead => 0..=1,
                 Some(Ok(_)) => 1..=1,
@@ -229,6 +242,15 @@ impl Run {
 
 #[test]
 fn each_message_has_exactly_one_fate() {
+    run_seeds(|_| {});
+}
+
+#[test]
+fn a_cancelled_message_is_received_only_if_its_send_says_so() {
+    run_seeds(Run::cancel);
+}
+
+fn run_seeds(meddle: fn(&mut Run)) {
     let seeds = std::env::var("DELIVERY_SEEDS").unwrap_or("0..600".to_owned());
     let (first, end) = seeds.split_once("..").expect("DELIVERY_SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
@@ -236,6 +258,7 @@ fn each_message_has_exactly_one_fate() {
             let mut run = Run::new(seed);
             for _ in 0..150 {
                 (0..3).for_each(|_| run.traffic());
+                meddle(&mut run);
                 run.fault();
                 run.membership();
                 run.group.run(run.random.random_range(0..20));
