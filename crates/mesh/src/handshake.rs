@@ -70,6 +70,8 @@ impl Tls {
         provider
             .cipher_suites
             .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+        // The provider would prefer P-384, which makes a handshake several times as costly.
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;

@@ -49,7 +49,7 @@ impl Loopback {
         Loopback { cluster, _directory: directory }
     }
 
-    /// Starts one host. [`Mesh::close`] is its crash, and joining again is its restart.
+    /// Starts one host. [`Mesh::crash`] is its crash, and joining again is its restart.
     pub async fn join(&self, role: Role, domain: &str, name: &str) -> Mesh {
         let domain = self.cluster.domain_named(domain).expect("the domain exists").id;
         Mesh::join(&self.cluster, role, domain, name).await.expect("a loopback host starts")

@@ -25,6 +25,8 @@ use crate::{connect, roster};
 
 /// How long a command tries to reach a home relay, once each has failed it.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a closing host waits for its last packets to leave.
+const FAREWELL_MAX: Duration = Duration::from_millis(500);
 
 /// The path to the destination has no room now. Keep the datagram, and wait for [`Mesh::room`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,7 +184,7 @@ impl Mesh {
         tokio::select! {
             () = connected => Ok(mesh),
             () = hopeless => {
-                mesh.close().await;
+                mesh.crash().await;
                 let causes: Vec<_> = mesh.host.failures.borrow().values().cloned().collect();
                 bail!("no relay of {} answers:\n  {}", domain.name, causes.join("\n  "))
             }
@@ -286,8 +288,22 @@ impl Mesh {
         }
     }
 
-    /// Stops at once, as a crash would: sockets close, and this host's streams fail.
+    /// Fails this host's streams and closes its sockets. The streams' peers are told, unless the
+    /// way to them is blocked, and so hold nothing for this host afterwards.
     pub async fn close(&self) {
+        let Host { streams, common, .. } = &*self.host;
+        streams.abort_all();
+        let told = async {
+            while streams.count() > 0 || common.queued_bytes.load(Relaxed) > 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let _ = tokio::time::timeout(FAREWELL_MAX, told).await;
+        self.crash().await;
+    }
+
+    /// As [`Mesh::close`], but at once and without a word to anyone.
+    pub async fn crash(&self) {
         self.host.close().await;
     }
 }

@@ -123,6 +123,15 @@ async fn nobody_without_this_clusters_credentials_is_heard() {
 }
 
 #[tokio::test]
+async fn the_key_exchange_is_x25519() {
+    let loopback = Loopback::new(&["home"], 1, 1);
+    let (_relay, cluster) = (home_relay(&loopback).await, &loopback.cluster);
+    let connection = call(cluster, &tls(cluster, "home", Role::Agent), "x").await.unwrap();
+    let group = connection.get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_eq!(group.name(), rustls::NamedGroup::X25519);
+}
+
+#[tokio::test]
 async fn a_bad_greeting_is_told_its_fault() {
     let loopback = Loopback::new(&["home", "east"], 1, 1);
     let (_relay, cluster) = (home_relay(&loopback).await, &loopback.cluster);
@@ -238,7 +247,7 @@ async fn a_revocation_at_home_reaches_hosts_that_have_the_old_file() {
     let refused = Mesh::join(&stale, Role::Agent, DomainId(1), "a").await.err().unwrap();
     assert!(format!("{refused:#}").contains("they were revoked"));
 
-    east.close().await;
+    east.crash().await;
     Mesh::join(&new, Role::Relay, DomainId(1), "east-relay-0").await.unwrap();
     eventually(|| reaches_east(&home) && reaches_east(&west)).await;
 }

@@ -118,10 +118,10 @@ async fn a_stream_outlives_all_the_relays_of_a_domain() {
     let relays = cluster.start_relays().await;
     let (near, far) = (agent(&cluster, "home", "a").await, agent(&cluster, "east", "b").await);
     serve_echo(&far);
-    check_echo(&near, far.id(), 30_000_000, relays[0].close()).await;
+    check_echo(&near, far.id(), 30_000_000, relays[0].crash()).await;
     check_echo(&near, far.id(), 30_000_000, async {
-        relays[2].close().await;
-        relays[3].close().await;
+        relays[2].crash().await;
+        relays[3].crash().await;
         until(&near, |reach| reach.unreachable.contains(&DomainId(1))).await;
         cluster.join(Role::Relay, "east", "east-relay-1").await;
     })
@@ -138,7 +138,7 @@ async fn a_domain_works_on_with_its_relays_dead() {
     let second = agent(&cluster, "home", "b").await;
     serve_echo(&second);
     check_echo(&relays[0], second.id(), 10, async {}).await;
-    relays[0].close().await;
+    relays[0].crash().await;
     until(&second, |reach| reach.relays.is_empty()).await;
     check_echo(&second, first.id(), 1_000_000, async {}).await;
 }
@@ -153,11 +153,26 @@ async fn a_stream_fails_when_its_peer_restarts_or_lacks_the_service() {
     writer.send(&"hello".to_owned()).await.unwrap();
     let answer: String = soon(reader.expect()).await.unwrap();
     assert_eq!(answer, "hello");
-    far.close().await;
+    far.crash().await;
     let far = agent(&cluster, "east", "b").await;
     assert_eq!(soon(reader.expect()).await.unwrap_err().kind(), ErrorKind::ConnectionReset);
     let refused = soon(near.connect(far.id(), "echo", Lane::Control).read_u8()).await;
     assert_eq!(refused.unwrap_err().kind(), ErrorKind::ConnectionRefused);
+}
+
+#[tokio::test]
+async fn a_host_that_closes_resets_its_streams() {
+    let cluster = Loopback::new(&["home"], 2, 1);
+    cluster.start_relays().await;
+    let server = agent(&cluster, "home", "a").await;
+    let mut listener = server.listen("sink");
+    let command = Mesh::operator(&cluster.cluster).await.unwrap();
+    let mut stream = command.connect(server.id(), "sink", Lane::Control);
+    stream.write_u8(7).await.unwrap();
+    let mut accepted = soon(listener.accept()).await;
+    assert_eq!(soon(accepted.read_u8()).await.unwrap(), 7);
+    command.close().await;
+    assert_eq!(soon(accepted.read_u8()).await.unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
 #[tokio::test]

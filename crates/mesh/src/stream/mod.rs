@@ -87,10 +87,7 @@ impl Stream {
 
     /// Ends both directions at once, and drops what is undelivered. The peer sees `ConnectionReset`.
     pub fn abort(&self) {
-        let mut state = self.handle.shared.state.lock();
-        state.end.fail(Failure::Aborted);
-        state.wake();
-        self.handle.shared.due.notify_one();
+        self.handle.shared.abort();
     }
 
     pub fn messages<In, Out>(self) -> (MessageReader<In>, MessageWriter<Out>) {

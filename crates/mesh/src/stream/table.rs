@@ -38,6 +38,15 @@ pub struct Shared {
     pub due: Notify,
 }
 
+impl Shared {
+    pub fn abort(&self) {
+        let mut state = self.state.lock();
+        state.end.fail(Failure::Aborted);
+        state.wake();
+        self.due.notify_one();
+    }
+}
+
 pub struct State {
     pub end: End,
     pub reader: Option<Waker>,
@@ -110,13 +119,15 @@ impl Streams {
         }
     }
 
+    /// Each stream's task, if it still runs, then sends a reset.
+    pub fn abort_all(&self) {
+        let open: Vec<_> = self.table.lock().open.values().cloned().collect();
+        open.iter().for_each(|shared| shared.abort());
+    }
+
     pub fn close(&self) {
         let table = std::mem::take(&mut *self.table.lock());
-        for shared in table.open.values() {
-            let mut state = shared.state.lock();
-            state.end.fail(Failure::Aborted);
-            state.wake();
-        }
+        table.open.values().for_each(|shared| shared.abort());
     }
 }
 
@@ -239,6 +250,7 @@ async fn drive(host: Arc<Host>, shared: Arc<Shared>) {
             _ = reach.changed() => {}
         }
     };
-    host.streams.table.lock().remove(shared.key, last.received);
+    // In this order, a host with no streams has queued all their resets.
     send(&host, peer, Lane::Control, &last, &[]);
+    host.streams.table.lock().remove(shared.key, last.received);
 }
