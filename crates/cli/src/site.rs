@@ -63,6 +63,7 @@ fn relay(arguments: RelayArguments, globals: &Globals) -> anyhow::Result<()> {
     let cluster = Cluster::load(globals.cluster_file()?)?;
     let domain = cluster.domain_named(&domain)?.id;
     std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
+    crate::raise_descriptor_limit()?;
     causeway_relay::runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let relay = Relay::start(&cluster, domain, &name, tcp_only).await?;

@@ -1,31 +1,26 @@
-//! Making hops and keeping them: listening, dialling, and watching the other end.
+//! Making hops and keeping them: listening, and watching the other end.
 
-use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use causeway_wire::{HostId, Lane, Role};
+use causeway_wire::Lane;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 
-use crate::handshake::{Connection, Greeting, Peer, Purpose, check_grant};
+use crate::handshake::{Connection, Peer, Purpose, check_grant};
 use crate::hop::liveness::TICK;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::inbound::Inbound;
 use crate::packet::Signal;
-use crate::{Cluster, carrier, roster};
+use crate::{carrier, roster};
 
-/// Short, so that a fresh SYN follows soon after a cut heals.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const REDIAL_DELAY_MIN: Duration = Duration::from_millis(20);
-const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Connections that have yet to prove who they are. More are closed at once.
 const HANDSHAKES_MAX: usize = 2048;
 /// Of those, from one address, so that one stranger cannot lock all others out.
@@ -34,7 +29,7 @@ const LOCAL_BUFFER_BYTES: usize = 1 << 20;
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 const HOPS_MAX: usize = 8192;
 /// Hosts start in any order, so a relay's absence is worth a warning only after this long.
-const QUIET_START: Duration = Duration::from_secs(5);
+pub const QUIET_START: Duration = Duration::from_secs(5);
 
 pub async fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
     let found = lookup_host(address).await.with_context(|| format!("cannot look up {address}"))?;
@@ -113,129 +108,6 @@ async fn accept(host: &Host, socket: TcpStream) -> anyhow::Result<(Connection, P
     host.tls.accept(socket, &host.greeting, &host.cluster(), admit).await
 }
 
-pub async fn dial(
-    host: &Host,
-    id: HostId,
-    address: &str,
-    purpose: Purpose,
-    session: u64,
-) -> anyhow::Result<(Connection, Peer)> {
-    let connect = async {
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
-            .await
-            .map_err(|_| anyhow!("no answer; is the port open in the firewall?"))??;
-        socket.set_nodelay(true)?;
-        let greeting = Greeting { purpose, session, ..host.greeting.clone() };
-        timeout(HANDSHAKE_TIMEOUT, host.tls.connect(socket, &greeting, id, &host.cluster()))
-            .await
-            .map_err(|_| anyhow!("it took the connection, but did not finish the handshake"))?
-    };
-    connect.await.with_context(|| format!("cannot reach {} at {address}", host.describe(id)))
-}
-
-/// The addresses at which `own` may try a relay, best first.
-fn relay_addresses(own: HostId, relay: HostId, cluster: &Cluster) -> Vec<String> {
-    let Some(entry) = cluster.domain(relay.domain()).and_then(|domain| domain.relay(relay)) else {
-        return Vec::new();
-    };
-    let (private, public) = (Some(entry.address.clone()), entry.public.clone());
-    let addresses = match Relation::between(own, relay) {
-        Some(Relation::Wide) => [public, None],
-        // A command may run outside home's network.
-        Some(_) if own.role() == Role::Operator => {
-            [private, public.filter(|at| *at != entry.address)]
-        }
-        Some(_) => [private, None],
-        None => [None, None],
-    };
-    addresses.into_iter().flatten().collect()
-}
-
-/// Keeps a connection to each relay that this host may dial, as the cluster changes.
-pub async fn dial_relays(host: Arc<Host>) {
-    let mut clusters = host.cluster.subscribe();
-    let mut known = BTreeSet::new();
-    loop {
-        let cluster = clusters.borrow_and_update().clone();
-        for relay in cluster.domains.iter().flat_map(|domain| domain.relay_ids()) {
-            if !relay_addresses(host.id, relay, &cluster).is_empty() && known.insert(relay) {
-                host.spawn(keep_dialling(host.clone(), relay));
-            }
-        }
-        let _ = clusters.changed().await;
-    }
-}
-
-async fn keep_dialling(host: Arc<Host>, relay: HostId) {
-    let (mut delay, mut warned) = (REDIAL_DELAY_MIN, String::new());
-    loop {
-        if let Some(hop) = host.hop(relay) {
-            host.failures.send_if_modified(|failures| failures.remove(&relay).is_some());
-            let since = host.now();
-            hop.stop.cancelled().await;
-            if host.now() > since + REDIAL_DELAY_MAX {
-                delay = REDIAL_DELAY_MIN;
-            }
-        } else if let Err(cause) = dial_relay(&host, relay).await {
-            if host.now() > QUIET_START && host.id.role() != Role::Operator && cause != warned {
-                tracing::warn!("{cause}");
-                warned.clone_from(&cause);
-            }
-            host.failures.send_modify(|failures| drop(failures.insert(relay, cause)));
-        }
-        sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-        delay = (delay * 2).min(REDIAL_DELAY_MAX);
-    }
-}
-
-/// Starts the hop in a task of its own, at the first address that works.
-async fn dial_relay(host: &Arc<Host>, relay: HostId) -> Result<(), String> {
-    let mut causes = Vec::new();
-    for address in relay_addresses(host.id, relay, &host.cluster()) {
-        match dial(host, relay, &address, Purpose::Hop, rand::random()).await {
-            Ok((connection, peer)) => {
-                if let Some(hop) = admit(host, peer, true) {
-                    host.spawn(run(host.clone(), hop, connection));
-                }
-                return Ok(());
-            }
-            Err(error) => causes.push(format!("{error:#}")),
-        }
-    }
-    if causes.is_empty() { Ok(()) } else { Err(causes.join("; ")) }
-}
-
-/// Begins a connection to a neighbour whose address is known. Packets wait for it, so that they
-/// stay in order; but where the last try failed they go through a relay until this one works.
-pub fn dial_direct(host: &Arc<Host>, id: HostId) {
-    let Some((address, failed_before)) = host.directory.begin_dial(id, host) else { return };
-    let hop = host.new_hop(id, Relation::Direct, true);
-    if !failed_before && !host.add(&hop) {
-        return host.directory.end_dial(id, None);
-    }
-    let host = host.clone();
-    host.clone().spawn(async move {
-        let dialled = tokio::select! {
-            dialled = dial(&host, id, &address, Purpose::Hop, 0) => dialled,
-            error = watch(&host, &hop) => Err(error),
-        };
-        host.directory.end_dial(id, dialled.is_err().then(|| host.now()));
-        match dialled {
-            Ok((connection, peer)) => {
-                let _ = hop.peer.set(peer);
-                if failed_before {
-                    host.add(&hop);
-                }
-                run(host, hop, connection).await;
-            }
-            Err(error) => {
-                tracing::info!("{error:#}");
-                host.remove(&hop);
-            }
-        }
-    });
-}
-
 async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer) {
     if let Purpose::Stripe(lane) = peer.greeting.purpose {
         let same = |hop: &Arc<Hop>| {
@@ -251,7 +123,7 @@ async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer) {
 }
 
 /// The hop for a new connection, or `None` if the connection is not needed.
-fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
+pub fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
     let relation = Relation::between(host.id, peer.id)?;
     let (hop, grant) = (host.new_hop(peer.id, relation, dialled), peer.grant);
     let _ = hop.peer.set(peer);
@@ -270,8 +142,11 @@ fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
     Some(hop)
 }
 
-async fn run(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
+pub async fn run(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
     tune(&connection, hop.relation);
+    if hop.relation == Relation::Uplink {
+        host.spawn(hop.clone().release_batches());
+    }
     let error = tokio::select! {
         // In this order a ping leaves in the same write as the packet that prompted it.
         biased;
@@ -320,7 +195,7 @@ pub fn has_bbr() -> bool {
 }
 
 /// Pings the other end, and returns when it has been silent for too long.
-async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
+pub async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
     loop {
         if !hop.used.swap(false, Relaxed) {
             let _ = timeout(hop.relation.idle_ping(), hop.activity.notified()).await;

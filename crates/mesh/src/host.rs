@@ -9,7 +9,7 @@ use std::time::Duration;
 use causeway_wire::{DomainId, HostId, Role};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -21,7 +21,7 @@ use crate::roster::Directory;
 use crate::routes::{Advert, Routes};
 use crate::statistics::Gauges;
 use crate::stream::Streams;
-use crate::{Cluster, Full, Reach, Receiver, connect};
+use crate::{Cluster, Full, Reach, Receiver, dial};
 
 pub struct Host {
     pub id: HostId,
@@ -36,6 +36,7 @@ pub struct Host {
     pub receiver: OnceLock<Box<dyn Receiver>>,
     pub streams: Streams,
     pub directory: Directory,
+    pub direct_dials: Semaphore,
     /// Why each relay that is not connected could not be reached, at the last try.
     pub failures: watch::Sender<BTreeMap<HostId, String>>,
     /// For each wide-area link that was ever up.
@@ -69,6 +70,7 @@ impl Host {
             receiver: OnceLock::new(),
             streams: Streams::default(),
             directory: Directory::default(),
+            direct_dials: Semaphore::new(dial::DIRECT_DIALS_MAX),
             failures: Default::default(),
             gauges: Mutex::default(),
             unroutable: AtomicU64::new(0),
@@ -100,8 +102,11 @@ impl Host {
 
     /// Runs `task` until it ends or the host closes.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let task = self.stop.clone().run_until_cancelled_owned(task);
-        self.tasks.spawn_on(task, &self.runtime);
+        self.spawn_on(&self.runtime, task);
+    }
+
+    pub fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn_on(self.stop.clone().run_until_cancelled_owned(task), runtime);
     }
 
     /// A host's name for a log line.
@@ -123,7 +128,7 @@ impl Host {
             && Relation::between(self.id, to) == Some(Relation::Direct)
         {
             drop(routes);
-            connect::dial_direct(self, to);
+            dial::dial_direct(self, to);
             routes = self.routes.read();
         }
         let Some(hop) = routes.next(self.id, &mut header) else { return Ok(()) };

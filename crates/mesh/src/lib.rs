@@ -10,6 +10,7 @@ mod carrier;
 mod cluster;
 mod connect;
 mod credentials;
+mod dial;
 mod handshake;
 mod hop;
 mod host;
@@ -25,6 +26,7 @@ mod routes;
 mod rules;
 mod statistics;
 mod stream;
+mod thread;
 #[cfg(test)]
 mod trespass;
 

@@ -21,7 +21,7 @@ use crate::packet::{DATAGRAM_BYTES_MAX, Header, Kind, payload_bytes};
 use crate::rules::check_name;
 use crate::statistics::{self, LinkStatistics, RelayReport};
 use crate::stream::{Listener, Stream};
-use crate::{connect, roster};
+use crate::{connect, dial, roster};
 
 /// How long a command tries to reach a home relay, once each has failed it.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
@@ -32,7 +32,7 @@ const FAREWELL_MAX: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Full;
 
-/// Takes a host's datagrams, on the task that read them. It must not block. It may send.
+/// Takes a host's datagrams, on whichever thread read them. It must not block. It may send.
 pub trait Receiver: Send + Sync + 'static {
     /// `source` is authenticated.
     fn receive(&self, source: HostId, lane: Lane, payload: &[u8]);
@@ -152,7 +152,7 @@ impl Mesh {
             host.spawn(connect::accept_all(host.clone(), listener));
         }
         host.spawn(roster::follow_file(host.clone()));
-        host.spawn(connect::dial_relays(host.clone()));
+        host.spawn(dial::dial_relays(host.clone()));
         Ok(Mesh { host })
     }
 

@@ -13,6 +13,15 @@ async fn soon<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(100), future).await.expect("it never happened")
 }
 
+async fn eventually(mut condition: impl FnMut() -> bool) {
+    soon(async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
 async fn until(mesh: &Mesh, condition: impl FnMut(&Reach) -> bool) {
     soon(mesh.reach().wait_for(condition)).await.unwrap();
 }
@@ -160,6 +169,22 @@ async fn a_stream_fails_when_its_peer_restarts_or_lacks_the_service() {
     assert_eq!(refused.unwrap_err().kind(), ErrorKind::ConnectionRefused);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_relay_hears_an_agent_whose_own_tasks_stand_still() {
+    let cluster = Loopback::new(&["home"], 1, 1);
+    let relay = cluster.start_relays().await.remove(0);
+    let busy = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    tokio::task::block_in_place(|| busy.block_on(agent(&cluster, "home", "a")));
+    // Nothing drives that runtime from here on.
+    for _ in 0..2 {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let since = std::time::Instant::now();
+        let is_heard = |waited| relay.neighbours().iter().any(|each| each.silence < waited);
+        eventually(|| is_heard(since.elapsed())).await;
+    }
+    busy.shutdown_background();
+}
+
 #[tokio::test]
 async fn a_host_that_closes_resets_its_streams() {
     let cluster = Loopback::new(&["home"], 2, 1);
@@ -187,12 +212,7 @@ async fn dropped_streams_deliver_and_leave_nothing_behind() {
         soon(async { listener.accept().await.read_to_end(&mut text).await }).await.unwrap();
         assert_eq!(text, b"farewell");
     }
-    soon(async {
-        while near.counters().streams + far.counters().streams > 0 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    })
-    .await;
+    eventually(|| near.counters().streams + far.counters().streams == 0).await;
 }
 
 #[tokio::test]

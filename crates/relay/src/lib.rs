@@ -4,7 +4,6 @@
 use anyhow::anyhow;
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{DomainId, Role};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
 /// More than this gains nothing at 10 Gbit/s.
@@ -12,9 +11,6 @@ const THREADS_MAX: usize = 8;
 
 /// A runtime that forwards on each core that the process may use.
 pub fn runtime() -> std::io::Result<Runtime> {
-    // A relay holds a socket for every node of its domain.
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     let threads = std::thread::available_parallelism()?.get().min(THREADS_MAX);
     tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
 }

@@ -20,12 +20,12 @@ use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 
 use super::tcp;
-use crate::connect;
 use crate::handshake::{Connection, Purpose};
 use crate::hop::{CHUNK_BYTES, Hop};
 use crate::host::Host;
 use crate::inbound::Inbound;
 use crate::packet::PACKET_BYTES_MAX;
+use crate::{connect, dial};
 
 const QUIC_HEAD_START: Duration = Duration::from_millis(600);
 const STRIPES: usize = 8;
@@ -66,7 +66,7 @@ pub async fn open(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible
         let (address, session) = (peer.address.to_string(), peer.greeting.session);
         host.clone().spawn(async move {
             while !hop.carriers.quic.is_active() && !hop.stop.is_cancelled() {
-                match connect::dial(&host, hop.id, &address, Purpose::Stripe(lane), session).await {
+                match dial::dial(&host, hop.id, &address, Purpose::Stripe(lane), session).await {
                     Ok((connection, _)) => return carry(host, hop, lane, connection).await,
                     Err(error) => tracing::info!("no connection for the lane {lane:?}: {error:#}"),
                 }

@@ -50,6 +50,8 @@ pub async fn read(
         while hop.relation == Relation::Member
             && host.common.queued_bytes.load(Relaxed) > RELAY_BYTES_MAX + RELAY_BYTES_MAX / 8
         {
+            // A member that is not read cannot be called silent.
+            hop.hear(host.now());
             tokio::time::sleep(TICK).await;
         }
     }

@@ -135,6 +135,8 @@ pub struct Hop {
     pub stop: CancellationToken,
     /// Wakes the carrier.
     pub ready: Notify,
+    /// Small packets wait for [`Hop::release_batches`].
+    batch_begun: Notify,
     /// Wakes the connections that carry one lane each.
     pub lane_ready: [Notify; 3],
     /// Wakes the watchdog, when `used` is set.
@@ -171,6 +173,7 @@ impl Hop {
             peer: OnceLock::new(),
             stop: CancellationToken::new(),
             ready: Notify::new(),
+            batch_begun: Notify::new(),
             lane_ready: Default::default(),
             activity: Notify::new(),
             used: AtomicBool::new(false),
@@ -280,10 +283,19 @@ impl Hop {
         self.queued[lane as usize].store(queued, Relaxed);
         self.common.queued_bytes.fetch_add(bytes, Relaxed);
         if queued == bytes {
-            self.ready.notify_one();
+            let gathers = self.relation == Relation::Uplink && lane == Lane::Small;
+            if gathers { &self.batch_begun } else { &self.ready }.notify_one();
         }
         if self.relation == Relation::Wide {
             self.lane_ready[lane as usize].notify_waiters();
+        }
+    }
+
+    /// Runs beside the host's senders, and so wakes an uplink's thread only once they have yielded.
+    /// Woken at once, that thread would make a write for nearly every packet.
+    pub async fn release_batches(self: Arc<Self>) {
+        while self.stop.run_until_cancelled(self.batch_begun.notified()).await.is_some() {
+            self.ready.notify_one();
         }
     }
 

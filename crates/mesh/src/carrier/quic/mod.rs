@@ -14,12 +14,12 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use bytes::BytesMut;
 use causeway_link::{Link, Statistics};
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
 use self::connection::Connection;
 pub use self::socket::{bind, receive_buffer_bytes};
@@ -29,6 +29,7 @@ use crate::hop::liveness::Health;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::inbound::Inbound;
+use crate::thread;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
@@ -101,22 +102,11 @@ pub async fn listen(host: Arc<Host>, socket: UdpSocket) {
 /// It has a thread to itself. On the shared runtime, the tasks that it wakes would run on its
 /// thread, one after the other, while its pacing waited.
 pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
-    let (host, hop, running) = (host.clone(), hop.clone(), host.tasks.token());
-    let (mut sender, result) = oneshot::channel();
-    std::thread::Builder::new().name("link".to_owned()).spawn(move || {
-        let until_unwanted = async {
-            tokio::select! {
-                result = upgrade(&host, &hop) => result,
-                () = sender.closed() => Err(anyhow!("the hop ended")),
-            }
-        };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let result =
-            runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(until_unwanted));
-        let _ = sender.send(result);
-        drop(running);
-    })?;
-    result.await.context("the link's thread stopped")?
+    let stop = hop.stop.child_token();
+    let runtime = thread::start("link", stop.clone(), &host.tasks)?;
+    let _stop = stop.drop_guard();
+    let (host, hop) = (host.clone(), hop.clone());
+    runtime.spawn(async move { upgrade(&host, &hop).await }).await.context("the link stopped")?
 }
 
 async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {

@@ -1,0 +1,192 @@
+//! The connections that a host makes: to relays at all times, and to neighbours on first use.
+
+use std::collections::BTreeSet;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use causeway_wire::{HostId, Role};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+
+use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, run, watch};
+use crate::handshake::{Connection, Greeting, Peer, Purpose};
+use crate::hop::Relation;
+use crate::host::Host;
+use crate::{Cluster, thread};
+
+/// Short, so that a fresh SYN follows soon after a cut heals.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const REDIAL_DELAY_MIN: Duration = Duration::from_millis(20);
+const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
+/// Neighbours that are dialled at once. A host that is short of processor time then finishes a few
+/// handshakes at a time, where hundreds would all run into their time-out and begin again.
+pub const DIRECT_DIALS_MAX: usize = 8;
+/// A dial gives up its place after this long, so that dead neighbours do not hold up the others.
+const DIRECT_DIAL_TURN: Duration = Duration::from_millis(500);
+const UPLINK_THREADS_MAX: usize = 4;
+
+pub async fn dial(
+    host: &Host,
+    id: HostId,
+    address: &str,
+    purpose: Purpose,
+    session: u64,
+) -> anyhow::Result<(Connection, Peer)> {
+    let connect = async {
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
+            .await
+            .map_err(|_| anyhow!("no answer; is the port open in the firewall?"))??;
+        socket.set_nodelay(true)?;
+        let greeting = Greeting { purpose, session, ..host.greeting.clone() };
+        timeout(HANDSHAKE_TIMEOUT, host.tls.connect(socket, &greeting, id, &host.cluster()))
+            .await
+            .map_err(|_| anyhow!("it took the connection, but did not finish the handshake"))?
+    };
+    connect.await.with_context(|| format!("cannot reach {} at {address}", host.describe(id)))
+}
+
+/// The addresses at which `own` may try a relay, best first.
+fn relay_addresses(own: HostId, relay: HostId, cluster: &Cluster) -> Vec<String> {
+    let Some(entry) = cluster.domain(relay.domain()).and_then(|domain| domain.relay(relay)) else {
+        return Vec::new();
+    };
+    let (private, public) = (Some(entry.address.clone()), entry.public.clone());
+    let addresses = match Relation::between(own, relay) {
+        Some(Relation::Wide) => [public, None],
+        // A command may run outside home's network.
+        Some(_) if own.role() == Role::Operator => {
+            [private, public.filter(|at| *at != entry.address)]
+        }
+        Some(_) => [private, None],
+        None => [None, None],
+    };
+    addresses.into_iter().flatten().collect()
+}
+
+/// The threads that carry a member's connections to its relays. A relay therefore hears the host
+/// however busy its other tasks are, and bulk data is encrypted on several cores.
+#[derive(Default)]
+struct UplinkThreads {
+    started: Vec<Handle>,
+    uses: usize,
+}
+
+impl UplinkThreads {
+    fn next(&mut self, host: &Host) -> Handle {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        if self.started.len() < cores.min(UPLINK_THREADS_MAX) {
+            let started = thread::start("uplink", host.stop.clone(), &host.tasks);
+            self.started.push(started.unwrap_or_else(|error| {
+                tracing::warn!("cannot start a thread for a relay's connection: {error}");
+                Handle::current()
+            }));
+        }
+        self.uses += 1;
+        self.started[(self.uses - 1) % self.started.len()].clone()
+    }
+}
+
+/// Keeps a connection to each relay that this host may dial, as the cluster changes.
+pub async fn dial_relays(host: Arc<Host>) {
+    // The threads end with the host's own runtime.
+    let _stop = host.stop.clone().drop_guard();
+    let mut clusters = host.cluster.subscribe();
+    let (mut known, mut threads) = (BTreeSet::new(), UplinkThreads::default());
+    loop {
+        let cluster = clusters.borrow_and_update().clone();
+        for relay in cluster.domains.iter().flat_map(|domain| domain.relay_ids()) {
+            if !relay_addresses(host.id, relay, &cluster).is_empty() && known.insert(relay) {
+                let runtime = if host.is_relay() { Handle::current() } else { threads.next(&host) };
+                host.spawn_on(&runtime, keep_dialling(host.clone(), relay));
+            }
+        }
+        let _ = clusters.changed().await;
+    }
+}
+
+async fn keep_dialling(host: Arc<Host>, relay: HostId) {
+    let (mut delay, mut warned) = (REDIAL_DELAY_MIN, String::new());
+    loop {
+        if let Some(hop) = host.hop(relay) {
+            host.failures.send_if_modified(|failures| failures.remove(&relay).is_some());
+            let since = host.now();
+            hop.stop.cancelled().await;
+            if host.now() > since + REDIAL_DELAY_MAX {
+                delay = REDIAL_DELAY_MIN;
+            }
+        } else if let Err(cause) = dial_relay(&host, relay).await {
+            if host.now() > QUIET_START && host.id.role() != Role::Operator && cause != warned {
+                tracing::warn!("{cause}");
+                warned.clone_from(&cause);
+            }
+            host.failures.send_modify(|failures| drop(failures.insert(relay, cause)));
+        }
+        sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+        delay = (delay * 2).min(REDIAL_DELAY_MAX);
+    }
+}
+
+/// Starts the hop in a task of its own, at the first address that works.
+async fn dial_relay(host: &Arc<Host>, relay: HostId) -> Result<(), String> {
+    let mut causes = Vec::new();
+    for address in relay_addresses(host.id, relay, &host.cluster()) {
+        match dial(host, relay, &address, Purpose::Hop, rand::random()).await {
+            Ok((connection, peer)) => {
+                if let Some(hop) = admit(host, peer, true) {
+                    host.spawn_on(&Handle::current(), run(host.clone(), hop, connection));
+                }
+                return Ok(());
+            }
+            Err(error) => causes.push(format!("{error:#}")),
+        }
+    }
+    if causes.is_empty() { Ok(()) } else { Err(causes.join("; ")) }
+}
+
+async fn dial_in_turn(
+    host: &Host,
+    id: HostId,
+    address: &str,
+) -> anyhow::Result<(Connection, Peer)> {
+    let turn = host.direct_dials.acquire().await?;
+    let mut dialling = std::pin::pin!(dial(host, id, address, Purpose::Hop, 0));
+    if let Ok(dialled) = timeout(DIRECT_DIAL_TURN, &mut dialling).await {
+        return dialled;
+    }
+    drop(turn);
+    dialling.await
+}
+
+/// Begins a connection to a neighbour whose address is known. Packets wait for it, so that they
+/// stay in order; but where the last try failed they go through a relay until this one works.
+pub fn dial_direct(host: &Arc<Host>, id: HostId) {
+    let Some((address, failed_before)) = host.directory.begin_dial(id, host) else { return };
+    let hop = host.new_hop(id, Relation::Direct, true);
+    if !failed_before && !host.add(&hop) {
+        return host.directory.end_dial(id, None);
+    }
+    let host = host.clone();
+    host.clone().spawn(async move {
+        let dialled = tokio::select! {
+            dialled = dial_in_turn(&host, id, &address) => dialled,
+            error = watch(&host, &hop) => Err(error),
+        };
+        host.directory.end_dial(id, dialled.is_err().then(|| host.now()));
+        match dialled {
+            Ok((connection, peer)) => {
+                let _ = hop.peer.set(peer);
+                if failed_before {
+                    host.add(&hop);
+                }
+                run(host, hop, connection).await;
+            }
+            Err(error) => {
+                tracing::info!("{error:#}");
+                host.remove(&hop);
+            }
+        }
+    });
+}
