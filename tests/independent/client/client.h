@@ -1,0 +1,55 @@
+/* An MPI program that judges nothing: it writes down what it asked for and what it was told. */
+#ifndef CLIENT_H
+#define CLIENT_H
+
+#include <mpi.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#define RANKS_MAX 256
+
+/* The world as of the last barrier. Clients are numbered by the order in which they made their logs. */
+struct world {
+    int step, rank, size;
+    int clients[RANKS_MAX];
+};
+
+extern struct world world;
+extern int me;
+
+/* log.c */
+void open_log(const char *folder);
+void record(const char *format, ...) __attribute__((format(printf, 1, 2)));
+int class_of(int code);
+/* Records an error, and says whether there was none. */
+int succeeded(const char *call, int code);
+double now(void);
+uint64_t mix(uint64_t value);
+/* The client's own random number below `bound`. */
+unsigned draw(unsigned bound);
+void fill(void *bytes, size_t length, uint64_t seed);
+uint32_t digest(const void *bytes, size_t length);
+
+/* messages.c */
+void start_messages(int bytes_max, int collects_returns);
+void exchange_until(MPI_Request *request, int *code);
+int play_ping_pong(void);
+void finish_messages(void);
+void record_open_receives(void);
+
+/* collectives.c */
+int call_a_collective(void);
+void open_window(void);
+void take_a_ticket(void);
+void close_window(void);
+void spawn_children(const char *program, const char *folder);
+void be_a_child(MPI_Comm parent);
+
+/* streams.c */
+void open_streams(void);
+void write_streams(void);
+void read_input(void);
+void write_baton(void);
+void read_baton(void);
+
+#endif

@@ -1,0 +1,127 @@
+/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [window] [spawn] [baton]
+ *
+ * Logs to FOLDER, and steps until the file FOLDER/order says how to end. A step that meets an error is given up,
+ * and the next barrier begins a new one. */
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "causeway.h"
+#include "client.h"
+
+struct world world;
+static char **words;
+static volatile sig_atomic_t signals;
+
+static int has(const char *option) {
+    for (char **word = words; *word; word++)
+        if (!strcmp(*word, option)) return 1;
+    return 0;
+}
+
+static void count_signal(int number) { signals += number == SIGUSR1; }
+
+static void record_exit(void) {
+    record_open_receives();
+    record("exit %d", signals);
+}
+
+/* Says whether all are to finish. Any other order is for the last rank alone. */
+static int obey_order(void) {
+    char path[4096], order[32] = "";
+    snprintf(path, sizeof path, "%s/order", words[1]);
+    FILE *file = fopen(path, "r");
+    if (!file) return 0;
+    int is_last = fscanf(file, "%31s", order) == 1 && world.rank == world.size - 1;
+    fclose(file);
+    if (!strcmp(order, "finish")) return 1;
+    if (!is_last || unlink(path)) return 0;
+    record("obeying %s", order);
+    if (!strcmp(order, "abort")) MPI_Abort(MPI_COMM_WORLD, 7);
+    if (!strcmp(order, "crash")) raise(SIGSEGV);
+    if (!strcmp(order, "kill")) raise(SIGKILL);
+    _exit(strcmp(order, "vanish") ? 9 : 0);
+}
+
+static void hand_over(void) {
+    int is_joiner, is_pending = 0, new_size, new_ranks[RANKS_MAX], adopted = 0, rank;
+    causeway_is_joiner(&is_joiner);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (!succeeded("pending", causeway_pending(&is_pending, &new_size, new_ranks)) || !is_pending) return;
+    if (!succeeded("adopt", causeway_adopt(&adopted)) || !adopted) return;
+    int foretold = is_joiner ? rank : new_ranks[rank], size;
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    record("adopted %d %d %d %d", foretold, new_size, rank, size);
+}
+
+/* Passes the barrier, and learns who is in the world and whether to finish. */
+static int meet(int *finishes) {
+    struct {
+        int client, step, finishes;
+    } mine, all[RANKS_MAX];
+    int epoch;
+    double entered = now();
+    if (has("hand-over")) hand_over();
+    if (!succeeded("Barrier", MPI_Barrier(MPI_COMM_WORLD))) return 0;
+    MPI_Comm_rank(MPI_COMM_WORLD, &world.rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &world.size);
+    causeway_epoch(MPI_COMM_WORLD, &epoch);
+    record("barrier %d %d %d %.6f %d %.6f", epoch, world.rank, world.size, entered, getpid(), MPI_Wtime());
+
+    /* Every pass counts, also one that is given up, so that no two steps share a number. */
+    mine.client = me, mine.step = ++world.step, mine.finishes = obey_order();
+    if (!succeeded("Allgather", MPI_Allgather(&mine, 3, MPI_INT, all, 3, MPI_INT, MPI_COMM_WORLD))) return 0;
+    char list[RANKS_MAX * 8];
+    for (int rank = 0, length = 0; rank < world.size; rank++) {
+        world.clients[rank] = all[rank].client;
+        if (all[rank].step > world.step) world.step = all[rank].step;
+        *finishes |= all[rank].finishes;
+        length += sprintf(list + length, " %d", all[rank].client);
+    }
+    record("world %d %d %d%s", world.step, epoch, world.rank, list);
+    return 1;
+}
+
+static void step(void) {
+    MPI_Request request;
+    int passes_baton = has("baton") && world.step % 5 == 0, code;
+    write_streams();
+    read_input();
+    if (passes_baton) write_baton();
+    if (!succeeded("Ibarrier", MPI_Ibarrier(MPI_COMM_WORLD, &request))) return;
+    exchange_until(&request, &code);
+    if (!succeeded("Ibarrier", code)) return;
+    if (passes_baton) read_baton();
+    if (!call_a_collective()) return;
+    if (has("ping-pong") && world.step % 4 == 0 && !play_ping_pong()) return;
+    if (has("window") && world.step % 3 == 0) take_a_ticket();
+    if (has("spawn") && world.step % 16 == 0) spawn_children(words[0], words[1]);
+}
+
+int main(int count, char **arguments) {
+    MPI_Comm parent;
+    words = arguments;
+    signal(SIGUSR1, count_signal);
+    open_log(words[1]);
+    MPI_Init(&count, &arguments);
+    atexit(record_exit);
+    MPI_Comm_get_parent(&parent);
+    if (parent != MPI_COMM_NULL) {
+        be_a_child(parent);
+    } else {
+        int bytes_max = atoi(words[2]), room = 8 * (bytes_max + MPI_BSEND_OVERHEAD), finishes = 0;
+        MPI_Buffer_attach(malloc(room), room);
+        start_messages(bytes_max, has("collect"));
+        open_streams();
+        if (has("window")) open_window();
+        while (!finishes)
+            if (meet(&finishes) && !finishes) step();
+        finish_messages();
+        if (has("window")) close_window();
+    }
+    record("finalised %d", MPI_Finalize());
+    return 0;
+}

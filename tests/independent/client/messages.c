@@ -1,0 +1,239 @@
+/* Point-to-point traffic. Sends and receives stay open from step to step, and so through every resize.
+ *
+ * A message's tag names it: its sender, and a serial number. Lane 0 is the world; any other lane is the
+ * duplicate of the world that was made in that step. */
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "causeway.h"
+#include "client.h"
+
+#define SERIAL_BITS 19
+#define SENDS 96
+#define RECEIVES 4
+#define BYTES_MIN 8
+
+/* The first bytes of each payload. */
+struct head {
+    int tag, is_last;
+};
+
+static struct send {
+    MPI_Request request;
+    struct head *payload;
+} sends[SENDS];
+
+static struct receive {
+    MPI_Request request;
+    struct head *payload;
+    long order;
+    int step, named;
+} receives[RECEIVES];
+
+static int bytes_max, collects_returns, lasts_received;
+static long receives_posted;
+static struct head *scratch;
+
+static void handle(MPI_Comm *comm, int *code, ...) {
+    char text[MPI_MAX_ERROR_STRING];
+    int length;
+    (void)comm;
+    if (class_of(*code) != CAUSEWAY_ERR_RETURNED_EARLIER) return;
+    MPI_Error_string(*code, text, &length);
+    for (char *end; (end = strchr(text, '\n'));) *end = ' ';
+    record("handled %s", text);
+}
+
+void start_messages(int largest, int collects) {
+    MPI_Errhandler handler;
+    MPI_Comm_create_errhandler(handle, &handler);
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
+    bytes_max = largest;
+    collects_returns = collects;
+    scratch = malloc(bytes_max);
+    for (int at = 0; at < RECEIVES; at++)
+        receives[at] = (struct receive){.request = MPI_REQUEST_NULL, .payload = malloc(bytes_max)};
+}
+
+/* Mostly small, and often within a few bytes of a power of two, where a library changes its method. */
+static int draw_size(void) {
+    int kind = draw(100);
+    int bytes = kind < 85 ? draw(300) : kind < 98 ? (64u << draw(12)) + draw(65) - 32 : draw(bytes_max);
+    return bytes < BYTES_MIN ? BYTES_MIN : bytes > bytes_max ? bytes_max : bytes;
+}
+
+static struct head *compose(int lane, int rank, int bytes, int synchronous, int is_last) {
+    static int serial;
+    struct head *payload = malloc(bytes);
+    int tag = me << SERIAL_BITS | ++serial;
+    if (serial >> SERIAL_BITS) exit(70);
+    fill(payload, bytes, tag);
+    *payload = (struct head){tag, is_last};
+    record("post %d %d %d %d %u %d", tag, lane, world.clients[rank], bytes, digest(payload, bytes), synchronous);
+    return payload;
+}
+
+static int post_send(int rank, int is_last) {
+    struct send *send = sends;
+    while (send < sends + SENDS && send->payload) send++;
+    if (send == sends + SENDS) return 0;
+    int bytes = draw_size(), synchronous = draw(12) == 0;
+    send->payload = compose(0, rank, bytes, synchronous, is_last);
+    int code = (synchronous ? MPI_Issend : MPI_Isend)(send->payload, bytes, MPI_BYTE, rank, send->payload->tag,
+                                                      MPI_COMM_WORLD, &send->request);
+    if (code != MPI_SUCCESS) {
+        record("sent %d %d", send->payload->tag, class_of(code));
+        free(send->payload);
+        send->payload = NULL;
+    }
+    return 1;
+}
+
+/* Gives the number still open. A finished send's buffer is overwritten, as a program's would be. */
+static int test_sends(void) {
+    int open = 0;
+    for (struct send *send = sends; send < sends + SENDS; send++) {
+        int done = 0;
+        if (!send->payload) continue;
+        int code = MPI_Test(&send->request, &done, MPI_STATUS_IGNORE);
+        if (!done && code == MPI_SUCCESS) {
+            open++;
+            continue;
+        }
+        record("sent %d %d", send->payload->tag, class_of(code));
+        explicit_bzero(send->payload, BYTES_MIN);
+        free(send->payload);
+        send->payload = NULL;
+    }
+    return open;
+}
+
+static void record_receipt(int lane, long order, int step, const MPI_Status *status, const struct head *payload) {
+    int bytes;
+    MPI_Get_count(status, MPI_BYTE, &bytes);
+    record("received %d %d %ld %d %d %d %u", status->MPI_TAG, lane, order, step, status->MPI_SOURCE, bytes,
+           digest(payload, bytes));
+    lasts_received += payload->is_last == 1;
+}
+
+/* The first receive names a source, and the others take any. */
+static void post_receives(void) {
+    for (struct receive *receive = receives; receive < receives + RECEIVES; receive++) {
+        if (receive->request != MPI_REQUEST_NULL) continue;
+        int source = receive == receives ? (int)draw(world.size) : MPI_ANY_SOURCE;
+        receive->named = source == MPI_ANY_SOURCE ? -1 : world.clients[source];
+        receive->order = receives_posted++;
+        receive->step = world.step;
+        receive->payload->tag = 0;
+        succeeded("Irecv", MPI_Irecv(receive->payload, bytes_max, MPI_BYTE, source, MPI_ANY_TAG, MPI_COMM_WORLD,
+                                     &receive->request));
+    }
+}
+
+static void test_receives(void) {
+    for (struct receive *receive = receives; receive < receives + RECEIVES; receive++) {
+        MPI_Status status;
+        int done = 0, cancelled = 0;
+        if (receive->request == MPI_REQUEST_NULL) continue;
+        int code = MPI_Test(&receive->request, &done, &status);
+        if (code != MPI_SUCCESS) {
+            record("unreceived %ld %d %d", receive->order, receive->named, class_of(code));
+            receive->request = MPI_REQUEST_NULL;
+        } else if (done) {
+            MPI_Test_cancelled(&status, &cancelled);
+            if (cancelled) record("cancelled %d", receive->named);
+            else record_receipt(0, receive->order, receive->step, &status, receive->payload);
+        }
+    }
+}
+
+/* Takes a message that has arrived, if there is one. Its payload may be yet to come. */
+static int take_arrival(void) {
+    MPI_Message message;
+    MPI_Status status;
+    int found = 0;
+    if (!succeeded("Improbe", MPI_Improbe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &found, &message, &status)))
+        return 0;
+    if (!found) return 0;
+    long order = receives_posted++;
+    int code = MPI_Mrecv(scratch, bytes_max, MPI_BYTE, &message, &status);
+    if (code == MPI_SUCCESS) record_receipt(0, order, world.step, &status, scratch);
+    else record("unreceived %ld -1 %d", order, class_of(code));
+    return 1;
+}
+
+static void collect_returns(void) {
+    while (collects_returns) {
+        MPI_Comm comm;
+        int found, tag, bytes;
+        if (!succeeded("returned", causeway_returned(&found, &comm, &tag, &bytes, scratch, bytes_max)) || !found) return;
+        record("returned %d %d %u", tag, bytes, digest(scratch, bytes));
+    }
+}
+
+/* Keeps traffic going while it waits, so that sends are posted into cuts. In some steps a client receives
+ * nothing, and so a leaver has messages to give back. */
+void exchange_until(MPI_Request *request, int *code) {
+    int is_deaf = draw(3) == 0;
+    for (int done = 0, pass = 0; !done; pass++) {
+        collect_returns();
+        int burst = pass == 0 ? draw(40) : pass < 60 || pass % 20 == 0;
+        while (burst-- && post_send(draw(world.size), 0)) continue;
+        test_sends();
+        if (!is_deaf) {
+            test_receives();
+            while (take_arrival()) continue;
+            post_receives();
+        }
+        *code = MPI_Test(request, &done, MPI_STATUS_IGNORE);
+        if (*code != MPI_SUCCESS) return;
+        if (!done) usleep(pass < 60 ? 1000 : 5000);
+    }
+}
+
+/* Blocking calls between pairs. A receive from any source fails once a member has died, so nobody
+ * waits for a partner that has given the step up. */
+int play_ping_pong(void) {
+    MPI_Comm lane;
+    int partner = world.rank ^ (1 + mix(world.step) % 3), is_well = 1;
+    if (!succeeded("Comm_dup", MPI_Comm_dup(MPI_COMM_WORLD, &lane))) return 0;
+    for (int stroke = 0; stroke < 10 && partner < world.size && is_well; stroke++) {
+        if (stroke % 2 == (world.rank < partner)) {
+            int bytes = draw_size();
+            struct head *payload = compose(world.step, partner, bytes, 0, 0);
+            /* With a buffer of its own, so that a partner that never receives cannot hold this client. */
+            int code = (bytes <= 4096 ? MPI_Send : MPI_Bsend)(payload, bytes, MPI_BYTE, partner, payload->tag, lane);
+            record("%s %d %d", bytes <= 4096 ? "sent" : "buffered", payload->tag, class_of(code));
+            is_well = succeeded("Send", code);
+            free(payload);
+        } else {
+            MPI_Status status;
+            is_well = succeeded("Recv", MPI_Recv(scratch, bytes_max, MPI_BYTE, MPI_ANY_SOURCE, MPI_ANY_TAG, lane, &status));
+            if (is_well) record_receipt(world.step, receives_posted++, world.step, &status, scratch);
+        }
+    }
+    MPI_Comm_free(&lane);
+    return is_well;
+}
+
+/* Each client sends all a last message, and receives until it has everybody's. */
+void finish_messages(void) {
+    for (int rank = 0; test_sends() || rank < world.size || lasts_received < world.size; usleep(1000)) {
+        while (rank < world.size && post_send(rank, 1)) rank++;
+        test_receives();
+        while (take_arrival()) continue;
+    }
+    for (struct receive *receive = receives; receive < receives + RECEIVES; receive++) {
+        if (receive->request != MPI_REQUEST_NULL) MPI_Cancel(&receive->request);
+        while (receive->request != MPI_REQUEST_NULL) test_receives();
+    }
+    collect_returns();
+}
+
+/* A leaver exits inside a call, and cannot ask what its open receives matched. Their buffers tell. */
+void record_open_receives(void) {
+    for (struct receive *receive = receives; receive < receives + RECEIVES; receive++)
+        if (receive->payload && receive->request != MPI_REQUEST_NULL && receive->payload->tag)
+            record("held %d %ld", receive->payload->tag, receive->order);
+}

@@ -1,0 +1,121 @@
+"""Faults, several at once, most of them aimed at the resize that has just begun."""
+
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from lab import DOMAINS, NODES, REGISTRARS, Lab, relays
+
+# Well inside the node time-out, even on a loaded machine, and well past it.
+BRIEF_SECONDS = 2.5
+LETHAL_SECONDS = 14
+
+
+class Faults:
+    def __init__(self, lab: Lab, round_trip_seconds: float, is_deadly: bool) -> None:
+        self.lab, self.round_trip_seconds, self.is_deadly = lab, round_trip_seconds, is_deadly
+        self.events: list[dict[str, Any]] = []
+        self.resize_began = threading.Condition()
+        self.involved = NODES
+        # Whoever holds a node's lock may break the node, and repairs it before letting go.
+        self.locks = {node: threading.Lock() for node in NODES}
+
+    def announce_resize(self, nodes: list[str]) -> None:
+        with self.resize_began:
+            self.involved = nodes or NODES
+            self.resize_began.notify_all()
+
+    def repeat(self, strike: Callable[[random.Random], None], draws: random.Random, end: threading.Event) -> None:
+        while not end.wait(draws.uniform(0.5, 6)):
+            if draws.random() < 0.7:
+                with self.resize_began:
+                    self.resize_began.wait(2)
+                time.sleep(draws.uniform(0, 0.15 + 5 * self.round_trip_seconds))
+            strike(draws)
+
+    @contextmanager
+    def _noted(self, kind: str, hosts: list[str], **details: Any) -> Iterator[dict[str, Any]]:
+        event = {"kind": kind, "hosts": hosts, "began": time.time(), "lethal": False} | details
+        self.events.append(event)
+        yield event
+        event["ended"] = time.time()
+
+    def _interrupt(self, kind: str, hosts: list[str], seconds: float, lethal: bool = False) -> None:
+        control = self.lab.control
+        strike, repair = {
+            "kill daemon": (lambda host: control("kill", host, "--daemon"), lambda host: control("start", host)),
+            "kill": (lambda host: control("kill", host), lambda host: control("start", host)),
+            "wipe": (lambda host: control("kill", host), lambda host: control("start", host, "--wipe")),
+            "pause daemon": (lambda host: control("pause", host, "--daemon"), lambda host: control("resume", host)),
+            "pause": (lambda host: control("pause", host), lambda host: control("resume", host)),
+            "unplug": (self.lab.unplug, self.lab.plug),
+        }[kind]
+        with self._noted(kind, hosts, lethal=lethal):
+            for host in hosts:
+                strike(host)
+            time.sleep(seconds)
+            for host in hosts:
+                repair(host)
+
+    def cut(self, domain: str, options: list[str], meanwhile: Callable[[], object]) -> None:
+        with self._noted("cut", [], domain=domain) as event:
+            self.lab.control("cut", domain, *options)
+            event["certain_from"] = time.time()
+            meanwhile()
+            event["certain_until"] = time.time()
+            self.lab.control("heal")
+
+    def strike_links(self, draws: random.Random) -> None:
+        domain, other = draws.sample(DOMAINS, 2)
+        seconds = draws.uniform(6, 12) if draws.random() < 0.1 else draws.uniform(0, 3)
+        choice = draws.randrange(10)
+        if choice < 4:
+            self.cut(domain, draws.choice([[], ["--one-way"]]), lambda: time.sleep(seconds))
+        elif choice < 6:
+            with self._noted("bad link", [domain, other]):
+                if choice == 4:
+                    self.lab.control("cut", domain, other)
+                else:
+                    self.lab.control("set", "--from", domain, "--loss-percent", "8")
+                time.sleep(seconds)
+                self.lab.control("set", "--loss-percent", "0.1")
+                self.lab.control("heal")
+        else:
+            hosts = draws.sample(relays(domain), draws.choice([1, 1, 2, 3]))
+            self._interrupt(draws.choice(["kill", "wipe", "pause", "unplug"]), hosts, seconds)
+
+    def strike_registrars(self, draws: random.Random) -> None:
+        hosts = REGISTRARS if draws.random() < 0.15 else [draws.choice(REGISTRARS)]
+        self._interrupt(draws.choice(["kill", "pause", "unplug"]), hosts, draws.uniform(0, 3))
+        time.sleep(draws.uniform(0, 4))
+
+    def strike_a_node(self, draws: random.Random) -> None:
+        node = draws.choice(self.involved)
+        with self.locks[node]:
+            if not self.is_deadly or draws.random() < 0.6:
+                kind = draws.choice(["kill daemon", "kill daemon", "pause daemon", "pause", "unplug"])
+                self._interrupt(kind, [node], draws.uniform(0, BRIEF_SECONDS))
+                # Brief silences must not add up to a long one.
+                time.sleep(BRIEF_SECONDS)
+            elif draws.random() < 0.75:
+                self._interrupt(draws.choice(["kill", "wipe"]), [node], draws.uniform(0, 2), lethal=True)
+            else:
+                kind = draws.choice(["pause", "unplug", "kill daemon"])
+                self._interrupt(kind, [node], draws.uniform(9, LETHAL_SECONDS), lethal=True)
+
+    def switch_off(self, nodes: list[str]) -> None:
+        """For nodes that a resize has released. It is no excuse for any loss."""
+        free = [node for node in nodes if self.locks[node].acquire(blocking=False)]
+        self._interrupt("wipe", free, 0)
+        for node in free:
+            self.locks[node].release()
+
+    def lose(self, node: str, meanwhile: Callable[[], object]) -> None:
+        """Kills a node for good, with all else calm, so that the stated time limit applies."""
+        with self._noted("kill", [node], lethal=True, is_timed=True):
+            self.lab.control("kill", node)
+            meanwhile()
+            self.lab.control("start", node, "--wipe")

@@ -1,0 +1,167 @@
+"""Ways to spoil a clean record. Each must break the rule that it is listed under, and each rule has one."""
+
+import copy
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from job import Plan
+from judge import RULES, Rule, collectives, endings, epochs, messages, streams
+from record import Entry, Facts, Record
+
+PLAN_TO_FORGE = Plan(
+    places={"home": 2, "east": 2, "west": 1},
+    is_elastic=True,
+    is_deadly=False,
+    sends="confirmed",
+    has_send_timeout=False,
+    bytes_max=100_000,
+    features=["collect", "baton", "ping-pong"],
+    ending="finish",
+)
+
+Forgery = Callable[[Record], object]
+
+
+def first(record: Record, kind: str) -> Entry:
+    return next(entry for entry in record.entries if entry.kind == kind)
+
+
+def change(kind: str, word: int, text: str) -> Forgery:
+    def forge(record: Record) -> None:
+        entry = first(record, kind)
+        words = [*entry.words]
+        words[word] = text
+        record.entries[record.entries.index(entry)] = entry._replace(words=words)
+
+    return forge
+
+
+def invent(*lines: str) -> Forgery:
+    def forge(record: Record) -> None:
+        for kind, *words in map(str.split, lines):
+            record.entries.append(first(record, "barrier")._replace(kind=kind, words=words))
+
+    return forge
+
+
+def repeat(kind: str) -> Forgery:
+    return lambda record: record.entries.append(first(record, kind))
+
+
+def drop(kind: str) -> Forgery:
+    return lambda record: record.entries.remove(first(record, kind))
+
+
+def last_done(record: Record, command: str) -> dict[str, Any]:
+    resizes = reversed(record.account["resizes"])
+    return next(resize for resize in resizes if resize["words"][0] == command and resize["status"] == 0)
+
+
+def swap_two_messages(record: Record) -> None:
+    seen: dict[tuple[int, int], int] = {}
+    for at, entry in enumerate(record.entries):
+        if entry.kind == "received" and entry.words[1] == "0":
+            earlier_at = seen.setdefault((entry.client, entry.values[0] >> 19), at)
+            if earlier_at != at:
+                earlier = record.entries[earlier_at]
+                record.entries[at] = entry._replace(words=earlier.words[:2] + entry.words[2:])
+                record.entries[earlier_at] = earlier._replace(words=entry.words[:2] + earlier.words[2:])
+                return
+
+
+def return_a_delivered_message(is_synchronous: bool) -> Forgery:
+    def forge(record: Record) -> None:
+        ledger = messages.ledger(Facts(record)).items()
+        for tag, sent in ledger:
+            if sent.deliveries and sent.completion and sent.is_synchronous == is_synchronous:
+                return invent(f"returned {tag} {sent.size} {sent.digest}")(record)
+
+    return forge
+
+
+def cut_west_off_throughout(record: Record) -> None:
+    """Until the first resize, no rank changes its domain."""
+    until = record.account["resizes"][0]["began"]
+    record.account["faults"].append({"domain": "west", "certain_from": 0, "certain_until": until, "lethal": False})
+
+
+def cut_during_the_last_join(record: Record) -> None:
+    join = last_done(record, "join")
+    times = {"certain_from": join["began"] - 1, "certain_until": join["ended"] + 1}
+    record.account["faults"].append({"domain": "east", "lethal": False} | times)
+
+
+def refuse_what_was_done(record: Record) -> None:
+    last_done(record, "join").update(status=3, answer={"outcome": "refused"})
+
+
+def call_a_leave_a_death(record: Record) -> None:
+    record.account["epochs"][last_done(record, "leave")["answer"]["epoch"]]["change"] = "failure"
+
+
+def lose_a_node_unnoticed(record: Record) -> None:
+    began = first(record, "barrier").time - endings.DEATH_KNOWN_SECONDS
+    record.account["faults"].append({"hosts": ["west-0"], "began": began, "lethal": False, "is_timed": True})
+
+
+def run_on_another_node(record: Record) -> None:
+    entry = first(record, "barrier")
+    record.entries[record.entries.index(entry)] = entry._replace(node="north-0")
+
+
+FORGERIES: list[tuple[Rule, Forgery]] = [
+    (messages.what_arrives_was_sent, change("received", 6, "1")),
+    (messages.what_arrives_was_sent, change("received", 0, "0")),
+    (messages.a_message_has_at_most_one_fate, repeat("received")),
+    (messages.a_message_has_at_most_one_fate, return_a_delivered_message(is_synchronous=False)),
+    (messages.no_message_is_lost, drop("received")),
+    (messages.messages_keep_their_order, swap_two_messages),
+    (messages.a_status_names_the_sender, change("received", 4, "99")),
+    (messages.a_send_fails_only_for_cause, change("sent", 1, "101")),
+    (messages.a_receive_fails_only_for_cause, invent("unreceived 0 -1 101")),
+    (messages.a_synchronous_send_waits_for_its_receive, return_a_delivered_message(is_synchronous=True)),
+    (messages.no_send_succeeds_across_a_cut, cut_west_off_throughout),
+    (epochs.epochs_form_a_chain, lambda record: record.account["epochs"][1].update(previous="0")),
+    (epochs.epochs_form_a_chain, lambda record: record.account["epochs"][-1]["ranks"].reverse()),
+    (epochs.all_see_the_same_worlds, change("world", 1, "99")),
+    (epochs.all_see_the_same_worlds, change("world", -1, "99")),
+    (epochs.all_see_the_same_worlds, change("barrier", 2, "99")),
+    (epochs.one_copy_of_a_rank_runs, repeat("line")),
+    (epochs.one_copy_of_a_rank_runs, run_on_another_node),
+    (epochs.one_copy_of_a_rank_runs, change("barrier", 4, "0")),
+    (epochs.outcomes_are_true, refuse_what_was_done),
+    (epochs.outcomes_are_true, lambda record: last_done(record, "join").update(words=["join", "west:2"])),
+    (epochs.done_means_adopted, lambda record: last_done(record, "leave").update(ended=0)),
+    (epochs.no_resize_succeeds_across_a_cut, cut_during_the_last_join),
+    (collectives.sums_follow_the_documented_tree, change("sum", 2, "0x1p0")),
+    (collectives.what_is_got_was_offered, change("got", 3, "1")),
+    (collectives.a_call_fails_only_after_a_death, invent("failed Allreduce 101 1")),
+    (collectives.each_access_to_a_window_counts_once, invent("ticket 0 0", "ticket 0 0")),
+    (collectives.each_access_to_a_window_counts_once, invent("ticket 0 0", "ticket 0 2")),
+    (collectives.all_children_start_or_none, invent("spawned 1 0", "child 1")),
+    (streams.output_is_whole_and_in_order, lambda record: record.stdout.pop()),
+    (streams.output_is_whole_and_in_order, lambda record: record.stdout.append(record.stdout[0])),
+    (streams.output_is_whole_and_in_order, lambda record: record.stdout.append(record.stdout.pop() + "z")),
+    (streams.files_hold_every_write_once, lambda record: record.files.update(common=record.files["common"] * 2)),
+    (streams.files_hold_every_write_once, lambda record: record.files.pop("own-0")),
+    (streams.input_goes_on_at_the_same_byte, repeat("input")),
+    (streams.a_signal_reaches_each_rank_once, lambda record: record.account.update(signals=2)),
+    (endings.nothing_hangs, lambda record: last_done(record, "leave").update(status=4)),
+    (endings.nobody_dies_without_cause, call_a_leave_a_death),
+    (endings.the_exit_status_is_true, lambda record: record.account.update(status=1)),
+    (endings.the_exit_status_is_true, drop("finalised")),
+    (endings.the_exit_status_is_true, invent("obeying crash")),
+    (endings.a_death_is_known_in_time, lose_a_node_unnoticed),
+]
+
+
+def overlooked(clean: Record) -> list[str]:
+    missed = [f"{rule.__name__} has no forgery" for rule in set(RULES) - {rule for rule, _ in FORGERIES}]
+    for number, (rule, forge) in enumerate(FORGERIES):
+        parts = {"entries": [*clean.entries], "stdout": [*clean.stdout], "files": {**clean.files}}
+        record = replace(clean, account=copy.deepcopy(clean.account), **parts)
+        forge(record)
+        if not any(rule(Facts(record))):
+            missed.append(f"forgery {number}, for {rule.__name__}")
+    return missed

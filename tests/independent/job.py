@@ -1,0 +1,206 @@
+"""Runs one job through faults and resizes, and leaves all that was said and done in its folder."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+from faults import Faults
+from lab import DOMAINS, NODES, Lab, eventually
+
+INPUT = "".join(f"{number}," for number in range(10_000))
+
+
+@dataclass
+class Plan:
+    places: dict[str, int]
+    is_elastic: bool
+    is_deadly: bool
+    sends: str
+    has_send_timeout: bool
+    bytes_max: int
+    features: list[str]
+    # An order that the client knows, "cancel", or "lose a node".
+    ending: str
+
+    @staticmethod
+    def draw(draws: random.Random) -> "Plan":
+        is_elastic, has_send_timeout = draws.random() < 0.65, draws.random() < 0.2
+        possible = ["collect", "baton"] + (["hand-over"] if is_elastic else ["window", "spawn"])
+        features = [feature for feature in possible if draws.random() < 0.5]
+        others = ["abort", "crash", "kill", "exit", "vanish", "cancel", "lose a node"]
+        return Plan(
+            places=dict(zip(DOMAINS, draws.choice([(2, 2, 1), (6,), (4, 4, 4), (1, 6, 1)]))),
+            is_elastic=is_elastic,
+            is_deadly=draws.random() < (0.5 if is_elastic else 0.1),
+            sends=draws.choice(["confirmed", "buffered"]),
+            has_send_timeout=has_send_timeout,
+            bytes_max=draws.choice([300, 100_000, 3_000_000]),
+            # A stroke that timed out would leave its partner waiting.
+            features=features + ([] if has_send_timeout else ["ping-pong"]),
+            ending="finish" if draws.random() < 0.65 else draws.choice(others),
+        )
+
+
+class Job:
+    def __init__(self, lab: Lab, client: Path, folder: Path, plan: Plan, round_trip_seconds: float) -> None:
+        self.lab, self.folder, self.plan, self.name = lab, folder, plan, folder.name
+        self.logs, self.work = folder / "logs", lab.work / folder.name
+        self.faults = Faults(lab, round_trip_seconds, plan.is_deadly)
+        self.resizes: list[dict[str, Any]] = []
+        self.signals = 0
+        self.logs.mkdir(parents=True)
+        self.work.mkdir()
+        shutil.copy(client, self.work)
+        (folder / "stdin").write_text(INPUT)
+
+        line = ["run", "--name", self.name, "--label", "--files", str(self.logs), "--sends", plan.sends]
+        line += ["--elastic"] * plan.is_elastic + ["--send-timeout", "0.7"] * plan.has_send_timeout
+        line += ["--on", ",".join(f"{domain}:{ranks}" for domain, ranks in plan.places.items())]
+        line += ["-n", str(sum(plan.places.values())), "./client", str(self.logs), str(plan.bytes_max), *plan.features]
+        with open(folder / "stdin") as stdin, open(folder / "stdout", "w") as stdout:
+            with open(folder / "stderr", "w") as stderr:
+                self.run = lab.start(*line, folder=self.work, stdin=stdin, stdout=stdout, stderr=stderr)
+
+    def has_ended(self) -> bool:
+        return self.run.poll() is not None
+
+    def wait_for_steps(self) -> None:
+        """A client prints one line a step."""
+
+        def lines() -> int:
+            return (self.folder / "stdout").read_bytes().count(b"\n")
+
+        enough = lines() + 5 * sum(self.plan.places.values())
+        eventually("the job takes more steps", lambda: self.has_ended() or lines() > enough)
+
+    def seats(self) -> list[dict[str, Any]]:
+        status, epochs, _ = self.lab.ask("epochs", self.name)
+        return [seat for seat in epochs[-1]["ranks"] if seat["world"] == 0] if status == 0 else []
+
+    def resize(self, *words: str, must_be_done: bool = False) -> dict[str, Any]:
+        began = time.time()
+        status, answer, errors = self.lab.ask(words[0], self.name, *words[1:])
+        resize = {"words": words, "began": began, "ended": time.time(), "status": status, "answer": answer}
+        self.resizes.append(resize | {"errors": errors, "must_be_done": must_be_done})
+        return resize
+
+    def resize_at_random(self, draws: random.Random) -> None:
+        seats = self.seats()
+        if not seats:
+            return
+        first, domain, cloud = draws.randrange(len(seats)), draws.choice(DOMAINS), draws.choice(DOMAINS[1:])
+        some = seats[first : first + 1 + draws.randrange(1 + len(seats) // 3)]
+        ranks, nodes = f"{first}-{first + len(some) - 1}", [seat["node"] for seat in some]
+        targets = [node for node in NODES if node.startswith(domain)]
+        choices = [
+            (["move", f"{ranks}:{domain}"], nodes + targets),
+            (["move", f"{ranks}:{targets[0]}"], nodes + targets[:1]),
+            (["grow", "east", "west", "--spread"], NODES),
+            (["shrink", cloud], [node for node in NODES if node.startswith(cloud)]),
+        ]
+        if self.plan.is_elastic:
+            usual = sum(self.plan.places.values())
+            choices += [(["join", f"{domain}:{draws.randint(1, 3)}"], targets)] * 2 * (len(seats) < usual + 3)
+            choices += [(["leave", ranks], nodes)] * 3 * (len(seats) >= usual)
+        words, involved = draws.choice(choices)
+        self.faults.announce_resize(involved)
+        deadline = ["--deadline", f"{draws.uniform(0.3, 3):.2f}"] if draws.random() < 0.15 else []
+        resize = self.resize(*words, *deadline)
+        # A spawn may use a node again at any time.
+        if resize["status"] == 0 and "spawn" not in self.plan.features and draws.random() < 0.6:
+            self.faults.switch_off(resize["answer"]["plan"]["released_nodes"])
+
+    def disturb(self, draws: random.Random, seconds: float) -> None:
+        end = threading.Event()
+
+        def keep_resizing(draws: random.Random) -> None:
+            while not end.wait(draws.uniform(0, 0.8)):
+                self.resize_at_random(draws)
+
+        strikes = [self.faults.strike_links, self.faults.strike_registrars, self.faults.strike_a_node]
+        with ThreadPoolExecutor() as pool:
+            actors = [pool.submit(self.faults.repeat, strike, random.Random(draws.random()), end) for strike in strikes]
+            actors.append(pool.submit(keep_resizing, random.Random(draws.random())))
+            try:
+                self.run.wait(seconds)
+            except subprocess.TimeoutExpired:
+                pass
+            end.set()
+        for actor in actors:
+            actor.result()
+
+    def settle(self) -> None:
+        def is_settled() -> bool:
+            status, answer, _ = self.lab.ask("status", self.name)
+            return status == 0 and answer["jobs"][0]["pending"] is None
+
+        self.lab.wait_until_ready()
+        eventually("no resize is pending", is_settled)
+        self.wait_for_steps()
+
+    def prove_recovery(self) -> None:
+        """The same steps for every seed, so that each record holds the evidence for each promise."""
+        self.settle()
+        if seats := self.seats() if not self.has_ended() else []:
+            target = "west" if seats[0]["domain"] != "west" else "east"
+            self.resize("move", f"0:{target}", must_be_done="spawn" not in self.plan.features)
+            self.wait_for_steps()
+            self.faults.cut(target, [], lambda: self.resize("move", "0:home"))
+            self.settle()
+        if self.plan.is_elastic and not self.has_ended():
+            self.resize("join", "east:2", must_be_done=True)
+            self.wait_for_steps()
+            self.resize("leave", "0-1", must_be_done=True)
+        if not self.has_ended():
+            self.run.send_signal(signal.SIGUSR1)
+            self.signals += 1
+            self.settle()
+
+    def order(self, order: str) -> None:
+        (self.logs / "next").write_text(order)
+        os.rename(self.logs / "next", self.logs / "order")
+
+    def end(self, draws: random.Random) -> None:
+        ending, size = self.plan.ending, len(self.seats())
+
+        def is_mourned() -> None:
+            eventually("the death is known", lambda: self.has_ended() or 0 < len(self.seats()) < size)
+            self.wait_for_steps()
+
+        if self.has_ended():
+            return
+        if ending == "cancel":
+            self.lab.ask("cancel", self.name)
+        elif ending == "lose a node":
+            self.faults.lose(draws.choice(self.seats())["node"], is_mourned)
+        elif ending != "finish":
+            self.order(ending)
+            is_mourned()
+        self.order("finish")
+        if draws.random() < 0.3:
+            self.faults.strike_links(draws)
+        eventually("run exits", self.has_ended)
+
+    def save(self, hang: str | None) -> None:
+        """Adds what only the driver saw, and the job's files as home has them."""
+        account = {
+            "plan": asdict(self.plan),
+            "status": self.run.poll(),
+            "hang": hang,
+            "signals": self.signals,
+            "faults": self.faults.events,
+            "resizes": self.resizes,
+            "epochs": self.lab.ask("epochs", self.name)[1],
+            "last_status": self.lab.ask("status", self.name)[1],
+        }
+        (self.folder / "account.json").write_text(json.dumps(account, indent=1))
+        shutil.move(self.work, self.folder / "files")

@@ -1,0 +1,16 @@
+"""The rules, written from the manual alone. Each gives the places at which a record breaks it."""
+
+from collections.abc import Callable, Iterator
+
+from record import Facts, Record
+
+from . import collectives, endings, epochs, messages, streams
+
+Rule = Callable[[Facts], Iterator[str]]
+
+RULES: list[Rule] = [*messages.RULES, *epochs.RULES, *collectives.RULES, *streams.RULES, *endings.RULES]
+
+
+def judge(record: Record) -> dict[str, list[str]]:
+    facts = Facts(record)
+    return {rule.__name__: breaches for rule in RULES if (breaches := list(rule(facts)))}

@@ -1,0 +1,86 @@
+"""Promise 6, and the answers of collective calls, windows and spawns."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from functools import reduce
+from operator import add
+
+from record import Facts
+
+from .messages import PROC_FAILED
+
+
+def subtrees(terms: list[float]) -> list[float]:
+    """The sums of the complete subtrees over these ranks, from the left."""
+    sums = []
+    while terms:
+        size = 1 << len(terms).bit_length() - 1
+        level, terms = terms[:size], terms[size:]
+        while len(level) > 1:
+            level = [left + right for left, right in zip(level[::2], level[1::2])]
+        sums += level
+    return sums
+
+
+def sums_follow_the_documented_tree(facts: Facts) -> Iterator[str]:
+    given = {(int(entry.words[0]), entry.client): float.fromhex(entry.words[1]) for entry in facts.of["gave"]}
+    digests: dict[int, str] = {}
+    for entry in facts.of["sum"]:
+        step, call, value, digest = int(entry.words[0]), *entry.words[1:]
+        world = facts.worlds[step]
+        givers = world[: world.index(entry.client) + 1] if call == "Scan" else world
+        if any((step, client) not in given for client in givers):
+            yield f"{entry}, but not all had given a term"
+            continue
+        terms = [given[step, client] for client in givers]
+        if call == "Scan":
+            expected = reduce(add, subtrees(terms[:-1]) + terms[-1:])
+        else:
+            expected = reduce(add, reversed(subtrees(terms)))
+        if float.fromhex(value) != expected or (call == "Allreduce" and digests.setdefault(step, digest) != digest):
+            yield f"{entry}, but the tree gives {expected.hex()}"
+
+
+def what_is_got_was_offered(facts: Facts) -> Iterator[str]:
+    """In a broadcast (-1), through a file that was closed before it was opened (-2), or in an all-to-all."""
+    offers = {(entry.values[0], entry.client, entry.values[1]): entry.values[2] for entry in facts.of["offered"]}
+    for entry in facts.of["got"]:
+        step, giver, way, digest = entry.values
+        # A fenced rank may read a file long after the job has moved on.
+        if offers.get((step, giver, way)) != digest and (way != -2 or entry.client in facts.intact):
+            yield f"{entry}, but the offer was {offers.get((step, giver, way))}"
+
+
+def a_call_fails_only_after_a_death(facts: Facts) -> Iterator[str]:
+    """And the world's barrier never does."""
+    causes = [fault["began"] for fault in facts.faults if fault["lethal"]] + [entry.time for entry in facts.of["obeying"]]
+    for entry in facts.of["failed"]:
+        call, error = entry.words[0], int(entry.words[1])
+        if call == "Barrier" or error != PROC_FAILED or not any(time < entry.time for time in causes):
+            yield str(entry)
+
+
+def each_access_to_a_window_counts_once(facts: Facts) -> Iterator[str]:
+    tickets = defaultdict(list)
+    for entry in facts.of["ticket"]:
+        tickets[entry.values[0]].append(entry.values[1])
+    for rank, numbers in tickets.items():
+        if len(set(numbers)) != len(numbers) or (not facts.has_deaths and max(numbers) != len(numbers) - 1):
+            yield f"rank {rank} handed out {sorted(numbers)}"
+
+
+def all_children_start_or_none(facts: Facts) -> Iterator[str]:
+    children = Counter(entry.values[0] for entry in facts.of["child"])
+    for entry in facts.of["spawned"]:
+        step, error = entry.values
+        if children[step] != (0 if error else 2) and not facts.has_deaths:
+            yield f"{entry}, but {children[step]} children ran"
+
+
+RULES = [
+    sums_follow_the_documented_tree,
+    what_is_got_was_offered,
+    a_call_fails_only_after_a_death,
+    each_access_to_a_window_counts_once,
+    all_children_start_or_none,
+]

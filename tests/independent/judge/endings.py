@@ -1,0 +1,68 @@
+"""Promise 7: deaths, exit statuses, time limits and hangs."""
+
+from collections.abc import Iterator
+
+from record import Facts
+
+from .epochs import DONE
+
+DEATH_KNOWN_SECONDS = 20
+STATUSES = {"abort": 7, "crash": 139, "kill": 137, "exit": 9, "vanish": 1}
+
+
+def nothing_hangs(facts: Facts) -> Iterator[str]:
+    if facts.account["hang"]:
+        yield facts.account["hang"]
+    for resize in facts.resizes:
+        if resize["must_be_done"] and resize["status"] != DONE and facts.account["status"] == 0:
+            yield f"with every fault repaired: {resize}"
+
+
+def nobody_dies_without_cause(facts: Facts) -> Iterator[str]:
+    struck = {host for fault in facts.faults if fault["lethal"] for host in fault["hosts"]}
+    suicides = {facts.members[entry.client] for entry in facts.of["obeying"]}
+    for member, number in facts.departures.items():
+        node = next(seat["node"] for seat in facts.seats[number - 1] if seat["member"] == member)
+        if facts.departure(member) != "leave" and member not in suicides and node not in struck:
+            yield f"{member} died on {node} in epoch {number}"
+    for client in facts.leavers - facts.intact:
+        if facts.logs[client][-1].node not in struck:
+            yield f"a leaver did not exit cleanly: {facts.logs[client][-1]}"
+
+
+def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
+    status, is_elastic = facts.account["status"], facts.plan["is_elastic"]
+    order = next((entry.words[0] for entry in facts.of["obeying"]), None)
+    struck = {host for fault in facts.faults if fault["lethal"] for host in fault["hosts"]}
+    is_named = any(node in line for node in struck for line in facts.record.stderr)
+    # An elastic job outlives a node unless all its ranks were there.
+    last_nodes = {seat["node"] for seats in facts.seats for seat in seats if seat["member"] not in facts.departures}
+    if status != 0 and is_named and (not is_elastic or last_nodes <= struck):
+        allowed = {1, 137}
+    elif order:
+        allowed = {0 if is_elastic and order == "kill" else STATUSES[order]}
+    else:
+        allowed = {143 if facts.plan["ending"] == "cancel" else 0}
+    if status not in allowed and not facts.account["hang"]:
+        yield f"run exited with {status}, not {allowed}: {facts.record.stderr[-3:]}"
+    for client, member in facts.members.items():
+        if status == 0 and client not in facts.finalised and member not in facts.departures:
+            yield f"run exited with 0, but {facts.logs[client][-1]}"
+    yield from (str(entry) for entry in facts.of["finalised"] if entry.values != [0] and status == 0)
+
+
+def a_death_is_known_in_time(facts: Facts) -> Iterator[str]:
+    for fault in (fault for fault in facts.faults if fault.get("is_timed")):
+        deadline = fault["began"] + DEATH_KNOWN_SECONDS
+        for client, log in facts.logs.items():
+            told = (entry for entry in log if entry.time > fault["began"] and entry.kind in ("failed", "barrier"))
+            passed = [entry for entry in told if entry.kind == "failed" or is_without(facts, entry.words[0], fault)]
+            if log[-1].time > deadline and not any(entry.time < deadline for entry in passed):
+                yield f"client {client} knew nothing {DEATH_KNOWN_SECONDS} s after {fault}"
+
+
+def is_without(facts: Facts, epoch: str, fault: dict[str, list[str]]) -> bool:
+    return all(seat["node"] not in fault["hosts"] for seat in facts.seats[int(epoch)])
+
+
+RULES = [nothing_hangs, nobody_dies_without_cause, the_exit_status_is_true, a_death_is_known_in_time]

@@ -1,0 +1,202 @@
+"""Promises 1, 3, 4 and 5, for point-to-point messages."""
+
+import re
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+from record import Entry, Facts
+
+UNDEFINED, PROC_ABORTED, PROC_FAILED, RETURNED, TIMED_OUT = -32766, 76, 101, 110, 112
+RETURN = re.compile(r"member (m\d+) (left the job without receiving|never collected) .* of (\d+) bytes with tag (\d+)")
+
+
+@dataclass
+class Message:
+    post: Entry
+    lane: int
+    receiver: int
+    size: int
+    digest: int
+    is_synchronous: bool
+    completion: Entry | None = None
+    error: int = 0
+    deliveries: list[Entry] = field(default_factory=list)
+    returns: list[str] = field(default_factory=list)
+
+
+@lru_cache(maxsize=1)
+def ledger(facts: Facts) -> dict[int, Message]:
+    """All that became of each message, by its tag."""
+    messages = {}
+    for post in facts.of["post"]:
+        tag, lane, receiver, size, digest, is_synchronous = post.values
+        messages[tag] = Message(post, lane, receiver, size, digest, bool(is_synchronous))
+    for entry in facts.of["sent"]:
+        message = messages[entry.values[0]]
+        message.completion, message.error = entry, entry.values[1]
+        message.returns += [str(entry)] * (message.error == RETURNED)
+    for entry in facts.of["received"] + facts.of["held"]:
+        if message := messages.get(entry.values[0]):
+            message.deliveries.append(entry)
+    for entry in facts.of["returned"]:
+        if message := messages.get(entry.values[0]):
+            message.returns.append(str(entry))
+    for text, _, _, tag in told_returns(facts):
+        if message := messages.get(tag):
+            message.returns.append(text)
+    return messages
+
+
+def told_returns(facts: Facts) -> Iterator[tuple[str, str | None, int, int]]:
+    """The text of each, the leaver if it is named, the size and the tag."""
+    for text in [" ".join(entry.words) for entry in facts.of["handled"]] + facts.record.stderr:
+        if found := RETURN.search(text):
+            yield text, found[1] if found[2].startswith("left") else None, int(found[3]), int(found[4])
+
+
+def what_arrives_was_sent(facts: Facts) -> Iterator[str]:
+    messages = ledger(facts)
+    for entry in facts.of["received"]:
+        tag, lane, _, _, _, size, digest = entry.values
+        sent = messages.get(tag)
+        if not sent or (sent.lane, sent.receiver, sent.size, sent.digest) != (lane, entry.client, size, digest):
+            yield f"{entry}, but {sent and sent.post}"
+    for entry in facts.of["returned"]:
+        tag, size, digest = entry.values
+        sent = messages.get(tag)
+        if not sent or (sent.post.client, sent.size, sent.digest) != (entry.client, size, digest):
+            yield f"{entry}, but {sent and sent.post}"
+    for text, member, size, tag in told_returns(facts):
+        sent = messages.get(tag)
+        if not sent or sent.size != size or member not in (None, facts.members[sent.receiver]):
+            yield f"{text}, but {sent and sent.post}"
+
+
+def a_message_has_at_most_one_fate(facts: Facts) -> Iterator[str]:
+    for message in ledger(facts).values():
+        if len(message.deliveries) + len(message.returns) > 1:
+            yield f"{message.post}; then {[*map(str, message.deliveries), *message.returns]}"
+
+
+def no_message_is_lost(facts: Facts) -> Iterator[str]:
+    given_up = {(entry.client, int(entry.words[2])) for entry in facts.of["failed"]}
+    for message in ledger(facts).values():
+        is_excused = (
+            not {message.post.client, message.receiver} <= facts.intact
+            or message.error == TIMED_OUT
+            or (message.lane != 0 and {(message.receiver, message.lane), (message.post.client, message.lane)} & given_up)
+        )
+        if not (message.deliveries or message.returns or is_excused):
+            yield f"{message.post}; {message.completion}"
+
+
+def messages_keep_their_order(facts: Facts) -> Iterator[str]:
+    """Every receive takes any tag, so a pair's messages must match them in the order of their posting."""
+    pairs = defaultdict(list)
+    for message in ledger(facts).values():
+        pairs[message.post.client, message.receiver, message.lane].append(message)
+    for (sender, receiver, _), messages in pairs.items():
+        last_order, skipped = -1, None
+        for message in messages:
+            if not message.deliveries:
+                skipped = skipped or (message if message.returns and message.error != TIMED_OUT else None)
+                continue
+            delivery = message.deliveries[0]
+            order = delivery.values[2 if delivery.kind == "received" else 1]
+            if order <= last_order:
+                yield f"{delivery} overtook an earlier message"
+            if skipped and {sender, receiver} <= facts.intact:
+                yield f"{delivery}, but an earlier message came back: {skipped.returns}"
+            last_order, skipped = order, None
+
+
+def a_status_names_the_sender(facts: Facts) -> Iterator[str]:
+    """In the numbering of the world in which the receive was posted."""
+    for entry in facts.of["received"]:
+        tag, _, _, step, source, _, _ = entry.values
+        if (message := ledger(facts).get(tag)) and step in facts.worlds:
+            sender, world = message.post.client, facts.worlds[step]
+            allowed = [world.index(sender) if sender in world else UNDEFINED]
+            if source not in allowed + [UNDEFINED] * (facts.members[sender] in facts.departures):
+                yield f"{entry}, but that world was {world} and the sender {sender}"
+
+
+def a_send_fails_only_for_cause(facts: Facts) -> Iterator[str]:
+    for message in ledger(facts).values():
+        pair = {message.post.client, message.receiver}
+        causes = {
+            0: True,
+            RETURNED: message.receiver in facts.leavers,
+            PROC_FAILED: not pair <= facts.intact,
+            TIMED_OUT: facts.plan["has_send_timeout"],
+        }
+        if not causes.get(message.error) or (message.returns and message.receiver not in facts.leavers):
+            yield f"{message.post}; {message.completion}; {message.returns}"
+
+
+def a_receive_fails_only_for_cause(facts: Facts) -> Iterator[str]:
+    """One that names a leaver must fail, and only after all of the leaver's messages."""
+    last_orders: dict[tuple[int, int], int] = {}
+    for message in ledger(facts).values():
+        for entry in message.deliveries:
+            if entry.kind == "received" and message.lane == 0:
+                last_orders[message.post.client, entry.client] = entry.values[2]
+    for entry in facts.of["unreceived"]:
+        order, named, error = entry.values
+        if error == PROC_ABORTED and named in facts.leavers:
+            if named in facts.intact and last_orders.get((named, entry.client), -1) > order:
+                yield f"{entry}, but a later receive had a message from that leaver"
+        elif error != PROC_FAILED or not facts.has_deaths or named in facts.intact:
+            yield str(entry)
+    for entry in facts.of["cancelled"]:
+        if facts.members.get(entry.values[0]) in facts.departures:
+            yield f"{entry}: it was still waiting for a member that had gone"
+
+
+def a_synchronous_send_waits_for_its_receive(facts: Facts) -> Iterator[str]:
+    for message in ledger(facts).values():
+        if message.is_synchronous and message.completion and not message.error and message.returns:
+            yield f"{message.completion}, but {message.returns}"
+
+
+def sends_into_cuts(facts: Facts) -> Iterator[tuple[Message, float]]:
+    """Those that were certainly posted across a cut, each with the time until which that certainly lasted."""
+    cuts = [fault for fault in facts.faults if "certain_until" in fault]
+    times = {client: [entry.time for entry in log] for client, log in facts.logs.items()}
+
+    def domains(client: int, began: float, ended: float) -> set[str]:
+        first, last = bisect_right(times[client], began) - 1, bisect_left(times[client], ended)
+        return {entry.node.split("-")[0] for entry in facts.logs[client][max(first, 0) : last + 1]}
+
+    for cut in cuts:
+        began, ended = cut["certain_from"], cut["certain_until"]
+        places = {client: domains(client, began, ended) for client in facts.members}
+        inside = {client for client, found in places.items() if found == {cut["domain"]}}
+        outside = {client for client, found in places.items() if cut["domain"] not in found}
+        for message in ledger(facts).values():
+            pair = {message.post.client, message.receiver}
+            if began < message.post.time < ended and pair & inside and pair & outside:
+                yield message, ended
+
+
+def no_send_succeeds_across_a_cut(facts: Facts) -> Iterator[str]:
+    for message, healed in sends_into_cuts(facts):
+        may_complete = facts.plan["sends"] == "buffered" and not message.is_synchronous and message.size <= 65536
+        if message.completion and not message.error and message.completion.time < healed and not may_complete:
+            yield f"{message.post}; {message.completion}; but the cut lasted until {healed:.3f}"
+
+
+RULES = [
+    what_arrives_was_sent,
+    a_message_has_at_most_one_fate,
+    no_message_is_lost,
+    messages_keep_their_order,
+    a_status_names_the_sender,
+    a_send_fails_only_for_cause,
+    a_receive_fails_only_for_cause,
+    a_synchronous_send_waits_for_its_receive,
+    no_send_succeeds_across_a_cut,
+]

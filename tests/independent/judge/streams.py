@@ -1,0 +1,64 @@
+"""Standard streams, signals and the job's files."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from record import Facts
+
+
+def check_lines(facts: Facts, where: str, lines: list[str], writers: set[int]) -> Iterator[str]:
+    """Each writer's lines are whole, and there once and in order. One that died may lack its last ones."""
+    written = Counter(entry.client for entry in facts.of["line"])
+    found: dict[int, int] = defaultdict(int)
+    for line in lines:
+        words = line.split(" ")
+        client, number, length = (int(word) if word.isdigit() else -1 for word in (words + [""] * 2)[:3])
+        is_whole = words[3:] == [chr(ord("a") + number % 26) * length]
+        is_last_of_the_dead = client not in facts.intact and facts.has_deaths and len(words) <= 4
+        if is_whole and number != found[client]:
+            yield f"{where}: client {client}'s line {number} stands where {found[client]} should"
+        elif not is_whole and not is_last_of_the_dead:
+            yield f"{where}: a broken line of {len(line)} bytes: {line[:40]}...{line[-40:]}"
+        found[client] = number + 1
+    for client in writers & facts.intact:
+        if found[client] != written[client]:
+            yield f"{where}: {found[client]} of client {client}'s {written[client]} lines"
+
+
+def output_is_whole_and_in_order(facts: Facts) -> Iterator[str]:
+    labelled = [line.partition(" ")[::2] for line in facts.record.stdout]
+    yield from check_lines(facts, "standard output", [line for _, line in labelled], set(facts.members))
+    labels = {str(client): f"[{member[1:]}]" for client, member in facts.members.items()}
+    for label, line in labelled:
+        if " " in line and labels.get(line.split(" ", 1)[0]) != label:
+            yield f"{label} {line[:40]}: another member's label"
+
+
+def files_hold_every_write_once(facts: Facts) -> Iterator[str]:
+    files = facts.record.files
+    yield from check_lines(facts, "the common file", files.get("common", "").splitlines(), set(facts.members))
+    for client in facts.members:
+        yield from check_lines(facts, f"own-{client}", files.get(f"own-{client}", "").splitlines(), {client})
+    yield from (str(entry) for entry in facts.of["errno"] if entry.client in facts.intact)
+
+
+def input_goes_on_at_the_same_byte(facts: Facts) -> Iterator[str]:
+    readers = {facts.members[entry.client] for entry in facts.of["input"]}
+    text = "".join(entry.words[0] for entry in facts.of["input"])
+    if readers - {"m0"} or not facts.record.stdin.startswith(text):
+        yield f"{readers} read {len(text)} bytes, which are not the start of the input"
+
+
+def a_signal_reaches_each_rank_once(facts: Facts) -> Iterator[str]:
+    for entry in facts.of["exit"]:
+        is_in_the_last_world = entry.client in facts.finalised and entry.client in facts.members
+        if is_in_the_last_world and entry.values[0] != facts.account["signals"]:
+            yield f"{entry}, of {facts.account['signals']} signals"
+
+
+RULES = [
+    output_is_whole_and_in_order,
+    files_hold_every_write_once,
+    input_goes_on_at_the_same_byte,
+    a_signal_reaches_each_rank_once,
+]

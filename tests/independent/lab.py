@@ -1,0 +1,84 @@
+"""A lab, reached only through the commands in its manual."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+DOMAINS = ["home", "east", "west"]
+NODES = [f"{domain}-{number}" for domain in DOMAINS for number in range(2)]
+REGISTRARS = [f"home-registrar-{number}" for number in range(3)]
+
+# How long any wait may take before it counts as a hang. It is no claim about speed.
+PATIENCE_SECONDS = 120
+
+
+class Hang(Exception):
+    pass
+
+
+def eventually(what: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise Hang(f"gave up waiting until {what}")
+        time.sleep(0.05)
+
+
+def relays(domain: str) -> list[str]:
+    return [f"{domain}-relay-{number}" for number in range(3)]
+
+
+class Lab:
+    def __init__(self, causeway: Path, root: Path, options: list[str]) -> None:
+        self.causeway, self.folder, self.work = causeway, root / "lab", root / "work"
+        self.work.mkdir()
+        self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
+        domains = [word for domain in DOMAINS for word in ("--domain", f"{domain}:2")]
+        self.control("up", *domains, "--owner", str(os.getpid()), *options)
+
+    def _line(self, action: str, *words: str) -> list[str]:
+        return [str(self.causeway), "lab", action, str(self.folder), *words]
+
+    def control(self, action: str, *words: str) -> str:
+        line = self._line(action, *words)
+        done = subprocess.run(line, cwd=self.work, env=self.environment, capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(f"lab {action} {' '.join(words)}: {done.stderr}")
+        return done.stdout
+
+    def start(self, *words: str, folder: Path | None = None, **streams: Any) -> subprocess.Popen[bytes]:
+        """Starts `causeway WORDS` on the login host."""
+        line = self._line("exec", "home-login", "--", str(self.causeway), *words)
+        return subprocess.Popen(line, cwd=folder or self.work, env=self.environment, **streams)
+
+    def ask(self, *words: str) -> tuple[int, Any, str]:
+        """Runs `causeway --json WORDS`, and gives its exit status, its answer and its standard error."""
+        command = self.start("--json", *words, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        try:
+            output, errors = command.communicate(timeout=PATIENCE_SECONDS)
+        except subprocess.TimeoutExpired:
+            command.kill()
+            raise Hang(f"{' '.join(words)} never returned") from None
+        return command.returncode, json.loads(output or "null"), errors.decode()
+
+    def wait_until_ready(self) -> None:
+        self.control("exec", "home-login", "--", str(self.causeway), "lab", "await", str(self.folder))
+
+    def processes(self) -> dict[str, int]:
+        """What each node runs besides its agent."""
+        hosts = json.loads(self.control("status", "--json"))["hosts"]
+        return {host["name"]: host["processes"] - 1 for host in hosts if host["name"] in NODES}
+
+    def unplug(self, host: str) -> None:
+        chains = " ".join(
+            f"chain {hook} {{ type filter hook {hook} priority 0; meta l4proto {{ tcp, udp }} drop; }};"
+            for hook in ("input", "output")
+        )
+        self.control("exec", host, "--", "nft", f"table ip unplugged {{ {chains} }}")
+
+    def plug(self, host: str) -> None:
+        self.control("exec", host, "--", "nft", "delete table ip unplugged")

@@ -1,0 +1,27 @@
+//! The short form of the independent check. `run` beside this file is the whole of it.
+
+use std::process::Command;
+
+use causeway_harness::{causeway, repository};
+
+/// The check limits each of its own waits.
+fn check(options: &str) {
+    let mut command = Command::new(repository().join("tests/independent/run"));
+    command.arg("--causeway").arg(causeway()).args(["--seconds", "0", "--job-seconds", "10"]);
+    assert!(command.args(options.split(' ')).status().unwrap().success());
+}
+
+#[test]
+fn a_clean_record_passes_and_every_forgery_of_it_fails() {
+    check("--seed 0 --forge");
+}
+
+#[test]
+fn a_fixed_size_job_with_remote_files_and_large_messages_keeps_the_promises() {
+    check("--seed 1");
+}
+
+#[test]
+fn an_elastic_job_that_loses_nodes_where_udp_is_blocked_keeps_the_promises() {
+    check("--seed 2");
+}

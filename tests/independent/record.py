@@ -1,0 +1,108 @@
+"""A job's folder, read into memory. Nothing here is judged."""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+
+class Entry(NamedTuple):
+    client: int
+    number: int
+    time: float
+    node: str
+    kind: str
+    words: list[str]
+
+    @property
+    def values(self) -> list[int]:
+        return [int(word) for word in self.words]
+
+    def __str__(self) -> str:
+        return f"client {self.client} on {self.node} at {self.time:.3f}: {self.kind} {' '.join(self.words)[:200]}"
+
+
+@dataclass
+class Record:
+    account: dict[str, Any]
+    entries: list[Entry]
+    stdin: str
+    stdout: list[str]
+    stderr: list[str]
+    files: dict[str, str]
+
+    @staticmethod
+    def read(folder: Path) -> "Record":
+        def text(path: Path) -> str:
+            return path.read_text(errors="replace")
+
+        def entries(path: Path) -> Iterator[Entry]:
+            # A kill can interrupt the last write.
+            for line in text(path).split("\n")[:-1]:
+                number, time, node, kind, *words = line.split(" ")
+                yield Entry(int(path.stem), int(number), float(time), node, kind, words)
+
+        files = [*(folder / "files").glob("own-*"), *(folder / "files").glob("common")]
+        return Record(
+            account=json.loads(text(folder / "account.json")),
+            entries=[entry for path in (folder / "logs").glob("*.log") for entry in entries(path)],
+            stdin=text(folder / "stdin"),
+            stdout=text(folder / "stdout").splitlines(),
+            stderr=text(folder / "stderr").splitlines(),
+            files={path.name: text(path) for path in files},
+        )
+
+
+class Facts:
+    """A record, with the look-ups that several rules need."""
+
+    def __init__(self, record: Record) -> None:
+        self.record, self.account = record, record.account
+        self.plan, self.faults, self.resizes = (record.account[key] for key in ("plan", "faults", "resizes"))
+        self.of: dict[str, list[Entry]] = defaultdict(list)
+        self.logs: dict[int, list[Entry]] = defaultdict(list)
+        for entry in record.entries:
+            self.of[entry.kind].append(entry)
+            self.logs[entry.client].append(entry)
+
+        self.epochs = record.account["epochs"] or []
+        # For each epoch, the seats of the world that `run` started.
+        self.seats = [[seat for seat in epoch["ranks"] if seat["world"] == 0] for epoch in self.epochs]
+        # The clients of each step, in rank order.
+        self.worlds = {entry.values[0]: entry.values[3:] for entry in self.of["world"]}
+        self.members: dict[int, str] = {}
+        for entry in self.of["barrier"]:
+            epoch, rank = map(int, entry.words[:2])
+            if epoch < len(self.seats) and rank < len(self.seats[epoch]):
+                self.members.setdefault(entry.client, self.seats[epoch][rank]["member"])
+
+        # The epoch that each member that is gone is first missing from.
+        self.departures: dict[str, int] = {}
+        for number in range(1, len(self.seats)):
+            present = {seat["member"] for seat in self.seats[number]}
+            self.departures |= {seat["member"]: number for seat in self.seats[number - 1] if seat["member"] not in present}
+        self.leavers = {client for client, member in self.members.items() if self.departure(member) == "leave"}
+        self.finalised = {entry.client for entry in self.of["finalised"]}
+        exited = {entry.client for entry in self.of["exit"]}
+        # A leaver or finisher on a node that was then killed may have had messages and writes still to hand over.
+        self.intact = {
+            client
+            for client in exited & (self.leavers | self.finalised)
+            if not self.lethal_faults(self.logs[client][-1].node, self.logs[client][-1].time)
+        }
+        self.has_deaths = any(epoch["change"] == "failure" for epoch in self.epochs) or not self.intact >= set(self.members)
+
+    def departure(self, member: str) -> str | None:
+        return self.epochs[self.departures[member]]["change"] if member in self.departures else None
+
+    def lethal_faults(self, node: str, time: float) -> list[dict[str, Any]]:
+        """Those on this node that fell between this time and the end of the resize that was then running."""
+        ends = [resize["ended"] if resize["status"] == 0 else float("inf") for resize in self.resizes if resize["began"] < time]
+        until = ends[-1] if ends and ends[-1] > time else float("inf")
+        return [
+            fault
+            for fault in self.faults
+            if fault["lethal"] and node in fault["hosts"] and fault["began"] < until and time < fault.get("ended", time) + 5
+        ]
