@@ -16,10 +16,15 @@ plain barrier does, and an offer that some have not heard of costs one more step
 |---|---|
 | The return address | In Fortran it always lies in MPICH's own library |
 | The first address outside the MPI libraries | A program with a barrier wrapper would admit joiners in mid-step, and compute nonsense |
-| The whole stack | An interpreter's own frames need not repeat, so a join might never match |
-| **The frames in the first file outside the MPI libraries**, as offsets | Chosen |
+| The frames in the first file outside the MPI libraries | Built first (97e528d), because an interpreter's frames need not repeat. But then all of a Python program's barriers were one site, and so were all that went through a wrapper in a shared library, such as any `PMPI_` profiler |
+| **The whole stack, as offsets, with Python's frames in place of the interpreter's** | Chosen |
 
-In Python all sites are equal.
+Python's frames are read through its C interface, found with `dlsym`. Running a line of Python would have been shorter, but
+would also have run pending signal handlers inside our call. Since 3.11 the interpreter may make a call from one of two instructions, depending on how far it has specialised
+the code, so a frame counts by its line and column.
+
+Other interpreters give us nothing to go on. We recognise them by their library's name, or by a frame that is in no file,
+and refuse their joiners unless the user vouches for the program. One that is linked into the program, or that is not on the list, goes unnoticed.
 
 ### Peeled loops
 
@@ -29,14 +34,29 @@ reaches again, and every join would be refused.
 
 | Option | Verdict |
 |---|---|
-| Compare source lines | Needs `-g` |
 | Let a first barrier that never recurs stand for the second | A real set-up barrier looks the same, and its joiners would be a barrier out of step |
-| **Compare what followed each** | Chosen. A joiner will do what the founders did after their first barrier, and that must fit what they now do after the loop's |
+| Compare the MPI calls and the first buffer that followed each | Built first (97e528d), because it needs nothing from the build. Wrong: see below |
+| **Compare file, line and column** | Chosen. It needs `-g`, and a refusal that says so is better than a wrong answer |
 
-The comparison covers the names of the collective calls in order, whether any message was posted, the address of the first
-buffer, and the next barrier. It is evidence and not proof: an outer loop's barrier that has not come round yet, followed by
-exactly the inner loop's calls on the same variable, would be mistaken for a copy. A loop that passes no buffer gives no
-evidence, and is refused. Once the first barrier recurs, all tracing stops, and the stack is walked only while joiners wait.
+The comparison of calls fails on a short program:
+
+    Barrier; Bcast(&step);
+    while (...) { Barrier; Bcast(&step); write_my_share(step); }
+
+Both barriers are followed by the same calls on the same variable, so a joiner that waited at the first was admitted at the
+second, and never wrote its share of that step. No record of MPI calls can see that, and no later check either, since the joiner is in step from
+then on. `first_barrier.c` is this program. Dropping the comparison also took a test of a flag out of every MPI call.
+
+The barriers in one use of a macro all have the macro's position. So a copy is accepted only when the first barrier has
+not recurred, exactly one other site shares its position, and that one has recurred. The debugging information is read only when
+a resize is on offer and the first barrier has not recurred.
+
+### Where ranks leave
+
+At first a leave took the next barrier, wherever it was. A program with a second barrier in mid-step, for timing say, then grew correctly and shrank at a point
+after which it does not ask for its size. Now a leave waits for the barrier that would admit joiners. Two kinds of program have none, and could always shrink: those
+with a set-up barrier, and those with a set-up loop of barriers, as for printing in turn. The second kind looks like a main loop until it has been absent for long, hence the factor of 100. It is a guess, and
+when it is wrong the leave happens at another barrier, as it used to.
 
 ## A death in mid-barrier
 

@@ -4,11 +4,11 @@ use causeway_harness::{Finished, Lab, Process, example};
 
 use crate::{program, three_domains};
 
-fn start(lab: &Lab, command: impl std::fmt::Display) -> Process {
+pub fn start(lab: &Lab, command: impl std::fmt::Display) -> Process {
     lab.run(&format!("--name j --elastic --history h --on home:2,east:1,west:1 -n 4 {command}"))
 }
 
-fn stop(lab: &Lab, job: Process) -> Finished {
+pub fn stop(lab: &Lab, job: Process) -> Finished {
     lab.write("stop", "");
     let finished = job.wait().succeeded();
     lab.check("h");
@@ -47,36 +47,6 @@ fn a_message_between_two_leavers_is_in_the_jobs_report() {
 #[test]
 fn a_returned_message_ends_a_program_that_handles_no_errors() {
     lose_the_last_rank(&three_domains(), "fatal").failed().said("left the job without receiving");
-}
-
-#[test]
-fn joiners_are_admitted_only_at_their_own_call_site_in_fortran() {
-    let lab = three_domains();
-    let job = start(&lab, program("sites.f90"));
-    job.wait_for("ranks 4");
-    for ranks in 5..9 {
-        lab.resize("join j east:1").done();
-        job.wait_for(&format!("ranks {ranks}"));
-    }
-    stop(&lab, job);
-}
-
-#[test]
-fn a_peeled_copy_of_the_loops_barrier_admits_joiners_and_a_set_up_barrier_does_not() {
-    let lab = three_domains();
-    let job = start(&lab, format!("{} peeled", program("first_barrier.c")));
-    job.wait_for("ranks 4");
-    for ranks in [5, 6] {
-        lab.resize("join j east:1").done();
-        job.wait_for(&format!("ranks {ranks}"));
-    }
-    stop(&lab, job);
-
-    let lab = three_domains();
-    let job = start(&lab, format!("{} set-up", program("first_barrier.c")));
-    job.wait_for("ranks 4");
-    lab.resize("join j east:1 --deadline 3").refused();
-    assert!(!stop(&lab, job).stdout.contains("ranks 5"));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The MPI library, as programs that were built with stock MPICH see it.
 
 mod elastic;
+mod sites;
 mod surface;
 
 use causeway_harness::{Lab, Program, Seat, compile, eventually};

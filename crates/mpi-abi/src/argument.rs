@@ -206,7 +206,6 @@ impl Address {
         let bytes = bytes.ok_or_else(|| error!(Count, "{count} items overflow an address"))?;
         let start = self.0.wrapping_add_signed(offset);
         if bytes > 0 {
-            causeway_mpi::sites::note_buffer(start);
             ensure!(!self.is_in_place(), Buffer, "MPI_IN_PLACE is not allowed here");
             // `MPI_BOTTOM` is null, and goes with a datatype that holds absolute addresses.
             ensure!(start != 0 || datatype.true_bounds().start != 0, Buffer, "the buffer is null");

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use causeway_mpi::handler::{self, Scope};
-use causeway_mpi::{Result, returned, sites};
+use causeway_mpi::{Result, returned};
 
 /// A table of calls. This entry exports `MPI_Send`, `PMPI_Send`, `MPI_Send_c` and `PMPI_Send_c`:
 ///
@@ -107,7 +107,6 @@ impl<T: Handled> Handled for Option<T> {
 
 #[inline(always)]
 pub fn enter(call: &str, object: Option<&dyn Handled>, body: impl FnOnce() -> Result<()>) -> i32 {
-    sites::note_call(call);
     match catch_unwind(AssertUnwindSafe(body)) {
         Ok(Ok(())) if returned::are_waiting() => returned::report_at(call),
         Ok(Ok(())) => 0,

@@ -28,7 +28,6 @@ pub mod point;
 pub mod request;
 pub mod returned;
 pub mod runtime;
-pub mod sites;
 mod status;
 pub mod task;
 pub mod topology;

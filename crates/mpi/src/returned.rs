@@ -12,7 +12,6 @@ use crate::communicator::{self, Context};
 use crate::engine::recorded;
 use crate::handle::locked;
 use crate::handler::Scope;
-use crate::sites::Purpose;
 use crate::{Class, Error, Result, runtime};
 
 /// A returned message, for a program that collects them.
@@ -93,7 +92,7 @@ pub fn report_at(call: &str) -> i32 {
             Scope::Return => {
                 // Nobody reads the code of `MPI_Comm_rank`, or of the `MPI_Error_class` with which
                 // they examine the error before this one.
-                let code = if Purpose::of(call) != Purpose::Other { code() } else { 0 };
+                let code = if communicates(call) { code() } else { 0 };
                 if code == 0 {
                     locked(&LATE).errors.push_front(error);
                 }
@@ -103,6 +102,16 @@ pub fn report_at(call: &str) -> i32 {
             scope => _ = scope.invoke(code()),
         }
     }
+}
+
+/// Whether a call sends, receives, probes, completes or is collective, as its name tells.
+fn communicates(call: &str) -> bool {
+    const LOCAL: &str = "_init _cancelled _local finalized";
+    const OTHERS: &str = "send recv probe mpi_start mpi_wait mpi_test mpi_finalize \
+        barrier bcast reduce gather scatter alltoall scan";
+    let call = call.to_ascii_lowercase();
+    let has = |stems: &str| stems.split(' ').any(|stem| call.contains(stem));
+    !has(LOCAL) && has(OTHERS)
 }
 
 /// Puts what the program can no longer learn in the job's report.

@@ -1,5 +1,5 @@
 ! Each step has two world barriers, behind one wrapper. Joiners wait at the first, so the world must
-! never grow at the second.
+! never change at the second.
 subroutine synchronise(ranks)
   use mpi
   implicit none
@@ -18,7 +18,7 @@ program sites
     call synchronise(first)
     do round = 1, 8
       call synchronise(second)
-      if (second > first) error stop 'the world grew at the wrong barrier'
+      if (second /= first) error stop 'the world changed at the wrong barrier'
     end do
     call mpi_comm_rank(MPI_COMM_WORLD, rank, error)
     if (rank == 0 .and. second /= before) print '(a, i0)', 'ranks ', second

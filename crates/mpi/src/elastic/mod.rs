@@ -8,17 +8,23 @@
 //! failure epoch the survivors find out, in the background, how far the furthest of them got. A rank
 //! that is behind passes its barrier too. The next barrier runs among the survivors, who become the world.
 
+mod barrier;
+mod hand_over;
+mod sites;
+mod stack;
+
 use std::sync::Arc;
 
 use causeway_endpoint::Adopted;
-use causeway_wire::local::{CallSite, Offer, Origin, Stage};
-use causeway_wire::{AttemptId, Change, DomainId, MemberId, NodeId, RankMap, Seat, WorldId};
+use causeway_wire::local::{Offer, Origin, Stage};
+use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap, Seat, WorldId};
 
+pub use self::barrier::barrier;
+pub use self::hand_over::{Pending, adopt_pending, pending};
+pub use self::stack::{Frame, Stack};
 use crate::communicator::{self, Context, Properties};
 use crate::engine::{Endpoint, Engine, RequestId};
-use crate::runtime::{self, Library};
-use crate::sites::Sites;
-use crate::{Buffer, Communicator, Group, Result, collective, names};
+use crate::{Buffer, Communicator, Group, collective, names};
 
 /// Only the world that `run` started is joined and left.
 const FIRST_WORLD: WorldId = WorldId(0);
@@ -44,7 +50,6 @@ pub(crate) struct Membership {
     /// The offer that all ranks were shown, until they adopt it.
     shown: Option<Offer>,
     stage: Stage,
-    sites: Sites,
 }
 
 /// The survivors' search for the furthest of them.
@@ -132,7 +137,6 @@ impl Membership {
             hands_over: false,
             shown: None,
             stage: Stage::Running,
-            sites: Sites::default(),
         }
     }
 
@@ -213,7 +217,7 @@ impl Membership {
         let Some(census) = &self.census else { return Some(Position(0)) };
         let succeeded = engine.requests.is_done(census.request)
             && engine.requests.peek(census.request).error.is_none();
-        succeeded.then(|| Position(words(&census.furthest).next().unwrap_or_default()))
+        succeeded.then(|| Position(collective::first_word(&census.furthest)))
     }
 
     pub fn describe(&self) -> Option<String> {
@@ -223,189 +227,4 @@ impl Membership {
             _ => None,
         }
     }
-}
-
-fn words(buffer: &Buffer) -> impl Iterator<Item = u64> {
-    let bytes = buffer.to_vec();
-    (0..bytes.len() / 8)
-        .map(move |at| u64::from_ne_bytes(std::array::from_fn(|byte| bytes[at * 8 + byte])))
-}
-
-/// `MPI_Barrier`. `site` walks the stack, so it is asked only when it matters.
-pub fn barrier(communicator: &Arc<Communicator>, site: impl Fn() -> CallSite) -> Result<()> {
-    if communicator.handle() != communicator::WORLD {
-        return collective::barrier(communicator);
-    }
-    following_changes(|| world_barrier(communicator, site))
-}
-
-/// Runs a call that may change the world. If it does, what the program has cached on it goes.
-fn following_changes<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
-    let before = communicator::get(communicator::WORLD)?;
-    let result = call()?;
-    if communicator::get(communicator::WORLD)?.context != before.context && before.admitted {
-        before.properties.attributes.drop_caches(communicator::WORLD)?;
-    }
-    Ok(result)
-}
-
-fn world_barrier(world: &Arc<Communicator>, site: impl Fn() -> CallSite) -> Result<()> {
-    let mut library = runtime::lock()?;
-    if !library.parts().0.elastic {
-        drop(library);
-        return collective::barrier(world);
-    }
-    let (membership, engine) = library.parts();
-    let wanted = engine.endpoint.notice().offer.as_ref().and_then(|offer| offer.site);
-    if !membership.hands_over && (wanted.is_some() || membership.sites.are_watched()) {
-        let here = library.unlocked(site);
-        let membership = library.parts().0;
-        membership.sites.visit(here);
-        if !membership.world.admitted {
-            return await_admission(library, here);
-        }
-    }
-    let membership = library.parts().0;
-    membership.world.check_admitted()?;
-    let (open, admitted) =
-        (!membership.hands_over, wanted.filter(|&site| membership.sites.admit(site)));
-    match vote(&mut library, |offer| open && offer.site.is_none_or(|site| Some(site) == admitted))?
-    {
-        Some(offer) => gather(library, offer.attempt).map(drop),
-        None => Ok(()),
-    }
-}
-
-/// A barrier on the world, which gives the offer that every rank sees and finds acceptable.
-fn vote(library: &mut Library, acceptable: impl Fn(&Offer) -> bool) -> Result<Option<Offer>> {
-    loop {
-        let furthest = library.wait_on_membership(Membership::furthest);
-        let (membership, mut engine) = library.parts();
-        if furthest.barriers() > membership.barriers {
-            let theirs =
-                membership.survivors.iter().find(|world| world.size() == furthest.world_size());
-            if let Some(world) = theirs.cloned() {
-                membership.set_world(world);
-            }
-            membership.barriers += 1;
-            return Ok(None);
-        }
-
-        let voters = membership.survivors.last().unwrap_or(&membership.world).clone();
-        let offer = engine.endpoint.notice().offer.clone().filter(&acceptable);
-        let attempt = offer.as_ref().map_or(0, |offer| u64::from(offer.attempt.0));
-        // The greatest of the complements is the complement of the least.
-        let ballot = Buffer::from_vec([attempt, !attempt].map(u64::to_ne_bytes).concat());
-        let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
-            .and_then(|request| library.wait(request).into_result());
-
-        let (membership, engine) = library.parts();
-        let latest = membership.survivors.last().unwrap_or(&membership.world);
-        // Once a rank has reported its position to a census, only that census may advance it.
-        if !Arc::ptr_eq(latest, &voters) {
-            continue;
-        }
-        result?;
-        if let Some(census) = membership.census.take() {
-            engine.requests.abandon(census.request);
-            membership.set_world(voters);
-        }
-        membership.barriers += 1;
-        return Ok(offer.filter(|_| words(&ballot).eq([attempt, !attempt])));
-    }
-}
-
-/// Stays until `attempt` is decided, and says whether it changed the world. A leaver exits here.
-fn gather(mut library: Library, attempt: AttemptId) -> Result<bool> {
-    let (membership, engine) = library.parts();
-    membership.resized = None;
-    membership.set_stage(engine.endpoint, Stage::Gathered(attempt));
-    library.wait_on_membership(|_, engine| {
-        (engine.endpoint.notice().decided >= attempt).then_some(())
-    });
-    enter_next_world(library)
-}
-
-fn await_admission(mut library: Library, site: CallSite) -> Result<()> {
-    let (membership, engine) = library.parts();
-    membership.set_stage(engine.endpoint, Stage::Waiting(site));
-    library.wait_on_membership(|membership, _| membership.resized.is_some().then_some(()));
-    enter_next_world(library).map(drop)
-}
-
-fn enter_next_world(mut library: Library) -> Result<bool> {
-    let (membership, mut engine) = library.parts();
-    let resized = membership.resized.take();
-    let changed = resized.is_some();
-    if let Some(map) = resized {
-        let (member, properties) = (membership.world.member(), membership.world.properties.clone());
-        if map.seat(member).is_none() {
-            runtime::leave(library);
-        }
-        let members = members_of(&map, FIRST_WORLD);
-        membership.survivors.clear();
-        if let Some(census) = membership.census.take() {
-            engine.requests.abandon(census.request);
-        }
-        membership.set_world(make_world(FIRST_WORLD, member, members, map, properties).open()?);
-        membership.barriers = 0;
-        let epoch = membership.world.founding_map.epoch();
-        membership.failures.retain(|failure| failure.epoch() > epoch);
-    }
-    membership.set_stage(engine.endpoint, Stage::Running);
-    for map in std::mem::take(&mut membership.failures) {
-        membership.count_survivors(&mut engine, map);
-    }
-    Ok(changed)
-}
-
-/// Where programs that hand state over admit their joiners, wherever in the code that is.
-const HAND_OVER_SITE: CallSite = CallSite(0);
-
-/// A join or leave that waits to be adopted.
-pub struct Pending {
-    /// For each present rank, its rank afterwards, if it stays. A joiner gets an empty list.
-    pub new_ranks: Vec<Option<usize>>,
-    pub new_size: usize,
-}
-
-/// A barrier on the world that shows all ranks the same pending change, and does not make it.
-pub fn pending() -> Result<Option<Pending>> {
-    following_changes(show_pending)
-}
-
-fn show_pending() -> Result<Option<Pending>> {
-    let mut library = runtime::lock()?;
-    let membership = library.parts().0;
-    membership.hands_over = true;
-    if !membership.world.admitted {
-        return Ok(Some(Pending { new_ranks: Vec::new(), new_size: membership.world.size() }));
-    }
-    if !membership.elastic {
-        return Ok(None);
-    }
-    let offer = vote(&mut library, |offer| offer.site.is_none_or(|site| site == HAND_OVER_SITE))?;
-    let membership = library.parts().0;
-    membership.shown = offer;
-    let Some(offer) = &membership.shown else { return Ok(None) };
-    let (joiners, leavers) = match &offer.change {
-        Change::Join(seats) => (seats.len(), Group::from_iter([])),
-        Change::Leave(members) => (0, members.iter().copied().collect()),
-        Change::Move(_) | Change::Failure(_) => return Ok(None),
-    };
-    let stayers = membership.world.local.difference(&leavers);
-    let new_ranks = membership.world.local.iter().map(|member| stayers.position(member)).collect();
-    Ok(Some(Pending { new_ranks, new_size: stayers.size() + joiners }))
-}
-
-/// Makes the change that [`pending`] showed, unless it has been refused since.
-pub fn adopt_pending() -> Result<bool> {
-    let mut library = runtime::lock()?;
-    let membership = library.parts().0;
-    if !membership.world.admitted {
-        membership.hands_over = true;
-        return await_admission(library, HAND_OVER_SITE).map(|()| true);
-    }
-    let shown = membership.shown.take().ok_or_else(|| error!(Other, "no change is pending"))?;
-    following_changes(|| gather(library, shown.attempt))
 }

@@ -1,0 +1,111 @@
+//! Finds the chain of calls that has led to `MPI_Barrier`.
+
+mod python;
+
+use std::collections::BTreeMap;
+use std::ffi::{CStr, c_void};
+use std::sync::Mutex;
+
+use causeway_mpi::elastic::{Frame, Stack};
+use causeway_mpi::handle::locked;
+
+/// These are the same for all of a program's barriers, and each node may have its own version.
+const SYSTEM_FILES: [&str; 6] =
+    ["libc.so", "libgomp.so", "libmpichfort.so", "libmpifort.so", "libmpichcxx.so", "libmpicxx.so"];
+
+/// Their own frames are alike at every barrier of the program that they run.
+const INTERPRETERS: [&str; 13] = [
+    "libR.so",
+    "libjulia",
+    "libjvm",
+    "liblua",
+    "liboctinterp",
+    "libperl",
+    "libpypy",
+    "libpython",
+    "libruby",
+    "libtcl",
+    "lua",
+    "perl",
+    "python",
+];
+
+const KNOWN_MAX: usize = 4096;
+
+/// The return addresses seen before, because `dladdr` searches a whole symbol table.
+static KNOWN: Mutex<BTreeMap<usize, Option<Place>>> = Mutex::new(BTreeMap::new());
+
+/// Where an address is among the loaded files.
+#[derive(Clone, Copy)]
+struct Place {
+    /// What the loader added to the file's addresses, which tells files apart.
+    bias: usize,
+    is_system: bool,
+    is_interpreter: bool,
+}
+
+/// `None` for code that was generated at run time.
+fn locate(address: usize) -> Option<Place> {
+    let mut known = locked(&KNOWN);
+    if known.len() >= KNOWN_MAX {
+        known.clear();
+    }
+    *known.entry(address).or_insert_with(|| ask_the_loader(address))
+}
+
+fn ask_the_loader(address: usize) -> Option<Place> {
+    const WITH_LINK_MAP: i32 = 2;
+    // SAFETY: `Dl_info` is plain data, which `dladdr1` fills with strings that the loader keeps. A
+    // link map starts with its file's bias.
+    let (bias, path) = unsafe {
+        let (mut found, mut map) = (std::mem::zeroed::<libc::Dl_info>(), std::ptr::null_mut());
+        if libc::dladdr1(address as *const c_void, &mut found, &mut map, WITH_LINK_MAP) == 0
+            || found.dli_fname.is_null()
+        {
+            return None;
+        }
+        (map.cast::<usize>().read(), CStr::from_ptr(found.dli_fname).to_bytes())
+    };
+    let file = path.rsplit(|&byte| byte == b'/').next()?;
+    // A version may follow a name, and more letters make it another.
+    let is_named = |name: &&str| {
+        let rest = file.strip_prefix(name.as_bytes());
+        rest.is_some_and(|rest| !rest.first().is_some_and(u8::is_ascii_alphabetic))
+    };
+    let is_interpreter = INTERPRETERS.iter().any(is_named);
+    Some(Place { bias, is_system: SYSTEM_FILES.iter().any(is_named), is_interpreter })
+}
+
+fn return_addresses() -> Vec<usize> {
+    let mut addresses = vec![0usize; 64];
+    loop {
+        // SAFETY: the array has room for the number of frames that is asked for.
+        let depth =
+            unsafe { libc::backtrace(addresses.as_mut_ptr().cast(), addresses.len() as i32) };
+        if (depth as usize) < addresses.len() {
+            addresses.truncate(depth as usize);
+            return addresses;
+        }
+        addresses.resize(4 * addresses.len(), 0);
+    }
+}
+
+/// The whole chain counts, so a wrapper that is called from two places makes two sites, whichever
+/// file it is in. Python's own frames stand in for the interpreter's, which change as it optimises.
+pub fn current() -> Stack {
+    let script = python::position();
+    let interpreter = script.and_then(|_| python::code_address());
+    let left_out = [Some(current as *const () as usize), interpreter]
+        .map(|address| Some(locate(address?)?.bias));
+    let mut stack = Stack { frames: Vec::new(), script, is_opaque: false };
+    for address in return_addresses() {
+        match locate(address) {
+            Some(place) if place.is_system || left_out.contains(&Some(place.bias)) => {}
+            Some(place) if !place.is_interpreter => {
+                stack.frames.push(Frame { address, offset: address - place.bias });
+            }
+            _ => stack.is_opaque = true,
+        }
+    }
+    stack
+}

@@ -1,0 +1,149 @@
+//! Asks a CPython interpreter in this process where its program is.
+//!
+//! Nothing is linked, and no Python code runs, so the program's signal handlers and tracers see nothing.
+
+use std::ffi::{CStr, c_char, c_long, c_void};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::LazyLock;
+
+type Pointer = *mut c_void;
+
+/// Finds a function by name.
+///
+/// # Safety
+/// `F` must be that function's pointer type.
+unsafe fn find<F>(name: &CStr) -> Option<F> {
+    // SAFETY: the name is a C string, and the caller vouches for the type.
+    unsafe {
+        let address = libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        (!address.is_null()).then(|| std::mem::transmute_copy(&address))
+    }
+}
+
+/// Takes a code object and an offset in it, and stores the first and last line and column.
+type Locate = unsafe extern "C" fn(Pointer, i32, *mut i32, *mut i32, *mut i32, *mut i32) -> i32;
+
+struct Interpreter {
+    is_initialised: unsafe extern "C" fn() -> i32,
+    thread_state: unsafe extern "C" fn() -> Pointer,
+    lock: unsafe extern "C" fn() -> i32,
+    unlock: unsafe extern "C" fn(i32),
+    frame: unsafe extern "C" fn() -> Pointer,
+    attribute: unsafe extern "C" fn(Pointer, *const c_char) -> Pointer,
+    integer: unsafe extern "C" fn(Pointer) -> c_long,
+    text: unsafe extern "C" fn(Pointer) -> *const c_char,
+    release: unsafe extern "C" fn(Pointer),
+    clear_error: unsafe extern "C" fn(),
+    none: usize,
+    /// Since 3.11, where a call's own instruction changes as the interpreter specialises it.
+    locate: Option<Locate>,
+}
+
+static INTERPRETER: LazyLock<Option<Interpreter>> = LazyLock::new(|| {
+    // SAFETY: these are the signatures in Python's headers.
+    unsafe {
+        Some(Interpreter {
+            is_initialised: find(c"Py_IsInitialized")?,
+            thread_state: find(c"PyGILState_GetThisThreadState")?,
+            lock: find(c"PyGILState_Ensure")?,
+            unlock: find(c"PyGILState_Release")?,
+            frame: find(c"PyEval_GetFrame")?,
+            attribute: find(c"PyObject_GetAttrString")?,
+            integer: find(c"PyLong_AsLong")?,
+            text: find(c"PyUnicode_AsUTF8")?,
+            release: find(c"Py_DecRef")?,
+            clear_error: find(c"PyErr_Clear")?,
+            none: find(c"_Py_NoneStruct")?,
+            locate: find(c"PyCode_Addr2Location"),
+        })
+    }
+});
+
+/// A reference to an object, which exists only while this thread holds the interpreter's lock.
+struct Object<'a> {
+    python: &'a Interpreter,
+    pointer: Pointer,
+    is_owned: bool,
+}
+
+impl<'a> Object<'a> {
+    fn attribute(&self, name: &CStr) -> Option<Object<'a>> {
+        // SAFETY: the object is alive and the lock is held, here and in the other methods.
+        let pointer = unsafe { (self.python.attribute)(self.pointer, name.as_ptr()) };
+        (!pointer.is_null()).then(|| Object { python: self.python, pointer, is_owned: true })
+    }
+
+    fn text(&self) -> Option<&[u8]> {
+        // SAFETY: as above, and the object keeps the string.
+        unsafe {
+            let text = (self.python.text)(self.pointer);
+            (!text.is_null()).then(|| CStr::from_ptr(text).to_bytes())
+        }
+    }
+
+    /// Hashes the function that this frame runs, and the call in it that is in progress.
+    fn hash_frame(&self, hasher: &mut impl Hasher) -> Option<()> {
+        let (code, offset) = (self.attribute(c"f_code")?, self.attribute(c"f_lasti")?);
+        let mut span = [0; 4];
+        // SAFETY: as above.
+        unsafe {
+            let offset = (self.python.integer)(offset.pointer) as i32;
+            let [line, column, last_line, last_column] = &mut span;
+            match self.python.locate {
+                Some(locate) => {
+                    _ = locate(code.pointer, offset, line, column, last_line, last_column)
+                }
+                None => *column = offset,
+            }
+        }
+        // A module may be installed in another directory on each node.
+        let file = code.attribute(c"co_filename")?;
+        let file = file.text()?.rsplit(|&byte| byte == b'/').next();
+        (file, code.attribute(c"co_name")?.text()?, span).hash(hasher);
+        Some(())
+    }
+
+    fn hash_stack(mut self) -> Option<u64> {
+        let mut hasher = DefaultHasher::new();
+        while self.pointer as usize != self.python.none {
+            self.hash_frame(&mut hasher)?;
+            self = self.attribute(c"f_back")?;
+        }
+        Some(hasher.finish())
+    }
+}
+
+impl Drop for Object<'_> {
+    fn drop(&mut self) {
+        if self.is_owned {
+            // SAFETY: as above.
+            unsafe { (self.python.release)(self.pointer) };
+        }
+    }
+}
+
+/// An address in the interpreter's own file.
+pub fn code_address() -> Option<usize> {
+    INTERPRETER.as_ref().map(|python| python.frame as usize)
+}
+
+/// A hash of the chain of Python calls that this thread is in, if it is in any.
+pub fn position() -> Option<u64> {
+    let python = INTERPRETER.as_ref()?;
+    // SAFETY: the first two calls need no lock, and the rest hold it. The frame is borrowed from
+    // the thread, which does not leave it meanwhile.
+    unsafe {
+        if (python.is_initialised)() == 0 || (python.thread_state)().is_null() {
+            return None;
+        }
+        let state = (python.lock)();
+        let pointer = (python.frame)();
+        let frame = (!pointer.is_null()).then_some(Object { python, pointer, is_owned: false });
+        let position = frame.map(Object::hash_stack);
+        if position == Some(None) {
+            (python.clear_error)();
+        }
+        (python.unlock)(state);
+        position.flatten()
+    }
+}

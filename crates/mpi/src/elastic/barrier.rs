@@ -1,0 +1,176 @@
+//! The world barrier of an elastic job: the vote, the wait for the decision, and the next world.
+
+use std::sync::{Arc, Mutex, Once};
+
+use causeway_wire::AttemptId;
+use causeway_wire::local::{CallSite, Offer, Stage};
+
+use super::sites::Sites;
+use super::{FIRST_WORLD, Membership, Stack, make_world, members_of};
+use crate::handle::locked;
+use crate::runtime::{self, Library};
+use crate::{Communicator, Result, collective, communicator};
+
+/// Set to `1`, it is the user's word that barriers which cannot be told apart need not be.
+const ONE_BARRIER_VARIABLE: &str = "CAUSEWAY_ONE_BARRIER";
+
+static SITES: Mutex<Sites> = Mutex::new(Sites::new(Stack::source));
+
+/// `MPI_Barrier`. Only an elastic world asks for the `stack`.
+pub fn barrier(communicator: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
+    if communicator.handle() != communicator::WORLD {
+        return collective::barrier(communicator);
+    }
+    following_changes(|| world_barrier(communicator, stack))
+}
+
+/// Runs a call that may change the world. If it does, what the program has cached on it goes.
+pub(super) fn following_changes<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
+    let before = communicator::get(communicator::WORLD)?;
+    let result = call()?;
+    if communicator::get(communicator::WORLD)?.context != before.context && before.admitted {
+        before.properties.attributes.drop_caches(communicator::WORLD)?;
+    }
+    Ok(result)
+}
+
+fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
+    let mut library = runtime::lock()?;
+    let (membership, engine) = library.parts();
+    if !membership.elastic {
+        drop(library);
+        return collective::barrier(world);
+    }
+    if membership.hands_over {
+        world.check_admitted()?;
+        return vote(&mut library, |_| false).map(drop);
+    }
+    // Python's lock is taken and files are read from here on, so the library's lock is let go.
+    if !world.admitted {
+        let here = library.unlocked(|| site_of_joiner(stack()))?;
+        return await_admission(library, here);
+    }
+    let offer = engine.endpoint.notice().offer.as_ref().map(|offer| (offer.attempt, offer.site));
+    let suitable = library.unlocked(|| {
+        locked(&SITES).visit(stack());
+        offer.filter(|&(_, site)| suits(site, world))
+    });
+    match vote(&mut library, |offer| suitable == Some((offer.attempt, offer.site)))? {
+        Some(offer) => gather(library, offer.attempt).map(drop),
+        None => Ok(()),
+    }
+}
+
+fn site_of_joiner(stack: Stack) -> Result<CallSite> {
+    ensure!(
+        !stack.is_opaque
+            || std::env::var_os(ONE_BARRIER_VARIABLE).is_some_and(|value| value == "1"),
+        Other,
+        "an interpreter hides which of the program's barriers this is, so a join could happen at the \
+         wrong one; if each step has just one on MPI_COMM_WORLD, run the job with {ONE_BARRIER_VARIABLE}=1"
+    );
+    Ok(locked(&SITES).visit(stack))
+}
+
+/// Whether this barrier is the place for a join whose ranks wait at `site`, or for a leave.
+fn suits(site: Option<CallSite>, world: &Communicator) -> bool {
+    static EXPLAINED: Once = Once::new();
+    let mut sites = locked(&SITES);
+    let Some(theirs) = site else { return sites.releases() };
+    if world.rank == 0 && sites.has_left_behind(theirs) {
+        EXPLAINED.call_once(|| {
+            runtime::report(
+                "new ranks wait in the program's first MPI_Barrier, which has not come round again; \
+                 if that is the one in the loop, the optimiser has copied it, and -g lets Causeway see that",
+            );
+        });
+    }
+    sites.admits(theirs)
+}
+
+/// A barrier on the world, which gives the offer that every rank sees and finds acceptable.
+pub(super) fn vote(
+    library: &mut Library,
+    acceptable: impl Fn(&Offer) -> bool,
+) -> Result<Option<Offer>> {
+    loop {
+        let furthest = library.wait_on_membership(Membership::furthest);
+        let (membership, mut engine) = library.parts();
+        if furthest.barriers() > membership.barriers {
+            let theirs =
+                membership.survivors.iter().find(|world| world.size() == furthest.world_size());
+            if let Some(world) = theirs.cloned() {
+                membership.set_world(world);
+            }
+            membership.barriers += 1;
+            return Ok(None);
+        }
+
+        let voters = membership.survivors.last().unwrap_or(&membership.world).clone();
+        let offer = engine.endpoint.notice().offer.clone().filter(&acceptable);
+        let attempt = offer.as_ref().map_or(0, |offer| u64::from(offer.attempt.0));
+        // The greatest of the complements is the complement of the least.
+        let ballot = collective::words(&[attempt, !attempt]);
+        let cast = ballot.to_vec();
+        let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
+            .and_then(|request| library.wait(request).into_result());
+
+        let (membership, engine) = library.parts();
+        let latest = membership.survivors.last().unwrap_or(&membership.world);
+        // Once a rank has reported its position to a census, only that census may advance it.
+        if !Arc::ptr_eq(latest, &voters) {
+            continue;
+        }
+        result?;
+        if let Some(census) = membership.census.take() {
+            engine.requests.abandon(census.request);
+            membership.set_world(voters);
+        }
+        membership.barriers += 1;
+        return Ok(offer.filter(|_| ballot.to_vec() == cast));
+    }
+}
+
+/// Stays until `attempt` is decided, and says whether it changed the world. A leaver exits here.
+pub(super) fn gather(mut library: Library, attempt: AttemptId) -> Result<bool> {
+    let (membership, engine) = library.parts();
+    membership.resized = None;
+    membership.set_stage(engine.endpoint, Stage::Gathered(attempt));
+    library.wait_on_membership(|_, engine| {
+        (engine.endpoint.notice().decided >= attempt).then_some(())
+    });
+    enter_next_world(library)
+}
+
+pub(super) fn await_admission(mut library: Library, site: CallSite) -> Result<()> {
+    let (membership, engine) = library.parts();
+    membership.set_stage(engine.endpoint, Stage::Waiting(site));
+    library.wait_on_membership(|membership, _| membership.resized.is_some().then_some(()));
+    enter_next_world(library).map(drop)
+}
+
+fn enter_next_world(mut library: Library) -> Result<bool> {
+    let (membership, mut engine) = library.parts();
+    let resized = membership.resized.take();
+    let changed = resized.is_some();
+    if let Some(map) = resized {
+        let (member, properties) = (membership.world.member(), membership.world.properties.clone());
+        if map.seat(member).is_none() {
+            runtime::leave(library);
+        }
+        let members = members_of(&map, FIRST_WORLD);
+        membership.survivors.clear();
+        if let Some(census) = membership.census.take() {
+            engine.requests.abandon(census.request);
+        }
+        membership.set_world(make_world(FIRST_WORLD, member, members, map, properties).open()?);
+        membership.barriers = 0;
+        let epoch = membership.world.founding_map.epoch();
+        membership.failures.retain(|failure| failure.epoch() > epoch);
+    }
+    membership.set_stage(engine.endpoint, Stage::Running);
+    for map in std::mem::take(&mut membership.failures) {
+        membership.count_survivors(&mut engine, map);
+    }
+    Ok(changed)
+}

@@ -1,0 +1,86 @@
+//! At which of a program's barriers the world changes.
+
+use causeway_harness::{Lab, Program, compile_with, repository};
+
+use crate::elastic::{start, stop};
+use crate::{program, three_domains};
+
+fn grows_and_shrinks(lab: &Lab, command: impl std::fmt::Display) {
+    let job = start(lab, command);
+    job.wait_for("ranks 4");
+    for ranks in 5..9 {
+        lab.resize("join j east:1").done();
+        job.wait_for(&format!("ranks {ranks}"));
+    }
+    for rank in (3..8).rev() {
+        lab.resize(&format!("leave j {rank}")).done();
+    }
+    job.wait_for("ranks 3");
+    stop(lab, job);
+}
+
+fn cannot_grow(command: impl std::fmt::Display, explanation: &str) {
+    let lab = three_domains();
+    let job = start(&lab, command);
+    job.wait_for("ranks 4");
+    lab.resize("join j east:1 --deadline 5").refused();
+    assert!(!stop(&lab, job).said(explanation).stdout.contains("ranks 5"));
+}
+
+fn profiler() -> Program {
+    compile_with("tests/mpi/programs/profiler.c", &["-shared", "-fPIC"])
+}
+
+#[test]
+fn the_world_changes_only_at_the_joiners_call_site_in_fortran() {
+    grows_and_shrinks(&three_domains(), program("sites.f90"));
+}
+
+#[test]
+fn the_world_changes_only_at_the_joiners_call_site_in_python() {
+    let lab = three_domains();
+    std::fs::copy(repository().join("tests/mpi/programs/sites.py"), lab.path("sites.py")).unwrap();
+    grows_and_shrinks(&lab, "/usr/bin/python3 sites.py");
+}
+
+#[test]
+fn a_wrapper_in_another_file_does_not_make_all_barriers_one_site() {
+    let wrapped = compile_with("tests/mpi/programs/sites.f90", &[profiler().to_str().unwrap()]);
+    grows_and_shrinks(&three_domains(), wrapped);
+}
+
+#[test]
+fn an_interpreter_that_hides_its_barriers_takes_joiners_only_on_the_users_word() {
+    let flags = ["-shared", "-fPIC", "-Wl,-soname,libR.so"];
+    let library = compile_with("tests/mpi/programs/profiler.c", &flags);
+    let folder = library.parent().unwrap();
+    std::fs::copy(&library.0, folder.join("libR.so")).unwrap();
+    let flags = [library.to_str().unwrap(), &format!("-Wl,-rpath,{}", folder.display())];
+    let hidden = compile_with("tests/mpi/programs/sites.f90", &flags);
+    cannot_grow(&hidden, "an interpreter hides which");
+    grows_and_shrinks(&three_domains(), format!("env CAUSEWAY_ONE_BARRIER=1 {hidden}"));
+}
+
+#[test]
+fn a_peeled_copy_of_the_loops_barrier_admits_joiners_even_after_a_move() {
+    let lab = three_domains();
+    let job = start(&lab, format!("{} peeled", program("first_barrier.c")));
+    job.wait_for("ranks 4");
+    lab.resize("move j 0:west").done();
+    for ranks in [5, 6] {
+        lab.resize("join j east:1").done();
+        job.wait_for(&format!("ranks {ranks}"));
+    }
+    stop(&lab, job);
+}
+
+#[test]
+fn a_set_up_barrier_admits_nobody_however_like_the_loops_it_is() {
+    cannot_grow(format!("{} set-up", program("first_barrier.c")), "has not come round again");
+}
+
+#[test]
+fn a_copy_that_no_debugging_information_vouches_for_admits_nobody() {
+    let bare = compile_with("tests/mpi/programs/first_barrier.c", &["-g0"]);
+    cannot_grow(format!("{bare} peeled"), "-g lets Causeway see that");
+}
