@@ -79,6 +79,21 @@ fn the_coupled_model_ends_with_the_bits_of_an_unmoved_run() {
 }
 
 #[test]
+fn open_netcdf_files_stay_locked_wherever_their_ranks_go() {
+    let lab = Lab::up("--domain home:2 --domain east:2 --rtt-ms 10 --private-files .");
+    let history = compile_with("tests/moves/programs/history.c", &["-lnetcdf"]);
+    let job = lab.run(&format!("--name j -n 2 {history}"));
+    job.wait_for("ready");
+    let open = |name| std::fs::File::open(lab.path(name)).unwrap();
+    for place in ["home-1", "east-0", "east-1", "home-0", "east-0"] {
+        lab.resize(&format!("move j 0:{place}")).done();
+        assert!(open("output-0.nc").try_lock_shared().is_err(), "unlocked on {place}");
+        assert!(open("input-0.nc").try_lock().is_err(), "unlocked on {place}");
+    }
+    finish(&lab, &job);
+}
+
+#[test]
 fn a_mapped_file_that_the_target_lacks_travels() {
     let private = tempfile::tempdir().unwrap();
     let (folder, table) = (private.path().display(), private.path().join("table"));

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use causeway_snapshot::{Needs, Survey};
+use causeway_snapshot::{Needs, Survey, Usage};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
@@ -43,7 +43,7 @@ pub struct Entry {
     identity: Identity,
     /// For a file that is only read, so that a copy will do.
     pub content: Option<Content>,
-    written: bool,
+    usage: Usage,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,22 +96,23 @@ pub enum Found {
 impl Manifest {
     /// Describes the files of `survey`, and its directory unless that is empty.
     pub fn describe(survey: &Survey, store: &Store) -> Result<Manifest, Refusal> {
-        let entry = |path: &OsString, local: &OsString, written: bool, hashed_bytes_max| {
+        let entry = |path: &OsString, local: &OsString, usage, hashed_bytes_max| {
             let local = Path::new(local);
             let (identity, metadata) = Identity::of(local)?;
-            let hashed = !written && metadata.is_file() && metadata.len() <= hashed_bytes_max;
+            let hashed =
+                usage == Usage::Reads && metadata.is_file() && metadata.len() <= hashed_bytes_max;
             let content = hashed.then(|| store.content(local, &metadata)).transpose()?;
-            io::Result::Ok(Entry { path: path.clone(), identity, content, written })
+            io::Result::Ok(Entry { path: path.clone(), identity, content, usage })
         };
         let needed = |path: &OsString, local| {
-            let entry = entry(path, local, false, u64::MAX);
+            let entry = entry(path, local, Usage::Reads, u64::MAX);
             entry.map_err(|error| {
                 Refusal::new(format_args!("cannot read {}: {error}", local.display()))
             })
         };
         // A running program may have closed and removed a file since the survey.
         let open = survey.open.iter().filter_map(|file| {
-            entry(&file.path, &file.path, file.written, HASHED_INPUT_BYTES_MAX).ok()
+            entry(&file.path, &file.path, file.usage, HASHED_INPUT_BYTES_MAX).ok()
         });
         let mapped = survey.mapped.iter().map(|file| needed(&file.path, &file.local_path));
         let directory = Some(&survey.directory).filter(|directory| !directory.is_empty());
@@ -141,11 +142,14 @@ impl Manifest {
         }
         for entry in &self.open {
             let path = entry.path.display();
-            if entry.written && !entry.is_shared() {
+            if entry.is_shared() {
+                continue;
+            } else if entry.usage != Usage::Reads {
+                let verb = if entry.usage == Usage::Writes { "writes" } else { "has locked" };
                 return Err(Refusal::new(format_args!(
-                    "it writes {path}, which is not on storage that the target shares"
+                    "it {verb} {path}, which is not on storage that the target shares"
                 )));
-            } else if !entry.written && !entry.is_shared() && !entry.has_copy(store) {
+            } else if !entry.has_copy(store) {
                 return Err(Refusal::new(format_args!(
                     "it reads {path}, which is missing or different on the target"
                 )));
@@ -220,21 +224,22 @@ mod tests {
             manifest.check(&self.store)
         }
 
-        fn open(&self, written: bool) -> Survey {
-            Survey { open: vec![OpenFile { path: self.file(), written }], ..Survey::default() }
+        fn open(&self, usage: Usage) -> Survey {
+            Survey { open: vec![OpenFile { path: self.file(), usage }], ..Survey::default() }
         }
     }
 
     #[test]
-    fn a_copy_will_do_for_a_file_that_is_read_but_not_for_one_that_is_written() {
+    fn a_copy_will_do_for_a_file_that_is_read_but_not_for_one_that_is_written_or_locked() {
         let scene = Scene::new();
-        assert_eq!(scene.check_against(scene.open(false), "first"), Ok(vec![]));
-        assert!(
-            scene.check_against(scene.open(true), "first").unwrap_err().0.contains("it writes")
-        );
-        assert!(
-            scene.check_against(scene.open(false), "other").unwrap_err().0.contains("it reads")
-        );
+        assert_eq!(scene.check_against(scene.open(Usage::Reads), "first"), Ok(vec![]));
+        for (usage, content, cause) in [
+            (Usage::Writes, "first", "it writes"),
+            (Usage::Locks, "first", "it has locked"),
+            (Usage::Reads, "other", "it reads"),
+        ] {
+            assert!(scene.check_against(scene.open(usage), content).unwrap_err().0.contains(cause));
+        }
     }
 
     #[test]

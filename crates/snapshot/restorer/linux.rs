@@ -19,7 +19,9 @@ pub const RT_SIGQUEUEINFO: i64 = 129;
 pub const PRCTL: i64 = 157;
 pub const MOUNT: i64 = 165;
 pub const UNSHARE: i64 = 272;
+pub const GETRANDOM: i64 = 318;
 pub const CLONE3: i64 = 435;
+pub const NO_SUCH_CALL: i64 = -1;
 
 pub const MAP_SHARED: usize = 0x01;
 pub const MAP_PRIVATE: usize = 0x02;

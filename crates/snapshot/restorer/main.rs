@@ -19,7 +19,7 @@ mod vdso;
 use core::convert::Infallible;
 
 use runtime::Arguments;
-use shared::image::{ACCEPTED, Handoff, Header, Record, STREAM_DESCRIPTOR};
+use shared::image::{ACCEPTED, Handoff, Header, Record, STREAM_DESCRIPTOR, frame_layout};
 use shared::sys::{self, MONOTONIC};
 use shared::text::{Failure, Text, failure};
 
@@ -41,6 +41,10 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     // SAFETY: every supported processor has XSAVE.
     if header.vector_state & !unsafe { core::arch::x86_64::_xgetbv(0) } != 0 {
         return Err(failure!("it holds data in vector registers that the target's CPU lacks"));
+    }
+    let in_handler = header.handler_layout != 0;
+    if in_handler && header.handler_layout != frame_layout() {
+        return Err(failure!("a thread stays in a signal handler, and the target's CPU differs"));
     }
 
     let mut handoff = Handoff {
@@ -68,7 +72,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     if verdict != [ACCEPTED] {
         return Err(failure!("the image goes on past its end"));
     }
-    vdso::place(own_vdso, &header.vdso)?;
+    vdso::place(own_vdso, &header.vdso, in_handler)?;
 
     // SAFETY: the image's memory is in place, and its header names this function.
     let entry: extern "C" fn(&Handoff) -> ! = unsafe { core::mem::transmute(header.entry) };

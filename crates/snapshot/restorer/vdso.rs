@@ -18,7 +18,7 @@ pub fn park() -> Result<Vdso, Failure> {
 
 /// Puts the vdso where the image had its own, if the kernels agree. Otherwise the image's copy of
 /// the old code stays, and each of its functions becomes a jump to the new one.
-pub fn place(own: Vdso, old: &Vdso) -> Result<(), Failure> {
+pub fn place(own: Vdso, old: &Vdso, in_handler: bool) -> Result<(), Failure> {
     if old.code.end == 0 {
         return Ok(());
     }
@@ -31,6 +31,12 @@ pub fn place(own: Vdso, old: &Vdso) -> Result<(), Failure> {
     }
     if shifted(own, extent(old).start) == *old && code(&own) == code(old) {
         return relocate(own, extent(old).start).map(drop);
+    }
+    // The handler may return into the middle of the old code.
+    if in_handler {
+        return Err(failure!(
+            "a thread stays in a signal handler, and the target's kernel differs"
+        ));
     }
 
     let flags = linux::MAP_PRIVATE | linux::MAP_ANONYMOUS;
@@ -45,20 +51,37 @@ pub fn place(own: Vdso, old: &Vdso) -> Result<(), Failure> {
         };
         let new = Symbols::find(code(&own)).ok_or_else(unreadable)?;
         let twin = (0..new.count).filter_map(|at| new.function(at)).find(|each| each.0 == name);
-        // mov rax, imm64; then jmp rax, or return -ENOSYS from a function that this kernel lacks.
-        let (value, ending) = match twin {
-            Some((_, offset)) => (own.code.start + offset, [0xff, 0xe0]),
-            None => (-38isize as usize, [0xc3, 0x90]),
+        let patch = match twin {
+            Some((_, offset)) => jump_to(own.code.start + offset),
+            None if name.ends_with(b"getrandom") => system_call(linux::GETRANDOM),
+            None => system_call(linux::NO_SUCH_CALL),
         };
-        let mut patch = [0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, ending[0], ending[1]];
-        patch[2..10].copy_from_slice(&value.to_le_bytes());
-        if offset + patch.len() > old.code.length() {
+        let functions = Symbols::find(code(old)).ok_or_else(unreadable)?;
+        let starts = (0..functions.count).filter_map(|at| Some(functions.function(at)?.1));
+        let mut ends = starts.chain([old.code.length()]);
+        if offset >= old.code.length()
+            || ends.any(|end| (offset + 1..offset + patch.len()).contains(&end))
+        {
             return Err(unreadable());
         }
         // SAFETY: the place is inside the old code, which is writable and no longer borrowed.
         unsafe { ((old.code.start + offset) as *mut [u8; 12]).write(patch) };
     }
     memory::protect(old.code, READ | EXECUTE)
+}
+
+/// `mov rax, address; jmp rax`
+fn jump_to(address: usize) -> [u8; 12] {
+    let mut code = [0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0];
+    code[2..10].copy_from_slice(&address.to_le_bytes());
+    code
+}
+
+/// `mov eax, number; syscall; ret`
+fn system_call(number: i64) -> [u8; 12] {
+    let mut code = [0xb8, 0, 0, 0, 0, 0x0f, 0x05, 0xc3, 0xcc, 0xcc, 0xcc, 0xcc];
+    code[1..5].copy_from_slice(&(number as u32).to_le_bytes());
+    code
 }
 
 fn extent(vdso: &Vdso) -> Span {

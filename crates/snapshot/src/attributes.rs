@@ -4,9 +4,13 @@ use rustix::fs::Mode;
 
 use crate::procfs;
 use crate::shared::sys::{Attempt, File, each_line, syscall};
-use crate::shared::text::{Failure, PathText, number, words};
+use crate::shared::text::{Failure, PathText, failure, number, words};
 
 const LIMITS: usize = 16;
+
+const ARCH_GET_XCOMP_PERM: usize = 0x1022;
+const ARCH_REQ_XCOMP_PERM: usize = 0x1023;
+const TILE_DATA: usize = 18;
 
 /// The kernel's `prctl_mm_map`.
 #[derive(Clone, Copy, Default)]
@@ -30,6 +34,8 @@ pub struct Attributes {
     limits: [[u64; 2]; LIMITS],
     bounds: Bounds,
     auxiliary_vector: [u8; 512],
+    /// A process must ask its kernel before it uses AMX.
+    may_use_tiles: bool,
 }
 
 impl Attributes {
@@ -50,7 +56,11 @@ impl Attributes {
         bounds.auxiliary_bytes = File::open(c"/proc/self/auxv", File::READ_ONLY)
             .and_then(|file| file.fill(&mut auxiliary_vector))
             .or_cannot("read the auxiliary vector")? as u32;
+        let mut permitted = 0u64;
+        // SAFETY: the call writes eight bytes.
+        let _ = unsafe { syscall!(libc::SYS_arch_prctl, ARCH_GET_XCOMP_PERM, &raw mut permitted) };
         Ok(Attributes {
+            may_use_tiles: permitted >> TILE_DATA & 1 == 1,
             directory: procfs::directory()?,
             umask: Mode::from_raw_mode(procfs::status("Umask:", 8).unwrap_or(0o22) as u32),
             limits: std::array::from_fn(limit),
@@ -67,9 +77,21 @@ impl Attributes {
         for (resource, [soft, hard]) in self.limits.into_iter().enumerate() {
             // The target's hard limits stand.
             let ceiling = limit(resource)[1];
+            if resource == libc::RLIMIT_STACK as usize && soft > ceiling {
+                return Err(failure!(
+                    "the target limits stacks to {} KiB, less than it has; raise the agent's hard \
+                     limit, or start the job with a lower `ulimit -s`",
+                    ceiling / 1024
+                ));
+            }
             let wanted = [soft.min(ceiling), hard.min(ceiling)];
             // SAFETY: `wanted` has the layout of an rlimit.
             let _ = unsafe { syscall!(libc::SYS_setrlimit, resource, wanted.as_ptr()) };
+        }
+        if self.may_use_tiles {
+            // SAFETY: the call takes no pointer.
+            unsafe { syscall!(libc::SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, TILE_DATA) }
+                .or_cannot("use AMX on the target")?;
         }
         rustix::process::umask(self.umask);
         rustix::process::chdir(self.directory.as_c_str())

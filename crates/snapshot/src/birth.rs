@@ -2,12 +2,14 @@
 
 use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use rustix::fs::{AtFlags, FileType, StatxFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::{BASELINE_VARIABLE, Cpu};
+use crate::libraries::{self, Libraries};
+use crate::procfs;
 
 /// Set to `allow` in a job's environment, lets its ranks move to nodes that forbid namespaces.
 pub const NEW_IDS_VARIABLE: &str = "CAUSEWAY_NEW_IDS";
@@ -35,7 +37,9 @@ pub fn identify(file: BorrowedFd) -> Option<(Inode, FileType)> {
 /// The launcher's standard streams. A program may later redirect them, or keep them under other numbers.
 static STREAMS: Mutex<[Option<Inode>; 3]> = Mutex::new([None; 3]);
 static BASELINE: Mutex<Option<Cpu>> = Mutex::new(None);
-static CPU: Mutex<Option<Cpu>> = Mutex::new(None);
+static RELIANCE: Mutex<Option<Reliance>> = Mutex::new(None);
+/// How many the launcher had installed.
+static SECCOMP_FILTERS: AtomicU64 = AtomicU64::new(0);
 static ALLOWS_NEW_IDS: AtomicBool = AtomicBool::new(false);
 
 #[used]
@@ -43,15 +47,24 @@ static ALLOWS_NEW_IDS: AtomicBool = AtomicBool::new(false);
 static AT_LOAD: extern "C" fn() = at_load;
 
 extern "C" fn at_load() {
-    note_streams();
+    note_launcher();
     *BASELINE.lock().unwrap() =
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
     let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");
     ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
 }
 
-/// Takes descriptors 0 to 2 to be the launcher's.
-pub fn note_streams() {
+fn seccomp_filters() -> u64 {
+    procfs::status("Seccomp_filters:", 10).unwrap_or(0)
+}
+
+pub fn has_confined_itself() -> bool {
+    seccomp_filters() > SECCOMP_FILTERS.load(Ordering::Relaxed)
+}
+
+/// Takes descriptors 0 to 2, and the seccomp filters, to be the launcher's.
+pub fn note_launcher() {
+    SECCOMP_FILTERS.store(seccomp_filters(), Ordering::Relaxed);
     let streams = [rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr()];
     *STREAMS.lock().unwrap() = streams.map(|stream| identify(stream).map(|(inode, _)| inode));
 }
@@ -67,12 +80,66 @@ pub fn needs() -> Needs {
     Needs { cpu: cpu(), same_ids: !ALLOWS_NEW_IDS.load(Ordering::Relaxed) }
 }
 
-/// The features that the process may rely on. They are fixed before its first move, since a
-/// process that took on each host's features could never return to a lesser one.
+/// The features that the process may rely on. Call this before each move.
 pub fn cpu() -> Cpu {
-    *CPU.lock().unwrap().get_or_insert_with(|| {
-        let first = Cpu::detect();
-        let baseline = *BASELINE.lock().unwrap();
-        baseline.map_or(first, |baseline| Cpu(baseline.0 | Cpu::cryptography().0).common(first))
-    })
+    let here = Cpu::detect();
+    if let Some(baseline) = *BASELINE.lock().unwrap() {
+        let allowed = Cpu(baseline.0 | Cpu::cryptography().0).common(here);
+        return RELIANCE.lock().unwrap().get_or_insert_with(|| Reliance::on(allowed)).cpu;
+    }
+    RELIANCE.lock().unwrap().get_or_insert_with(|| Reliance::on(here)).review(here)
+}
+
+struct Reliance {
+    cpu: Cpu,
+    libraries: Libraries,
+}
+
+impl Reliance {
+    fn on(cpu: Cpu) -> Self {
+        Self { cpu, libraries: Libraries::default() }
+    }
+
+    /// A process that took on each host's features could never return to a lesser one. So it takes
+    /// them on only with a library that may have chosen them.
+    fn review(&mut self, here: Cpu) -> Cpu {
+        self.libraries.each_new(|code| {
+            if self.cpu.lacks(here).is_some() && libraries::may_ask_the_processor(code) {
+                self.cpu.0 |= here.0;
+            }
+        });
+        self.cpu
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ffi::CString;
+    use std::process::Command;
+
+    use super::*;
+
+    fn load(name: &str, body: &str) {
+        let directory = tempfile::tempdir().unwrap();
+        let [source, library] =
+            ["c", "so"].map(|end| directory.path().join(name).with_extension(end));
+        std::fs::write(&source, format!("int {name}(void) {{ return {body}; }}")).unwrap();
+        let mut compile = Command::new("cc");
+        compile.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source);
+        assert!(compile.status().unwrap().success());
+        let path = CString::new(library.into_os_string().into_encoded_bytes()).unwrap();
+        // SAFETY: the library is the one function above.
+        assert!(!unsafe { libc::dlopen(path.as_ptr(), libc::RTLD_NOW) }.is_null());
+    }
+
+    #[test]
+    fn only_a_library_that_asks_a_better_processor_ties_the_process_to_it() {
+        let (first, better) = (Cpu::level(3), Cpu::level(4));
+        let mut reliance = Reliance::on(first);
+        assert_eq!(reliance.review(first), first);
+        load("plain", "1");
+        assert_eq!(reliance.review(better), first);
+        load("choosing", r#"__builtin_cpu_supports("avx512f")"#);
+        assert_eq!(reliance.review(better), better);
+    }
 }

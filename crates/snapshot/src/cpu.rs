@@ -18,7 +18,11 @@ enum Word {
     StructuredC,
     StructuredD,
     StructuredSecond,
+    StructuredSecondD,
     Extended,
+    Saving,
+    Avx10,
+    Maker,
 }
 
 struct Feature {
@@ -38,9 +42,10 @@ const fn feature(name: &'static str, word: Word, bit: u32, level: u8, state: u64
 const YMM: u64 = 0x06;
 const ZMM: u64 = 0xe6;
 const TILES: u64 = 0x6_0000;
+const MORE_REGISTERS: u64 = 0x8_0000;
 
 /// What compilers emit and numerical libraries dispatch on. Positions are part of the wire format.
-const FEATURES: [Feature; 40] = [
+const FEATURES: [Feature; 60] = [
     feature("sse3", Word::Basic, 0, 2, 0),
     feature("ssse3", Word::Basic, 9, 2, 0),
     feature("cx16", Word::Basic, 13, 2, 0),
@@ -81,6 +86,27 @@ const FEATURES: [Feature; 40] = [
     feature("avx512bf16", Word::StructuredSecond, 5, 5, ZMM),
     feature("avx512fp16", Word::StructuredD, 23, 5, ZMM),
     feature("amx", Word::StructuredD, 24, 5, TILES),
+    feature("amx_fp16", Word::StructuredSecond, 21, 5, TILES),
+    feature("amx_complex", Word::StructuredSecondD, 8, 5, TILES),
+    feature("sse4a", Word::Extended, 6, 5, 0),
+    feature("xop", Word::Extended, 11, 5, YMM),
+    feature("tbm", Word::Extended, 21, 5, 0),
+    feature("avx512er", Word::StructuredB, 27, 5, ZMM),
+    feature("avx512vp2intersect", Word::StructuredD, 8, 5, ZMM),
+    feature("avx_ifma", Word::StructuredSecond, 23, 5, YMM),
+    feature("avx_vnni_int8", Word::StructuredSecondD, 4, 5, YMM),
+    feature("avx_vnni_int16", Word::StructuredSecondD, 10, 5, YMM),
+    feature("avx_ne_convert", Word::StructuredSecondD, 5, 5, YMM),
+    feature("avx10_2", Word::Avx10, 0, 5, ZMM),
+    feature("apx", Word::StructuredSecondD, 21, 5, MORE_REGISTERS),
+    feature("sha512", Word::StructuredSecond, 0, 5, YMM),
+    feature("cmpccxadd", Word::StructuredSecond, 7, 5, 0),
+    feature("waitpkg", Word::StructuredC, 5, 5, 0),
+    feature("clflushopt", Word::StructuredB, 23, 5, 0),
+    feature("xsavec", Word::Saving, 1, 5, 0),
+    // The makers' approximate reciprocals and x87 functions give different bits.
+    feature("intel", Word::Maker, 0, 5, 0),
+    feature("amd", Word::Maker, 1, 5, 0),
 ];
 
 /// A set of features. As text it is a list of levels and features, such as `x86-64-v3,aes`.
@@ -90,16 +116,21 @@ pub struct Cpu(pub u64);
 impl Cpu {
     /// What this processor and kernel offer.
     pub fn detect() -> Self {
-        let leaves = __cpuid_count(0, 0).eax;
-        let structured = |part| (leaves >= 7).then(|| __cpuid_count(7, part));
-        let first = structured(0);
+        let basic = __cpuid_count(0, 0);
+        let leaf = |number, part| (basic.eax >= number).then(|| __cpuid_count(number, part));
+        let (first, second) = (leaf(7, 0), leaf(7, 1));
+        let is_made_by = |name: &[u8; 4]| u32::from(basic.ebx.to_le_bytes() == *name);
         let words = [
             __cpuid_count(1, 0).ecx,
             first.map_or(0, |leaf| leaf.ebx),
             first.map_or(0, |leaf| leaf.ecx),
             first.map_or(0, |leaf| leaf.edx),
-            structured(1).map_or(0, |leaf| leaf.eax),
+            second.map_or(0, |leaf| leaf.eax),
+            second.map_or(0, |leaf| leaf.edx),
             __cpuid_count(0x8000_0001, 0).ecx,
+            leaf(0xd, 1).map_or(0, |leaf| leaf.eax),
+            leaf(0x24, 0).map_or(0, |leaf| u32::from(leaf.ebx & 0xff >= 2)),
+            is_made_by(b"Genu") | is_made_by(b"Auth") << 1,
         ];
         let state = vectors::enabled_state();
         Self::select(|feature| {
@@ -184,6 +215,12 @@ mod tests {
         assert_eq!(has("avx2"), is_x86_feature_detected!("avx2"));
         assert_eq!(has("avx512vl"), is_x86_feature_detected!("avx512vl"));
         assert_eq!(has("sha"), is_x86_feature_detected!("sha"));
+        assert_eq!(has("sse4a"), is_x86_feature_detected!("sse4a"));
+        assert_eq!(has("xsavec"), is_x86_feature_detected!("xsavec"));
+        assert_eq!(has("avx_ifma"), is_x86_feature_detected!("avxifma"));
+        let listed = std::fs::read_to_string("/proc/cpuinfo").unwrap();
+        assert_eq!(has("amd"), listed.contains("AuthenticAMD"));
+        assert_eq!(has("intel"), listed.contains("GenuineIntel"));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rustix::net::Shutdown;
 
@@ -12,12 +13,16 @@ use crate::attributes::Attributes;
 use crate::descriptors::Descriptors;
 use crate::parking::{self, Parking};
 use crate::shared::address::RESTORER;
-use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR};
+use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, BOOTTIME, MONOTONIC};
-use crate::shared::text::{Failure, failure};
+use crate::shared::text::{Failure, Text, failure};
 use crate::signals::{Actions, RELEASE_SIGNAL};
 use crate::timers::Timers;
-use crate::{birth, clock, dump, mappings, survey, thread, vectors};
+use crate::{birth, clock, dump, handlers, mappings, survey, thread, vectors};
+
+/// How often, and how far apart, a thread is given the chance to return from a signal handler.
+const STOPS_MAX: u32 = 20;
+const STOP_PAUSE: Duration = Duration::from_millis(1);
 
 static MOVED: AtomicBool = AtomicBool::new(false);
 
@@ -66,13 +71,14 @@ struct Carried {
 fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failure> {
     rustix::io::ioctl_fionbio(stream, false).or_cannot("use the image stream")?;
     let vdso = mappings::vdso()?;
-    let parking = Parking::stop_all(vdso.code)?;
+    let (parking, in_handler) = stop_outside_handlers(vdso.code)?;
 
     survey::check_process()?;
     mappings::each(|region| region.classify().map(drop))?;
-    let vector_state = parking.threads().fold(0, |state, thread| state | thread.vector_state);
+    let vector_state =
+        parking.threads().fold(0, |state, thread| state | thread.stopped.vector_state);
     if !vectors::can_move(vector_state) {
-        return Err(failure!("a thread holds data in AMX tiles"));
+        return Err(failure!("a thread holds data in AMX or APX registers"));
     }
     // The checkpoint notes pending signals after this, so a timer that fires in between is not lost.
     let carried = Carried {
@@ -90,21 +96,46 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         vector_state,
         vdso,
         executable: carried.attributes.code_address(),
+        handler_layout: if in_handler { image::frame_layout() } else { 0 },
     };
 
-    let mut written = Ok(());
+    let (locks, mut written) = (&carried.descriptors.locks, Ok(()));
+    locks.mark();
     let handoff = parking.checkpoint(|| written = dump::write(stream.as_raw_fd(), &header));
     if let Some(handoff) = &handoff {
         finish_new_copy(&carried, &parking, handoff);
         wait_for_release(token);
+        locks.take_over().unwrap_or_else(|failure| end(&failure));
         carried.timers.start();
     } else {
-        written?;
-        if is_accepted(stream) {
+        if written.is_ok() && is_accepted(stream) {
             wait_for_release(token);
         }
+        locks.unmark();
     }
-    Ok(handoff)
+    written.map(|()| handoff)
+}
+
+/// Stops every thread, and says whether one would not leave a signal handler.
+fn stop_outside_handlers(vdso: Span) -> Result<(Parking, bool), Failure> {
+    let mut tries = 1;
+    loop {
+        let parking = Parking::stop_all(vdso)?;
+        let in_handler = handlers::any_is_running(parking.threads())?;
+        if !in_handler || tries == STOPS_MAX {
+            return Ok((parking, in_handler));
+        }
+        drop(parking);
+        std::thread::sleep(STOP_PAUSE);
+        tries += 1;
+    }
+}
+
+/// Ends a copy that has been chosen, and finds that it cannot go on rightly.
+fn end(failure: &Failure) -> ! {
+    let line = Text::<400>::format(format_args!("causeway: a moved rank stops: {failure}\n"));
+    let _ = rustix::io::write(rustix::stdio::stderr(), line.bytes());
+    sys::exit(125)
 }
 
 /// An agent accepts an image before it lets the target finish. So if the stream ends instead, no

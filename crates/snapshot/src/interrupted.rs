@@ -63,6 +63,12 @@ pub fn restart(context: &mut libc::ucontext_t, hint: u64) -> bool {
     true
 }
 
+/// Undoes [`restart`], for a wait that a signal of the program's would have ended meanwhile.
+pub fn cancel_restart(context: &mut libc::ucontext_t) {
+    context.uc_mcontext.gregs[REG_RAX as usize] = -i64::from(libc::EINTR);
+    context.uc_mcontext.gregs[REG_RIP as usize] += SYSCALL.len() as i64;
+}
+
 /// Makes a restarted wait that ends at a monotonic time end as soon, on a clock that is behind by
 /// `nanoseconds`. Otherwise it could last for the difference between two nodes' uptimes.
 pub fn rebase_deadline(context: &libc::ucontext_t, nanoseconds: i64) {

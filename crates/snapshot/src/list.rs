@@ -8,14 +8,15 @@ use rustix::mm::{self, MapFlags, MremapFlags, ProtFlags};
 use crate::shared::sys::{Attempt, PAGE};
 use crate::shared::text::Failure;
 
-/// Its memory is an ordinary private mapping, so it travels in an image like any other.
-pub struct List<T: Copy> {
+/// Its memory is an ordinary private mapping, so it travels in an image like any other. It never
+/// drops its elements.
+pub struct List<T> {
     start: NonNull<T>,
     length: usize,
     mapped_bytes: usize,
 }
 
-impl<T: Copy> List<T> {
+impl<T> List<T> {
     pub const fn new() -> Self {
         Self { start: NonNull::dangling(), length: 0, mapped_bytes: 0 }
     }
@@ -58,7 +59,7 @@ impl List<u8> {
     }
 }
 
-impl<T: Copy> Deref for List<T> {
+impl<T> Deref for List<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
@@ -67,14 +68,14 @@ impl<T: Copy> Deref for List<T> {
     }
 }
 
-impl<T: Copy> DerefMut for List<T> {
+impl<T> DerefMut for List<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as above, and the borrow is exclusive.
         unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.length) }
     }
 }
 
-impl<T: Copy> Drop for List<T> {
+impl<T> Drop for List<T> {
     fn drop(&mut self) {
         if self.mapped_bytes > 0 {
             // SAFETY: this list owns the mapping.

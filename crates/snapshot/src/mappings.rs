@@ -1,6 +1,6 @@
 //! The address space: what each mapping is, and whether it can move.
 
-use crate::procfs::DELETED;
+use crate::procfs::{DELETED, MEMFD};
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, ADDRESS_END, EXECUTE, READ, Span, Vdso, WRITE};
 use crate::shared::sys::each_line;
@@ -56,11 +56,14 @@ impl Region<'_> {
         let name = self.name;
         let shown = Lossy(name.strip_suffix(DELETED).unwrap_or(name));
         let segment = name.starts_with(b"/SYSV") || name.starts_with(b"/dev/");
-        if self.span.start >= ADDRESS_END || name.starts_with(b"[vvar") || name == b"[uprobes]" {
+        let may_change = self.protection & WRITE != 0 || segment || name.starts_with(MEMFD);
+        if name.starts_with(b"[vvar") || matches!(name, b"[vsyscall]" | b"[uprobes]") {
             Ok(Kind::Kernel)
+        } else if self.span.end > ADDRESS_END {
+            Err(failure!("it uses addresses above {ADDRESS_END:#x}, which not every node has"))
         } else if self.span.start < RESTORER.end && RESTORER.start < self.span.end {
             Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
-        } else if self.shared && (self.protection & WRITE != 0 || segment) {
+        } else if self.shared && may_change {
             Err(failure!("it has shared memory ({shown})"))
         } else if name == b"[vdso]" || name.ends_with(DELETED) {
             Ok(Kind::Copied)

@@ -12,8 +12,8 @@ use rustix::thread::futex;
 use crate::shared::image::{Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, SignalInfo, syscall};
 use crate::shared::text::{Failure, failure};
-use crate::signals::{Action, Pending};
-use crate::thread::{self, Rseq, Thread};
+use crate::signals::{self, Action, Pending};
+use crate::thread::{self, Rseq, Stopped, Thread};
 use crate::vectors::{self, Area, Layout};
 use crate::{clock, context, interrupted, procfs};
 
@@ -120,7 +120,10 @@ impl Parking {
         GATE.store(SEALED, SeqCst);
         wake(&GATE);
         wait_until(&NOTED, None, |count| count == PARKED.load(SeqCst));
-        let link = Link { thread: Thread::current(0), previous: AtomicPtr::new(LAST.load(SeqCst)) };
+        let link = Link {
+            thread: Thread::current(Stopped::default()),
+            previous: AtomicPtr::new(LAST.load(SeqCst)),
+        };
         LAST.store((&raw const link).cast_mut(), SeqCst);
         let moved = context::save(&link.thread.stack, &mut work);
         if moved {
@@ -166,7 +169,7 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
         let handler = GLIBC_HANDLER.load(SeqCst);
         if handler > libc::SIG_IGN {
             // SAFETY: glibc installed this function for this signal, with SA_SIGINFO.
-            let handler: crate::signals::Handler = unsafe { std::mem::transmute(handler) };
+            let handler: signals::Handler = unsafe { std::mem::transmute(handler) };
             handler(signal, info, context);
         }
         return;
@@ -175,6 +178,9 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
     let context = unsafe { &mut *context.cast::<libc::ucontext_t>() };
     let restarted = interrupted::restart(context, hint);
 
+    // SAFETY: the kernel's mask is the first word of the C library's.
+    let mask = unsafe { (&raw const context.uc_sigmask).cast::<u64>().read() };
+
     INSIDE.fetch_add(1, SeqCst);
     let mut converted = Area::EMPTY;
     let address = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
@@ -182,7 +188,8 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
     if GATE.load(SeqCst) == CLOSED && !facts().vdso.range().contains(&address) {
         // SAFETY: this handler's context.
         let area = unsafe { vectors::area(context) };
-        if park(facts().source.live_state(area)) {
+        let stack = context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize;
+        if park(Stopped { vector_state: facts().source.live_state(area), stack, mask }) {
             facts().source.convert(area, &facts().target, &mut converted);
             // Signals stay blocked until sigreturn has read this, so nothing overwrites the stack.
             context.uc_mcontext.fpregs = std::hint::black_box(&raw mut converted).cast();
@@ -192,6 +199,9 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
             }
         }
     }
+    if restarted && signals::is_handler_due(mask) {
+        interrupted::cancel_restart(context);
+    }
     if INSIDE.fetch_sub(1, SeqCst) == 1 {
         wake(&INSIDE);
     }
@@ -199,8 +209,8 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
 
 /// Waits for the gate to open, and says whether that happened in a new copy.
 #[inline(never)]
-fn park(vector_state: u64) -> bool {
-    let link = Link { thread: Thread::current(vector_state), previous: AtomicPtr::default() };
+fn park(stopped: Stopped) -> bool {
+    let link = Link { thread: Thread::current(stopped), previous: AtomicPtr::default() };
     let mut pending = Pending::NONE;
     let moved = context::save(&link.thread.stack, || {
         let _ = LAST.fetch_update(SeqCst, SeqCst, |last| {

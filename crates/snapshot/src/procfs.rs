@@ -13,6 +13,8 @@ use crate::shared::text::{Failure, PathText, Text, number, words};
 
 /// What the kernel appends to the path of a file that has none any more.
 pub const DELETED: &[u8] = b" (deleted)";
+/// How the path of a memfd begins.
+pub const MEMFD: &[u8] = b"/memfd:";
 
 impl From<rustix::io::Errno> for Errno {
     fn from(error: rustix::io::Errno) -> Self {

@@ -17,6 +17,12 @@ const TIMER_SIGNALS_MAX: usize = 32;
 
 pub type Handler = extern "C" fn(c_int, *mut SignalInfo, *mut c_void);
 
+/// Where our own handlers return to.
+#[unsafe(naked)]
+pub extern "C" fn sigreturn() {
+    naked_asm!("mov rax, 15", "syscall")
+}
+
 /// The kernel's `sigaction`. The C library's call refuses the signals that it reserves.
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
@@ -31,10 +37,6 @@ impl Action {
     /// Runs `handler` with every signal blocked.
     pub fn calling(handler: Handler) -> Action {
         const SA_RESTORER: i32 = 0x0400_0000;
-        #[unsafe(naked)]
-        extern "C" fn sigreturn() {
-            naked_asm!("mov rax, 15", "syscall")
-        }
         Action {
             handler: handler as usize,
             flags: (libc::SA_SIGINFO | libc::SA_RESTART | SA_RESTORER) as u64,
@@ -64,6 +66,10 @@ impl Actions {
         Actions(std::array::from_fn(|at| Action::get(at as i32 + 1)))
     }
 
+    pub fn any_leaves_its_signal_unblocked(&self) -> bool {
+        self.0.iter().any(|action| action.flags & libc::SA_NODEFER as u64 != 0)
+    }
+
     pub fn restore(&self) {
         for (signal, action) in (1..).zip(&self.0) {
             // Only SIGKILL and SIGSTOP refuse.
@@ -87,7 +93,7 @@ impl Pending {
         let mut pending = Pending::NONE;
         // The kernel hands out a thread's own signals first, so this order tells the two apart.
         take_all("SigPnd:", &mut pending.for_thread);
-        if rustix::thread::gettid() == rustix::process::getpid() {
+        if is_leader() {
             take_all("ShdPnd:", &mut pending.for_process);
         }
         pending.raise();
@@ -109,11 +115,27 @@ impl Pending {
     }
 }
 
-/// Takes the program's signals from the queue that a line of the thread's status shows.
+fn is_leader() -> bool {
+    rustix::thread::gettid() == rustix::process::getpid()
+}
+
+/// The program's signals in the queue that a line of the calling thread's status shows.
+fn waiting(queue: &str) -> u64 {
+    let all = procfs::field(format_args!("/proc/thread-self/status"), queue, 16).unwrap_or(0);
+    all & !(signal_bit(STOP_SIGNAL) | signal_bit(RELEASE_SIGNAL))
+}
+
+/// Whether the calling thread will run a handler as soon as it has this mask.
+pub fn is_handler_due(mask: u64) -> bool {
+    let due = (waiting("SigPnd:") | if is_leader() { waiting("ShdPnd:") } else { 0 }) & !mask;
+    (1..=64)
+        .any(|signal| due & signal_bit(signal) != 0 && Action::get(signal).handler > libc::SIG_IGN)
+}
+
+/// Takes the program's signals from one queue.
 fn take_all(queue: &str, taken: &mut List<SignalInfo>) {
-    let mut wanted = !(signal_bit(STOP_SIGNAL) | signal_bit(RELEASE_SIGNAL));
-    while let Some(waiting) = procfs::field(format_args!("/proc/thread-self/status"), queue, 16)
-        && let Some(info) = sys::take_signal(waiting & wanted, Some([0, 0]))
+    let mut wanted = !0;
+    while let Some(info) = sys::take_signal(waiting(queue) & wanted, Some([0, 0]))
         && taken.push(info).is_ok()
     {
         // A timer starts again when its signal is taken, and a fast one would never let this end.

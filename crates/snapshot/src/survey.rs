@@ -41,7 +41,16 @@ pub struct MappedFile {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OpenFile {
     pub path: OsString,
-    pub written: bool,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Usage {
+    /// An equal copy of the file would do.
+    Reads,
+    /// It may be agreeing on something with other processes.
+    Locks,
+    Writes,
 }
 
 /// Looks at the calling process, which runs on. The descriptors and address ranges given are the
@@ -86,6 +95,8 @@ pub(crate) fn check_process() -> Result<(), Failure> {
         Err(failure!("its main thread has exited"))
     } else if says("x86_Thread_features:", b"shstk") {
         Err(failure!("it uses a shadow stack"))
+    } else if birth::has_confined_itself() {
+        Err(failure!("it has installed a seccomp filter"))
     } else if procfs::directory()?.bytes().ends_with(procfs::DELETED) {
         Err(failure!("its working directory has been deleted"))
     } else {
@@ -106,10 +117,10 @@ impl Survey {
         for descriptor in all.iter() {
             let Some(path) = descriptor.path() else { continue };
             match descriptor.classify(&path, &all) {
-                Ok(descriptors::Kind::Named) => {
-                    self.open
-                        .push(OpenFile { path: owned(path.bytes()), written: descriptor.writes() });
-                }
+                Ok(descriptors::Kind::Named) => match descriptor.usage(&path) {
+                    Ok(usage) => self.open.push(OpenFile { path: owned(path.bytes()), usage }),
+                    Err(failure) => self.add_obstacle(&failure),
+                },
                 Ok(descriptors::Kind::Deleted) => self.bytes += descriptor.size().unwrap_or(0),
                 Ok(_) => {}
                 Err(failure) => self.add_obstacle(&failure),

@@ -32,15 +32,23 @@ impl Rseq {
     }
 }
 
+/// What the stop signal's frame says of a thread.
+#[derive(Clone, Copy, Default)]
+pub struct Stopped {
+    /// The XSAVE components in which it holds data.
+    pub vector_state: u64,
+    pub stack: usize,
+    pub mask: u64,
+}
+
 /// A thread's own record of itself, which lives on its stack while it is stopped.
 pub struct Thread {
     pub id: i32,
     /// The id in the new copy.
     pub new_id: AtomicI32,
     pub stack: AtomicUsize,
-    /// The XSAVE components in which it holds data.
-    pub vector_state: u64,
-    tls: usize,
+    pub stopped: Stopped,
+    pub tls: usize,
     /// The C library's copy of the id, which the kernel clears when the thread ends.
     id_address: usize,
     robust_list: [usize; 2],
@@ -49,13 +57,13 @@ pub struct Thread {
 }
 
 impl Thread {
-    pub fn current(vector_state: u64) -> Thread {
+    pub fn current(stopped: Stopped) -> Thread {
         let id = rustix::thread::gettid().as_raw_nonzero().get();
         let mut thread = Thread {
             id,
             new_id: AtomicI32::new(id),
             stack: AtomicUsize::new(0),
-            vector_state,
+            stopped,
             tls: 0,
             id_address: 0,
             robust_list: [0; 2],

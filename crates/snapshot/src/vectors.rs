@@ -8,14 +8,18 @@ use std::arch::x86_64::{__cpuid_count, _xgetbv};
 /// The upper halves of ymm, the AVX-512 masks, the upper halves of zmm, and zmm16 to zmm31.
 const COMPONENTS: [(u32, usize); 4] = [(2, 256), (5, 64), (6, 512), (7, 1024)];
 const X87_AND_SSE: u64 = 0b11;
-const TILE_DATA: u64 = 1 << 18;
+/// MPX, which nothing uses any more, and the rights to protection keys, which become full rights.
+const DISPENSABLE: u64 = 0b11 << 3 | 1 << 9;
+const CARRIED: u64 = X87_AND_SSE | 1 << 2 | 0b111 << 5;
 
 // Places in the area's first 576 bytes, which all processors share.
+const MAGIC: usize = 464;
 const EXTENDED_SIZE: usize = 468;
 const FEATURES: usize = 472;
 const STATE_SIZE: usize = 480;
 const IN_USE: usize = 512;
 const COMMON_BYTES: usize = 576;
+const START_MAGIC: u32 = 0x4650_5853;
 const END_MAGIC: u32 = 0x4650_5845;
 
 /// An XSAVE area that is large enough for every component that is carried.
@@ -58,7 +62,7 @@ impl Layout {
             self.component(area, at).is_some_and(|bytes| bytes.iter().any(|&byte| byte != 0))
         };
         let vectors: u64 = (0..COMPONENTS.len()).filter(live).map(|at| 1 << COMPONENTS[at].0).sum();
-        vectors | read(area, IN_USE) & TILE_DATA
+        vectors | read(area, IN_USE) & !(CARRIED | DISPENSABLE)
     }
 
     /// Writes `area`, which has this layout, into `into` with the layout `target`.
@@ -86,7 +90,12 @@ impl Layout {
 
 /// Whether a set of components can be carried at all.
 pub fn can_move(state: u64) -> bool {
-    state & TILE_DATA == 0
+    state & !CARRIED == 0
+}
+
+/// Whether these bytes begin as the XSAVE area of a signal frame does.
+pub fn is_frame_area(bytes: &[u8]) -> bool {
+    bytes.get(MAGIC..).is_some_and(|rest| rest.starts_with(&START_MAGIC.to_le_bytes()))
 }
 
 /// The XSAVE area of a signal frame.
@@ -140,6 +149,17 @@ mod tests {
         assert_eq!((read(&converted.0, FEATURES), read(&converted.0, IN_USE)), (7, 7));
         assert_eq!(read(&converted.0, STATE_SIZE), 832);
         assert_eq!(read(&converted.0, 832), u64::from(END_MAGIC));
+    }
+
+    #[test]
+    fn registers_that_are_not_carried_stop_a_move() {
+        let (keys, tile_shapes, tiles, apx) = (9, 17, 18, 19);
+        for (component, moves) in [(keys, true), (tile_shapes, false), (tiles, false), (apx, false)]
+        {
+            let mut area = filled(&INTEL);
+            area.0[IN_USE + component / 8] |= 1 << (component % 8);
+            assert_eq!(can_move(INTEL.live_state(&area.0)), moves);
+        }
     }
 
     #[test]

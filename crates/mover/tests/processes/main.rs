@@ -5,11 +5,14 @@
 #![allow(unsafe_code)]
 
 mod damage;
+mod handlers;
+mod locks;
 mod subject;
 mod verdicts;
 
 use std::process::Command;
 
+use causeway_mover::Source;
 use subject::Subject;
 
 const MOVES: usize = 10;
@@ -90,7 +93,7 @@ async fn a_sleep_ends_on_time_on_a_node_with_a_shorter_uptime() {
         ]);
         command.arg(subject.compile("deadline.c")).env_remove("LD_PRELOAD");
         subject.launch(command);
-        subject.wait_until_asleep();
+        subject.wait_until_in(libc::SYS_clock_nanosleep);
         subject.relocate().await;
         subject.finish();
     }
@@ -128,7 +131,10 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("child", "it has a child process"),
         ("pipe", "is a pipe to another process"),
         ("epoll", "anon_inode:[eventpoll]"),
-        ("lock", "it holds a lock on"),
+        ("lock", "which is not an HDF5 file"),
+        ("record", "it holds a record lock"),
+        ("memfd", "it has shared memory"),
+        ("seccomp", "a seccomp filter"),
         ("shared", "it has shared memory"),
         ("linked", "still has another name"),
         ("proc", "/proc/uptime"),
@@ -138,4 +144,29 @@ async fn what_cannot_move_is_named_and_runs_on() {
         assert!(refusal.contains(cause), "{obstacle}: {refusal}");
         subject.finish();
     }
+}
+
+#[tokio::test]
+async fn what_only_a_stop_can_find_is_named_and_runs_on() {
+    for (obstacle, cause) in
+        [("listing", "in the middle of listing"), ("scratch", "which another process has open")]
+    {
+        let mut subject = Subject::running("obstacles.c", &[obstacle]);
+        let _other = std::fs::File::open(format!("/proc/{}/fd/100", subject.pid())).unwrap();
+        subject.stage().await.unwrap();
+        let refusal = subject.prepare().await.unwrap_err().0;
+        assert!(refusal.contains(cause), "{obstacle}: {refusal}");
+        subject.finish();
+    }
+}
+
+#[tokio::test]
+async fn a_stack_limit_that_the_target_cannot_give_is_refused() {
+    let mut subject = Subject::running("counter.c", &[]);
+    subject.conditions.small_stacks = true;
+    subject.stage().await.unwrap();
+    let refusal = subject.prepare().await.unwrap_err().0;
+    assert!(refusal.contains("limits stacks to 1024 KiB"), "{refusal}");
+    subject.abort();
+    subject.finish();
 }

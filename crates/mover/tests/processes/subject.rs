@@ -17,6 +17,7 @@ use causeway_wire::local::{Question, TICKET_VARIABLE, ToRank};
 use causeway_wire::{AttemptId, JobId, MemberId, codec};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// How long any wait may take before it counts as a hang.
@@ -30,6 +31,8 @@ pub struct Conditions {
     pub other_kernel: bool,
     /// The rank goes there from home.
     pub leaves_home: bool,
+    /// Its hard limit on stacks is 1 MiB.
+    pub small_stacks: bool,
 }
 
 pub struct Subject {
@@ -153,11 +156,15 @@ impl Subject {
         self.lines.1.recv_timeout(PATIENCE).expect("the program prints a line")
     }
 
-    pub fn wait_until_asleep(&self) {
+    pub fn wait_until_in(&self, number: i64) {
         let call = || std::fs::read_to_string(format!("/proc/{}/syscall", self.pid())).unwrap();
-        while !call().starts_with(&format!("{} ", libc::SYS_clock_nanosleep)) {
+        while !call().starts_with(&format!("{number} ")) {
             std::thread::sleep(Duration::from_millis(1));
         }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_raw(self.pid() as i32).unwrap(), signal).unwrap();
     }
 
     pub fn has_printed(&self) -> bool {
@@ -190,8 +197,19 @@ impl Subject {
     }
 
     pub fn commit(&mut self) {
-        std::mem::swap(&mut self.process, self.arrival.get_mut());
-        self.abort();
+        self.commit_silently();
+        self.agent();
+    }
+
+    /// Commits, and does not wait for the new copy to call.
+    pub fn commit_silently(&mut self) {
+        self.release_arrival();
+        end(std::mem::replace(&mut self.process, self.arrival.take()));
+    }
+
+    pub fn release_arrival(&self) {
+        causeway_mover::release(self.arrival.borrow().as_ref().unwrap().id(), self.attempt)
+            .unwrap();
     }
 
     /// Kills the arrival, and releases the process.
@@ -289,6 +307,10 @@ impl Target for Subject {
         assert_eq!(note, b"note");
         if self.conditions.other_kernel {
             restorer.image = with_other_vdso_layout(restorer.image.into())?.into();
+        }
+        if self.conditions.small_stacks {
+            restorer.arguments.splice(..0, ["--stack=1048576".into(), restorer.program.into()]);
+            restorer.program = "prlimit".into();
         }
         *self.arrival.borrow_mut() = Some(self.spawn(restorer_command(restorer))?);
         Ok(())

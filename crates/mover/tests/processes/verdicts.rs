@@ -5,14 +5,10 @@ use std::time::Duration;
 
 use causeway_mover::Source;
 use causeway_wire::AttemptId;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use tokio::io::AsyncReadExt;
 
 use crate::subject::Subject;
-
-fn signal(subject: &Subject, signal: Signal) {
-    kill_process(Pid::from_raw(subject.pid() as i32).unwrap(), signal).unwrap();
-}
 
 #[tokio::test]
 async fn neither_copy_runs_before_its_own_verdict() {
@@ -23,8 +19,8 @@ async fn neither_copy_runs_before_its_own_verdict() {
         subject.prepare().await.unwrap();
         let before = std::fs::read(&counted).unwrap();
         causeway_mover::release(subject.pid(), AttemptId(0)).unwrap();
-        signal(&subject, Signal::URG);
-        signal(&subject, Signal::CONT);
+        subject.signal(Signal::URG);
+        subject.signal(Signal::CONT);
         std::thread::sleep(Duration::from_millis(100));
         assert!(std::fs::read(&counted).unwrap() == before && !subject.has_printed());
         if commit { subject.commit() } else { subject.abort() }
@@ -52,7 +48,7 @@ async fn signals_and_exit_status_pass_through_a_restorer() {
     for (sent, code, fatal) in [(Signal::USR1, Some(7), None), (Signal::TERM, None, Some(15))] {
         let mut subject = Subject::running("counter.c", &[]);
         subject.relocate().await;
-        signal(&subject, sent);
+        subject.signal(sent);
         let status = subject.wait();
         assert_eq!((status.code(), status.signal()), (code, fatal));
     }
@@ -62,6 +58,6 @@ async fn signals_and_exit_status_pass_through_a_restorer() {
 async fn a_moved_process_dies_with_its_restorer() {
     let mut subject = Subject::running("counter.c", &[]);
     subject.relocate().await;
-    signal(&subject, Signal::KILL);
+    subject.signal(Signal::KILL);
     assert_eq!(std::io::Read::read(&mut subject.agent(), &mut [0]).unwrap(), 0);
 }

@@ -1,6 +1,8 @@
 //! Open descriptors: what each one is, and whether it can move.
 
-mod opening;
+mod errand;
+mod locks;
+mod probing;
 mod saved;
 
 use std::os::fd::{BorrowedFd, RawFd};
@@ -8,6 +10,8 @@ use std::os::fd::{BorrowedFd, RawFd};
 use rustix::fs::{FileType, OFlags};
 pub use saved::Descriptors;
 
+use self::locks::Lock;
+use crate::Usage;
 use crate::birth::{self, Inode};
 use crate::list::List;
 use crate::procfs::{self, DELETED};
@@ -69,6 +73,17 @@ impl Descriptor {
         self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
     }
 
+    /// What it does with the named file at `path`. The lock on an HDF5 file that is only read just
+    /// keeps that file as it is.
+    pub fn usage(&self, path: &PathText) -> Result<Usage, Failure> {
+        Ok(match Lock::of(self.number, path)? {
+            _ if self.writes() => Usage::Writes,
+            None => Usage::Reads,
+            Some(Lock::Shared) if locks::is_hdf5(self.number) => Usage::Reads,
+            Some(_) => Usage::Locks,
+        })
+    }
+
     pub fn size(&self) -> Result<u64, Failure> {
         Ok(rustix::fs::fstat(borrow(self.number)).or_cannot("measure a file")?.st_size as u64)
     }
@@ -121,8 +136,6 @@ impl Descriptor {
             Err(failure!("descriptor {number} is {path}, which still has another name"))
         } else if deleted {
             Ok(Kind::Deleted)
-        } else if procfs::word(format_args!("/proc/self/fdinfo/{number}"), "lock:").is_some() {
-            Err(failure!("it holds a lock on {path}"))
         } else {
             Ok(Kind::Named)
         }

@@ -2,20 +2,23 @@
 
 use std::ffi::CStr;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 
 use rustix::event::EventfdFlags;
-use rustix::fs::{self, MemfdFlags, Mode, OFlags, SeekFrom};
+use rustix::fs::{self, FileType, MemfdFlags, Mode, OFlags, SeekFrom};
 use rustix::io::{self, FdFlags};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
-use super::opening::Opening;
+use super::errand::Errand;
+use super::locks::{Lock, Locks};
+use super::probing::{are_duplicates, examine_event, is_open_elsewhere, lists_more};
 use super::{Descriptor, Kind, borrow};
+use crate::birth;
 use crate::birth::Inode;
 use crate::list::List;
+use crate::procfs::MEMFD;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
-use crate::{birth, procfs};
 
 const OPENINGS_MAX: usize = 32;
 
@@ -58,23 +61,31 @@ enum Recipe {
 }
 
 #[derive(Clone, Copy)]
+enum Position {
+    Offset(u64),
+    /// A directory's offsets mean nothing to another file system.
+    EndOfListing,
+}
+
+#[derive(Clone, Copy)]
 struct Saved {
     number: RawFd,
     inode: Inode,
     flags: OFlags,
     on_exec: FdFlags,
-    offset: u64,
+    position: Position,
     recipe: Recipe,
 }
 
 pub struct Descriptors {
     saved: List<Saved>,
     bytes: List<u8>,
+    pub locks: Locks,
 }
 
 impl Descriptors {
     pub fn save(stream: RawFd) -> Result<Descriptors, Failure> {
-        let mut this = Descriptors { saved: List::new(), bytes: List::new() };
+        let mut this = Descriptors { saved: List::new(), bytes: List::new(), locks: Locks::new() };
         let all = super::list(&[stream])?;
         let classify = |descriptor: &Descriptor| {
             let number = descriptor.number;
@@ -83,16 +94,27 @@ impl Descriptors {
             Ok((descriptor.classify(&path, &all)?, path))
         };
         // Saving closes copies of descriptors, which would drop a record lock on the same file.
-        all.iter().try_for_each(|descriptor| classify(descriptor).map(drop))?;
+        for descriptor in all.iter() {
+            if let (Kind::Named, path) = classify(descriptor)?
+                && let Some(lock) = Lock::of(descriptor.number, &path)?
+            {
+                this.locks.add(descriptor.number, lock)?;
+            }
+        }
         for (at, descriptor) in all.iter().enumerate() {
             let (number, (kind, path)) = (descriptor.number, classify(descriptor)?);
+            if kind == Kind::Deleted && is_open_elsewhere(descriptor, &path, &all) {
+                return Err(failure!(
+                    "descriptor {number} is {path}, which another process has open"
+                ));
+            }
             let recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
             this.saved.push(Saved {
                 number,
                 inode: descriptor.inode,
                 flags: descriptor.flags,
                 on_exec: io::fcntl_getfd(borrow(number)).or_cannot("read a descriptor's flags")?,
-                offset: fs::tell(borrow(number)).unwrap_or(0),
+                position: Position::of(descriptor, &path)?,
                 recipe,
             })?;
         }
@@ -149,10 +171,8 @@ impl Descriptors {
                 Recipe::Pipe { capacity, content: content.into() }
             }
             (Kind::Event, _) => {
-                let field =
-                    |name| procfs::field(format_args!("/proc/self/fdinfo/{number}"), name, 16);
-                let semaphore = field("eventfd-semaphore:") == Some(1);
-                Recipe::Event { count: field("eventfd-count:").unwrap_or(0), semaphore }
+                let (count, semaphore) = examine_event(number).or_cannot("read an eventfd")?;
+                Recipe::Event { count, semaphore }
             }
             _ => {
                 if descriptor.writes() {
@@ -187,7 +207,7 @@ impl Descriptors {
     }
 
     pub fn restore(&self) -> Result<(), Failure> {
-        birth::note_streams();
+        birth::note_launcher();
         let streams = [self.set_aside(0)?, self.set_aside(1)?, self.set_aside(2)?];
         for batch in self.saved.chunks(OPENINGS_MAX) {
             // Each has some free number, which may be the one that another descriptor needs.
@@ -200,7 +220,7 @@ impl Descriptors {
                 saved.install(named.unwrap_or_else(|| self.rebuild(saved, &streams))?)?;
             }
         }
-        Ok(())
+        self.locks.claim()
     }
 
     /// Opens those of a batch that go by their paths.
@@ -213,12 +233,16 @@ impl Descriptors {
             Recipe::Named { path } => Some(self.path(path)),
             _ => None,
         };
-        let openings: [Opening; OPENINGS_MAX] = Default::default();
+        let openings: [Errand; OPENINGS_MAX] = Default::default();
         for (at, opening) in openings.iter().enumerate() {
+            let Some(path) = path(at) else { continue };
+            let arguments = [path.as_ptr() as usize, flags(&batch[at]).bits() as usize, 0];
             // SAFETY: signals are blocked during a move, and each is finished below.
-            path(at).inspect(|path| unsafe { opening.start(path, flags(&batch[at])) });
+            unsafe { opening.start(libc::SYS_open, arguments) };
         }
-        std::array::from_fn(|at| Some((path(at)?.to_bytes(), openings[at].finish())))
+        // SAFETY: the descriptor was opened just now.
+        let own = |number| unsafe { OwnedFd::from_raw_fd(number as RawFd) };
+        std::array::from_fn(|at| Some((path(at)?.to_bytes(), openings[at].finish().map(own))))
     }
 
     fn rebuild(&self, saved: &Saved, streams: &[OwnedFd; 3]) -> Result<OwnedFd, Failure> {
@@ -253,6 +277,20 @@ impl Descriptors {
     }
 }
 
+impl Position {
+    fn of(descriptor: &Descriptor, path: &PathText) -> Result<Position, Failure> {
+        let offset = fs::tell(borrow(descriptor.number)).unwrap_or(0);
+        if offset == 0 || descriptor.file_type != FileType::Directory {
+            Ok(Position::Offset(offset))
+        } else if lists_more(descriptor.number) == Ok(false) {
+            Ok(Position::EndOfListing)
+        } else {
+            let _ = fs::seek(borrow(descriptor.number), SeekFrom::Start(offset));
+            Err(failure!("it is in the middle of listing {path}"))
+        }
+    }
+}
+
 impl Saved {
     fn opening_flags(&self) -> OFlags {
         self.flags - (OFlags::CREATE | OFlags::EXCL | OFlags::TRUNC | OFlags::TMPFILE)
@@ -261,8 +299,14 @@ impl Saved {
     /// Gives `opened` this descriptor's number and offset.
     fn install(&self, opened: OwnedFd) -> Result<(), Failure> {
         let number = self.number;
-        if self.offset != 0 && !matches!(self.recipe, Recipe::Standard(_)) {
-            fs::seek(&opened, SeekFrom::Start(self.offset)).or_cannot("seek in a file")?;
+        match (self.recipe, self.position) {
+            (Recipe::Standard(_), _) | (_, Position::Offset(0)) => {}
+            (_, Position::Offset(offset)) => {
+                fs::seek(&opened, SeekFrom::Start(offset)).or_cannot("seek in a file")?;
+            }
+            (_, Position::EndOfListing) => {
+                while lists_more(opened.as_raw_fd()).or_cannot("list a directory")? {}
+            }
         }
         if opened.as_raw_fd() == number {
             let _ = opened.into_raw_fd();
@@ -273,18 +317,6 @@ impl Saved {
         }
         io::fcntl_setfd(borrow(number), self.on_exec).or_cannot("set a descriptor's flags")
     }
-}
-
-/// Whether changing one's flags changes the other's. Containers often forbid `kcmp`.
-fn are_duplicates(first: &Descriptor, second: &Descriptor) -> bool {
-    let (one, other) = (borrow(first.number), borrow(second.number));
-    if first.flags != second.flags || fs::fcntl_setfl(one, first.flags ^ OFlags::NONBLOCK).is_err()
-    {
-        return false;
-    }
-    let shared = fs::fcntl_getfl(other).is_ok_and(|flags| flags != second.flags);
-    let _ = fs::fcntl_setfl(one, first.flags);
-    shared
 }
 
 /// Network file systems send their buffered writes when any copy of a descriptor is closed.
@@ -322,7 +354,7 @@ fn unnamed_file(old_path: &[u8]) -> Result<OwnedFd, Errno> {
         fs::open(directory, OFlags::TMPFILE | OFlags::RDWR, Mode::RUSR | Mode::WUSR)
     };
     let in_memory = || fs::memfd_create(c"moved", MemfdFlags::empty());
-    if old_path.starts_with(b"/memfd:") {
+    if old_path.starts_with(MEMFD) {
         return Ok(in_memory()?);
     }
     let parent = old_path.iter().rposition(|&byte| byte == b'/').unwrap_or(0);

@@ -119,6 +119,15 @@ pub struct Header {
     pub vdso: Vdso,
     /// An address in the code of the main program.
     pub executable: usize,
+    /// [`frame_layout`] if a thread is inside a signal handler of its own, and otherwise zero.
+    pub handler_layout: u64,
+}
+
+/// Equal on processors that can return from each other's signal frames.
+pub fn frame_layout() -> u64 {
+    use core::arch::x86_64::{__cpuid_count, _xgetbv};
+    // SAFETY: every supported processor has XSAVE.
+    u64::from(__cpuid_count(0xd, 0).ebx) << 32 ^ unsafe { _xgetbv(0) }
 }
 
 // SAFETY: eight-byte integers only.

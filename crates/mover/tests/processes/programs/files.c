@@ -27,6 +27,10 @@ int main(void) {
     CHECK(pipe(ends) == 0 && write(ends[1], "piped", 5) == 5 && fcntl(ends[0], F_SETFL, O_NONBLOCK) == 0);
     CHECK(mkdir("inner", 0777) == 0 && symlink("../stop", "inner/stop") == 0);
     int directory = open(".", O_RDONLY | O_DIRECTORY);
+    DIR *listed = opendir("inner");
+    while (readdir(listed)) {}
+    int tickets = eventfd(1, EFD_NONBLOCK | EFD_SEMAPHORE), idle = eventfd(0, EFD_NONBLOCK);
+    CHECK(dup2(fileno(tmpfile()), 201) == 201 && write(201, "sole", 4) == 4);
     FILE *log = fopen("log", "w");
     CHECK(chdir("inner") == 0);
 
@@ -48,6 +52,9 @@ int main(void) {
     CHECK(reads(ends[0], "piped") && read(ends[0], &seen, 1) == -1 && errno == EAGAIN);
     CHECK(close(ends[1]) == 0 && read(ends[0], &seen, 1) == 0);
     CHECK(read(event, &seen, 8) == 8 && seen == 41 && read(event, &seen, 8) == -1);
+    CHECK(!eventfd_write(tickets, 1) && read(tickets, &seen, 8) == 8 && read(tickets, &seen, 8) == 8);
+    CHECK(read(tickets, &seen, 8) == -1 && read(idle, &seen, 8) == -1 && !readdir(listed));
+    CHECK(lseek(201, 0, SEEK_SET) == 0 && reads(201, "sole"));
     CHECK(read(noise, &seen, 8) == 8);
     CHECK(fclose(log) == 0 && (log = fdopen(openat(directory, "log", O_RDONLY), "r")));
     for (long line = 0; line < lines; line++) CHECK(fscanf(log, "%ld", &seen) == 1 && seen == line);

@@ -1,0 +1,71 @@
+//! Makes many system calls at once. On a file system across the wide area each takes round trips,
+//! and the whole job waits for them.
+
+use std::arch::asm;
+use std::sync::atomic::{AtomicIsize, AtomicU32, Ordering};
+
+use rustix::thread::futex;
+
+use crate::shared::sys::{self, Errno};
+
+/// A system call that runs on a thread of its own, which needs neither a stack nor the C library.
+#[derive(Default)]
+pub struct Errand {
+    /// The kernel clears this when the thread has ended.
+    running: AtomicU32,
+    result: AtomicIsize,
+}
+
+impl Errand {
+    /// Fails only if no thread can be had.
+    ///
+    /// # Safety
+    /// The arguments must suit the call. The caller must block every signal, and must keep this
+    /// value and all that they point to in place until [`Errand::finish`] has returned.
+    pub unsafe fn try_start(&self, call: i64, arguments: [usize; 3]) -> Result<(), Errno> {
+        let sharing = libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND;
+        let kind = sharing | libc::CLONE_THREAD | libc::CLONE_CHILD_CLEARTID;
+        self.running.store(1, Ordering::SeqCst);
+        let thread: isize;
+        // SAFETY: the child starts with a copy of these registers, and touches only `result`.
+        unsafe {
+            asm!(
+                "syscall", "test rax, rax", "jnz 2f",
+                "mov rax, r9", "mov rdi, r12", "mov rsi, r13", "mov rdx, r14", "syscall",
+                "mov [r15], rax",
+                "mov eax, {exit}", "xor edi, edi", "syscall",
+                "2:",
+                exit = const libc::SYS_exit,
+                inlateout("rax") libc::SYS_clone as isize => thread,
+                in("rdi") kind as usize, in("rsi") 0usize, in("rdx") 0usize,
+                in("r10") self.running.as_ptr(), in("r9") call,
+                in("r12") arguments[0], in("r13") arguments[1], in("r14") arguments[2],
+                in("r15") self.result.as_ptr(),
+                lateout("rcx") _, lateout("r11") _, options(nostack),
+            );
+        }
+        sys::outcome(thread).map(drop).inspect_err(|_| self.running.store(0, Ordering::SeqCst))
+    }
+
+    /// The same for a call that ends by itself, which the caller makes if no thread can be had.
+    ///
+    /// # Safety
+    /// As for [`Errand::try_start`].
+    pub unsafe fn start(&self, call: i64, arguments: [usize; 3]) {
+        // SAFETY: the caller vouches for the call.
+        unsafe {
+            if self.try_start(call, arguments).is_err() {
+                let result = sys::call(call, &arguments);
+                let result = result.map_or_else(|error| -error.0 as isize, |value| value as isize);
+                self.result.store(result, Ordering::SeqCst);
+            }
+        }
+    }
+
+    pub fn finish(&self) -> Result<usize, Errno> {
+        while self.running.load(Ordering::SeqCst) != 0 {
+            let _ = futex::wait(&self.running, futex::Flags::empty(), 1, None);
+        }
+        sys::outcome(self.result.load(Ordering::SeqCst))
+    }
+}

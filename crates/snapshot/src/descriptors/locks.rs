@@ -1,0 +1,228 @@
+//! Hands file locks from the old copy to the new.
+//!
+//! A shared lock is taken by the new copy while the old still holds it, so it never lapses. For an
+//! exclusive one the new copy waits in the kernel's queue, and gets it as the old copy dies. Another
+//! waiter could win instead, so that is done only for HDF5 files, whose locks nobody waits for.
+
+use std::cell::Cell;
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+use super::borrow;
+use super::errand::Errand;
+use crate::list::List;
+use crate::procfs;
+use crate::shared::sys::{self, Attempt, Errno, MONOTONIC, PAGE, each_line, syscall};
+use crate::shared::text::{Failure, PathText, failure, words};
+
+/// Asks the job's file service for a descriptor's locks, of which this kernel has no record. The
+/// answer is up to a page of lines like those in /proc/*/fdinfo.
+const LIST_LOCKS: usize = 0x9000_4301;
+
+const HDF5_SIGNATURE: [u8; 8] = *b"\x89HDF\r\n\x1a\n";
+
+/// Nothing tells when a lock that is merely watched has gone.
+const WATCH_PAUSE: Duration = Duration::from_millis(2);
+
+/// A lock that was taken with `flock`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lock {
+    Shared,
+    Exclusive,
+}
+
+impl Lock {
+    /// The lock that a descriptor holds, unless it cannot move.
+    pub fn of(number: RawFd, path: &PathText) -> Result<Option<Lock>, Failure> {
+        let mut found = None;
+        let mut note = |line: &[u8]| {
+            let mut fields = words(line);
+            if fields.next() == Some(b"lock:") {
+                found = Some(match (found, fields.nth(1), fields.nth(1)) {
+                    (None, Some(b"FLOCK"), Some(b"READ")) => Ok(Lock::Shared),
+                    (None, Some(b"FLOCK"), _) => Ok(Lock::Exclusive),
+                    _ => Err(()),
+                });
+            }
+            Ok(())
+        };
+        // A running process may have closed it since.
+        let _ = each_line(format_args!("/proc/self/fdinfo/{number}"), &mut note);
+        let mut served = [0u8; PAGE];
+        // SAFETY: the request names the size of `served`.
+        match unsafe { syscall!(libc::SYS_ioctl, number, LIST_LOCKS, served.as_mut_ptr()) } {
+            Ok(length) => {
+                served[..length.min(PAGE)].split(|&byte| byte == b'\n').try_for_each(note)?
+            }
+            Err(Errno(libc::EOVERFLOW)) => found = Some(Err(())),
+            Err(_) => {}
+        }
+        match found.transpose() {
+            Err(()) => Err(failure!("it holds a record lock or a lease on {path}")),
+            Ok(Some(Lock::Exclusive)) if !is_hdf5(number) => {
+                Err(failure!("it holds an exclusive lock on {path}, which is not an HDF5 file"))
+            }
+            Ok(lock) => Ok(lock),
+        }
+    }
+
+    fn operation(self) -> usize {
+        (if self == Lock::Shared { libc::LOCK_SH } else { libc::LOCK_EX }) as usize
+    }
+}
+
+/// The signature comes first, or after a user block of 512 bytes times a power of two.
+pub fn is_hdf5(number: RawFd) -> bool {
+    let read = |offset| {
+        let mut bytes = [0; HDF5_SIGNATURE.len()];
+        (rustix::io::pread(borrow(number), &mut bytes, offset) == Ok(bytes.len())).then_some(bytes)
+    };
+    let offsets = [0].into_iter().chain((9..40).map(|power| 1 << power));
+    offsets.map_while(read).any(|bytes| bytes == HDF5_SIGNATURE)
+}
+
+struct Held {
+    number: RawFd,
+    lock: Lock,
+    errand: Errand,
+    /// What an errand reads or fills in.
+    range: Cell<libc::flock>,
+    status: Cell<libc::stat>,
+    /// The file's size and time of change, while the old copy still had it.
+    version: Cell<[i64; 3]>,
+}
+
+impl Held {
+    fn flock(&self, flags: i32) -> (i64, [usize; 3]) {
+        (libc::SYS_flock, [self.number as usize, self.lock.operation() | flags as usize, 0])
+    }
+
+    fn stat(&self) -> (i64, [usize; 3]) {
+        (libc::SYS_fstat, [self.number as usize, self.status.as_ptr() as usize, 0])
+    }
+
+    fn present_version(&self) -> [i64; 3] {
+        let status = self.status.get();
+        [status.st_size, status.st_mtime, status.st_mtime_nsec]
+    }
+
+    fn path(&self) -> PathText {
+        procfs::link(format_args!("/proc/self/fd/{}", self.number)).unwrap_or(PathText::EMPTY)
+    }
+}
+
+/// The locks of a stopped process. Every signal must be blocked while this is used.
+pub struct Locks {
+    held: List<Held>,
+    /// A byte far past any file's end. The old copy has a record lock on it in each file that it
+    /// shares, by which the new copy tells that copy's shared lock from everyone else's.
+    marker: i64,
+}
+
+impl Locks {
+    pub fn new() -> Locks {
+        let unique = sys::clock_nanoseconds(MONOTONIC) ^ i64::from(std::process::id()) << 39;
+        Locks { held: List::new(), marker: 1 << 62 | unique & ((1 << 61) - 1) }
+    }
+
+    pub fn add(&mut self, number: RawFd, lock: Lock) -> Result<(), Failure> {
+        // SAFETY: both are plain numbers.
+        let (range, status) = unsafe { (std::mem::zeroed(), std::mem::zeroed()) };
+        let (errand, version) = Default::default();
+        self.held.push(Held { number, lock, errand, range, status, version })
+    }
+
+    /// In the old copy, before it is copied. Where this fails, the new copy just does not wait.
+    pub fn mark(&self) {
+        self.on_markers(libc::F_OFD_SETLK, libc::F_RDLCK);
+    }
+
+    /// In the old copy, if it is to run on.
+    pub fn unmark(&self) {
+        self.on_markers(libc::F_OFD_SETLK, libc::F_UNLCK);
+    }
+
+    /// In the new copy, before the verdict.
+    pub fn claim(&self) -> Result<(), Failure> {
+        self.on_each(Lock::Exclusive, Held::stat);
+        for held in self.all(Lock::Exclusive) {
+            held.errand.finish().or_cannot(format_args!("examine {}", held.path()))?;
+            held.version.set(held.present_version());
+        }
+        for lock in [Lock::Shared, Lock::Exclusive] {
+            self.on_each(lock, |held| held.flock(libc::LOCK_NB));
+        }
+        for held in self.held.iter() {
+            let claimed = match held.errand.finish() {
+                Err(Errno(libc::EWOULDBLOCK)) if held.lock == Lock::Exclusive => {
+                    let (call, arguments) = held.flock(0);
+                    // SAFETY: the call takes no pointer, and the list stays until `take_over`.
+                    unsafe { held.errand.try_start(call, arguments) }
+                }
+                other => other.map(drop),
+            };
+            claimed.or_cannot(format_args!("lock {} on the target", held.path()))?;
+        }
+        Ok(())
+    }
+
+    /// In the new copy, after the verdict. Waits until the old copy's locks are gone, so that the
+    /// program never finds them in its way.
+    pub fn take_over(&self) -> Result<(), Failure> {
+        for held in self.all(Lock::Exclusive) {
+            held.errand.finish().or_cannot(format_args!("lock {} again", held.path()))?;
+        }
+        self.on_each(Lock::Exclusive, Held::stat);
+        for held in self.all(Lock::Exclusive) {
+            if held.errand.finish().is_err() || held.present_version() != held.version.get() {
+                return Err(failure!(
+                    "another process changed {}, which it had locked",
+                    held.path()
+                ));
+            }
+        }
+        let is_marked = |held: &Held| {
+            let range = held.range.get();
+            held.errand.finish().is_ok()
+                && (range.l_type, range.l_start) == (libc::F_RDLCK as i16, self.marker)
+        };
+        loop {
+            self.on_markers(libc::F_OFD_GETLK, libc::F_WRLCK);
+            if !self.all(Lock::Shared).any(is_marked) {
+                return Ok(());
+            }
+            let _ = rustix::thread::nanosleep(&WATCH_PAUSE.try_into().expect("it is short"));
+        }
+    }
+
+    fn all(&self, lock: Lock) -> impl Iterator<Item = &Held> {
+        self.held.iter().filter(move |held| held.lock == lock)
+    }
+
+    fn on_markers(&self, command: i32, kind: i32) {
+        self.on_each(Lock::Shared, |held| {
+            let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
+            held.range.set(libc::flock {
+                l_type,
+                l_whence,
+                l_start: self.marker,
+                l_len: 1,
+                l_pid: 0,
+            });
+            (
+                libc::SYS_fcntl,
+                [held.number as usize, command as usize, held.range.as_ptr() as usize],
+            )
+        });
+    }
+
+    /// Makes one call for each lock of a kind, all at once, and leaves the results in their errands.
+    fn on_each(&self, lock: Lock, call: impl Fn(&Held) -> (i64, [usize; 3])) {
+        for held in self.all(lock) {
+            let (call, arguments) = call(held);
+            // SAFETY: the calls above point only into `held`, and each is finished below.
+            unsafe { held.errand.start(call, arguments) };
+        }
+        self.all(lock).for_each(|held| _ = held.errand.finish());
+    }
+}

@@ -1,0 +1,68 @@
+//! Learns what /proc does not tell of a descriptor, by trying it. No other thread may run.
+
+use std::os::fd::RawFd;
+
+use rustix::fs::{self, OFlags};
+use rustix::io;
+
+use super::{Descriptor, borrow};
+use crate::procfs::{self, MEMFD};
+use crate::shared::sys::{Errno, PAGE, syscall};
+use crate::shared::text::PathText;
+
+/// Whether changing one's flags changes the other's. Containers often forbid `kcmp`.
+pub fn are_duplicates(first: &Descriptor, second: &Descriptor) -> bool {
+    let (one, other) = (borrow(first.number), borrow(second.number));
+    if first.flags != second.flags || fs::fcntl_setfl(one, first.flags ^ OFlags::NONBLOCK).is_err()
+    {
+        return false;
+    }
+    let shared = fs::fcntl_getfl(other).is_ok_and(|flags| flags != second.flags);
+    let _ = fs::fcntl_setfl(one, first.flags);
+    shared
+}
+
+/// Only a file's sole opening can have a write lease. Where the process itself has opened it twice,
+/// or it is a memfd or on NFS, this cannot tell.
+pub fn is_open_elsewhere(descriptor: &Descriptor, path: &PathText, all: &[Descriptor]) -> bool {
+    let mut others = all.iter().filter(|other| other.inode == descriptor.inode);
+    let is_same_opening =
+        |other: &Descriptor| other.number == descriptor.number || are_duplicates(descriptor, other);
+    // SAFETY: the call takes no pointer.
+    let lease =
+        |kind| unsafe { syscall!(libc::SYS_fcntl, descriptor.number, libc::F_SETLEASE, kind) };
+    let has_leases = fs::fstatfs(borrow(descriptor.number))
+        .is_ok_and(|found| found.f_type != libc::NFS_SUPER_MAGIC);
+    has_leases
+        && !path.bytes().starts_with(MEMFD)
+        && others.all(is_same_opening)
+        && lease(libc::F_WRLCK).and_then(|_| lease(libc::F_UNLCK)) == Err(Errno(libc::EAGAIN))
+}
+
+/// An eventfd's count, and whether it is a semaphore, which kernels before 6.5 do not show.
+pub fn examine_event(number: RawFd) -> Result<(u64, bool), Errno> {
+    let count = procfs::field(format_args!("/proc/self/fdinfo/{number}"), "eventfd-count:", 16);
+    let count = count.ok_or(Errno(libc::EIO))?;
+    let add = |value: u64| io::write(borrow(number), &value.to_ne_bytes());
+    let take = || {
+        let mut value = [0; 8];
+        io::read(borrow(number), &mut value).map(|_| u64::from_ne_bytes(value))
+    };
+    let added = 2u64.saturating_sub(count);
+    add(added)?;
+    let taken = take()?;
+    // This brings the count back.
+    match taken.checked_sub(added) {
+        Some(owed) => drop(add(owed)?),
+        None => drop(take()?),
+    }
+    Ok((count, taken == 1))
+}
+
+/// Reads on in a directory, and says whether there was more.
+pub fn lists_more(number: RawFd) -> Result<bool, Errno> {
+    let mut entries = [0u8; PAGE];
+    // SAFETY: the kernel writes only inside `entries`.
+    unsafe { syscall!(libc::SYS_getdents64, number, entries.as_mut_ptr(), PAGE) }
+        .map(|bytes| bytes > 0)
+}
