@@ -1,5 +1,7 @@
 //! A job's files and programs on nodes that do not share home's disk.
 
+mod posix;
+
 use std::fs;
 
 use causeway_harness::{Lab, compile};

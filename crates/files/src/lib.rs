@@ -12,7 +12,7 @@ mod protocol;
 mod remote;
 
 pub use blocks::{Fetcher, serve_domain};
-pub use home::{Marker, Scope, Server, Share};
+pub use home::{Marker, Scope, Server, Share, Trouble};
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
-pub use remote::{MountPlan, mount};
+pub use remote::{MountPlan, id_maps, mount};

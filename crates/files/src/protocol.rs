@@ -2,8 +2,9 @@
 
 use std::ffi::OsString;
 use std::fs::Metadata;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use causeway_wire::JobId;
@@ -73,14 +74,18 @@ pub enum Request {
         target: Target,
         mode: Option<u32>,
         size: Option<u64>,
-        times: [Option<SystemTime>; 2],
+        times: [Option<Time>; 2],
     },
     Access {
         target: Target,
         mask: u32,
     },
     ReadLink(Target),
-    List(Target),
+    /// A directory's next entries. Positions are home's own, so they stay valid when a rank moves.
+    List {
+        target: Target,
+        position: u64,
+    },
     Space(Target),
     Open {
         target: Target,
@@ -91,8 +96,10 @@ pub enum Request {
         path: OsString,
         handle: Handle,
         flags: u32,
-        mode: u32,
+        mode: NewMode,
     },
+    /// Answered as an open is, with the file's present contents.
+    Look(Handle),
     Read {
         handle: Handle,
         offset: u64,
@@ -104,19 +111,49 @@ pub enum Request {
         offset: Option<u64>,
         bytes: Bytes,
     },
-    /// Takes or drops a whole-file lock, without waiting.
+    Allocate {
+        handle: Handle,
+        offset: u64,
+        length: u64,
+        flags: u32,
+    },
+    /// Takes or drops a lock, without waiting. With no records, it is the lock of `flock`.
     Lock {
         handle: Handle,
         lock: Lock,
+        records: Option<Records>,
     },
+    /// Like taking the lock of `flock`, but a refusal leaves a place in the queue, and asking again
+    /// tells whether its turn has come. With no lock, the place is given up.
+    Queue {
+        handle: Handle,
+        lock: Lock,
+    },
+    FindConflict {
+        handle: Handle,
+        lock: Lock,
+        records: Records,
+    },
+    /// The locks that were taken through a handle, as the lines of `/proc/self/fdinfo`.
+    DescribeLocks(Handle),
     /// Puts a file or directory on home's disk.
-    Sync(Target),
+    Sync {
+        target: Target,
+        data_only: bool,
+    },
+    /// What closing one descriptor does: the writes become visible, and `owner`'s record locks go.
+    /// If it was the `last`, all of the handle's locks go.
+    Flush {
+        handle: Handle,
+        owner: u64,
+        last: bool,
+    },
     Close(Handle),
-    /// Does nothing, so its reply shows that all earlier calls have run.
-    Barrier,
+    /// Makes all earlier writes visible.
+    FlushAll,
     MakeDirectory {
         path: OsString,
-        mode: u32,
+        mode: NewMode,
     },
     Symlink {
         path: OsString,
@@ -138,6 +175,37 @@ pub enum Request {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Time {
+    /// By the clock of home's file system.
+    Now,
+    Since1970(Duration),
+}
+
+/// Home applies the rank's mask, since a directory's default access list may overrule it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NewMode {
+    pub asked: u32,
+    pub umask: u32,
+}
+
+/// The bytes that a record lock covers, and the process or open file that holds it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Records {
+    pub owner: u64,
+    pub bytes: RangeInclusive<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: OsString,
+    pub number: u64,
+    /// The file type bits of its mode.
+    pub kind: u32,
+    /// The position after it.
+    pub next: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lock {
     Shared,
     Exclusive,
@@ -151,8 +219,11 @@ pub enum Answer {
     /// With a blob, the file's present contents can be read through the caches.
     Opened(Stat, Option<BlobId>),
     Bytes(Bytes),
-    /// Names, and the file type bits of their modes.
-    Entries(Vec<(OsString, u32)>),
+    Entries {
+        entries: Vec<Entry>,
+        more: bool,
+    },
+    Conflict(Lock, RangeInclusive<u64>),
     Space {
         blocks: u64,
         blocks_free: u64,
@@ -195,10 +266,18 @@ impl From<&Metadata> for Stat {
     }
 }
 
+/// A file's inode number on every node. Fortran's and HDF5's libraries keep the numbers of open files,
+/// to see whether one is opened again, so another file must not have such a number after a move.
+///
+/// The lower half is home's. The upper half tells home's devices apart.
+pub fn inode_number(device: u64, inode: u64) -> u64 {
+    inode ^ (device.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33 << 32)
+}
+
 impl Stat {
     /// What tells this file from every other that exists now.
-    pub fn identity(&self) -> (u64, u64, u32) {
-        (self.device, self.inode, self.mode & libc::S_IFMT)
+    pub fn number(&self) -> u64 {
+        inode_number(self.device, self.inode)
     }
 
     /// What tells this version of its contents from every other. Reading it changes nothing here.

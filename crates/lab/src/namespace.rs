@@ -10,7 +10,7 @@ use std::{fs, io, panic, thread};
 use anyhow::{Context, anyhow};
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
-use rustix::process::{getegid, geteuid, setsid};
+use rustix::process::setsid;
 use rustix::thread::{CapabilitySet, CpuSet, UnshareFlags, sched_setaffinity, unshare_unsafe};
 
 /// Starts `command` in a session of its own, as process 1 of new PID, mount and `more` namespaces,
@@ -27,9 +27,7 @@ pub fn spawn_init(
     let needed = CapabilitySet::SYS_ADMIN | CapabilitySet::NET_ADMIN;
     if !rustix::thread::capabilities(None)?.effective.contains(needed) {
         flags |= UnshareFlags::NEWUSER;
-        writes.push((c"/proc/self/setgroups", "deny".to_owned()));
-        writes.push((c"/proc/self/uid_map", format!("0 {} 1", geteuid().as_raw())));
-        writes.push((c"/proc/self/gid_map", format!("0 {} 1", getegid().as_raw())));
+        writes.extend(causeway_files::id_maps(0, 0));
     }
     if uptime_ahead_s > 0 {
         flags |= UnshareFlags::NEWTIME;

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use causeway_agent::console::Context;
 use causeway_control::Client;
-use causeway_files::{Scope, Server};
+use causeway_files::{Scope, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::Limits;
 use causeway_membership::{DomainView, Job};
@@ -88,9 +88,10 @@ async fn run(
         secrets: secrets.iter().filter_map(|path| path.canonicalize().ok()).collect(),
         home: std::env::home_dir().and_then(|home| home.canonicalize().ok()),
     };
-    let files = Server::new(scope, move |failure| {
-        noted.store(true, Ordering::Relaxed);
-        eprintln!("causeway: {failure}");
+    let files = Server::new(scope, move |trouble| {
+        noted.fetch_or(matches!(trouble, Trouble::FailedWrite(_)), Ordering::Relaxed);
+        let (Trouble::FailedWrite(text) | Trouble::Warning(text)) = trouble;
+        eprintln!("causeway: {text}");
     })?;
     let offer = |(program, part): (_, &Part)| {
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())

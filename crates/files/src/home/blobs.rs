@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use causeway_wire::codec;
+use rustix::fs::SeekFrom;
 
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Stat};
 
@@ -36,8 +37,11 @@ impl Blobs {
         let clock_step = Duration::from_millis(if whole_seconds { 2000 } else { 20 });
         let age = (SystemTime::UNIX_EPOCH + stat.changed).elapsed().ok()?;
         let id = BlobId(blake3::keyed_hash(&self.secret, &codec::encode(&stat.version())).into());
-        (age > clock_step && stat.size > 0)
-            .then(|| self.insert(Blob { id, file: file.clone(), stat }))
+        (age > clock_step && stat.size > 0).then(|| {
+            // A write sets the times first, and may go on for long. This waits for the lock that it holds.
+            let _ = rustix::fs::seek(file, SeekFrom::Data(stat.size - 1));
+            self.insert(Blob { id, file: file.clone(), stat })
+        })
     }
 
     /// Offers a file under a given id, for good.

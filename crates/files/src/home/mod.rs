@@ -1,18 +1,21 @@
 //! The home side: the `run` command serves the job's directories, as the user who ran it.
 
 mod blobs;
+mod calls;
+mod locks;
+mod open_file;
 mod session;
 mod share;
 mod tree;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use causeway_mesh::Mesh;
 use causeway_wire::{NodeId, Role};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Access, Mode, OFlags};
 pub use share::{Marker, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -33,23 +36,50 @@ pub struct Server {
     sessions: Arc<Mutex<Sessions>>,
 }
 
+/// What the user must be told.
+pub enum Trouble {
+    /// A rank's `write` returns before it has happened, and the rank may never look at the error.
+    FailedWrite(String),
+    Warning(String),
+}
+
 /// What all sessions share.
 struct Home {
     tree: Tree,
     blobs: Blobs,
-    /// A rank's `write` returns before it has happened, and the rank may never look at the error.
-    on_failed_write: Box<dyn Fn(String) + Send + Sync>,
+    report: Box<dyn Fn(Trouble) + Send + Sync>,
+    /// The error of each file that lacks a write, by its number.
+    damaged: Mutex<HashMap<u64, i32>>,
+    reported_links: Mutex<HashSet<PathBuf>>,
+}
+
+impl Home {
+    /// Warns, once, of a link to a directory that ranks could fill on their own nodes' disks.
+    fn examine_link(&self, link: PathBuf) {
+        let Ok(target) = link.canonicalize() else { return };
+        if target.is_dir()
+            && !self.tree.roots().any(|root| target.starts_with(root))
+            && rustix::fs::access(&target, Access::WRITE_OK).is_ok()
+            && self.reported_links.lock().unwrap().insert(link.clone())
+        {
+            let (link, target) = (link.display(), target.display());
+            (self.report)(Trouble::Warning(format!(
+                "warning: the link {link} leads out of the job's directories, so a remote rank finds its \
+                 own node's {target} there, and what it writes stays on that node; \
+                 to serve home's, run with --files {target}"
+            )));
+        }
+    }
 }
 
 impl Server {
-    pub fn new(
-        scope: Scope,
-        on_failed_write: impl Fn(String) + Send + Sync + 'static,
-    ) -> io::Result<Self> {
+    pub fn new(scope: Scope, report: impl Fn(Trouble) + Send + Sync + 'static) -> io::Result<Self> {
         let home = Home {
             tree: Tree::new(scope)?,
             blobs: Blobs::new(),
-            on_failed_write: Box::new(on_failed_write),
+            report: Box::new(report),
+            damaged: Mutex::default(),
+            reported_links: Mutex::default(),
         };
         Ok(Self { home: Arc::new(home), sessions: Arc::default() })
     }

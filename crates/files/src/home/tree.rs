@@ -101,6 +101,11 @@ pub fn path_of(descriptor: &impl AsRawFd) -> PathBuf {
     format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into()
 }
 
+/// The name that a descriptor's file now has.
+pub fn name_of(descriptor: &impl AsRawFd) -> PathBuf {
+    std::fs::read_link(path_of(descriptor)).unwrap_or_default()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,7 +1,6 @@
 //! The kernel's FUSE requests, as calls to home. None is waited for here: each reply follows its answer.
 
 use std::ffi::OsStr;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,14 +8,16 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite,
-    Request as Caller, RequestId, SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags,
+    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
+    ReplyOpen, ReplyStatfs, ReplyWrite, Request as Caller, RequestId, SecurityContext, SetAttr,
+    TimeOrNow, WriteFlags,
 };
 
+use super::replies::{attr, attributes, conflict, data, done, errno, kind, space, waypoint};
 use super::volume::Volume;
-use crate::protocol::{Answer, Handle, Lock, Outcome, Request, Stat, Target};
+use crate::protocol::{Answer, Handle, Lock, NewMode, Outcome, Records, Request, Target, Time};
 
 /// How long the kernel may pass through a directory without asking. It asks about files every time.
 const DIRECTORY_TRUST_TIME: Duration = Duration::from_secs(3);
@@ -25,82 +26,17 @@ const FOREVER: Duration = Duration::from_secs(1 << 32);
 /// The kernel's page cache stays out of it, so that the volume alone decides what is current.
 const OPENED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 
-/// Programs size their buffers by this, and each request costs a trip through this process.
-const BLOCK_SIZE_HINT: u32 = 128 << 10;
-
 pub struct Filesystem(pub Arc<Volume>);
 
-/// The error in an outcome that is not the expected answer.
-fn errno(outcome: Outcome) -> Errno {
-    Errno::from_i32(outcome.err().unwrap_or(libc::EIO))
+fn new_mode(asked: Mode, umask: Mode) -> NewMode {
+    NewMode { asked: asked.bits().into(), umask: umask.bits().into() }
 }
 
-fn kind(mode: u32) -> FileType {
-    match mode & libc::S_IFMT {
-        libc::S_IFDIR => FileType::Directory,
-        libc::S_IFLNK => FileType::Symlink,
-        _ => FileType::RegularFile,
-    }
-}
-
-/// Home's user ids mean nothing here. Home checks each access as the user who runs the job.
-fn attributes(ino: INodeNo, stat: &Stat) -> FileAttr {
-    let time = |since| SystemTime::UNIX_EPOCH + since;
-    FileAttr {
-        ino,
-        size: stat.size,
-        blocks: stat.blocks,
-        atime: time(stat.accessed),
-        mtime: time(stat.modified),
-        ctime: time(stat.changed),
-        crtime: SystemTime::UNIX_EPOCH,
-        kind: kind(stat.mode),
-        perm: stat.mode as u16 & 0o7777,
-        nlink: stat.links,
-        uid: rustix::process::getuid().as_raw(),
-        gid: rustix::process::getgid().as_raw(),
-        rdev: 0,
-        blksize: BLOCK_SIZE_HINT,
-        flags: 0,
-    }
-}
-
-/// A directory that home may lack, on the way to one of this node's own.
-fn waypoint(path: &Path) -> Stat {
-    let (inode, never) =
-        (BuildHasherDefault::<DefaultHasher>::default().hash_one(path), Duration::ZERO);
-    let mode = libc::S_IFDIR | 0o700;
-    Stat {
-        device: 0,
-        inode,
-        mode,
-        links: 2,
-        size: 0,
-        blocks: 0,
-        accessed: never,
-        modified: never,
-        changed: never,
-    }
-}
-
-fn done(reply: ReplyEmpty, outcome: Outcome) {
-    match outcome {
-        Ok(_) => reply.ok(),
-        failed => reply.error(errno(failed)),
-    }
-}
-
-fn data(reply: ReplyData, outcome: Outcome) {
-    match outcome {
-        Ok(Answer::Bytes(bytes)) => reply.data(&bytes),
-        other => reply.error(errno(other)),
-    }
-}
-
-fn attr(reply: ReplyAttr, ino: INodeNo, outcome: Outcome) {
-    match outcome {
-        Ok(Answer::Stat(stat)) => reply.attr(&Duration::ZERO, &attributes(ino, &stat)),
-        other => reply.error(errno(other)),
+fn lock_of(lock: LockType) -> Lock {
+    match lock {
+        LockType::Read => Lock::Shared,
+        LockType::Write => Lock::Exclusive,
+        _ => Lock::None,
     }
 }
 
@@ -110,43 +46,37 @@ impl Filesystem {
         self.0.session.call(request, move |outcome| then(&volume, outcome));
     }
 
-    fn spawn<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Arc<Volume>) -> F) {
-        self.0.runtime.spawn(work(self.0.clone()));
-    }
-
     fn target(&self, ino: INodeNo) -> Target {
         self.0.state().inodes.get(ino).target()
     }
 
     /// Makes a call whose answer describes the file at `path`.
     fn entry(&self, path: PathBuf, request: Request, reply: ReplyEntry) {
-        self.call(request, |volume, outcome| {
-            // A rank must reach its agent's socket while home is cut off.
-            let stays = volume.leads_to_local(&path);
-            let stat = match outcome {
-                Ok(Answer::Stat(stat)) => stat,
-                Err(_) if stays => waypoint(&path),
-                other => return reply.error(errno(other)),
-            };
-            let trust = match kind(stat.mode) {
-                _ if stays => FOREVER,
-                FileType::Directory => DIRECTORY_TRUST_TIME,
-                _ => Duration::ZERO,
-            };
-            let attributes = attributes(volume.found(path, stat), &stat);
-            reply.entry_with_ttls(&Duration::ZERO, &trust, &attributes, Generation(0));
-        });
+        self.call(request, |volume, outcome| entry(volume, path, outcome, reply));
     }
+}
 
-    fn remove(&self, parent: INodeNo, name: &OsStr, directory: bool, reply: ReplyEmpty) {
-        let path = self.0.child(parent, name).into();
-        self.call(Request::Remove { path, directory }, |_, outcome| done(reply, outcome));
-    }
+fn entry(volume: &Volume, path: PathBuf, outcome: Outcome, reply: ReplyEntry) {
+    // A rank must reach its agent's socket while home is cut off.
+    let stays = volume.leads_to_local(&path);
+    let stat = match outcome {
+        Ok(Answer::Stat(stat)) => stat,
+        Err(_) if stays => waypoint(&path),
+        other => return reply.error(errno(other)),
+    };
+    let trust = match kind(stat.mode) {
+        _ if stays => FOREVER,
+        FileType::Directory => DIRECTORY_TRUST_TIME,
+        _ => Duration::ZERO,
+    };
+    let generation = volume.found(path, stat);
+    reply.entry_with_ttls(&Duration::ZERO, &trust, &attributes(&stat), generation);
 }
 
 impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Caller, config: &mut KernelConfig) -> io::Result<()> {
         let wanted = InitFlags::FUSE_ATOMIC_O_TRUNC
+            | InitFlags::FUSE_DONT_MASK
             | InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_POSIX_LOCKS
             | InitFlags::FUSE_FLOCK_LOCKS
@@ -157,9 +87,12 @@ impl fuser::Filesystem for Filesystem {
             .map_err(|_| io::ErrorKind::Unsupported.into())
     }
 
-    fn lookup(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let path = self.0.child(parent, name);
-        self.entry(path.clone(), Request::Stat(Target::Path(path.into())), reply);
+        match self.0.successor(caller.pid(), &path) {
+            Some(stat) => entry(&self.0, path, Ok(Answer::Stat(stat)), reply),
+            None => self.entry(path.clone(), Request::Stat(Target::Path(path.into())), reply),
+        }
     }
 
     fn forget(&self, _: &Caller, ino: INodeNo, lookups: u64) {
@@ -167,11 +100,15 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getattr(&self, _: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        match self.0.take_fresh(ino) {
-            Some(stat) => attr(reply, ino, Ok(Answer::Stat(stat))),
-            None => self
-                .call(Request::Stat(self.target(ino)), move |_, outcome| attr(reply, ino, outcome)),
+        if let Some(stat) = self.0.take_fresh(ino) {
+            return attr(reply, Ok(Answer::Stat(stat)));
         }
+        self.call(Request::Stat(self.target(ino)), move |volume, outcome| {
+            if let Ok(Answer::Stat(stat)) = &outcome {
+                volume.state().inodes.get(ino).notice(stat);
+            }
+            attr(reply, outcome);
+        });
     }
 
     fn setattr(
@@ -187,8 +124,10 @@ impl fuser::Filesystem for Filesystem {
         let target =
             handle.map_or_else(|| self.target(ino), |handle| Target::Open(Handle(handle.0)));
         let times = [changes.atime, changes.mtime].map(|time| match time? {
-            TimeOrNow::SpecificTime(time) => Some(time.max(SystemTime::UNIX_EPOCH)),
-            TimeOrNow::Now => Some(SystemTime::now()),
+            TimeOrNow::SpecificTime(time) => Some(Time::Since1970(
+                time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(),
+            )),
+            TimeOrNow::Now => Some(Time::Now),
         });
         let request = Request::Alter {
             target,
@@ -196,7 +135,7 @@ impl fuser::Filesystem for Filesystem {
             size: changes.size,
             times,
         };
-        self.call(request, move |_, outcome| attr(reply, ino, outcome));
+        self.call(request, |_, outcome| attr(reply, outcome));
     }
 
     fn access(&self, _: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
@@ -220,7 +159,7 @@ impl fuser::Filesystem for Filesystem {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _: Mode,
+        umask: Mode,
         _: Owner,
         _: &[SecurityContext],
         reply: ReplyEntry,
@@ -228,17 +167,24 @@ impl fuser::Filesystem for Filesystem {
         let path = self.0.child(parent, name);
         self.entry(
             path.clone(),
-            Request::MakeDirectory { path: path.into(), mode: mode.bits().into() },
+            Request::MakeDirectory { path: path.into(), mode: new_mode(mode, umask) },
             reply,
         );
     }
 
     fn unlink(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove(parent, name, false, reply);
+        let request = Request::Remove { path: self.0.child(parent, name).into(), directory: false };
+        self.call(request, |_, outcome| done(reply, outcome));
     }
 
     fn rmdir(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove(parent, name, true, reply);
+        let request = Request::Remove { path: self.0.child(parent, name).into(), directory: true };
+        self.call(request, |volume, outcome| {
+            if let Ok(Answer::Stat(stat)) = &outcome {
+                volume.state().inodes.removed(stat);
+            }
+            done(reply, outcome);
+        });
     }
 
     fn symlink(
@@ -300,26 +246,20 @@ impl fuser::Filesystem for Filesystem {
         self.entry(to.clone(), Request::Link { from, to: to.into() }, reply);
     }
 
-    fn open(&self, _: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let (handle, changes) =
-            (self.0.session.new_handle(), self.0.state().inodes.get(ino).changes);
-        let request = Request::Open { target: self.target(ino), handle, flags: flags.0 as u32 };
-        self.call(request, move |volume, outcome| match outcome {
-            Ok(answer) => {
-                volume.opened(ino, handle, &answer, Some(changes));
-                reply.opened(FileHandle(handle.0), OPENED);
-            }
-            failed => reply.error(errno(failed)),
+    fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        self.0.open(caller.pid(), ino, flags.0 as u32, |opened| match opened {
+            Ok(handle) => reply.opened(FileHandle(handle.0), OPENED),
+            Err(number) => reply.error(Errno::from_i32(number)),
         });
     }
 
     fn create(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _: Mode,
+        umask: Mode,
         flags: OpenFlags,
         _: bool,
         _: Owner,
@@ -331,19 +271,14 @@ impl fuser::Filesystem for Filesystem {
             path: path.clone().into(),
             handle,
             flags: flags.0 as u32,
-            mode: mode.bits().into(),
+            mode: new_mode(mode, umask),
         };
+        let thread = caller.pid();
         self.call(request, move |volume, outcome| match outcome {
-            Ok(answer @ Answer::Opened(stat, _)) => {
-                let ino = volume.found(path, stat);
-                volume.opened(ino, handle, &answer, None);
-                reply.created(
-                    &Duration::ZERO,
-                    &attributes(ino, &stat),
-                    Generation(0),
-                    FileHandle(handle.0),
-                    OPENED,
-                );
+            Ok(Answer::Opened(stat, blob)) => {
+                let generation = volume.created(thread, path, handle, stat, blob);
+                let handle = FileHandle(handle.0);
+                reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
             }
             other => reply.error(errno(other)),
         });
@@ -360,7 +295,8 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.spawn(|volume| async move {
+        let volume = self.0.clone();
+        self.0.runtime.spawn(async move {
             data(reply, volume.read(ino, Handle(handle.0), offset, length).await)
         });
     }
@@ -377,22 +313,53 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        // No `close` need follow the pages of a mapping, so they are not left on their way.
+        let mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // Only home knows where a file that several nodes append to ends.
-        let appends = flags.0 & libc::O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        let length = bytes.len() as u32;
-        match self.0.write(
-            ino,
-            Handle(handle.0),
-            (!appends).then_some(offset),
-            Bytes::copy_from_slice(bytes),
-        ) {
-            Ok(()) => self.0.session.when_there_is_room(move || reply.written(length)),
-            Err(number) => reply.error(Errno::from_i32(number)),
+        let offset = (mapped || flags.0 & libc::O_APPEND == 0).then_some(offset);
+        let (handle, length) = (Handle(handle.0), bytes.len() as u32);
+        let answer = move |outcome: Outcome| match outcome {
+            Ok(_) => reply.written(length),
+            failed => reply.error(errno(failed)),
+        };
+        match self.0.write(ino, handle, offset, Bytes::copy_from_slice(bytes)) {
+            Err(number) => answer(Err(number)),
+            Ok(()) if mapped => self.0.flush(ino, handle, None, answer),
+            Ok(()) if flags.0 & libc::O_DSYNC != 0 => {
+                self.0.sync(ino, handle, flags.0 & libc::O_SYNC != libc::O_SYNC, answer);
+            }
+            Ok(()) => self.0.session.when_there_is_room(|| answer(Ok(Answer::Done))),
         }
     }
 
-    fn flush(&self, _: &Caller, _: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        self.spawn(|volume| async move { done(reply, volume.flush(Handle(handle.0)).await) });
+    /// Left to the C library, this would write a byte to each block, and could undo another rank's write.
+    fn fallocate(
+        &self,
+        _: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        flags: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.0.state().inodes.get(ino).change();
+        let (handle, flags) = (Handle(handle.0), flags.bits() as u32);
+        self.call(Request::Allocate { handle, offset, length, flags }, |_, outcome| {
+            done(reply, outcome)
+        });
+    }
+
+    fn flush(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        let closer = Some((caller.pid(), owner.0));
+        self.0.flush(ino, Handle(handle.0), closer, |outcome| done(reply, outcome));
     }
 
     fn release(
@@ -409,49 +376,35 @@ impl fuser::Filesystem for Filesystem {
         reply.ok();
     }
 
-    fn fsync(&self, _: &Caller, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        // MPI-IO also uses a sync to see what other ranks have written.
-        self.0.state().inodes.get(ino).change();
-        let handle = Handle(handle.0);
-        self.spawn(|volume| async move {
-            let synced = volume.session.ask(Request::Sync(Target::Open(handle))).await;
-            done(reply, volume.flush(handle).await.and(synced));
-        });
+    fn fsync(
+        &self,
+        _: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        data_only: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.0.sync(ino, Handle(handle.0), data_only, |outcome| done(reply, outcome));
     }
 
     fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let handle = self.0.session.new_handle();
-        self.call(Request::List(self.target(ino)), move |volume, outcome| match outcome {
-            Ok(Answer::Entries(entries)) => {
-                let dots = [".", ".."].map(|name| (name.into(), libc::S_IFDIR));
-                volume.state().listings.insert(handle, dots.into_iter().chain(entries).collect());
-                reply.opened(FileHandle(handle.0), FopenFlags::empty());
-            }
-            other => reply.error(errno(other)),
+        let handle = FileHandle(self.0.session.new_handle().0);
+        let request = Request::Access { target: self.target(ino), mask: libc::R_OK as u32 };
+        self.call(request, move |_, outcome| match outcome {
+            Ok(_) => reply.opened(handle, FopenFlags::empty()),
+            failed => reply.error(errno(failed)),
         });
     }
 
     fn readdir(
         &self,
         _: &Caller,
-        _: INodeNo,
+        ino: INodeNo,
         handle: FileHandle,
-        offset: u64,
-        mut reply: ReplyDirectory,
+        position: u64,
+        reply: ReplyDirectory,
     ) {
-        /// The inode number by which FUSE says that an entry has not been looked up.
-        const UNKNOWN: INodeNo = INodeNo(0xffff_ffff);
-        let state = self.0.state();
-        let entries = state
-            .listings
-            .get(&Handle(handle.0))
-            .and_then(|entries| entries.get(offset as usize..));
-        for (next, (name, mode)) in (offset + 1..).zip(entries.unwrap_or_default()) {
-            if reply.add(UNKNOWN, next, kind(*mode), name) {
-                break;
-            }
-        }
-        reply.ok();
+        self.0.list(ino, Handle(handle.0), position, reply);
     }
 
     fn releasedir(
@@ -466,43 +419,54 @@ impl fuser::Filesystem for Filesystem {
         reply.ok();
     }
 
-    fn fsyncdir(&self, _: &Caller, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.call(Request::Sync(self.target(ino)), |_, outcome| done(reply, outcome));
+    fn fsyncdir(
+        &self,
+        _: &Caller,
+        ino: INodeNo,
+        _: FileHandle,
+        data_only: bool,
+        reply: ReplyEmpty,
+    ) {
+        let request = Request::Sync { target: self.target(ino), data_only };
+        self.call(request, |_, outcome| done(reply, outcome));
     }
 
     fn statfs(&self, _: &Caller, ino: INodeNo, reply: ReplyStatfs) {
-        self.call(Request::Space(self.target(ino)), |_, outcome| match outcome {
-            Ok(Answer::Space { blocks, blocks_free, files, files_free, block_bytes }) => {
-                reply.statfs(
-                    blocks,
-                    blocks_free,
-                    blocks_free,
-                    files,
-                    files_free,
-                    block_bytes,
-                    255,
-                    block_bytes,
-                );
-            }
-            other => reply.error(errno(other)),
-        });
+        self.call(Request::Space(self.target(ino)), |_, outcome| space(reply, outcome));
     }
 
-    /// Refused, because left to the kernel a record lock would silently hold on this node alone.
-    fn setlk(
+    fn getlk(
         &self,
         _: &Caller,
         _: INodeNo,
-        _: FileHandle,
-        _: LockOwner,
-        _: u64,
-        _: u64,
-        _: LockType,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock: LockType,
+        reply: ReplyLock,
+    ) {
+        let (handle, records) = (Handle(handle.0), Records { owner: owner.0, bytes: start..=end });
+        let request = Request::FindConflict { handle, lock: lock_of(lock), records };
+        self.call(request, |_, outcome| conflict(reply, outcome));
+    }
+
+    fn setlk(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock: LockType,
         _: u32,
-        _: bool,
+        wait: bool,
         reply: ReplyEmpty,
     ) {
-        reply.error(Errno::ENOLCK);
+        let records = Some(Records { owner: owner.0, bytes: start..=end });
+        let waiter = wait.then(|| caller.request_id().0);
+        self.0.lock(ino, Handle(handle.0), lock_of(lock), records, waiter, reply);
     }
 
     fn flock(
@@ -516,15 +480,21 @@ impl fuser::Filesystem for Filesystem {
         wait: bool,
         reply: ReplyEmpty,
     ) {
-        let lock = match lock {
-            LockType::Read => Lock::Shared,
-            LockType::Write => Lock::Exclusive,
-            _ => Lock::None,
-        };
         let waiter = wait.then(|| caller.request_id().0);
-        self.0.state().lock_waiters.extend(waiter);
-        self.spawn(|volume| async move {
-            done(reply, volume.lock(ino, Handle(handle.0), lock, waiter).await)
-        });
+        self.0.lock(ino, Handle(handle.0), lock_of(lock), None, waiter, reply);
+    }
+
+    fn ioctl(
+        &self,
+        _: &Caller,
+        _: INodeNo,
+        handle: FileHandle,
+        _: IoctlFlags,
+        command: u32,
+        _: &[u8],
+        room: u32,
+        reply: ReplyIoctl,
+    ) {
+        self.0.describe_locks(Handle(handle.0), command, room, reply);
     }
 }

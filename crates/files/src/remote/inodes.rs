@@ -10,20 +10,21 @@ use crate::protocol::{BlobId, Handle, Stat, Target};
 
 pub struct Inodes {
     by_number: HashMap<INodeNo, Inode>,
-    by_identity: HashMap<(u64, u64, u32), INodeNo>,
-    next: u64,
 }
 
 #[derive(Default)]
 pub struct Inode {
     /// Where it was last seen.
     pub path: PathBuf,
-    identity: (u64, u64, u32),
+    /// Tells the kernel that a directory's number now belongs to a new file.
+    pub generation: u64,
     lookups: u64,
     pub handles: Vec<Handle>,
+    /// Whether a record lock was asked for, which closing any descriptor may then have to drop.
+    pub has_record_locks: bool,
     /// Counts this node's changes to the file, so that an answer from before one is not believed.
     pub changes: u64,
-    /// The contents as of the last open, if this node has not changed them since.
+    /// The contents as of the last open or look, if this node has not changed them since.
     pub snapshot: Option<Snapshot>,
     /// What a lookup or open just learnt, for the `stat` that follows in the same breath.
     pub fresh: Option<(Stat, Instant)>,
@@ -32,11 +33,23 @@ pub struct Inode {
 #[derive(Clone, Copy)]
 pub struct Snapshot {
     pub blob: BlobId,
-    pub size: u64,
+    pub stat: Stat,
     pub taken: Instant,
+    pub renewing: bool,
+}
+
+impl Snapshot {
+    pub fn new(stat: Stat, blob: Option<BlobId>) -> Option<Self> {
+        Some(Self { blob: blob?, stat, taken: Instant::now(), renewing: false })
+    }
 }
 
 impl Inode {
+    /// A program that has seen the file change must not go on to read the old contents.
+    pub fn notice(&mut self, stat: &Stat) {
+        self.snapshot.take_if(|snapshot| snapshot.stat.version() != stat.version());
+    }
+
     pub fn change(&mut self) {
         self.changes += 1;
         self.snapshot = None;
@@ -54,7 +67,7 @@ impl Inodes {
     pub fn new(root: PathBuf) -> Self {
         let by_number =
             HashMap::from([(INodeNo::ROOT, Inode { path: root, lookups: 1, ..Inode::default() })]);
-        Self { by_number, by_identity: HashMap::new(), next: INodeNo::ROOT.0 + 1 }
+        Self { by_number }
     }
 
     /// The kernel names only inodes that it has looked up and not forgotten.
@@ -63,23 +76,27 @@ impl Inodes {
     }
 
     /// Counts one lookup of the file that home has at `path`.
-    pub fn found(&mut self, path: PathBuf, stat: &Stat) -> INodeNo {
-        let identity = stat.identity();
-        let number = *self.by_identity.entry(identity).or_insert(INodeNo(self.next));
-        self.next += u64::from(number.0 == self.next);
-        let inode = self.by_number.entry(number).or_insert(Inode { identity, ..Inode::default() });
+    pub fn found(&mut self, path: PathBuf, stat: &Stat) -> &mut Inode {
+        let inode = self.by_number.entry(INodeNo(stat.number())).or_default();
         inode.path = path;
         inode.lookups += 1;
-        number
+        inode.notice(stat);
+        inode
     }
 
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {
         let inode = self.get(number);
         inode.lookups -= lookups;
         if inode.lookups == 0 && number != INodeNo::ROOT {
-            let identity = inode.identity;
             self.by_number.remove(&number);
-            self.by_identity.remove(&identity);
+        }
+    }
+
+    /// The kernel keeps a removed directory while a process is in it, and lets nothing be made there.
+    /// Home may give its number to the next directory.
+    pub fn removed(&mut self, directory: &Stat) {
+        if let Some(inode) = self.by_number.get_mut(&INodeNo(directory.number())) {
+            inode.generation += 1;
         }
     }
 

@@ -1,10 +1,15 @@
 //! The node side: a process that mounts a job's directories for the ranks of one node.
 
 mod agent;
+mod caller;
 mod filesystem;
 mod inodes;
+mod listing;
+mod locks;
 mod namespace;
+mod opening;
 mod reader;
+mod replies;
 mod session;
 mod volume;
 
@@ -19,6 +24,7 @@ use crate::protocol::{MountRequest, Request};
 use agent::Agent;
 use filesystem::Filesystem;
 use namespace::Namespace;
+pub use namespace::id_maps;
 use reader::Reader;
 use session::Session;
 use volume::Volume;
@@ -82,8 +88,13 @@ async fn obey(agent: &Agent, session: &Session, volumes: &[Arc<Volume>]) -> io::
         causeway_mesh::messages(agent.connect(MountRequest::Ready).await);
     loop {
         let () = reader.expect().await?;
-        let _ = session.ask(Request::Barrier).await;
-        let failure = volumes.iter().find_map(|volume| volume.failed_write());
+        let flushed = session.ask(Request::FlushAll).await;
+        let failure = volumes.iter().find_map(|volume| volume.failed_write()).or_else(|| {
+            Some(format!(
+                "a write failed at home: {}",
+                io::Error::from_raw_os_error(flushed.err()?)
+            ))
+        });
         writer.send(&failure.map_or(Ok(()), Err)).await?;
     }
 }

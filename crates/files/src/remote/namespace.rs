@@ -1,9 +1,10 @@
 //! Private user and mount namespaces, in which an ordinary user can mount at any path.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString, OsStr};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::CWD;
@@ -11,6 +12,7 @@ use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MountPropagationFlags, MoveMountFlags,
     OpenTreeFlags, UnmountFlags,
 };
+use rustix::process::{getegid, geteuid};
 use rustix::thread::UnshareFlags;
 
 pub struct Namespace {
@@ -22,17 +24,26 @@ fn explain<E: Into<io::Error>>(what: impl std::fmt::Display) -> impl FnOnce(E) -
     move |error| io::Error::other(format!("{what}: {}", error.into()))
 }
 
+/// The files to write in a new user namespace, and their text, for the caller to have these ids
+/// there. Call it before entering, while the caller's own ids can still be read.
+pub fn id_maps(user: u32, group: u32) -> [(&'static CStr, String); 3] {
+    [
+        (c"/proc/self/setgroups", "deny".to_owned()),
+        (c"/proc/self/uid_map", format!("{user} {} 1", geteuid().as_raw())),
+        (c"/proc/self/gid_map", format!("{group} {} 1", getegid().as_raw())),
+    ]
+}
+
 impl Namespace {
     #[allow(unsafe_code)]
     pub fn enter(local: &[PathBuf]) -> io::Result<Self> {
-        let (user, group) =
-            (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
+        let maps = id_maps(geteuid().as_raw(), getegid().as_raw());
         // SAFETY: the descriptor table is not unshared, and no other thread exists.
         unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS) }
             .map_err(explain("this user may not create user namespaces"))?;
-        fs::write("/proc/self/setgroups", "deny")?;
-        fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
-        fs::write("/proc/self/gid_map", format!("{group} {group} 1"))?;
+        for (path, text) in maps {
+            fs::write(OsStr::from_bytes(path.to_bytes()), text)?;
+        }
         rustix::mount::mount_change(
             "/",
             MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,

@@ -22,19 +22,26 @@ pub struct Reader {
 /// How far one open file has been read in sequence.
 #[derive(Default)]
 pub struct ReadAhead {
+    blob: Option<BlobId>,
     run: Range<u64>,
     asked_until: u64,
 }
 
 impl ReadAhead {
-    /// The blocks to fetch early after this read. The longer the run so far, the further ahead.
-    pub fn after(&mut self, read: &Range<u64>, size: u64) -> Range<u64> {
-        if read.start != self.run.end {
-            *self = Self { run: read.start..read.start, asked_until: 0 };
+    /// Notes a read, of a blob or else straight from home, and gives the length of its run.
+    pub fn note(&mut self, blob: Option<BlobId>, read: &Range<u64>) -> u64 {
+        if (blob, read.start) != (self.blob, self.run.end) {
+            *self = Self { blob, run: read.start..read.start, asked_until: 0 };
         }
         self.run.end = read.end;
+        self.run.end - self.run.start
+    }
+
+    /// The blocks to fetch early after this read. The longer the run so far, the further ahead.
+    pub fn after(&mut self, blob: BlobId, read: &Range<u64>, size: u64) -> Range<u64> {
+        let run = self.note(Some(blob), read);
         let next = read.end.div_ceil(BLOCK_BYTES);
-        let ahead = (8 * (self.run.end - self.run.start) / BLOCK_BYTES).min(BLOCKS_AHEAD_MAX);
+        let ahead = (8 * run / BLOCK_BYTES).min(BLOCKS_AHEAD_MAX);
         let blocks = next.max(self.asked_until)..(next + ahead).min(size.div_ceil(BLOCK_BYTES));
         self.asked_until = self.asked_until.max(blocks.end);
         blocks
@@ -82,10 +89,12 @@ mod tests {
 
     #[test]
     fn only_a_run_of_reads_fetches_ahead_and_no_block_twice() {
-        let (mut file, size) = (ReadAhead::default(), 20 * BLOCK_BYTES);
-        assert!(file.after(&(9 * BLOCK_BYTES..9 * BLOCK_BYTES + 4096), size).is_empty());
+        let (mut file, blob, size) = (ReadAhead::default(), BlobId([0; 32]), 20 * BLOCK_BYTES);
+        assert!(file.after(blob, &(9 * BLOCK_BYTES..9 * BLOCK_BYTES + 4096), size).is_empty());
         let ahead: Vec<_> = (0..20)
-            .flat_map(|block| file.after(&(block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES), size))
+            .flat_map(|block| {
+                file.after(blob, &(block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES), size)
+            })
             .collect();
         assert_eq!(ahead, (1..20).collect::<Vec<_>>());
     }

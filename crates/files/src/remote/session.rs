@@ -63,10 +63,11 @@ impl Session {
         self.called.notify_one();
     }
 
-    pub async fn ask(&self, request: Request) -> Outcome {
+    /// Queues a call at once, whenever its outcome is awaited.
+    pub fn ask(&self, request: Request) -> impl Future<Output = Outcome> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.call(request, |outcome| drop(sender.send(outcome)));
-        receiver.await.unwrap_or(Err(libc::EIO))
+        async { receiver.await.unwrap_or(Err(libc::EIO)) }
     }
 
     /// Runs `then` as soon as there is room to write ahead, which is usually at once.

@@ -1,26 +1,31 @@
 //! One mounted directory: what is open in it, what may be believed, and the writes that are on their way.
 
 use std::collections::{HashMap, HashSet};
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::INodeNo;
+use fuser::{Generation, INodeNo};
+use futures::FutureExt;
 
+use super::caller;
 use super::inodes::{Inodes, Snapshot};
+use super::listing::Page;
+use super::opening::Successor;
 use super::reader::{ReadAhead, Reader};
 use super::session::Session;
-use crate::protocol::{Answer, Handle, Lock, Outcome, Request, Stat};
+use crate::protocol::{Answer, Handle, Outcome, Request, Stat, Target};
 
 /// How long the `stat` that follows a lookup or open may use its answer.
 const FRESH_TIME: Duration = Duration::from_millis(10);
 
-/// How long after an open the file's end is taken on trust. Later, a read there asks home.
-const END_TRUST_TIME: Duration = Duration::from_secs(1);
+/// How long a snapshot is taken on trust. Later, a read at its end asks home, and any read renews it.
+const TRUST_TIME: Duration = Duration::from_secs(1);
 
-const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A reader that has had this much in sequence straight from home tries the caches again.
+const DIRECT_RUN_BYTES_MAX: u64 = 64 << 10;
 
 pub struct Volume {
     pub session: Arc<Session>,
@@ -32,19 +37,36 @@ pub struct Volume {
 
 pub struct State {
     pub inodes: Inodes,
-    files: HashMap<Handle, OpenFile>,
-    pub listings: HashMap<Handle, Vec<(OsString, u32)>>,
+    pub files: HashMap<Handle, OpenFile>,
+    pub listings: HashMap<Handle, Page>,
+    /// By the thread that is about to open each.
+    pub successors: HashMap<u32, Successor>,
     /// The requests that wait for a lock and have not been interrupted.
     pub lock_waiters: HashSet<u64>,
 }
 
 #[derive(Default)]
-struct OpenFile {
+pub struct OpenFile {
     path: PathBuf,
-    writes_unanswered: usize,
+    /// The thread that opened it.
+    opener: u32,
+    /// How many writes were sent, and how many of them a flush or sync has confirmed.
+    written: u64,
+    flushed: u64,
     /// The first failure of a write that had already returned. Every later write and close reports it.
     failure: Option<i32>,
+    /// Whether a lock was ever asked for through it.
+    pub has_locked: bool,
     read_ahead: ReadAhead,
+}
+
+impl State {
+    pub fn add_file(&mut self, opener: u32, inode: INodeNo, handle: Handle) {
+        let inode = self.inodes.get(inode);
+        inode.handles.push(handle);
+        self.files
+            .insert(handle, OpenFile { path: inode.path.clone(), opener, ..OpenFile::default() });
+    }
 }
 
 impl Volume {
@@ -59,6 +81,7 @@ impl Volume {
             inodes: Inodes::new(root),
             files: HashMap::new(),
             listings: HashMap::new(),
+            successors: HashMap::new(),
             lock_waiters: HashSet::new(),
         };
         Arc::new(Self { session, runtime, reader, local, state: Mutex::new(state) })
@@ -78,35 +101,16 @@ impl Volume {
     }
 
     /// Counts a lookup.
-    pub fn found(&self, path: PathBuf, stat: Stat) -> INodeNo {
+    pub fn found(&self, path: PathBuf, stat: Stat) -> Generation {
         let inodes = &mut self.state().inodes;
-        let number = inodes.found(path, &stat);
-        let inode = inodes.get(number);
+        let inode = inodes.found(path, &stat);
         inode.fresh = inode.handles.is_empty().then(|| (stat, Instant::now()));
-        number
+        Generation(inode.generation)
     }
 
     pub fn take_fresh(&self, inode: INodeNo) -> Option<Stat> {
         let (stat, learnt) = self.state().inodes.get(inode).fresh.take()?;
         (learnt.elapsed() < FRESH_TIME).then_some(stat)
-    }
-
-    /// Records an open file. `changes` is the inode's count when the open was sent, if it was known then.
-    pub fn opened(&self, number: INodeNo, handle: Handle, answer: &Answer, changes: Option<u64>) {
-        let mut state = self.state();
-        let inode = state.inodes.get(number);
-        let unchanged =
-            changes.map_or(inode.handles.is_empty(), |changes| changes == inode.changes);
-        inode.handles.push(handle);
-        (inode.snapshot, inode.fresh) = match answer {
-            &Answer::Opened(stat, blob) if unchanged => {
-                let taken = Instant::now();
-                (blob.map(|blob| Snapshot { blob, size: stat.size, taken }), Some((stat, taken)))
-            }
-            _ => (None, None),
-        };
-        let path = inode.path.clone();
-        state.files.insert(handle, OpenFile { path, ..OpenFile::default() });
     }
 
     pub fn close(&self, inode: INodeNo, handle: Handle) {
@@ -116,22 +120,66 @@ impl Volume {
         self.session.call(Request::Close(handle), drop);
     }
 
-    pub async fn read(&self, inode: INodeNo, handle: Handle, offset: u64, length: u32) -> Outcome {
-        let wanted_end = offset.saturating_add(length.into());
-        let snapshot = self.state().inodes.get(inode).snapshot;
-        if let Some(Snapshot { blob, size, taken }) = snapshot
-            && (wanted_end <= size || taken.elapsed() < END_TRUST_TIME)
-        {
-            let range = offset.min(size)..wanted_end.min(size);
-            let ahead = self
-                .state()
-                .files
-                .get_mut(&handle)
-                .map_or(0..0, |file| file.read_ahead.after(&range, size));
-            match self.reader.read(blob, range, ahead).await {
-                Some(bytes) => return Ok(Answer::Bytes(bytes)),
-                None => self.state().inodes.get(inode).change(),
+    /// Takes a new snapshot, and then runs `then`.
+    pub fn look(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        handle: Handle,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let (volume, changes) = (self.clone(), self.state().inodes.get(inode).changes);
+        self.session.call(Request::Look(handle), move |outcome| {
+            let mut state = volume.state();
+            if state.files.contains_key(&handle) {
+                let inode = state.inodes.get(inode);
+                inode.fresh = None;
+                inode.snapshot = match outcome {
+                    Ok(Answer::Opened(stat, blob)) if inode.changes == changes => {
+                        Snapshot::new(stat, blob)
+                    }
+                    _ => None,
+                };
             }
+            drop(state);
+            then();
+        });
+    }
+
+    pub async fn read(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        handle: Handle,
+        offset: u64,
+        length: u32,
+    ) -> Outcome {
+        let wanted = offset..offset.saturating_add(length.into());
+        let snapshot = self.state().inodes.get(inode).snapshot;
+        let mut should_look = false;
+        if let Some(Snapshot { blob, stat, taken, renewing }) = snapshot {
+            let is_old = taken.elapsed() > TRUST_TIME;
+            if is_old && !renewing {
+                self.state()
+                    .inodes
+                    .get(inode)
+                    .snapshot
+                    .iter_mut()
+                    .for_each(|old| old.renewing = true);
+                self.look(inode, handle, || ());
+            }
+            if wanted.end <= stat.size || !is_old {
+                let range = offset.min(stat.size)..wanted.end.min(stat.size);
+                let ahead = (self.state().files.get_mut(&handle))
+                    .map_or(0..0, |file| file.read_ahead.after(blob, &range, stat.size));
+                if let Some(bytes) = self.reader.read(blob, range, ahead).await {
+                    return Ok(Answer::Bytes(bytes));
+                }
+                self.state().inodes.get(inode).snapshot.take_if(|current| current.blob == blob);
+            }
+        } else if let Some(file) = self.state().files.get_mut(&handle) {
+            should_look = file.read_ahead.note(None, &wanted) > DIRECT_RUN_BYTES_MAX;
+        }
+        if should_look {
+            self.look(inode, handle, || ());
         }
         self.session.ask(Request::Read { handle, offset, length }).await
     }
@@ -148,49 +196,73 @@ impl Volume {
         state.inodes.get(inode).change();
         let file = state.files.get_mut(&handle).ok_or(libc::EBADF)?;
         file.failure.map_or(Ok(()), Err)?;
-        file.writes_unanswered += 1;
+        file.written += 1;
         let volume = self.clone();
         self.session.call(Request::Write { handle, offset, bytes }, move |outcome| {
             if let Some(file) = volume.state().files.get_mut(&handle) {
-                file.writes_unanswered -= 1;
                 file.failure = file.failure.or(outcome.err());
             }
         });
         Ok(())
     }
 
-    /// Waits until the file's writes are home, and says whether all succeeded.
-    pub async fn flush(&self, handle: Handle) -> Outcome {
-        if self.state().files.get(&handle).is_some_and(|file| file.writes_unanswered > 0) {
-            self.session.ask(Request::Barrier).await?;
-        }
-        self.state().files.get(&handle).and_then(|file| file.failure).map_or(Ok(Answer::Done), Err)
-    }
-
-    /// With a `waiter`, tries until it has the lock or that request is interrupted.
-    pub async fn lock(
-        &self,
+    /// Runs `then` once the file's writes can be seen at home, or have failed. A `closer` is the thread
+    /// that closes a descriptor, and the owner of its record locks.
+    pub fn flush(
+        self: &Arc<Self>,
         inode: INodeNo,
         handle: Handle,
-        lock: Lock,
-        waiter: Option<u64>,
-    ) -> Outcome {
-        loop {
-            match self.session.ask(Request::Lock { handle, lock }).await {
-                Err(libc::EWOULDBLOCK) if let Some(waiter) = waiter => {
-                    if !self.state().lock_waiters.contains(&waiter) {
-                        return Err(libc::EINTR);
-                    }
-                    tokio::time::sleep(LOCK_RETRY_DELAY).await;
-                }
-                outcome => {
-                    self.state().lock_waiters.retain(|&other| Some(other) != waiter);
-                    // Whoever held the lock before may have changed the file.
-                    self.state().inodes.get(inode).change();
-                    return outcome;
-                }
-            }
+        closer: Option<(u32, u64)>,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let mut state = self.state();
+        let unlocks = closer.is_some() && state.inodes.get(inode).has_record_locks;
+        let Some(file) = state.files.get(&handle) else { return then(Err(libc::EBADF)) };
+        if file.written == file.flushed && !unlocks && !file.has_locked {
+            return then(file.failure.map_or(Ok(Answer::Done), Err));
         }
+        // The kernel tells of a last close only after it has returned. By then the rank may have told
+        // another to go ahead, which would find the file still locked.
+        let opener = closer.filter(|&(thread, _)| file.has_locked && thread == file.opener);
+        drop(state);
+        let (volume, owner) = (self.clone(), closer.map_or(0, |(_, owner)| owner));
+        let flush =
+            move |last| volume.confirm(handle, Request::Flush { handle, owner, last }, then);
+        match opener {
+            Some((thread, _)) => {
+                drop(self.runtime.spawn(caller::has_let_go(thread, inode.0).map(flush)))
+            }
+            None => flush(false),
+        }
+    }
+
+    /// Runs `then` once the file is on home's disk, and reads see what other ranks have synced.
+    pub fn sync(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        handle: Handle,
+        data_only: bool,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        self.look(inode, handle, || ());
+        self.confirm(handle, Request::Sync { target: Target::Open(handle), data_only }, then);
+    }
+
+    /// Makes a call whose success confirms the file's writes so far.
+    fn confirm(
+        self: &Arc<Self>,
+        handle: Handle,
+        request: Request,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let (volume, written) =
+            (self.clone(), self.state().files.get(&handle).map_or(0, |file| file.written));
+        self.session.call(request, move |outcome| {
+            if let Some(file) = volume.state().files.get_mut(&handle).filter(|_| outcome.is_ok()) {
+                file.flushed = written;
+            }
+            then(outcome);
+        });
     }
 
     /// Describes a failed write to a file that is still open.

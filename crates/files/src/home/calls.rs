@@ -1,0 +1,114 @@
+//! The system calls behind a mount's requests, on descriptors that the tree has given out.
+
+use std::ffi::OsStr;
+use std::fs::{File, Permissions};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
+use nix::sched::CloneFlags;
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Timespec, Timestamps};
+use rustix::io::Errno;
+
+use super::tree::path_of;
+use crate::protocol::{Answer, Entry, NewMode, Stat, Time, inode_number};
+
+/// The most entries in one answer.
+const PAGE_ENTRIES_MAX: usize = 16 << 10;
+
+pub fn stat(file: &File) -> io::Result<Stat> {
+    Ok(Stat::from(&file.metadata()?))
+}
+
+/// A node cannot plant a set-user-id program at home.
+fn permissions(mode: u32) -> Mode {
+    Mode::from_bits_truncate(mode) - Mode::SUID - Mode::SGID
+}
+
+/// Makes a file or directory under the rank's mask, and not under that of `run`.
+pub fn make<T>(mode: NewMode, make: impl FnOnce(Mode) -> io::Result<T>) -> io::Result<T> {
+    let (asked, umask) = (permissions(mode.asked), Mode::from_bits_truncate(mode.umask));
+    // That gives this thread a mask of its own. A container's filter may forbid it.
+    if nix::sched::unshare(CloneFlags::CLONE_FS).is_err() {
+        return make(asked - umask);
+    }
+    let before = rustix::process::umask(umask);
+    let made = make(asked);
+    rustix::process::umask(before);
+    made
+}
+
+/// Opens a regular file or directory for real.
+pub fn reopen(found: &File, flags: OFlags) -> io::Result<File> {
+    let kind = found.metadata()?.file_type();
+    if !kind.is_file() && !kind.is_dir() {
+        return Err(Errno::NXIO.into());
+    }
+    Ok(rustix::fs::open(path_of(found), flags | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+pub fn alter(
+    found: &File,
+    mode: Option<u32>,
+    size: Option<u64>,
+    times: [Option<Time>; 2],
+) -> io::Result<()> {
+    let kind = found.metadata()?.file_type();
+    if let Some(mode) = mode {
+        // On a directory, the set-group-id bit only chooses the group of new files.
+        let mode = permissions(mode).bits() | if kind.is_dir() { mode & libc::S_ISGID } else { 0 };
+        std::fs::set_permissions(path_of(found), Permissions::from_mode(mode))?;
+    }
+    if let Some(size) = size {
+        // A file that was created read-only can still be cut through the descriptor that created it.
+        // That sets the times, which only the file's owner could do by themselves.
+        return found.set_len(size).or_else(|_| reopen(found, OFlags::WRONLY)?.set_len(size));
+    }
+    if times.iter().any(Option::is_some) && !kind.is_symlink() {
+        let [last_access, last_modification] = times.map(|time| match time {
+            None => Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_OMIT },
+            Some(Time::Now) => Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW },
+            Some(Time::Since1970(time)) => Timespec::try_from(time).unwrap_or_default(),
+        });
+        let times = Timestamps { last_access, last_modification };
+        rustix::fs::utimensat(CWD, path_of(found), &times, AtFlags::empty())?;
+    }
+    Ok(())
+}
+
+pub fn list(found: &File, position: u64) -> io::Result<Answer> {
+    let device = found.metadata()?.dev();
+    let mut directory = Dir::new(reopen(found, OFlags::RDONLY | OFlags::DIRECTORY)?)?;
+    directory.seek(position as i64)?;
+    let describe = |entry: Result<rustix::fs::DirEntry, Errno>| {
+        let entry = entry?;
+        let kind = match entry.file_type() {
+            // Some file systems leave the type out, and FUSE needs one.
+            FileType::Unknown => {
+                rustix::fs::statat(found, entry.file_name(), AtFlags::SYMLINK_NOFOLLOW)
+                    .map_or(0, |stat| stat.st_mode)
+            }
+            kind => kind.as_raw_mode(),
+        };
+        Ok(Entry {
+            name: OsStr::from_bytes(entry.file_name().to_bytes()).into(),
+            number: inode_number(device, entry.ino()),
+            kind,
+            next: entry.offset() as u64,
+        })
+    };
+    let entries: Vec<_> =
+        directory.take(PAGE_ENTRIES_MAX).map(describe).collect::<io::Result<_>>()?;
+    Ok(Answer::Entries { more: entries.len() == PAGE_ENTRIES_MAX, entries })
+}
+
+pub fn space(found: &File) -> io::Result<Answer> {
+    let space = rustix::fs::fstatvfs(found)?;
+    Ok(Answer::Space {
+        blocks: space.f_blocks,
+        blocks_free: space.f_bavail,
+        files: space.f_files,
+        files_free: space.f_favail,
+        block_bytes: space.f_frsize as u32,
+    })
+}

@@ -1,0 +1,171 @@
+//! A mount's locks, as real locks on home's files, so that they also hold against ranks at home.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::fs::File;
+use std::io;
+use std::ops::RangeInclusive;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+
+use nix::fcntl::{FcntlArg, fcntl};
+use rustix::fs::{FlockOperation, OFlags};
+use rustix::io::Errno;
+
+use super::calls::reopen;
+use super::open_file::OpenFile;
+use crate::protocol::{Answer, Handle, Lock, Records};
+
+/// The last byte of a lock that reaches past any end of the file.
+const BYTE_MAX: u64 = i64::MAX as u64;
+
+/// Past this many, waiters only try again from time to time.
+const WAITING_THREADS_MAX: usize = 1024;
+static WAITING_THREADS: AtomicUsize = AtomicUsize::new(0);
+
+/// All ranks' locks are held by one process here. So each owner gets an open file of its own, whose
+/// locks conflict with every other's.
+#[derive(Default)]
+pub struct Locks {
+    /// By the file's number and the owner, with the handle through which it first locked.
+    holders: HashMap<(u64, u64), (Handle, File)>,
+    /// A thread waits for each of these with an open file of its own. If nobody is left to take
+    /// that, it is closed, and the lock goes to the next in line.
+    queued: HashMap<Handle, Receiver<File>>,
+    /// The open files that have come to hold a handle's `flock` in that way.
+    granted: HashMap<Handle, File>,
+}
+
+impl Locks {
+    pub fn set(
+        &mut self,
+        handle: Handle,
+        open: &OpenFile,
+        lock: Lock,
+        records: Option<Records>,
+    ) -> io::Result<()> {
+        let Some(Records { owner, bytes }) = records else {
+            let operation = match lock {
+                Lock::Shared => FlockOperation::NonBlockingLockShared,
+                Lock::Exclusive => FlockOperation::NonBlockingLockExclusive,
+                Lock::None => FlockOperation::Unlock,
+            };
+            let file = self.granted.get(&handle).unwrap_or(&open.file);
+            return Ok(rustix::fs::flock(file, operation)?);
+        };
+        let (_, holder) = match self.holders.entry((open.number, owner)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(_) if lock == Lock::None => return Ok(()),
+            Entry::Vacant(place) => {
+                let holder = reopen(&open.file, OFlags::RDWR).or_else(|_| open_again(open));
+                place.insert((handle, holder.map_err(|_| Errno::NOLCK)?))
+            }
+        };
+        match fcntl(&*holder, FcntlArg::F_OFD_SETLK(&region(lock, &bytes)?)) {
+            // Either error may mean that another holds the lock.
+            Err(nix::Error::EACCES) => Err(Errno::AGAIN.into()),
+            result => Ok(result.map(drop)?),
+        }
+    }
+
+    /// Waiting in home's kernel gives a remote rank the same chance as one at home.
+    pub fn queue(&mut self, handle: Handle, open: &OpenFile, lock: Lock) -> io::Result<()> {
+        if let Some(place) = self.queued.remove(&handle).filter(|_| lock != Lock::None) {
+            match place.try_recv() {
+                Ok(file) => drop(self.granted.insert(handle, file)),
+                Err(TryRecvError::Empty) => {
+                    self.queued.insert(handle, place);
+                    return Err(Errno::AGAIN.into());
+                }
+                Err(TryRecvError::Disconnected) => {}
+            }
+        }
+        let taken = if lock == Lock::None { Ok(()) } else { self.set(handle, open, lock, None) };
+        if taken.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            // Changing a lock's kind gives the old one up first.
+            self.set(handle, open, Lock::None, None)?;
+            self.queued.extend(wait_for(open, lock).map(|place| (handle, place)));
+        }
+        taken
+    }
+
+    pub fn find_conflict(
+        &self,
+        open: &OpenFile,
+        lock: Lock,
+        records: Records,
+    ) -> io::Result<Answer> {
+        let holder = self.holders.get(&(open.number, records.owner));
+        let mut found = region(lock, &records.bytes)?;
+        fcntl(holder.map_or(&*open.file, |(_, file)| file), FcntlArg::F_OFD_GETLK(&mut found))?;
+        let lock = match i32::from(found.l_type) {
+            libc::F_RDLCK => Lock::Shared,
+            libc::F_WRLCK => Lock::Exclusive,
+            _ => Lock::None,
+        };
+        let (start, length) = (found.l_start as u64, found.l_len as u64);
+        Ok(Answer::Conflict(lock, start..=if length == 0 { BYTE_MAX } else { start + length - 1 }))
+    }
+
+    pub fn describe(&self, handle: Handle, open: &OpenFile) -> io::Result<Answer> {
+        let holders = self.holders.values().filter(|(first, _)| *first == handle);
+        let mut lines = String::new();
+        for file in
+            holders.map(|(_, file)| file).chain(self.granted.get(&handle)).chain([&*open.file])
+        {
+            let facts = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()))?;
+            lines.extend(facts.split_inclusive('\n').filter(|line| line.starts_with("lock:")));
+        }
+        Ok(Answer::Bytes(lines.into()))
+    }
+
+    pub fn drop_owner(&mut self, open: &OpenFile, owner: u64) {
+        self.holders.remove(&(open.number, owner));
+    }
+
+    pub fn drop_handle(&mut self, handle: Handle, open: &OpenFile) {
+        self.holders.retain(|_, (first, _)| *first != handle);
+        self.queued.remove(&handle);
+        self.granted.remove(&handle);
+        // The caches may go on reading through this descriptor, so closing it would not be enough.
+        let _ = open.file.unlock();
+    }
+}
+
+fn open_again(open: &OpenFile) -> io::Result<File> {
+    reopen(&open.file, rustix::fs::fcntl_getfl(&open.file)? & OFlags::RWMODE)
+}
+
+fn wait_for(open: &OpenFile, lock: Lock) -> Option<Receiver<File>> {
+    let file = open_again(open)
+        .ok()
+        .filter(|_| WAITING_THREADS.load(Ordering::Relaxed) < WAITING_THREADS_MAX)?;
+    let (sender, place) = mpsc::channel();
+    let wait = move || {
+        WAITING_THREADS.fetch_add(1, Ordering::Relaxed);
+        let taken = if lock == Lock::Shared { file.lock_shared() } else { file.lock() };
+        WAITING_THREADS.fetch_sub(1, Ordering::Relaxed);
+        taken.map(|()| sender.send(file).is_ok())
+    };
+    std::thread::Builder::new().spawn(wait).ok().map(|_| place)
+}
+
+fn region(lock: Lock, bytes: &RangeInclusive<u64>) -> io::Result<libc::flock> {
+    let (start, end) = (*bytes.start(), *bytes.end());
+    if start > end || end > BYTE_MAX {
+        return Err(Errno::INVAL.into());
+    }
+    let kind = match lock {
+        Lock::Shared => libc::F_RDLCK,
+        Lock::Exclusive => libc::F_WRLCK,
+        Lock::None => libc::F_UNLCK,
+    };
+    Ok(libc::flock {
+        l_type: kind as i16,
+        l_whence: libc::SEEK_SET as i16,
+        l_start: start as i64,
+        l_len: if end == BYTE_MAX { 0 } else { (end - start + 1) as i64 },
+        l_pid: 0,
+    })
+}

@@ -1,0 +1,103 @@
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use super::*;
+use crate::protocol::{BLOCK_BYTES, BlockKey, NewMode, Outcome};
+use crate::{Scope, Server, Trouble};
+
+const HANDLE: Handle = Handle(1);
+
+/// One session with a server, and the failed writes that the server reports.
+struct Bench {
+    server: Server,
+    session: Session,
+    failures: Arc<Mutex<Vec<String>>>,
+}
+
+impl Bench {
+    fn new(root: &Path) -> Self {
+        let failures = Arc::new(Mutex::new(Vec::new()));
+        let sink = failures.clone();
+        let report = move |trouble| {
+            if let Trouble::FailedWrite(text) = trouble {
+                sink.lock().unwrap().push(text);
+            }
+        };
+        let scope = Scope { directories: vec![root.into()], ..Scope::default() };
+        Self { server: Server::new(scope, report).unwrap(), session: Session::default(), failures }
+    }
+
+    fn repeat(&mut self, number: u64, request: Request) -> Outcome {
+        let call = Call { number, answered: 0, request };
+        let reply = self.session.answer(&self.server.home, call).unwrap();
+        assert_eq!(reply.number, number);
+        reply.outcome
+    }
+
+    fn call(&mut self, request: Request) -> Outcome {
+        self.repeat(self.session.next, request)
+    }
+
+    fn create(&mut self, path: PathBuf) {
+        let (flags, mode) = (libc::O_RDWR as u32, NewMode { asked: 0o600, umask: 0 });
+        self.call(Request::Create { path: path.into(), handle: HANDLE, flags, mode }).unwrap();
+    }
+}
+
+fn write(offset: Option<u64>, text: &'static str) -> Request {
+    Request::Write { handle: HANDLE, offset, bytes: text.into() }
+}
+
+#[test]
+fn a_repeated_append_runs_once() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut bench, path) = (Bench::new(root.path()), root.path().join("log"));
+    bench.create(path.clone());
+    for (number, text) in [(1, "a"), (2, "b"), (1, "a"), (3, "c")] {
+        bench.repeat(number, write(None, text)).unwrap();
+    }
+    assert_eq!(std::fs::read_to_string(path).unwrap(), "abc");
+}
+
+#[test]
+fn a_failed_write_is_reported_once_and_stops_later_ones() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut bench, path) = (Bench::new(root.path()), root.path().join("field"));
+    bench.create(path.clone());
+    for offset in [i64::MAX as u64, 0] {
+        assert!(bench.call(write(Some(offset), "data")).is_err());
+    }
+    assert_eq!((bench.failures.lock().unwrap().len(), path.metadata().unwrap().len()), (1, 0));
+}
+
+#[test]
+fn a_version_is_not_offered_while_a_long_write_is_still_making_it() {
+    use std::os::unix::fs::FileExt;
+    const BLOCKS: u64 = 256;
+    let root = tempfile::tempdir().unwrap();
+    let (mut bench, path) = (Bench::new(root.path()), root.path().join("field"));
+    bench.create(path.clone());
+    let file = File::options().write(true).open(path).unwrap();
+    file.set_len(BLOCKS * BLOCK_BYTES).unwrap();
+    let new = vec![1; (BLOCKS * BLOCK_BYTES) as usize];
+    let mut last_block = || match bench.call(Request::Look(HANDLE)) {
+        Ok(Answer::Opened(_, Some(blob))) => {
+            Some((blob, bench.server.home.blobs.read(BlockKey { blob, index: BLOCKS - 1 })?[0]))
+        }
+        _ => None,
+    };
+    let mut seen = HashMap::new();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| file.write_all_at(&new, 0).unwrap());
+        loop {
+            let finished = writer.is_finished();
+            std::thread::sleep(Duration::from_millis(1));
+            let Some((blob, byte)) = last_block() else { continue };
+            assert_eq!(*seen.entry(blob).or_insert(byte), byte, "one version had two contents");
+            if finished {
+                break;
+            }
+        }
+    });
+}

@@ -1,0 +1,58 @@
+//! Reading a directory, a page of entries at a time.
+
+use std::sync::Arc;
+
+use fuser::{INodeNo, ReplyDirectory};
+
+use super::replies::{errno, kind};
+use super::volume::Volume;
+use crate::protocol::{Answer, Entry, Handle, Request};
+
+/// The entries that home last sent for an open directory.
+pub struct Page {
+    entries: Vec<Entry>,
+    more: bool,
+}
+
+impl Page {
+    /// The entries from a position on, if they are here. The start never is: a reader that goes
+    /// back there must see the directory as it now stands.
+    fn from(&self, position: u64) -> Option<&[Entry]> {
+        let before = self.entries.iter().rposition(|entry| entry.next == position);
+        let rest = &self.entries[before.filter(|_| position != 0)? + 1..];
+        (!rest.is_empty() || !self.more).then_some(rest)
+    }
+}
+
+fn answer(entries: &[Entry], mut reply: ReplyDirectory) {
+    for Entry { name, number, kind: mode, next } in entries {
+        if reply.add(INodeNo(*number), *next, kind(*mode), name) {
+            break;
+        }
+    }
+    reply.ok();
+}
+
+impl Volume {
+    pub fn list(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        handle: Handle,
+        position: u64,
+        reply: ReplyDirectory,
+    ) {
+        let mut state = self.state();
+        if let Some(entries) = state.listings.get(&handle).and_then(|page| page.from(position)) {
+            return answer(entries, reply);
+        }
+        let (volume, target) = (self.clone(), state.inodes.get(inode).target());
+        self.session.call(Request::List { target, position }, move |outcome| match outcome {
+            Ok(Answer::Entries { entries, more }) => {
+                let mut state = volume.state();
+                answer(&entries, reply);
+                state.listings.insert(handle, Page { entries, more });
+            }
+            other => reply.error(errno(other)),
+        });
+    }
+}

@@ -1,0 +1,88 @@
+//! Locks, which are taken at home so that they hold for all nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{Errno, INodeNo, ReplyEmpty, ReplyIoctl};
+use tokio::sync::oneshot;
+
+use super::replies::{done, errno};
+use super::volume::Volume;
+use crate::protocol::{Answer, Handle, Lock, Outcome, Records, Request};
+
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// `_IOR('C', 1, char[4096])`. The kernel lists no locks for a FUSE file, so a rank that is about to
+/// move asks with this for the lines that `/proc/self/fdinfo` lacks. The call returns their length.
+const DESCRIBE_LOCKS: u32 = 0x9000_4301;
+
+impl Volume {
+    /// With a `waiter`, tries until it has the lock or that request is interrupted.
+    pub fn lock(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        handle: Handle,
+        lock: Lock,
+        records: Option<Records>,
+        waiter: Option<u64>,
+        reply: ReplyEmpty,
+    ) {
+        let mut state = self.state();
+        state.lock_waiters.extend(waiter);
+        state.inodes.get(inode).has_record_locks |= records.is_some();
+        state.files.entry(handle).and_modify(|file| file.has_locked = true);
+        let queues = waiter.is_some() && records.is_none() && lock != Lock::None;
+        let request = if queues {
+            Request::Queue { handle, lock }
+        } else {
+            Request::Lock { handle, lock, records }
+        };
+        let volume = self.clone();
+        self.runtime.spawn(async move {
+            let outcome = loop {
+                match (volume.try_lock(inode, handle, request.clone()).await, waiter) {
+                    (Err(libc::EWOULDBLOCK), Some(waiter)) => {
+                        if !volume.state().lock_waiters.contains(&waiter) {
+                            volume.session.call(Request::Queue { handle, lock: Lock::None }, drop);
+                            break Err(libc::EINTR);
+                        }
+                        tokio::time::sleep(RETRY_DELAY).await;
+                    }
+                    (outcome, _) => break outcome,
+                }
+            };
+            volume.state().lock_waiters.retain(|&other| Some(other) != waiter);
+            done(reply, outcome);
+        });
+    }
+
+    /// Whoever held the lock before may have changed the file, so a look follows in the same round trip.
+    async fn try_lock(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        handle: Handle,
+        request: Request,
+    ) -> Outcome {
+        let (looked, look) = oneshot::channel();
+        let outcome = self.session.ask(request);
+        self.look(inode, handle, move || looked.send(()).unwrap_or_default());
+        let _ = look.await;
+        outcome.await
+    }
+
+    pub fn describe_locks(&self, handle: Handle, command: u32, room: u32, reply: ReplyIoctl) {
+        if command != DESCRIBE_LOCKS {
+            return reply.error(Errno::ENOTTY);
+        }
+        if !self.state().files.get(&handle).is_some_and(|file| file.has_locked) {
+            return reply.ioctl(0, &[]);
+        }
+        self.session.call(Request::DescribeLocks(handle), move |outcome| match outcome {
+            Ok(Answer::Bytes(lines)) if lines.len() > room as usize => {
+                reply.error(Errno::EOVERFLOW)
+            }
+            Ok(Answer::Bytes(lines)) => reply.ioctl(lines.len() as i32, &lines),
+            other => reply.error(errno(other)),
+        });
+    }
+}

@@ -1,0 +1,115 @@
+//! Home's answers, as replies to the kernel.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use fuser::{
+    Errno, FileAttr, FileType, INodeNo, LockType, ReplyAttr, ReplyData, ReplyEmpty, ReplyLock,
+    ReplyStatfs,
+};
+
+use crate::protocol::{Answer, Lock, Outcome, Stat};
+
+/// Programs size their buffers by this, and each request costs a trip through this process.
+const BLOCK_SIZE_HINT: u32 = 128 << 10;
+
+const NAME_BYTES_MAX: u32 = 255;
+
+/// The error in an outcome that is not the expected answer.
+pub fn errno(outcome: Outcome) -> Errno {
+    Errno::from_i32(outcome.err().unwrap_or(libc::EIO))
+}
+
+pub fn kind(mode: u32) -> FileType {
+    match mode & libc::S_IFMT {
+        libc::S_IFDIR => FileType::Directory,
+        libc::S_IFLNK => FileType::Symlink,
+        _ => FileType::RegularFile,
+    }
+}
+
+/// Home's user ids mean nothing here. Home checks each access as the user who runs the job.
+pub fn attributes(stat: &Stat) -> FileAttr {
+    let time = |since| SystemTime::UNIX_EPOCH + since;
+    FileAttr {
+        ino: INodeNo(stat.number()),
+        size: stat.size,
+        blocks: stat.blocks,
+        atime: time(stat.accessed),
+        mtime: time(stat.modified),
+        ctime: time(stat.changed),
+        crtime: SystemTime::UNIX_EPOCH,
+        kind: kind(stat.mode),
+        perm: stat.mode as u16 & 0o7777,
+        nlink: stat.links,
+        uid: rustix::process::getuid().as_raw(),
+        gid: rustix::process::getgid().as_raw(),
+        rdev: 0,
+        blksize: BLOCK_SIZE_HINT,
+        flags: 0,
+    }
+}
+
+/// A directory that home may lack, on the way to one of this node's own.
+pub fn waypoint(path: &Path) -> Stat {
+    let (inode, never) =
+        (BuildHasherDefault::<DefaultHasher>::default().hash_one(path), Duration::ZERO);
+    let mode = libc::S_IFDIR | 0o700;
+    Stat {
+        device: 0,
+        inode,
+        mode,
+        links: 2,
+        size: 0,
+        blocks: 0,
+        accessed: never,
+        modified: never,
+        changed: never,
+    }
+}
+
+pub fn done(reply: ReplyEmpty, outcome: Outcome) {
+    match outcome {
+        Ok(_) => reply.ok(),
+        failed => reply.error(errno(failed)),
+    }
+}
+
+pub fn data(reply: ReplyData, outcome: Outcome) {
+    match outcome {
+        Ok(Answer::Bytes(bytes)) => reply.data(&bytes),
+        other => reply.error(errno(other)),
+    }
+}
+
+pub fn attr(reply: ReplyAttr, outcome: Outcome) {
+    match outcome {
+        Ok(Answer::Stat(stat)) => reply.attr(&Duration::ZERO, &attributes(&stat)),
+        other => reply.error(errno(other)),
+    }
+}
+
+pub fn space(reply: ReplyStatfs, outcome: Outcome) {
+    match outcome {
+        Ok(Answer::Space { blocks, blocks_free: free, files, files_free, block_bytes: size }) => {
+            reply.statfs(blocks, free, free, files, files_free, size, NAME_BYTES_MAX, size);
+        }
+        other => reply.error(errno(other)),
+    }
+}
+
+/// The holder's process id would mean nothing on this node.
+pub fn conflict(reply: ReplyLock, outcome: Outcome) {
+    match outcome {
+        Ok(Answer::Conflict(lock, bytes)) => {
+            let lock = match lock {
+                Lock::Shared => LockType::Read,
+                Lock::Exclusive => LockType::Write,
+                Lock::None => LockType::Unlock,
+            };
+            reply.locked(*bytes.start(), *bytes.end(), lock, 0);
+        }
+        other => reply.error(errno(other)),
+    }
+}
