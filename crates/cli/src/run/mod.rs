@@ -49,21 +49,26 @@ pub fn execute(Command::Run(options): Command, globals: &Globals) -> anyhow::Res
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-    let status = runtime.block_on(run(&cluster, &options, &parts, programs, limits));
+    let status = runtime.block_on(async {
+        let client = Client::connect(&cluster).await?;
+        let status = run(&client, &cluster, &options, &parts, programs, limits).await;
+        client.mesh().close().await;
+        status
+    });
     // Removes the markers, and does not wait for a write that nobody reads.
     runtime.shutdown_timeout(Duration::from_millis(200));
     status.map(ExitCode::from)
 }
 
 async fn run(
+    client: &Client,
     cluster: &Cluster,
     options: &Options,
     parts: &[Part],
     programs: Vec<Program>,
     limits: Limits,
 ) -> anyhow::Result<u8> {
-    let client = Client::connect(cluster).await?;
-    let seats = place(&client, cluster, options, parts).await?;
+    let seats = place(client, cluster, options, parts).await?;
     let mut roots = options
         .files
         .iter()
@@ -121,9 +126,9 @@ async fn run(
         programs,
     };
     let signals = supervise::Signals::catch()?;
-    let job = create(&client, spec, seats, options.name.is_none()).await?;
+    let job = create(client, spec, seats, options.name.is_none()).await?;
     tokio::spawn(crate::resize::advice::watch(client.mesh().clone(), client.watch(job.clone())));
-    let status = match supervise::until_closed(&client, job, &console, signals).await? {
+    let status = match supervise::until_closed(client, job, &console, signals).await? {
         0 if write_failed.load(Ordering::Relaxed) => 1,
         status => status,
     };
