@@ -186,35 +186,36 @@ impl Link {
         [self.status_at(), content, self.next_probe()].into_iter().flatten().min()
     }
 
-    /// Takes a datagram from the other end, and hands `sink` the bytes that are now in order.
-    /// `waited` is how long ago it reached this host.
+    /// Takes a datagram from the other end. `waited` is how long ago it reached this host.
     pub fn receive(
         &mut self,
         datagram: Bytes,
         waited: Duration,
         now: Duration,
-        mut sink: impl FnMut(Channel, &[u8]),
     ) -> Result<(), Violation> {
         let header = Header::read(&datagram)?;
         self.count(&header, datagram.len(), now.saturating_sub(waited.min(WAIT_FORGIVEN)));
         let waited = waited.as_micros().try_into().unwrap_or(u32::MAX);
         self.arrivals.waited = self.arrivals.waited.max(waited);
         let body = datagram.slice(HEADER_BYTES..);
-        let channel = match header.content {
+        match header.content {
             Content::Data { channel, number } => {
-                self.receivers[channel as usize].data(number, body)?;
-                channel
+                self.receivers[channel as usize].data(number, body)
             }
             Content::Parity { channel, first, shards, row } => {
-                self.receivers[channel as usize].parity(first, shards, row, body)?;
-                channel
+                self.receivers[channel as usize].parity(first, shards, row, body)
             }
             Content::Status { .. } => {
                 let status = codec::decode(&body).map_err(|_| Violation("a damaged status"))?;
-                return self.learn(&status, now);
+                self.learn(&status, now)
             }
-        };
-        self.receivers[channel as usize].deliver(|bytes| sink(channel, bytes))
+        }
+    }
+
+    /// Hands `sink` the bytes of a channel that are now in order. Until they are taken, they use up
+    /// the other end's window.
+    pub fn deliver(&mut self, channel: Channel, sink: impl FnMut(&[u8])) -> Result<(), Violation> {
+        self.receivers[channel as usize].deliver(sink)
     }
 
     fn count(&mut self, header: &Header, bytes: usize, now: Duration) {

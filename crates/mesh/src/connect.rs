@@ -14,9 +14,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::handshake::{Connection, Peer, Purpose, check_grant};
 use crate::hop::liveness::TICK;
+use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::inbound::Inbound;
+use crate::meeting::{self, Meeting};
 use crate::packet::Signal;
 use crate::{carrier, roster};
 
@@ -85,15 +87,19 @@ pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
                 }
             }
             match accepted.unwrap_or_else(|_| Err(anyhow!("it did not finish its handshake"))) {
-                Ok((connection, peer)) => serve(&host, connection, peer).await,
+                Ok((connection, peer, meeting)) => serve(&host, connection, peer, meeting).await,
                 Err(error) => tracing::info!("refused a connection from {from}: {error:#}"),
             }
         });
     }
 }
 
-async fn accept(host: &Host, socket: TcpStream) -> anyhow::Result<(Connection, Peer)> {
+async fn accept(
+    host: &Host,
+    socket: TcpStream,
+) -> anyhow::Result<(Connection, Peer, Option<Meeting>)> {
     socket.set_nodelay(true)?;
+    let mut meeting = None;
     let admit = |peer: &Peer| {
         ensure!(
             Relation::between(host.id, peer.id)
@@ -103,12 +109,15 @@ async fn accept(host: &Host, socket: TcpStream) -> anyhow::Result<(Connection, P
         );
         let hops = host.routes().hops.len();
         ensure!(hops < HOPS_MAX, "{} has its limit of {HOPS_MAX} connections", host.greeting.name);
+        meeting = meeting::before_answering(host, peer)?;
         Ok(())
     };
-    host.tls.accept(socket, &host.greeting, &host.cluster(), admit).await
+    let (connection, peer) =
+        host.tls.accept(socket, &host.greeting, &host.cluster(), admit).await?;
+    Ok((connection, peer, meeting))
 }
 
-async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer) {
+async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer, meeting: Option<Meeting>) {
     if let Purpose::Stripe(lane) = peer.greeting.purpose {
         let same = |hop: &Arc<Hop>| {
             hop.relation == Relation::Wide
@@ -118,19 +127,18 @@ async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer) {
             carrier::stripes::carry(host.clone(), hop, lane, connection).await;
         }
     } else if let Some(hop) = admit(host, peer, false) {
+        drop(meeting);
         run(host.clone(), hop, connection).await;
     }
 }
 
-/// The hop for a new connection, or `None` if the connection is not needed.
+/// The hop for a new connection, or `None` if the other host has no right to one.
 pub fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
     let relation = Relation::between(host.id, peer.id)?;
     let (hop, grant) = (host.new_hop(peer.id, relation, dialled), peer.grant);
     let _ = hop.peer.set(peer);
     // The other host sends on a direct connection even if this one does not.
-    if !host.add(&hop) && relation != Relation::Direct {
-        return None;
-    }
+    host.add(&hop);
     // A revocation during the handshake found no hop to close.
     if check_grant(grant, &host.cluster()).is_err() {
         host.remove(&hop);
@@ -233,7 +241,7 @@ pub fn loop_back(host: &Arc<Host>) {
     let mut inbound = Inbound::new(host, &hop);
     host.spawn(async move {
         loop {
-            match Lane::ALL.into_iter().find_map(|lane| hop.take(lane)) {
+            match Lane::ALL.into_iter().find_map(|lane| hop.take(lane, Bearer::First)) {
                 Some(packets) => {
                     inbound.feed(&packets).expect("a host's own packets are valid");
                     tokio::task::consume_budget().await;

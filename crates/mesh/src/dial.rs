@@ -1,21 +1,22 @@
 //! The connections that a host makes: to relays at all times, and to neighbours on first use.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use causeway_wire::{HostId, Role};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
 use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, run, watch};
 use crate::handshake::{Connection, Greeting, Peer, Purpose};
-use crate::hop::Relation;
+use crate::hop::{Hop, Relation};
 use crate::host::Host;
-use crate::{Cluster, thread};
+use crate::{Cluster, meeting, thread};
 
 /// Short, so that a fresh SYN follows soon after a cut heals.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -28,24 +29,40 @@ pub const DIRECT_DIALS_MAX: usize = 8;
 const DIRECT_DIAL_TURN: Duration = Duration::from_millis(500);
 const UPLINK_THREADS_MAX: usize = 4;
 
+/// `may_greet` can still give the connection up when all but the greeting is done.
 pub async fn dial(
     host: &Host,
     id: HostId,
     address: &str,
-    purpose: Purpose,
-    session: u64,
+    (purpose, session): (Purpose, u64),
+    may_greet: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<(Connection, Peer)> {
     let connect = async {
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
-            .await
-            .map_err(|_| anyhow!("no answer; is the port open in the firewall?"))??;
+        let socket = open_socket(address).await?;
         socket.set_nodelay(true)?;
-        let greeting = Greeting { purpose, session, ..host.greeting.clone() };
-        timeout(HANDSHAKE_TIMEOUT, host.tls.connect(socket, &greeting, id, &host.cluster()))
+        let (greeting, cluster) =
+            (Greeting { purpose, session, ..host.greeting.clone() }, host.cluster());
+        timeout(HANDSHAKE_TIMEOUT, host.tls.connect(socket, &greeting, id, &cluster, may_greet))
             .await
             .map_err(|_| anyhow!("it took the connection, but did not finish the handshake"))?
     };
     connect.await.with_context(|| format!("cannot reach {} at {address}", host.describe(id)))
+}
+
+/// Each address of a name gets the whole time-out, and the look-up uses none of it.
+async fn open_socket(address: &str) -> anyhow::Result<TcpStream> {
+    let mut found: Vec<_> = lookup_host(address).await?.collect();
+    // A host listens at its name's IPv4 address, if that has one.
+    found.sort_by_key(SocketAddr::is_ipv6);
+    let mut cause = None;
+    for address in found {
+        match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => cause.get_or_insert(error.into()),
+            Err(_) => cause.get_or_insert(anyhow!("no answer; is the port open in the firewall?")),
+        };
+    }
+    Err(cause.unwrap_or_else(|| anyhow!("the name has no address")))
 }
 
 /// The addresses at which `own` may try a relay, best first.
@@ -113,11 +130,18 @@ async fn keep_dialling(host: Arc<Host>, relay: HostId) {
         if let Some(hop) = host.hop(relay) {
             host.failures.send_if_modified(|failures| failures.remove(&relay).is_some());
             let since = host.now();
-            hop.stop.cancelled().await;
+            while hop.stop.run_until_cancelled(hop.outgrown.notified()).await.is_some() {
+                // When a path grows much longer, Linux's BBR all but stops for 10 s, where new
+                // connections do not. The old hop works on until the new one is there.
+                if hop.dialled && dial_relay(&host, relay, Some(&hop)).await.is_ok() {
+                    tracing::info!("dialled {} again: the path is longer", host.describe(relay));
+                    break;
+                }
+            }
             if host.now() > since + REDIAL_DELAY_MAX {
                 delay = REDIAL_DELAY_MIN;
             }
-        } else if let Err(cause) = dial_relay(&host, relay).await {
+        } else if let Err(cause) = dial_relay(&host, relay, None).await {
             if host.now() > QUIET_START && host.id.role() != Role::Operator && cause != warned {
                 tracing::warn!("{cause}");
                 warned.clone_from(&cause);
@@ -130,10 +154,12 @@ async fn keep_dialling(host: Arc<Host>, relay: HostId) {
 }
 
 /// Starts the hop in a task of its own, at the first address that works.
-async fn dial_relay(host: &Arc<Host>, relay: HostId) -> Result<(), String> {
+async fn dial_relay(host: &Arc<Host>, relay: HostId, old: Option<&Arc<Hop>>) -> Result<(), String> {
     let mut causes = Vec::new();
     for address in relay_addresses(host.id, relay, &host.cluster()) {
-        match dial(host, relay, &address, Purpose::Hop, rand::random()).await {
+        let mut meeting = None;
+        let may_greet = || meeting::before_greeting(host, relay, old).map(|begun| meeting = begun);
+        match dial(host, relay, &address, (Purpose::Hop, rand::random()), may_greet).await {
             Ok((connection, peer)) => {
                 if let Some(hop) = admit(host, peer, true) {
                     host.spawn_on(&Handle::current(), run(host.clone(), hop, connection));
@@ -143,7 +169,12 @@ async fn dial_relay(host: &Arc<Host>, relay: HostId) -> Result<(), String> {
             Err(error) => causes.push(format!("{error:#}")),
         }
     }
-    if causes.is_empty() { Ok(()) } else { Err(causes.join("; ")) }
+    // The other relay may have dialled meanwhile.
+    if causes.is_empty() || old.is_none() && host.hop(relay).is_some() {
+        Ok(())
+    } else {
+        Err(causes.join("; "))
+    }
 }
 
 async fn dial_in_turn(
@@ -152,7 +183,7 @@ async fn dial_in_turn(
     address: &str,
 ) -> anyhow::Result<(Connection, Peer)> {
     let turn = host.direct_dials.acquire().await?;
-    let mut dialling = std::pin::pin!(dial(host, id, address, Purpose::Hop, 0));
+    let mut dialling = std::pin::pin!(dial(host, id, address, (Purpose::Hop, 0), || Ok(())));
     if let Ok(dialled) = timeout(DIRECT_DIAL_TURN, &mut dialling).await {
         return dialled;
     }

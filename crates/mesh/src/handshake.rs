@@ -91,18 +91,21 @@ impl Tls {
         Ok(Tls { client: Arc::new(client), server: Arc::new(server) })
     }
 
+    /// `may_greet` is asked once the other host has shown its certificate.
     pub async fn connect(
         &self,
         socket: TcpStream,
         own: &Greeting,
         expected: HostId,
         cluster: &Cluster,
+        may_greet: impl FnOnce() -> anyhow::Result<()>,
     ) -> anyhow::Result<(Connection, Peer)> {
         let address = socket.peer_addr()?;
         let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
         let connector = TlsConnector::from(self.client.clone());
         let connected = connector.connect(ServerName::try_from(SERVER_NAME)?, socket).await;
         let mut connection = TlsStream::from(connected.context(TLS_FAILED)?);
+        may_greet()?;
         write(&mut connection, PROTOCOL_VERSION, own).await?;
         let answer: Result<Greeting, String> = read(&mut connection).await?;
         let mut greeting = answer.map_err(|cause| anyhow!("it refused this host: {cause:?}"))?;

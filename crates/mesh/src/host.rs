@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 use crate::handshake::{Greeting, Tls};
 use crate::hop::liveness::Health;
 use crate::hop::{Common, Hop, Relation};
+use crate::meeting::Meetings;
 use crate::packet::{Header, Kind};
 use crate::roster::Directory;
 use crate::routes::{Advert, Routes};
@@ -35,6 +36,7 @@ pub struct Host {
     pub advert: watch::Sender<Advert>,
     pub receiver: OnceLock<Box<dyn Receiver>>,
     pub streams: Streams,
+    pub meetings: Meetings,
     pub directory: Directory,
     pub direct_dials: Semaphore,
     /// Why each relay that is not connected could not be reached, at the last try.
@@ -69,6 +71,7 @@ impl Host {
             advert: Default::default(),
             receiver: OnceLock::new(),
             streams: Streams::default(),
+            meetings: Meetings::default(),
             directory: Directory::default(),
             direct_dials: Semaphore::new(dial::DIRECT_DIALS_MAX),
             failures: Default::default(),
@@ -150,7 +153,7 @@ impl Host {
         Hop::new(&self.common, id, relation, dialled, gauges)
     }
 
-    /// Makes `hop` the way to its host, unless both dialled at once and the other connection wins.
+    /// Makes `hop` the way to its host, unless two neighbours dialled each other at once.
     pub fn add(&self, hop: &Arc<Hop>) -> bool {
         let mut routes = self.routes.write();
         let incarnation = |hop: &Hop| hop.peer.get().map(|peer| peer.greeting.incarnation);
@@ -158,12 +161,8 @@ impl Host {
         if let Some(old) = &old {
             let restarted =
                 incarnation(old).zip(incarnation(hop)).is_some_and(|(old, new)| old != new);
-            let old_wins = match hop.relation {
-                // Packets already wait in the old one, so each host keeps sending on its own.
-                Relation::Direct => old.dialled || hop.dialled,
-                _ => old.dialled != hop.dialled && old.dialled == (self.id < hop.id),
-            };
-            if old_wins && !restarted {
+            // Packets already wait in the old one, so each host keeps sending on its own.
+            if hop.relation == Relation::Direct && (old.dialled || hop.dialled) && !restarted {
                 return false;
             }
         }
@@ -192,9 +191,11 @@ impl Host {
             Arc::make_mut(&mut routes).hops.remove(&hop.id);
         }
         drop(routes);
+        // Each loss makes every rank ask after all that it has sent, so none is claimed in vain.
+        let lost = hop.relation != Relation::Direct || hop.has_sent();
         hop.close();
         if current {
-            self.hops_changed(hop, true);
+            self.hops_changed(hop, lost);
         }
     }
 

@@ -55,24 +55,49 @@ pub struct Inbound {
     staged: FxHashMap<(HostId, DomainId, Lane), Staged>,
     /// A member's bytes that joined no wide-area queue, whose credit is returned at once.
     settled: FxHashMap<(DomainId, Lane), usize>,
+    /// What must have been handled of a lane before this carrier's packets may be.
+    follows: Option<(Lane, u64)>,
 }
 
 impl Inbound {
     pub fn new(host: &Arc<Host>, hop: &Arc<Hop>) -> Self {
         let (staged, settled) = Default::default();
-        Self { host: host.clone(), hop: hop.clone(), staged, settled }
+        Self { host: host.clone(), hop: hop.clone(), staged, settled, follows: None }
     }
 
-    /// Handles the whole packets at the start of `bytes`, and returns their size. An error means
-    /// that the other host broke the rules, and ends the hop.
+    /// Whether it takes nothing until another carrier has caught up.
+    pub fn is_held(&self) -> bool {
+        self.follows.is_some_and(|(lane, bytes)| !self.hop.handled.has(lane, bytes))
+    }
+
+    /// Returns when it is not held. Safe to cancel.
+    pub async fn turn(&self) {
+        if let Some((lane, bytes)) = self.follows {
+            self.hop.handled.reach(lane, bytes).await;
+        }
+    }
+
+    /// Handles the whole packets at the start of `bytes`, and returns their size. It stops early if
+    /// it comes to be held. An error means that the other host broke the rules, and ends the hop.
     pub fn feed(&mut self, bytes: &[u8]) -> anyhow::Result<usize> {
         let (host, now) = (self.host.clone(), self.host.now());
         let routes = host.routes();
         self.hop.hear(now);
-        let (mut rest, mut delivered) = (bytes, false);
-        while let Some((mut header, payload)) = packet::take(&mut rest)? {
-            if header.kind == Kind::Signal {
-                self.obey(codec::decode(payload)?, now)?;
+        let (mut rest, mut delivered, mut handled) = (bytes, false, [0; 3]);
+        self.follows = self.follows.filter(|_| self.is_held());
+        while self.follows.is_none()
+            && let Some((mut header, payload)) = packet::take(&mut rest)?
+        {
+            let signal =
+                (header.kind == Kind::Signal).then(|| codec::decode(payload)).transpose()?;
+            if let Some(Signal::Follows(lane, bytes)) = signal {
+                ensure!(self.hop.relation == Relation::Wide, "it has only one carrier");
+                self.follows = Some((lane, bytes));
+                break;
+            }
+            handled[header.lane as usize] += (HEADER_BYTES + payload.len()) as u64;
+            if let Some(signal) = signal {
+                self.obey(signal, now)?;
                 continue;
             }
             let Header { source, destination, lane, .. } = header;
@@ -98,16 +123,32 @@ impl Inbound {
             }
         }
         self.flush(now);
+        if self.hop.relation == Relation::Wide {
+            self.hop.handled.add(handled);
+        }
         if let Some(receiver) = host.receiver.get().filter(|_| delivered) {
             receiver.end_of_batch();
         }
         Ok(bytes.len() - rest.len())
     }
 
-    /// As [`Self::feed`], and leaves in `buffer` only the start of an unfinished packet.
-    pub fn drain(&mut self, buffer: &mut Vec<u8>) -> anyhow::Result<()> {
-        let used = self.feed(buffer)?;
-        buffer.drain(..used);
+    /// As [`Self::feed`], and removes what it has handled. Unless it is held, `buffer` is left with
+    /// only the start of an unfinished packet. Returns whether it is held.
+    pub fn drain(&mut self, buffer: &mut Vec<u8>) -> anyhow::Result<bool> {
+        loop {
+            let used = self.feed(buffer)?;
+            buffer.drain(..used);
+            if self.follows.is_none() || self.is_held() {
+                return Ok(self.follows.is_some());
+            }
+        }
+    }
+
+    /// As [`Self::drain`], and waits while it is held.
+    pub async fn drain_in_turn(&mut self, buffer: &mut Vec<u8>) -> anyhow::Result<()> {
+        while self.drain(buffer)? {
+            self.turn().await;
+        }
         Ok(())
     }
 
@@ -169,7 +210,10 @@ impl Inbound {
                 hop.signal(&Signal::Pong);
             }
             Signal::Pong => {
-                hop.liveness.lock().answered(now);
+                let lengthened = hop.liveness.lock().answered(now);
+                if lengthened && hop.relation == Relation::Wide && !hop.carriers.quic.is_active() {
+                    hop.outgrown.notify_one();
+                }
                 host.judge(hop);
             }
             Signal::Credit { domain, lane, released, window }

@@ -17,6 +17,7 @@ mod host;
 mod inbound;
 mod init;
 mod loopback;
+mod meeting;
 mod mesh;
 mod messages;
 pub mod metrics;

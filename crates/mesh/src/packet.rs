@@ -106,6 +106,8 @@ pub enum Signal {
     Addresses(Vec<(HostId, SocketAddr)>),
     /// One entry of the sender's cluster file.
     Domain(Domain),
+    /// Begins a new carrier's part of a lane, which follows this many bytes on other carriers.
+    Follows(Lane, u64),
 }
 
 #[cfg(test)]

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use causeway_wire::{HostId, Lane};
@@ -69,6 +69,8 @@ pub struct Gauges {
     pub received_bytes: AtomicU64,
     /// How long its next connection stays on TCP before it tries QUIC.
     pub quic_delay: Mutex<Duration>,
+    /// Its last connection came to rely on TCP, so the next does not wait for QUIC.
+    pub needs_stripes: AtomicBool,
     rate: Mutex<Rate>,
 }
 

@@ -46,7 +46,8 @@ async fn socket(cluster: &Cluster) -> TcpStream {
 /// Greets home's first relay.
 async fn call(cluster: &Cluster, tls: &Tls, name: &str) -> Result<Connection, String> {
     let (relay, greeting) = (cluster.home().relay_ids()[0], greeting(name));
-    let connected = soon(tls.connect(socket(cluster).await, &greeting, relay, cluster)).await;
+    let connected =
+        soon(tls.connect(socket(cluster).await, &greeting, relay, cluster, || Ok(()))).await;
     connected.map(|(connection, _)| connection).map_err(|error| format!("{error:#}"))
 }
 

@@ -68,19 +68,8 @@ impl Receiver for Collector {
 
 #[tokio::test]
 async fn datagrams_cross_in_order_under_back_pressure() {
-    // Order holds while a link stays as it is. So only one relay dials, and QUIC takes over first.
-    let mut cluster = Loopback::new(&["home", "east"], 1, 1);
-    let text = std::fs::read_to_string(&cluster.cluster.file).unwrap();
-    let public = cluster.cluster.domains[1].relays[0].public.take().unwrap();
-    std::fs::write(&cluster.cluster.file, text.replace(&format!(", public = {public:?}"), ""))
-        .unwrap();
-    let relays = cluster.start_relays().await;
-    soon(async {
-        while relays.iter().any(|relay| relay.links()[0].carrier != Carrier::Quic) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    })
-    .await;
+    let cluster = Loopback::new(&["home", "east"], 1, 1);
+    cluster.start_relays().await;
     let (near, far) = (agent(&cluster, "home", "a").await, agent(&cluster, "east", "b").await);
     let (sender, mut arrivals) = mpsc::unbounded_channel();
     far.set_receiver(Collector(sender));
@@ -98,6 +87,39 @@ async fn datagrams_cross_in_order_under_back_pressure() {
         assert_eq!((source, &payload[..4]), (near.id(), &number.to_le_bytes()[..]));
     }
     assert!(refusals > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn datagrams_stay_in_order_while_a_link_changes_carrier() {
+    for tcp_only in [false, true].repeat(4) {
+        let cluster = Loopback::new(&["home", "east"], 1, 1);
+        let start = async |domain: DomainId, name: &str| match tcp_only {
+            true => Mesh::tcp_only_relay(&cluster.cluster, domain, name).await.unwrap(),
+            false => Mesh::join(&cluster.cluster, Role::Relay, domain, name).await.unwrap(),
+        };
+        let (near, far) =
+            tokio::join!(start(DomainId(0), "home-relay-0"), start(DomainId(1), "east-relay-0"));
+        let (sender, mut arrivals) = mpsc::unbounded_channel();
+        far.set_receiver(Collector(sender));
+        // The first datagram goes as soon as there is a connection, before any better one.
+        until(&near, |reach| reach.unreachable.is_empty()).await;
+        let mut sent = 0u32;
+        while sent < 30_000 || !tcp_only && near.links()[0].carrier != Carrier::Quic {
+            let lane = [Lane::Small, Lane::Bulk][sent as usize % 2];
+            match near.try_send(far.id(), lane, &[&sent.to_le_bytes(), &[0; 1000]]) {
+                Ok(()) => sent += 1,
+                Err(_) => soon(near.room()).await,
+            }
+        }
+        let mut next = [0, 1];
+        for _ in 0..sent {
+            let payload = soon(arrivals.recv()).await.unwrap().1;
+            let number = u32::from_le_bytes(payload[..4].try_into().unwrap());
+            assert_eq!(number, next[number as usize % 2]);
+            next[number as usize % 2] += 2;
+        }
+        tokio::join!(near.crash(), far.crash());
+    }
 }
 
 #[tokio::test]

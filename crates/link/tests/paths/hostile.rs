@@ -7,6 +7,8 @@ use causeway_link::{Channel, DATAGRAM_BYTES_MIN, Link};
 use causeway_wire::Lane;
 use rand::prelude::*;
 
+use crate::model::take;
+
 /// Both clocks pass the point at which their 32-bit stamps wrap.
 const STARTS: [Duration; 2] =
     [Duration::from_micros((1 << 32) - 100_000), Duration::from_micros((5 << 32) - 700_000)];
@@ -57,7 +59,7 @@ fn bytes_cross_once_and_in_order_through_loss_repeats_reordering_and_cuts() {
             for (_, side, datagram) in flying.extract_if(.., |(due, ..)| *due <= now) {
                 let sink =
                     |channel: Channel, bytes: &[u8]| read[side][channel as usize].extend(bytes);
-                ends[side].receive(datagram, Duration::ZERO, STARTS[side] + now, sink).unwrap();
+                take(&mut ends[side], datagram, STARTS[side] + now, sink).unwrap();
             }
         }
         assert!(read.iter().flatten().all(|read| *read == text), "seed {seed}");
@@ -83,8 +85,7 @@ fn damaged_datagrams_are_refused_or_harmless() {
                     4..8 => continue,
                     _ => {}
                 }
-                if ends[1 - side].receive(datagram.into(), Duration::ZERO, now, |_, _| ()).is_err()
-                {
+                if take(&mut ends[1 - side], datagram.into(), now, |_, _| ()).is_err() {
                     refused += 1;
                     break 'link;
                 }

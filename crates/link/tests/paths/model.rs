@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use causeway_link::{Channel, Link};
+use causeway_link::{Channel, Link, Violation};
 use causeway_wire::Lane;
 use rand::prelude::*;
 
@@ -106,6 +106,17 @@ struct Flow {
     unread: Vec<u8>,
 }
 
+/// Gives `link` a datagram, and `sink` all that is then in order.
+pub fn take(
+    link: &mut Link,
+    datagram: Bytes,
+    now: Duration,
+    mut sink: impl FnMut(Channel, &[u8]),
+) -> Result<(), Violation> {
+    link.receive(datagram, Duration::ZERO, now)?;
+    Channel::ALL.into_iter().try_for_each(|each| link.deliver(each, |bytes| sink(each, bytes)))
+}
+
 pub fn run(setting: Setting) -> Outcome {
     let mut random = StdRng::seed_from_u64(1);
     let round_trip = Duration::from_millis(setting.round_trip_ms);
@@ -135,7 +146,7 @@ pub fn run(setting: Setting) -> Outcome {
                 delivered += counts * bytes.len();
                 unread.extend(if channel == Channel::Urgent { bytes } else { &[] });
             };
-            ends[1].receive(datagram, zero, now, sink).unwrap();
+            take(&mut ends[1], datagram, now, sink).unwrap();
             for message in unread.chunks_exact(MESSAGE_BYTES).filter(|_| counts == 1) {
                 let due = f64::from_le_bytes(message[..8].try_into().unwrap());
                 latencies.push(((now - delay).as_secs_f64() - due) * 1e3);
@@ -144,7 +155,7 @@ pub fn run(setting: Setting) -> Outcome {
         }
         while let Some((_, at, datagram)) = back.pop_front_if(|(due, _, _)| *due <= now) {
             let flow: &mut Flow = &mut flows[at as usize];
-            flow.ends[0].receive(datagram, zero, now, |_, _| ()).unwrap();
+            flow.ends[0].receive(datagram, zero, now).unwrap();
         }
         let detour = Duration::from_millis(if now.as_secs() >= 1 { setting.detour_ms } else { 0 });
         let mut offered = Vec::new();

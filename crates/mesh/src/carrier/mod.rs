@@ -9,7 +9,10 @@ mod tcp;
 
 use std::sync::Arc;
 
+use causeway_wire::Lane;
+
 use crate::handshake::Connection;
+use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 
@@ -25,7 +28,7 @@ pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>, connection: Connection) -> 
     let (reader, writer) = tokio::io::split(connection);
     let Err(error) = tokio::select! {
         result = tcp::read(host, hop, reader) => result,
-        result = tcp::write(hop, writer, &hop.ready, |lane| !hop.carriers.stripes.carries(lane)) => result,
+        result = tcp::write(hop, writer, &hop.ready, &Lane::ALL, Bearer::First) => result,
         result = stripes::open(host, hop), if hop.relation == Relation::Wide && hop.dialled => result,
         result = quic::carry(host, hop), if hop.relation == Relation::Wide && !host.tcp_only => result,
     };

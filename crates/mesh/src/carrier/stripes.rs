@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 
 use super::tcp;
 use crate::handshake::{Connection, Purpose};
+use crate::hop::order::Bearer;
 use crate::hop::{CHUNK_BYTES, Hop};
 use crate::host::Host;
 use crate::inbound::Inbound;
@@ -49,16 +50,10 @@ struct Arrivals {
     early_bytes: usize,
 }
 
-impl Stripes {
-    pub fn carries(&self, lane: Lane) -> bool {
-        self.open[lane as usize].load(Relaxed) > 0
-    }
-}
-
 /// Opens them, unless QUIC takes over first.
 pub async fn open(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
     let peer = hop.peer.get().context("a wide-area hop has a peer")?;
-    if !host.tcp_only {
+    if !host.tcp_only && !hop.gauges.needs_stripes.load(Relaxed) {
         tokio::time::sleep(QUIC_HEAD_START).await;
     }
     for lane in std::iter::once(Lane::Small).chain([Lane::Bulk; STRIPES]) {
@@ -66,7 +61,8 @@ pub async fn open(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible
         let (address, session) = (peer.address.to_string(), peer.greeting.session);
         host.clone().spawn(async move {
             while !hop.carriers.quic.is_active() && !hop.stop.is_cancelled() {
-                match dial::dial(&host, hop.id, &address, Purpose::Stripe(lane), session).await {
+                let purpose = (Purpose::Stripe(lane), session);
+                match dial::dial(&host, hop.id, &address, purpose, || Ok(())).await {
                     Ok((connection, _)) => return carry(host, hop, lane, connection).await,
                     Err(error) => tracing::info!("no connection for the lane {lane:?}: {error:#}"),
                 }
@@ -81,12 +77,14 @@ pub async fn open(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible
 pub async fn carry(host: Arc<Host>, hop: Arc<Hop>, lane: Lane, connection: Connection) {
     connect::tune(&connection, hop.relation);
     let place = hop.carriers.stripes.open[lane as usize].fetch_add(1, Relaxed);
+    hop.gauges.needs_stripes.store(!hop.carriers.quic.is_active(), Relaxed);
+    hop.hand_over(lane, Bearer::Stripes);
     let (reader, writer) = tokio::io::split(connection);
     let run = async {
         match (lane, place) {
             (Lane::Small, 0) => {
-                let write =
-                    tcp::write(&hop, writer, &hop.lane_ready[lane as usize], |each| each == lane);
+                let ready = &hop.lane_ready[lane as usize];
+                let write = tcp::write(&hop, writer, ready, &[Lane::Small], Bearer::Stripes);
                 tokio::try_join!(tcp::read(&host, &hop, reader), write)
             }
             (Lane::Bulk, ..STRIPES) => {
@@ -111,7 +109,7 @@ async fn write(
         let ready = hop.lane_ready[Lane::Bulk as usize].notified();
         let taken = (hop.queued_bytes(Lane::Bulk) >= backlog).then(|| {
             let mut next = hop.carriers.stripes.next_to_send.lock();
-            let packets = hop.take(Lane::Bulk)?;
+            let packets = hop.take(Lane::Bulk, Bearer::Stripes)?;
             *next += 1;
             Some((*next - 1, packets))
         });
@@ -152,6 +150,10 @@ async fn read(
         let mut packets = vec![0; length];
         reader.read_exact(&mut packets).await?;
         hop.gauges.received_bytes.fetch_add(length as u64, Relaxed);
+        if number == 0 {
+            // It says what the stripes follow, and all later chunks wait for it.
+            inbound.drain_in_turn(&mut packets).await?;
+        }
         stripes.arrivals.lock().accept(number, packets, &mut inbound)?;
         stripes.progress.notify_waiters();
     }

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 
 use crate::handshake::Connection;
 use crate::hop::liveness::TICK;
+use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::inbound::{Inbound, RELAY_BYTES_MAX};
@@ -41,7 +42,7 @@ pub async fn read(
         }
         let read = buffer.len() - before;
         hop.gauges.received_bytes.fetch_add(read as u64, Relaxed);
-        inbound.drain(&mut buffer)?;
+        inbound.drain_in_turn(&mut buffer).await?;
         if read < READ_BYTES / 16 {
             buffer.shrink_to(2 * READ_BYTES);
         } else if read >= BATCH_BYTES / 2 {
@@ -57,12 +58,13 @@ pub async fn read(
     }
 }
 
-/// Sends the lanes that `carries` allows at the time. `ready` tells it of more.
+/// Sends those of `lanes` that `bearer` has at the time. `ready` tells it of more.
 pub async fn write(
     hop: &Hop,
     mut writer: WriteHalf<Connection>,
     ready: &Notify,
-    carries: impl Fn(Lane) -> bool,
+    lanes: &[Lane],
+    bearer: Bearer,
 ) -> anyhow::Result<Infallible> {
     let mut batch = Vec::new();
     loop {
@@ -71,9 +73,9 @@ pub async fn write(
             break;
         }
         let mut bytes = 0;
-        for lane in Lane::ALL.into_iter().filter(|lane| carries(*lane)) {
-            while bytes < BATCH_BYTES && batch.len() < BATCH_CHUNKS && hop.queued_bytes(lane) > 0 {
-                let Some(packets) = hop.take(lane) else { break };
+        for &lane in lanes {
+            while bytes < BATCH_BYTES && batch.len() < BATCH_CHUNKS {
+                let Some(packets) = hop.take(lane, bearer) else { break };
                 bytes += packets.len();
                 batch.push(packets);
             }

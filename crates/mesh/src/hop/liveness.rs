@@ -11,6 +11,11 @@ use serde::{Deserialize, Serialize};
 pub const TICK: Duration = Duration::from_millis(40);
 /// A wrong suspicion costs only some repeated packets, so it may come this early.
 const SUSPECT_AFTER: Duration = Duration::from_millis(180);
+/// A path is longer once this many answers in a row have been slow. A connection's own queue can
+/// triple its round trip, and a lost packet can add one more.
+const LONG_ANSWERS: u32 = 3;
+const LONG_FACTOR: u32 = 5;
+const LONG_MIN: Duration = Duration::from_millis(150);
 
 /// The worth of a hop or of a path, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,12 +36,21 @@ pub struct Liveness {
     /// How long this host has been awake since the unanswered ping.
     waited: Duration,
     round_trip: Duration,
+    round_trip_min: Duration,
+    long_answers: u32,
 }
 
 impl Liveness {
     pub fn new(down_after: Duration, round_trip: Duration) -> Self {
-        let zero = Duration::ZERO;
-        Self { down_after, asked_at: None, looked_at: zero, waited: zero, round_trip }
+        Self {
+            down_after,
+            asked_at: None,
+            looked_at: Duration::ZERO,
+            waited: Duration::ZERO,
+            round_trip,
+            round_trip_min: Duration::MAX,
+            long_answers: 0,
+        }
     }
 
     /// Whether to send a ping: hops are reliable, so one at a time is enough.
@@ -48,13 +62,17 @@ impl Liveness {
         idle
     }
 
-    pub fn answered(&mut self, now: Duration) {
-        if let Some(asked_at) = self.asked_at.take() {
-            // Quick to fall and slow to rise, so that one pause does not blunt the next suspicion.
-            let sample = now.saturating_sub(asked_at);
-            self.round_trip = sample.min(self.round_trip * 3 / 2 + Duration::from_millis(1));
-        }
+    /// Returns whether the path has become several times as long as it has been.
+    pub fn answered(&mut self, now: Duration) -> bool {
         self.waited = Duration::ZERO;
+        let Some(asked_at) = self.asked_at.take() else { return false };
+        // Quick to fall and slow to rise, so that one pause does not blunt the next suspicion.
+        let sample = now.saturating_sub(asked_at);
+        self.round_trip = sample.min(self.round_trip * 3 / 2 + Duration::from_millis(1));
+        self.round_trip_min = self.round_trip_min.min(sample);
+        let is_long = sample > (self.round_trip_min * LONG_FACTOR).max(LONG_MIN);
+        self.long_answers = if is_long { self.long_answers + 1 } else { 0 };
+        self.long_answers >= LONG_ANSWERS
     }
 
     /// To be called every [`TICK`] while a ping is unanswered. A longer gap means that this host
@@ -126,6 +144,17 @@ mod tests {
             liveness.heard();
         }
         assert_eq!(liveness.health(), Health::Suspect);
+    }
+
+    #[test]
+    fn only_a_lasting_rise_in_the_round_trip_is_a_longer_path() {
+        let (mut liveness, mut now) = (Liveness::new(Duration::MAX, TICK), Duration::ZERO);
+        let verdicts = [20, 5000, 400, 20, 70, 70, 70, 400, 400, 400].map(|round_trip_ms| {
+            liveness.ask(now);
+            now += Duration::from_millis(round_trip_ms);
+            liveness.answered(now)
+        });
+        assert_eq!(verdicts.iter().position(|lengthened| *lengthened), Some(9));
     }
 
     #[test]

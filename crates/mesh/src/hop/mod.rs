@@ -2,6 +2,7 @@
 
 pub mod credit;
 pub mod liveness;
+pub mod order;
 mod outbox;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::credit::{Allowance, Ledger, Share};
 use self::liveness::{Health, Liveness};
+use self::order::{Bearer, Handled, Handover};
 use self::outbox::Outbox;
 pub use self::outbox::{CHUNK_BYTES, Chunk};
 use crate::Full;
@@ -120,9 +122,11 @@ impl Common {
 #[derive(Default)]
 struct Sending {
     outbox: Outbox,
+    handovers: [Handover; 3],
     allowances: FxHashMap<(DomainId, Lane), Allowance>,
     /// A sender was told [`Full`], and waits to hear of room.
     starved: bool,
+    has_sent: bool,
     closed: bool,
 }
 
@@ -145,6 +149,9 @@ pub struct Hop {
     /// Datagrams were dropped here while the other host was late.
     pub dropped: AtomicBool,
     pub liveness: Mutex<Liveness>,
+    pub handled: Handled,
+    /// Tells whoever dialled this hop to dial another in its place.
+    pub outgrown: Notify,
     pub advert: Mutex<Advert>,
     pub gauges: Arc<Gauges>,
     pub carriers: crate::carrier::Extras,
@@ -179,6 +186,8 @@ impl Hop {
             used: AtomicBool::new(false),
             dropped: AtomicBool::new(false),
             liveness: Mutex::new(Liveness::new(relation.down_after(), round_trip)),
+            handled: Handled::default(),
+            outgrown: Notify::new(),
             advert: Mutex::default(),
             gauges,
             carriers: Default::default(),
@@ -249,13 +258,22 @@ impl Hop {
             sending.starved = true;
             return Err(Full);
         }
+        sending.has_sent = true;
         self.append(&mut sending, header, parts);
         Ok(())
     }
 
+    /// Whether this host has given it any packet of its own.
+    pub fn has_sent(&self) -> bool {
+        self.sending.lock().has_sent
+    }
+
     pub fn signal(&self, signal: &Signal) {
-        let header = Header::new(Kind::Signal, Lane::Control, self.common.id, self.id);
-        self.append(&mut self.sending.lock(), &header, &[&codec::encode(signal)]);
+        self.append(&mut self.sending.lock(), &self.signal_header(), &[&codec::encode(signal)]);
+    }
+
+    fn signal_header(&self) -> Header {
+        Header::new(Kind::Signal, Lane::Control, self.common.id, self.id)
     }
 
     fn append(&self, sending: &mut Sending, header: &Header, parts: &[&[u8]]) {
@@ -307,10 +325,29 @@ impl Hop {
         }
     }
 
-    /// The next whole packets of a lane, for a carrier.
-    pub fn take(&self, lane: Lane) -> Option<Vec<u8>> {
+    /// From now on only `bearer` carries the lane, unless a better one does already.
+    pub fn hand_over(&self, lane: Lane, bearer: Bearer) {
+        self.sending.lock().handovers[lane as usize].pass_to(bearer);
+    }
+
+    /// The next whole packets of a lane, if `bearer` carries it.
+    pub fn take(&self, lane: Lane, bearer: Bearer) -> Option<Vec<u8>> {
+        if self.queued_bytes(lane) == 0 {
+            return None;
+        }
         let mut sending = self.sending.lock();
+        let handover = &mut sending.handovers[lane as usize];
+        if handover.bearer() != bearer {
+            return None;
+        }
+        if let Some(bytes) = handover.announcement() {
+            let mut packet = Vec::new();
+            self.signal_header()
+                .write(&[&codec::encode(&Signal::Follows(lane, bytes))], &mut packet);
+            return Some(packet);
+        }
         let chunk = sending.outbox.pop(lane)?;
+        sending.handovers[lane as usize].count(chunk.bytes.len());
         let queued = sending.outbox.bytes(lane);
         self.queued[lane as usize].store(queued, Relaxed);
         self.common.queued_bytes.fetch_sub(chunk.bytes.len(), Relaxed);

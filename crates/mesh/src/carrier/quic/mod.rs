@@ -11,12 +11,14 @@ mod timer;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::BytesMut;
-use causeway_link::{Link, Statistics};
+use causeway_link::{Channel, Link, Statistics};
+use causeway_wire::Lane;
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
@@ -26,6 +28,7 @@ pub use self::socket::{bind, receive_buffer_bytes};
 use self::timer::Timer;
 use crate::handshake::Peer;
 use crate::hop::liveness::Health;
+use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::inbound::Inbound;
@@ -129,6 +132,8 @@ async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible>
         }
     };
     let _ = hop.carriers.quic.active_since.set(host.now());
+    hop.gauges.needs_stripes.store(false, Relaxed);
+    Lane::ALL.into_iter().for_each(|lane| hop.hand_over(lane, Bearer::Quic));
     hop.ready.notify_waiters();
     forward(host, hop, connection).await
 }
@@ -151,32 +156,54 @@ async fn establish(host: &Host, hop: &Hop, peer: &Peer) -> anyhow::Result<Connec
     Ok(connection)
 }
 
+/// Passes what arrives on one channel to the host.
+struct Outlet {
+    channel: Channel,
+    inbound: Inbound,
+    bytes: Vec<u8>,
+    /// It waits for TCP to catch up. Arrivals then stay in the link, whose window bounds them.
+    is_held: bool,
+}
+
+impl Outlet {
+    fn new(channel: Channel, inbound: Inbound) -> Outlet {
+        Outlet { channel, inbound, bytes: Vec::new(), is_held: false }
+    }
+
+    fn pass_on(&mut self, link: &mut Link) -> anyhow::Result<()> {
+        if self.inbound.is_held() {
+            return Ok(());
+        }
+        let before = self.bytes.len();
+        link.deliver(self.channel, |bytes| self.bytes.extend_from_slice(bytes))?;
+        if self.is_held || self.bytes.len() > before {
+            self.is_held = self.inbound.drain(&mut self.bytes)?;
+            self.bytes.shrink_to(1 << 20);
+        }
+        Ok(())
+    }
+}
+
 async fn forward(
     host: &Arc<Host>,
     hop: &Arc<Hop>,
     mut connection: Connection,
 ) -> anyhow::Result<Infallible> {
     let mut link = Link::new(connection.round_trip(), host.now());
-    let mut inbound = Inbound::new(host, hop);
-    let mut arrived = [Vec::new(), Vec::new()];
+    let mut outlets = Channel::ALL.map(|channel| Outlet::new(channel, Inbound::new(host, hop)));
     let mut timer = Timer::new()?;
     loop {
         let mut busy = false;
         if let Some(waited) = connection.receive()? {
             let now = host.now();
             while let Some(datagram) = connection.next_datagram() {
-                link.receive(datagram, waited, now, |channel, bytes| {
-                    arrived[channel as usize].extend_from_slice(bytes)
-                })?;
-            }
-            for bytes in arrived.iter_mut().filter(|bytes| !bytes.is_empty()) {
-                inbound.drain(bytes)?;
-                bytes.shrink_to(1 << 20);
+                link.receive(datagram, waited, now)?;
             }
             busy = true;
         }
+        outlets.iter_mut().try_for_each(|outlet| outlet.pass_on(&mut link))?;
         let (now, datagram_bytes) = (host.now(), connection.datagram_bytes()?);
-        let mut source = |lane| if hop.queued_bytes(lane) > 0 { hop.take(lane) } else { None };
+        let mut source = |lane| hop.take(lane, Bearer::Quic);
         let mut sent = 0;
         while sent < SEND_BATCH
             && let Some(datagram) = link.poll_transmit(&mut source, datagram_bytes, now)
@@ -197,6 +224,8 @@ async fn forward(
             biased;
             result = connection.readable() => result?,
             () = hop.ready.notified() => {}
+            () = outlets[0].inbound.turn(), if outlets[0].is_held => {}
+            () = outlets[1].inbound.turn(), if outlets[1].is_held => {}
             result = timer.until(deadline) => result?,
         }
     }
