@@ -71,8 +71,10 @@ async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow
         }
         Command::Top { job, count } => top(client, job.as_deref(), count, globals).await?,
         Command::Epochs { job } => {
-            let (job, cluster) = (client.job(&job).await?, client.mesh().cluster());
-            print(globals, &epochs::Json(&job, &cluster), || epochs::render(&job, &cluster))?;
+            let history = client.history(client.job(&job).await?.id()).await?;
+            let cluster = client.mesh().cluster();
+            let text = || epochs::render(&history, &cluster);
+            print(globals, &epochs::Json(&history, &cluster), text)?;
         }
         Command::Cancel { job, force } => return cancel(client, &job, force, globals).await,
     }

@@ -52,6 +52,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         home.name
     );
     let [node, console] = [node_timeout, run_timeout].map(Duration::from_secs);
+    crate::raise_descriptor_limit()?;
     std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
     // The mesh runs on the worker, so that this thread may wait for the disk.
     let runtime =

@@ -7,7 +7,7 @@ use anyhow::{anyhow, bail};
 use causeway_membership::messages::{Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
-    DomainView, Job, Outcome, Overview, Requester, Resize, Token, Unanswered,
+    DomainView, History, Job, Outcome, Overview, Requester, Resize, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{DomainId, JobId, JobSpec, Seat};
@@ -83,6 +83,13 @@ impl Client {
     /// The newest job with this name, ended or not, or the job with this id.
     pub async fn job(&self, name: &str) -> anyhow::Result<Arc<Job>> {
         self.ask_for_job(Request::Find(name.to_owned())).await
+    }
+
+    pub async fn history(&self, job: JobId) -> anyhow::Result<History> {
+        match self.ask(Request::History(job)).await? {
+            Reply::History(history) => Ok(history),
+            other => Err(unexpected(other)),
+        }
     }
 
     /// Logs a job, which starts its ranks. Agents may call its console before this returns.

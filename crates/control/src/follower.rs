@@ -7,12 +7,13 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Context;
-use causeway_membership::timing::BEAT;
+use causeway_membership::timing::{BEAT, TICK};
 use causeway_membership::{self as membership, Bookmark, Incarnation, Jobs, NodeInfo, Report};
 use causeway_mesh::Mesh;
 use causeway_wire::{JobId, NodeId, codec};
 use tokio::sync::{mpsc, watch};
 
+use crate::courier::Courier;
 use crate::{Clock, FEED_SERVICE, Links};
 
 const BOOKMARK_FILE: &str = "bookmark";
@@ -99,22 +100,12 @@ async fn follow(
 ) {
     let mut clock = Clock::new(BEAT);
     let mut heralds = Links::new(&mesh, FEED_SERVICE);
+    let (mut courier, mut waiting_clock) = (Courier::new(&mesh), Clock::new(TICK));
     loop {
         tokio::select! {
-            (herald, link) = heralds.next() => match core.handle(herald, link) {
-                Ok(false) => {}
-                Ok(true) => {
-                    if let Err(error) = store(&file, incarnation, &core.bookmark()) {
-                        tracing::warn!("{} cannot write its {BOOKMARK_FILE}: {error}", mesh.name());
-                    }
-                    publisher.send_replace(core.jobs().cloned());
-                }
-                Err(rejection) => {
-                    let cluster = mesh.cluster();
-                    let name = cluster.host_name(herald).unwrap_or("a relay");
-                    tracing::warn!("{} does not follow {name}: {rejection}", mesh.name());
-                }
-            },
+            (herald, link) = heralds.next() => core.handle_herald(herald, link),
+            (node, message) = courier.next() => core.handle_agent(node, message),
+            _ = waiting_clock.tick(), if core.is_waiting() => core.tick(clock.now()),
             report = reports.recv() => match report {
                 Some((job, report)) => core.report(job, report),
                 None => return,
@@ -125,6 +116,19 @@ async fn follow(
                 core.tick(now);
             }
         }
-        heralds.post(core.poll());
+        let output = core.poll();
+        courier.post(output.to_agents);
+        heralds.post(output.to_heralds);
+        for (herald, rejection) in output.rejected {
+            let cluster = mesh.cluster();
+            let name = cluster.host_name(herald).unwrap_or("a relay");
+            tracing::warn!("{} does not follow {name}: {rejection}", mesh.name());
+        }
+        if output.is_changed {
+            if let Err(error) = store(&file, incarnation, &core.bookmark()) {
+                tracing::warn!("{} cannot write its {BOOKMARK_FILE}: {error}", mesh.name());
+            }
+            publisher.send_replace(core.jobs().cloned());
+        }
     }
 }

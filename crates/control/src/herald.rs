@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use causeway_membership::Herald;
+use causeway_membership::messages::{FromAgent, Link};
 use causeway_membership::timing::TICK;
 use causeway_mesh::Mesh;
 use causeway_wire::{HostId, NodeId, Role};
@@ -27,6 +28,9 @@ pub async fn run_herald(mesh: Mesh) {
             first = agents.next() => {
                 let rest = std::iter::from_fn(|| agents.try_next()).take(BATCH_MAX);
                 for (agent, link) in std::iter::once(first).chain(rest) {
+                    if matches!(link, Link::Message(FromAgent::Reopen)) {
+                        tracing::info!(?agent, "a node got no parcel from the others");
+                    }
                     herald.handle_agent(NodeId(agent), link, clock.now());
                 }
             }
@@ -41,9 +45,13 @@ pub async fn run_herald(mesh: Mesh) {
                 registrars.dial(mesh.cluster().registrar_ids());
                 herald.set_unreachable(reach.borrow().unreachable.clone());
                 // A stream outlives its socket, but a node whose socket closed should get no ranks.
-                let connected: BTreeSet<_> = mesh.neighbours().iter().map(|host| host.id).collect();
+                let hosts = mesh.neighbours();
+                let connected: BTreeSet<_> = hosts.iter().map(|host| host.id).collect();
                 neighbours.difference(&connected).for_each(|&host| agents.fail(host));
                 neighbours = connected;
+                for host in hosts {
+                    herald.hear_connection(NodeId(host.id), now.saturating_sub(host.silence));
+                }
                 herald.tick(now);
             }
         }

@@ -3,6 +3,7 @@
 
 mod client;
 mod clock;
+mod courier;
 mod follower;
 mod herald;
 mod links;
@@ -15,6 +16,9 @@ pub use links::Links;
 
 /// A relay's service for its domain's agents.
 const FEED_SERVICE: &str = "control/feed";
+
+/// An agent's service for the others of its domain.
+const PARCEL_SERVICE: &str = "control/parcel";
 
 /// A registrar's service for relays.
 pub const HERALD_SERVICE: &str = "control/herald";

@@ -54,6 +54,10 @@ pub enum Event {
     Signal(Token, i32),
     End(Ending),
     Close,
+    /// As `Settle`, when no process has or needs an earlier epoch. The job forgets those.
+    SettleAndForget {
+        stall: Option<Duration>,
+    },
 }
 
 /// Why an event cannot follow a job's log.
@@ -98,14 +102,16 @@ impl Job {
             (Event::Abort(reason), Some(Phase::Staging | Phase::Preparing(_))) => {
                 self.abort(reason)
             }
-            (&Event::Settle { stall }, Some(Phase::Adopting(epoch))) => {
-                self.conclude(Verdict::Done { epoch, stall });
-                self.forget_leavers(epoch);
+            (&Event::Settle { stall }, Some(Phase::Adopting(epoch))) => self.settle(epoch, stall),
+            (&Event::SettleAndForget { stall }, Some(Phase::Adopting(epoch))) => {
+                self.settle(epoch, stall);
+                self.forget_history();
             }
             (Event::Refuse(token, reason), _) if !self.knows(*token) => {
                 self.record(*token, Verdict::Refused(reason.clone()));
             }
             (Event::RefuseSpawn { parent, serial, reason }, _) => {
+                self.kept_bytes += reason.len();
                 self.spawns.entry((*parent, *serial)).or_insert_with(|| Err(reason.clone()));
             }
             (Event::Drained, _) if self.drained < self.epoch() => {
@@ -124,8 +130,7 @@ impl Job {
             (Event::Close, _) if !running => self.close(),
             _ => return Err(Misfit::Step),
         }
-        let digest = self.chain.last().copied().unwrap_or_default();
-        self.chain.push(digest.chain(event));
+        self.chain.push(event);
         self.kept_bytes += size_of::<Digest>();
         Ok(())
     }
@@ -269,10 +274,35 @@ impl Job {
     fn abort(&mut self, reason: &str) {
         let Some(attempt) = self.undecided() else { return };
         if let Some(spawn) = attempt.spawn.clone() {
+            self.kept_bytes += reason.len();
             self.spawns.insert((spawn.parent, spawn.serial), Err(reason.into()));
         }
         self.conclude(Verdict::Refused(reason.into()));
         self.prune_hosts();
+    }
+
+    fn settle(&mut self, epoch: Epoch, stall: Option<Duration>) {
+        self.conclude(Verdict::Done { epoch, stall });
+        self.forget_leavers(epoch);
+    }
+
+    /// Keeps what a node gets of the job, and what each event copies, from growing with its age.
+    fn forget_history(&mut self) {
+        let changes: usize =
+            self.changes.drain(..).map(|change| codec::encode(&change).len()).sum();
+        self.kept_bytes = self.kept_bytes.saturating_sub(changes + self.chain.forget());
+        if let Some(latest) = self.latest.take() {
+            self.first = latest;
+        }
+        // Every founder has been started.
+        self.founders = Arc::default();
+        let graves: BTreeSet<_> = self.deaths.iter().map(|death| death.node).collect();
+        let is_used = |node: &NodeId| {
+            self.hosts.contains(node) || self.offered.contains(node) || graves.contains(node)
+        };
+        if !self.names.keys().all(is_used) {
+            Arc::make_mut(&mut self.names).retain(|node, _| is_used(node));
+        }
     }
 
     fn conclude(&mut self, verdict: Verdict) {
@@ -367,6 +397,7 @@ impl Job {
         // An abort's code is the job's, whatever else died in the same moment.
         deaths.sort_by_key(|death| !matches!(death.cause, Cause::Aborted(_)));
         let reason = self.describe(&deaths[0]);
+        self.kept_bytes += codec::encode(&deaths).len();
         Arc::make_mut(&mut self.deaths).extend(deaths);
         if needed.is_empty() {
             return Ok(());

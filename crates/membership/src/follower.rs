@@ -2,25 +2,47 @@
 //!
 //! It follows all of them at once and reports to all, so the death of one costs no time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use causeway_wire::{HostId, JobId};
+use causeway_wire::{HostId, JobId, NodeId};
 
-use crate::messages::{FromAgent, Link, Post, ToAgent};
+use crate::messages::{BetweenAgents, FromAgent, Link, Post, ToAgent};
+use crate::parcel::Shelf;
 use crate::replica::Replica;
-use crate::timing::BEAT;
+use crate::timing::{BEAT, PARCEL_WAIT};
 use crate::{Bookmark, Feed, Jobs, NodeInfo, Rejection, Report};
+
+#[derive(Debug, Default)]
+pub struct FollowerOutput {
+    /// Whether [`Follower::jobs`] changed.
+    pub is_changed: bool,
+    /// The relays that it does not believe. Their links are closed.
+    pub rejected: Vec<(HostId, Rejection)>,
+    pub to_heralds: Vec<Post<FromAgent>>,
+    pub to_agents: Vec<(NodeId, BetweenAgents)>,
+}
 
 #[derive(Debug)]
 pub struct Follower {
     node: NodeInfo,
     replica: Replica,
     /// The relays that have answered their hello.
-    heralds: BTreeSet<HostId>,
+    heralds: BTreeMap<HostId, Backlog>,
+    shelf: Shelf,
     reports: BTreeMap<JobId, Report>,
     next_beat: Duration,
-    posts: Vec<Post<FromAgent>>,
+    output: FollowerOutput,
+}
+
+/// The part of one relay's feed that waits for a parcel. A feed is read in order.
+#[derive(Debug, Default)]
+struct Backlog {
+    records: VecDeque<Feed>,
+    /// The first tick that found the first of them waiting.
+    since: Option<Duration>,
+    /// Records were dropped, so no more may be read until the feed opens again.
+    is_broken: bool,
 }
 
 impl Follower {
@@ -28,10 +50,11 @@ impl Follower {
         Self {
             node,
             replica: Replica::resume(bookmark),
-            heralds: BTreeSet::new(),
+            heralds: BTreeMap::new(),
+            shelf: Shelf::default(),
             reports: BTreeMap::new(),
             next_beat: Duration::ZERO,
-            posts: Vec::new(),
+            output: FollowerOutput::default(),
         }
     }
 
@@ -45,44 +68,37 @@ impl Follower {
         self.replica.bookmark()
     }
 
-    /// True if the jobs changed. After an error the link is closed, and nothing has changed.
-    pub fn handle(&mut self, herald: HostId, link: Link<ToAgent>) -> Result<bool, Rejection> {
-        let changed = match link {
+    /// Whether it waits for a parcel, and so wants ticks more often than its beat.
+    pub fn is_waiting(&self) -> bool {
+        self.heralds.values().any(|backlog| !backlog.records.is_empty())
+    }
+
+    pub fn handle_herald(&mut self, herald: HostId, link: Link<ToAgent>) {
+        match link {
             Link::Up | Link::Down => {
                 self.heralds.remove(&herald);
                 if matches!(link, Link::Up) {
                     let (node, seen) = (self.node.clone(), self.replica.position());
-                    self.posts.push(Post::Send(herald, FromAgent::Hello { node, seen }));
+                    self.output
+                        .to_heralds
+                        .push(Post::Send(herald, FromAgent::Hello { node, seen }));
                 }
-                Ok(false)
             }
             Link::Message(ToAgent::Welcome) => {
-                self.heralds.insert(herald);
+                self.heralds.insert(herald, Backlog::default());
                 let reports =
                     self.reports.iter().map(|(&job, at)| FromAgent::Report(job, at.clone()));
-                self.posts.extend(reports.map(|report| Post::Send(herald, report)));
-                Ok(false)
+                self.output.to_heralds.extend(reports.map(|report| Post::Send(herald, report)));
             }
-            Link::Message(ToAgent::Feed(Feed::All(position, jobs))) => {
-                match self.replica.replace(position, jobs) {
-                    // Another relay is ahead. This one's next records will pass that point.
-                    Err(Rejection::Behind) if self.jobs().is_some() => Ok(false),
-                    result => result.map(|()| true),
-                }
-            }
-            Link::Message(ToAgent::Feed(Feed::Next(position, item))) => {
-                self.replica.advance(position, Some(&item))
-            }
-        };
-        match changed {
-            Ok(true) => self.withdraw_reports(),
-            Ok(false) => {}
-            Err(_) => {
-                self.heralds.remove(&herald);
-                self.posts.push(Post::Close(herald));
-            }
+            Link::Message(ToAgent::Parcel(parcel)) => self.shelf.put(parcel.digest(), parcel),
+            Link::Message(ToAgent::Feed(record)) => self.queue(herald, record),
         }
-        changed
+        self.read_feeds();
+    }
+
+    pub fn handle_agent(&mut self, node: NodeId, message: BetweenAgents) {
+        self.shelf.hear(node, message);
+        self.read_feeds();
     }
 
     /// Says how a job stands here. Saying the same again costs nothing.
@@ -98,10 +114,71 @@ impl Follower {
             self.next_beat = now + BEAT / 2;
             self.tell_all(&FromAgent::Beat);
         }
+        self.shelf.tick(now);
+        for (&herald, backlog) in self.heralds.iter_mut().filter(|(_, at)| !at.records.is_empty()) {
+            if now >= *backlog.since.get_or_insert(now) + PARCEL_WAIT {
+                *backlog = Backlog { is_broken: true, ..Backlog::default() };
+                self.output.to_heralds.push(Post::Send(herald, FromAgent::Reopen));
+            }
+        }
     }
 
-    pub fn poll(&mut self) -> Vec<Post<FromAgent>> {
-        std::mem::take(&mut self.posts)
+    pub fn poll(&mut self) -> FollowerOutput {
+        self.output.to_agents.append(&mut self.shelf.posts);
+        std::mem::take(&mut self.output)
+    }
+
+    fn queue(&mut self, herald: HostId, record: Feed) {
+        let Some(backlog) = self.heralds.get_mut(&herald) else { return };
+        match record {
+            Feed::All(..) => *backlog = Backlog::default(),
+            _ if backlog.is_broken => return,
+            Feed::Named(position, digest, Some(source)) if !self.replica.has(position) => {
+                self.shelf.ask(source, digest);
+            }
+            Feed::Named(..) | Feed::Next(..) => {}
+        }
+        backlog.records.push_back(record);
+    }
+
+    /// Takes every record that is at hand. One feed can bring what another waits for.
+    fn read_feeds(&mut self) {
+        while let Some((herald, taken)) = self.read_record() {
+            match taken {
+                Ok(false) => {}
+                Ok(true) => {
+                    self.output.is_changed = true;
+                    self.withdraw_reports();
+                }
+                Err(rejection) => {
+                    self.heralds.remove(&herald);
+                    self.output.to_heralds.push(Post::Close(herald));
+                    self.output.rejected.push((herald, rejection));
+                }
+            }
+        }
+    }
+
+    /// Takes one record, and gives its relay and whether it was news.
+    fn read_record(&mut self) -> Option<(HostId, Result<bool, Rejection>)> {
+        let Self { heralds, replica, shelf, .. } = self;
+        heralds.iter_mut().find_map(|(&herald, backlog)| {
+            let taken = match backlog.records.front()? {
+                Feed::All(position, jobs) => match replica.replace(*position, jobs.clone()) {
+                    // Another relay is ahead. This one's next records will pass that point.
+                    Err(Rejection::Behind) if replica.jobs().is_some() => Ok(false),
+                    result => result.map(|()| true),
+                },
+                Feed::Next(position, item) => replica.advance(*position, Some(item)),
+                Feed::Named(position, ..) if replica.has(*position) => Ok(false),
+                Feed::Named(position, digest, _) => {
+                    replica.advance(*position, Some(&shelf.open(*digest)?))
+                }
+            };
+            backlog.records.pop_front();
+            backlog.since = None;
+            Some((herald, taken))
+        })
     }
 
     fn withdraw_reports(&mut self) {
@@ -113,6 +190,7 @@ impl Follower {
     }
 
     fn tell_all(&mut self, message: &FromAgent) {
-        self.posts.extend(self.heralds.iter().map(|&herald| Post::Send(herald, message.clone())));
+        let posts = self.heralds.keys().map(|&herald| Post::Send(herald, message.clone()));
+        self.output.to_heralds.extend(posts);
     }
 }

@@ -12,8 +12,8 @@ use crate::fold::Fold;
 use crate::job::span;
 use crate::messages::{FromAgent, FromHerald, Link, Post, ToAgent, ToHerald};
 use crate::replica::Replica;
-use crate::timing::{NODE_SUSPECT, NODE_TIMEOUT, Vigil, WITNESS_SILENCE};
-use crate::{Feed, Item, Job, NodeInfo, Position, Rejection, Report};
+use crate::timing::{BUSY_TIMEOUTS_MAX, NODE_SUSPECT, NODE_TIMEOUT, Vigil, WITNESS_SILENCE};
+use crate::{Fanout, Feed, Item, Job, NodeInfo, Position, Rejection, Report};
 
 /// The most jobs on which one node may have a report.
 const REPORTS_MAX: usize = 2 * crate::coordinator::JOBS_MAX;
@@ -27,6 +27,7 @@ pub struct HeraldOutput {
 #[derive(Debug)]
 pub struct Herald {
     domain: DomainId,
+    fanout: Fanout,
     vigil: Vigil,
     node_timeout: Duration,
     /// The registrar that it follows, and that one's term.
@@ -49,7 +50,9 @@ pub struct Herald {
 /// A node that is connected, or that a job counts on.
 #[derive(Debug, Default)]
 struct Agent {
+    /// When anything last came from it, and when a message of this protocol did.
     heard: Duration,
+    spoke: Duration,
     /// Present from its hello until its link ends.
     info: Option<NodeInfo>,
     is_listed: bool,
@@ -62,6 +65,7 @@ impl Herald {
     pub fn new(domain: DomainId, now: Duration) -> Self {
         Self {
             domain,
+            fanout: Fanout::default(),
             vigil: Vigil::new(now),
             node_timeout: NODE_TIMEOUT,
             leader: None,
@@ -79,6 +83,10 @@ impl Herald {
         }
     }
 
+    pub fn with_fanout(self, fanout: Fanout) -> Self {
+        Self { fanout, ..self }
+    }
+
     /// Sets the domains to which this relay has no path.
     pub fn set_unreachable(&mut self, domains: BTreeSet<DomainId>) {
         self.unreachable = domains;
@@ -87,7 +95,7 @@ impl Herald {
     pub fn handle_agent(&mut self, node: NodeId, link: Link<FromAgent>, now: Duration) {
         let Link::Message(message) = link else { return self.disconnect(node) };
         let agent = self.agents.entry(node).or_default();
-        agent.heard = now;
+        (agent.heard, agent.spoke) = (now, now);
         match message {
             FromAgent::Hello { node: info, seen } if info.id == node && agent.info.is_none() => {
                 agent.info = Some(info);
@@ -98,6 +106,7 @@ impl Herald {
                 self.waiting.insert(node, seen);
             }
             FromAgent::Beat => {}
+            FromAgent::Reopen => self.reopen(node),
             FromAgent::Report(job, report) if agent.reports.len() < REPORTS_MAX => {
                 self.set_report(node, job, Some(report));
             }
@@ -108,6 +117,19 @@ impl Herald {
             }
         }
         self.list(node, true);
+    }
+
+    /// Notes that a node's connection carried something at the time `at`. A busy agent thus counts
+    /// as alive, but one that is stuck does not for ever.
+    pub fn hear_connection(&mut self, node: NodeId, at: Duration) {
+        let patience = self.node_timeout * BUSY_TIMEOUTS_MAX;
+        if let Some(agent) = self.agents.get_mut(&node).filter(|agent| agent.info.is_some())
+            && agent.heard < at
+            && at < agent.spoke + patience
+        {
+            agent.heard = at;
+            self.list(node, true);
+        }
     }
 
     /// After an error the link is closed, and nothing has changed.
@@ -134,7 +156,9 @@ impl Herald {
             }
             Link::Message(ToHerald::Lead { term, node_timeout, position, jobs }) => {
                 self.node_timeout = node_timeout;
-                self.replica.replace(position, jobs).map(|()| self.follow(registrar, term, now))
+                let has_gap = self.replica.position() != Some(position);
+                let replaced = self.replica.replace(position, jobs);
+                replaced.map(|()| self.follow(registrar, term, has_gap, now))
             }
             Link::Message(_) if !leads => Ok(()),
             Link::Message(ToHerald::Next(position, item)) => self.pass_on(position, &item, now),
@@ -202,23 +226,28 @@ impl Herald {
         }
     }
 
-    fn follow(&mut self, registrar: HostId, term: u64, now: Duration) {
+    /// `has_gap` says that it has missed records, which its feeds then lack.
+    fn follow(&mut self, registrar: HostId, term: u64, has_gap: bool, now: Duration) {
         if let Some((old, _)) =
             self.leader.replace((registrar, term)).filter(|at| at.0 != registrar)
         {
             self.output.to_registrars.push(Post::Close(old));
         }
-        for (&node, agent) in &mut self.agents {
-            self.stale_listings.insert(node);
-            if std::mem::take(&mut agent.is_fed) {
-                self.waiting.insert(node, None);
-            }
+        self.stale_listings.extend(self.agents.keys());
+        if has_gap {
+            Vec::from_iter(self.agents.keys().copied()).into_iter().for_each(|at| self.reopen(at));
         }
         self.folds.clear();
         for job in self.replica.jobs().cloned().unwrap_or_default().values() {
             self.refold(job, now);
         }
         self.tell_leader(FromHerald::Silent(self.silent.clone()));
+    }
+
+    fn reopen(&mut self, node: NodeId) {
+        if self.agents.get_mut(&node).is_some_and(|agent| std::mem::take(&mut agent.is_fed)) {
+            self.waiting.insert(node, None);
+        }
     }
 
     /// Opens the feed of each waiting agent that has not seen more than this relay.
@@ -244,21 +273,36 @@ impl Herald {
         }
         let job = self.replica.job(item.job()).cloned();
         let after = job.as_ref().map(|job| job.hosts.clone()).unwrap_or_default();
-        let dropped = before.range(span(self.domain)).filter(|node| !after.contains(node));
-        for node in after.range(span(self.domain)).chain(dropped) {
-            let hosted = job.as_ref().filter(|_| after.contains(node));
-            if self.agents.get(node).is_some_and(|agent| agent.is_fed)
-                && let Some(item) = item.narrow(before.contains(node), hosted)
-            {
-                let feed = ToAgent::Feed(Feed::Next(position, item));
-                self.output.to_agents.push(Post::Send(node.0, feed));
-            }
+        let own = span(self.domain);
+        let (kept, new): (Vec<_>, _) = after.range(own.clone()).partition(|at| before.contains(at));
+        let dropped = before.range(own).filter(|node| !after.contains(node)).copied().collect();
+        self.feed(kept, position, item);
+        if let Some(job) = &job {
+            self.feed(new, position, &Item::Whole(job.clone()));
         }
+        self.feed(dropped, position, &Item::Drop(item.job()));
         match job {
             Some(job) => self.refold(&job, now),
             None => drop(self.folds.remove(&item.job())),
         }
         Ok(())
+    }
+
+    /// Sends a record to those of `nodes`, which ascend, whose feeds are open.
+    fn feed(&mut self, mut nodes: Vec<NodeId>, position: Position, item: &Item) {
+        nodes.retain(|node| self.agents.get(node).is_some_and(|agent| agent.is_fed));
+        let mut send = |to: NodeId, message| self.output.to_agents.push(Post::Send(to.0, message));
+        let Some(parcel) = self.fanout.pack(item, nodes.len()) else {
+            let next = ToAgent::Feed(Feed::Next(position, item.clone()));
+            return nodes.into_iter().for_each(|node| send(node, next.clone()));
+        };
+        let digest = parcel.digest();
+        for (node, source) in self.fanout.tree(&nodes) {
+            if source.is_none() {
+                send(node, ToAgent::Parcel(parcel.clone()));
+            }
+            send(node, ToAgent::Feed(Feed::Named(position, digest, source)));
+        }
     }
 
     fn refold(&mut self, job: &Arc<Job>, now: Duration) {

@@ -4,16 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causeway_wire::{
-    AttemptId, Change, Digest, DomainId, Epoch, JobId, JobSpec, MemberId, NodeId, Program,
-    ProgramId, RankMap, Seat, WorldId, codec,
+    AttemptId, Change, DomainId, Epoch, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
+    RankMap, Seat, WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::chain::Chain;
+use crate::history::replay;
 use crate::planted::{Bug, planted};
-use crate::{Attempt, Death, Ending, Incarnation, Misfit, NodeEntry, Token, Verdict};
+use crate::{Attempt, Death, Ending, Incarnation, Mark, Misfit, NodeEntry, Token, Verdict};
 
 /// The most members that a job holds at once.
 pub const MEMBERS_MAX: usize = 1 << 18;
+
+pub(crate) const UNKNOWN_NODE: &str = "an unknown node";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Life {
@@ -32,13 +36,6 @@ pub struct Leaver {
     pub epoch: Epoch,
 }
 
-/// A point in a job's log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Mark {
-    version: u64,
-    digest: Digest,
-}
-
 /// What a job's log adds up to. The large parts are shared, so a clone is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Job {
@@ -46,10 +43,10 @@ pub struct Job {
     pub(crate) token: Token,
     pub(crate) spec: Arc<JobSpec>,
     pub(crate) life: Life,
-    /// The log's hash after each event.
-    pub(crate) chain: Vec<Digest>,
-    /// About the encoded size of its description and history, which only grow.
+    pub(crate) chain: Chain,
+    /// About the encoded size of its description and of the parts that grow.
     pub(crate) kept_bytes: usize,
+    /// The earliest epoch that a rank may still have or need. `changes` follow it.
     pub(crate) first: Arc<RankMap>,
     pub(crate) changes: Vec<Arc<Change>>,
     /// The current epoch, once it is not the first.
@@ -104,7 +101,7 @@ impl Job {
             id,
             token,
             life: Life::Running,
-            chain: vec![first.digest().chain(&(id, token, &spec))],
+            chain: Chain::new(first.digest().chain(&(id, token, &spec))),
             kept_bytes: codec::encode(&(&spec, &first, nodes)).len(),
             spec: Arc::new(spec),
             hosts: Arc::new(first.seats().iter().map(|seat| seat.node).collect()),
@@ -147,16 +144,16 @@ impl Job {
 
     /// The length of its log, which is one for a new job.
     pub fn version(&self) -> u64 {
-        self.chain.len() as u64
+        self.mark().version
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { version: self.version(), digest: self.chain.last().copied().unwrap_or_default() }
+        self.chain.mark()
     }
 
     /// Whether its log holds everything up to `mark`.
     pub fn extends(&self, mark: Mark) -> bool {
-        self.chain.get((mark.version as usize).wrapping_sub(1)) == Some(&mark.digest)
+        self.chain.extends(mark)
     }
 
     /// The current epoch.
@@ -168,17 +165,15 @@ impl Job {
         self.map().epoch()
     }
 
-    /// The changes that lead from `epoch` to the current one.
+    /// The changes that lead from `epoch` to the current one. None lead from a forgotten epoch.
     pub fn changes_since(&self, epoch: Epoch) -> impl Iterator<Item = &Change> {
-        self.changes.iter().skip(epoch.index()).map(|change| &**change)
+        let known = epoch.index().checked_sub(self.first.epoch().index());
+        self.changes.iter().skip(known.unwrap_or(usize::MAX)).map(|change| &**change)
     }
 
-    /// Every epoch, from zero.
-    pub fn maps(&self) -> impl Iterator<Item = RankMap> {
-        let mut changes = self.changes.iter();
-        std::iter::successors(Some(RankMap::clone(&self.first)), move |map| {
-            map.apply(changes.next()?).ok()
-        })
+    /// Every epoch that is not forgotten.
+    pub(crate) fn maps(&self) -> impl Iterator<Item = RankMap> {
+        replay(&self.first, &self.changes)
     }
 
     /// The seat of a member, or the last seat of a leaver. Frames for the member go to its node.
@@ -197,9 +192,9 @@ impl Job {
         self.spec.programs.iter().chain(self.spawned_programs.iter()).chain(staged).nth(id.index())
     }
 
-    /// The name of any node that the job has used or been offered.
+    /// The name of any node that the job uses, is offered, or lost a rank on.
     pub fn node_name(&self, node: NodeId) -> &str {
-        self.names.get(&node).map_or("an unknown node", String::as_str)
+        self.names.get(&node).map_or(UNKNOWN_NODE, String::as_str)
     }
 
     /// The nodes that hold, or may hold, one of the job's processes.

@@ -13,17 +13,20 @@
 //! ```
 
 mod attempt;
+mod chain;
 mod coordinator;
 mod ending;
 mod event;
 mod fold;
 mod follower;
 mod herald;
+mod history;
 mod job;
 pub mod messages;
 mod node;
 mod notice;
 mod overview;
+mod parcel;
 mod participant;
 pub mod planted;
 mod registry;
@@ -33,14 +36,17 @@ mod requester;
 pub mod timing;
 
 pub use attempt::{Attempt, Outcome, Phase, Resize, Spawn, Token, Verdict};
+pub use chain::Mark;
 pub use coordinator::{Coordinator, Order, Settings};
 pub use ending::{Cause, Death, Ending, Exit};
 pub use event::{Event, Misfit};
-pub use follower::Follower;
+pub use follower::{Follower, FollowerOutput};
 pub use herald::{Herald, HeraldOutput};
-pub use job::{Job, Leaver, Life, MEMBERS_MAX, Mark};
+pub use history::History;
+pub use job::{Job, Leaver, Life, MEMBERS_MAX};
 pub use node::{Incarnation, NodeEntry, NodeInfo};
 pub use overview::{DomainView, EndedJob, Footprint, JobView, Overview};
+pub use parcel::{Fanout, Parcel};
 pub use participant::{Action, CopyId, Facts, MoveStep, Mover, Process, Review, Transfer, review};
 pub use registry::{Position, Record, Registry};
 pub use replica::{Bookmark, Feed, Item, Jobs, Rejection};

@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{DomainId, HostId, JobId, JobSpec, NodeId, Seat};
+use causeway_wire::{Digest, DomainId, HostId, JobId, JobSpec, NodeId, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DomainView, Feed, Item, Job, NodeInfo, Outcome, Overview, Position, Report, Resize, Token,
+    DomainView, Feed, History, Item, Job, NodeInfo, Outcome, Overview, Parcel, Position, Report,
+    Resize, Token,
 };
 
 /// What happened on the link to a host.
@@ -43,12 +44,23 @@ pub enum FromAgent {
     Report(JobId, Report),
     /// The node holds this job no longer.
     Withdraw(JobId),
+    /// A parcel has not come. The node ignores this feed until it opens again.
+    Reopen,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToAgent {
     Welcome,
     Feed(Feed),
+    /// The record that the feed is about to name.
+    Parcel(Parcel),
+}
+
+/// From an agent to another of its domain. These alone have no link, and may be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BetweenAgents {
+    Want(Digest),
+    Parcel(Parcel),
 }
 
 /// From a relay to the leading registrar.
@@ -124,6 +136,7 @@ pub enum Request {
     },
     /// The newest job with this name, or the job with this id.
     Find(String),
+    History(JobId),
     Create {
         spec: JobSpec,
         seats: Vec<Seat>,
@@ -140,6 +153,7 @@ pub enum Reply {
     Overview(Overview),
     Domains(Vec<DomainView>),
     Job(Arc<Job>),
+    History(History),
     Outcome(Outcome),
     Logged,
     Error(String),

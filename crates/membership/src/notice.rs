@@ -31,10 +31,9 @@ impl Job {
     }
 
     /// How a member came into the job, or is coming. Nothing, if its join was aborted.
+    ///
+    /// A rank needs this only in `MPI_Init`. So a joiner whose admission is forgotten passes for a founder.
     pub fn origin(&self, member: MemberId) -> Option<Origin> {
-        if self.first.seat(member).is_some() {
-            return Some(Origin::Founder);
-        }
         let joiners = self.joiners();
         if let Ok(at) = joiners.binary_search_by_key(&member, |seat| seat.member) {
             let before = self.map().world(WorldId(0)).count();
@@ -46,14 +45,13 @@ impl Job {
                 },
             });
         }
-        let map = self.admission(member)?;
-        let world = map.seat(member)?.world;
-        Some(match world.index().checked_sub(1) {
-            Some(at) => Origin::Spawned { greeting: self.greetings.get(at)?.clone() },
-            None => {
-                Origin::Joiner { rank: map.rank(member)?.0, size: map.world(world).count() as u32 }
-            }
-        })
+        if let Some(at) = self.seat(member)?.world.index().checked_sub(1) {
+            return Some(Origin::Spawned { greeting: self.greetings.get(at)?.clone() });
+        }
+        let joined = self.first.seat(member).is_none().then(|| self.admission(member)).flatten();
+        let Some(map) = joined else { return Some(Origin::Founder) };
+        let size = map.world(WorldId(0)).count() as u32;
+        Some(Origin::Joiner { rank: map.rank(member)?.0, size })
     }
 
     /// The answer to a member's spawn request, once there is one.
@@ -69,19 +67,19 @@ impl Job {
         }
     }
 
-    /// The first epoch that seats a member.
+    /// The first epoch that seats a member, of those that are not forgotten.
     fn admission(&self, member: MemberId) -> Option<RankMap> {
         if self.first.seat(member).is_some() {
             return Some(RankMap::clone(&self.first));
         }
-        let epoch = 1 + self.changes.iter().rposition(|change| match &**change {
+        let count = 1 + self.changes.iter().rposition(|change| match &**change {
             Change::Join(seats) => seats.binary_search_by_key(&member, |seat| seat.member).is_ok(),
             _ => false,
         })?;
-        if epoch == self.epoch().index() {
+        if count == self.changes.len() {
             Some(RankMap::clone(self.map()))
         } else {
-            self.maps().nth(epoch)
+            self.maps().nth(count)
         }
     }
 }

@@ -268,6 +268,7 @@ impl Reviewer<'_> {
                 None if is_founder => {
                     self.actions.push(Action::Start(copy, *seat));
                     self.findings.extend([Finding::Active(seat.world), Finding::Occupied]);
+                    self.find(Finding::Lagging, job.attempt().is_some_and(Attempt::is_decided));
                 }
                 None => self.report_death(seat.member, Cause::Exited(Exit::Vanished)),
             }
@@ -296,7 +297,10 @@ impl Reviewer<'_> {
         if process.stopped_for.is_some_and(is_over) {
             self.actions.push(Action::Release(process.copy));
         }
+        let is_adopting = job.attempt().is_some_and(Attempt::is_decided);
+        let is_current = process.state.is_some_and(|state| state.epoch == Some(job.epoch()));
         if let Some(leaver) = job.leavers.get(&member) {
+            self.find(Finding::Lagging, is_adopting && !is_current);
             self.find(Finding::Departing(leaver.epoch), true);
             self.find(
                 Finding::Draining,
@@ -306,11 +310,12 @@ impl Reviewer<'_> {
         }
         self.find(Finding::Active(seat.world), !finished);
         // A founder that has not called `MPI_Init` will get every epoch when it does.
-        let behind = match process.state {
-            Some(state) => state.epoch != Some(job.epoch()),
-            None => process.copy.made_by != AttemptId(0),
-        };
-        self.find(Finding::Adopting, behind && job.attempt().is_some_and(Attempt::is_decided));
+        let is_awaited = process.state.is_some() || process.copy.made_by != AttemptId(0);
+        let behind = if is_awaited { Finding::Adopting } else { Finding::Lagging };
+        self.find(
+            behind,
+            is_adopting && !is_current && (is_awaited || !planted(Bug::ForgetTooSoon)),
+        );
         let open = process.spawns.iter().filter(|at| job.spawned(member, at.serial).is_none());
         self.findings.extend(open.map(|request| Finding::spawn(member, request)));
     }

@@ -22,6 +22,8 @@ pub enum Bug {
     DismissUndrained,
     /// A node is lost on the word of one relay, while another hears it.
     OneWitness,
+    /// Epochs are forgotten while a founder that has not called `MPI_Init` needs them.
+    ForgetTooSoon,
     /// A restarted registrar believes its own disk.
     TrustOwnDisk,
 }

@@ -1,19 +1,20 @@
 //! What the registrars' whole log adds up to: every live job, and those that ended last.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use causeway_wire::{JobId, JobSpec, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Job, Jobs, Life, NodeEntry, Token};
+use crate::{Event, History, Job, Jobs, Life, NodeEntry, Token};
 
 const ENDED_JOBS_MAX: usize = 256;
 
-/// The most history that is kept of ended jobs, and of live ones. With these, a copy of the whole log
-/// fits in one message between registrars.
+/// The most that is kept of ended jobs, of live ones, and of the epochs that jobs have forgotten.
+/// With these, a copy of the whole log fits in one message between registrars.
 const ENDED_BYTES_MAX: usize = 4 << 20;
 const LIVE_BYTES_MAX: usize = 20 << 20;
+const PAST_BYTES_MAX: usize = 4 << 20;
 
 /// A point in the registrars' log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +51,8 @@ pub struct Registry {
     last_job: JobId,
     live: Jobs,
     ended: VecDeque<Arc<Job>>,
+    /// For each job that has forgotten epochs, the newest of those.
+    pasts: BTreeMap<JobId, History>,
 }
 
 impl Registry {
@@ -72,9 +75,12 @@ impl Registry {
                 job
             }
             Record::Append { job, version, event } => {
-                let mut job =
-                    Job::clone(self.live.get(job).filter(|job| job.version() == *version)?);
+                let before = self.live.get(job).filter(|job| job.version() == *version)?.clone();
+                let mut job = Job::clone(&before);
                 job.apply(event).ok()?;
+                if job.first.epoch() > before.first.epoch() {
+                    self.remember(&before);
+                }
                 job
             }
         };
@@ -93,8 +99,30 @@ impl Registry {
         self.ended.push_back(job);
         let mut bytes: usize = self.ended.iter().map(|job| job.kept_bytes).sum();
         while self.ended.len() > ENDED_JOBS_MAX || bytes > ENDED_BYTES_MAX && self.ended.len() > 1 {
-            bytes -= self.ended.pop_front().map_or(0, |job| job.kept_bytes);
+            let Some(oldest) = self.ended.pop_front() else { break };
+            bytes -= oldest.kept_bytes;
+            self.pasts.remove(&oldest.id());
         }
+    }
+
+    /// Keeps the epochs that `job` is about to forget. The longest past makes room.
+    fn remember(&mut self, job: &Job) {
+        self.pasts.entry(job.id()).or_insert_with(|| History::starting(job)).extend(job);
+        while self.pasts.values().map(History::bytes).sum::<usize>() > PAST_BYTES_MAX
+            && let Some((&id, longest)) = self.pasts.iter_mut().max_by_key(|(_, at)| at.bytes())
+        {
+            if !longest.halve() {
+                self.pasts.remove(&id);
+            }
+        }
+    }
+
+    /// All that is known of a job's epochs.
+    pub fn history(&self, job: &Job) -> History {
+        let mut history =
+            self.pasts.get(&job.id()).map_or_else(|| History::starting(job), Clone::clone);
+        history.extend(job);
+        history
     }
 
     /// Why no job may start or resize, if that is so.
@@ -103,9 +131,7 @@ impl Registry {
         let bytes: usize = self.live.values().map(|job| job.kept_bytes).sum();
         let (limit, name) = (LIVE_BYTES_MAX >> 20, &largest.spec().name);
         (bytes > LIVE_BYTES_MAX).then(|| {
-            format!(
-                "the running jobs' epochs fill the registrars' {limit} MiB; {name:?} has the most"
-            )
+            format!("the running jobs fill the registrars' {limit} MiB; {name:?} has the most")
         })
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use causeway_wire::JobId;
+use causeway_wire::{Digest, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Event, Job, Mark, Position};
@@ -16,6 +16,8 @@ pub type Jobs = BTreeMap<JobId, Arc<Job>>;
 pub enum Feed {
     All(Position, Vec<Arc<Job>>),
     Next(Position, Item),
+    /// As `Next`, for an item that comes as a parcel: from this node, or else from the relay.
+    Named(Position, Digest, Option<NodeId>),
 }
 
 /// What one record means for one reader.
@@ -124,6 +126,12 @@ impl Replica {
 
     pub fn position(&self) -> Option<Position> {
         self.position
+    }
+
+    /// Whether it holds the record at `position`.
+    pub fn has(&self, position: Position) -> bool {
+        self.position
+            .is_some_and(|own| own.lineage == position.lineage && own.index >= position.index)
     }
 
     /// Takes the opening of a feed.

@@ -29,6 +29,8 @@ pub enum Finding {
     Site(CallSite),
     /// A rank has not adopted the current epoch.
     Adopting,
+    /// A process that the resize does not wait for has, or will need, an earlier epoch.
+    Lagging,
     /// A copy that lost a move is not gone yet, or a node that has emptied has unwritten files.
     Residue,
     /// One of the leavers whose turn it is has not accounted for its messages.

@@ -17,6 +17,15 @@ pub const NODE_SUSPECT: Duration = Duration::from_secs(4);
 /// By default, a node that no live relay of its domain has heard for this long is lost.
 pub const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// For this many node time-outs, a live connection speaks for an agent that is too busy to beat.
+pub const BUSY_TIMEOUTS_MAX: u32 = 6;
+
+/// How long a node waits for a parcel from another, before it turns to its relays.
+pub const PARCEL_WAIT: Duration = Duration::from_millis(500);
+
+/// How long a node keeps a parcel for those that may ask.
+pub const PARCEL_LIFE: Duration = Duration::from_secs(5);
+
 /// A relay that has not heard the leader for this long may itself be the one that is unplugged. It
 /// starts every node's time-out afresh.
 pub const WITNESS_SILENCE: Duration = Duration::from_secs(2);

@@ -30,6 +30,12 @@ impl Directory {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let open = || {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            // A new folder's name is durable only once the folder above it is synced. One that
+            // cannot be opened was not made here.
+            let above = path.canonicalize()?;
+            for folder in above.ancestors().skip(1).filter_map(|folder| File::open(folder).ok()) {
+                folder.sync_all().ok();
+            }
             File::open(path)
         };
         let directory = open().with_context(|| format!("cannot open {}", path.display()))?;

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::log::{Amendment, Log};
 
 const MAGIC: &[u8; 12] = b"causeway-log";
-const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 const CHECK_BYTES: usize = 8;
 
 pub fn whole(log: &Log) -> Vec<u8> {
@@ -40,12 +40,16 @@ pub fn parse(bytes: &[u8]) -> anyhow::Result<(Log, usize)> {
     let (version, mut rest) = header.context("it is not a registrar's log")?;
     let version = u32::from_le_bytes(*version);
     ensure!(
-        version == VERSION,
-        "its format is version {version}, and this causeway reads {VERSION}"
+        (1..=VERSION).contains(&version),
+        "its format is version {version}, and this causeway reads up to {VERSION}"
     );
     let mut log: Log = take(&mut rest).filter(Log::is_sound).context(
         "its first part is damaged. If the other registrars run, move it away and start again",
     )?;
+    if version == 1 && log.base.index > 0 {
+        // Its registry lacks the last field, a map that is empty until a job forgets an epoch.
+        log.base.registry.push(0);
+    }
     let mut unread = rest.len();
     while take::<Amendment>(&mut rest).is_some_and(|amendment| log.amend(amendment)) {
         unread = rest.len();

@@ -124,7 +124,7 @@ impl Member {
         disk: &mut impl Disk,
         output: &mut Output,
     ) -> anyhow::Result<Vec<Record>> {
-        let mut records = Vec::new();
+        let (mut records, applied_before) = (Vec::new(), self.applied);
         while self.node.has_ready() {
             let mut ready = self.node.ready();
             self.persist(&ready, disk).context("it cannot write its log")?;
@@ -148,7 +148,7 @@ impl Member {
                     .push((HostId(message.to), PeerMessage::Raft(message.write_to_bytes()?)));
             }
         }
-        if !records.is_empty() {
+        if self.applied != applied_before {
             self.compact(disk).context("it cannot compact its log")?;
         }
         Ok(records)

@@ -1,6 +1,6 @@
-//! The stored log that every later release must open, and how it was made.
+//! The stored logs that every later release must open, and how the newest was made.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,17 +18,24 @@ use crate::format;
 use crate::log::{Amendment, Ballot, Entry, Log};
 use crate::member::Member;
 
-const VERSION_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/version-1.log");
+fn path(version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/version-{version}.log"))
+}
 
 #[test]
-fn a_log_of_version_one_opens() {
-    let (log, unread) = format::parse(&std::fs::read(VERSION_1).unwrap()).unwrap();
+fn a_log_of_each_version_opens() {
+    (1..=format::VERSION).for_each(open);
+}
+
+fn open(version: u32) {
+    let (log, unread) = format::parse(&std::fs::read(path(version)).unwrap()).unwrap();
     let registry = Member::replay(&log).unwrap();
     assert_eq!(unread, 0);
     // The first job ended before the snapshot, the second spans it, and the third follows it.
     for name in ["first", "second", "third"] {
         let job = registry.find(name).unwrap();
-        let sizes: Vec<_> = job.maps().map(|map| map.seats().len()).collect();
+        let sizes: Vec<_> =
+            registry.history(job).epochs().map(|(map, _)| map.seats().len()).collect();
         assert_eq!(sizes, [3, 3, 4, 5, 4, 3, 2]);
         assert_eq!((job.life(), job.exit_code()), (Life::Closed(Ending::Finished), 139));
         assert_eq!(job.failure().unwrap(), "rank 0 (m1) on home-0 was killed by signal 11");
@@ -38,7 +45,7 @@ fn a_log_of_version_one_opens() {
     }
 }
 
-/// Run once for each new version, under a new name.
+/// Run once for each new version.
 #[test]
 #[ignore = "it writes the sample"]
 fn write_the_sample() {
@@ -61,8 +68,8 @@ fn write_the_sample() {
         let ballot = Ballot { term: 2, vote: 1, commit: from - 1 };
         file.extend(format::frame(&Amendment { ballot, from, entries: vec![entry(record)] }));
     }
-    assert!(!Path::new(VERSION_1).exists(), "a stored sample is never rewritten");
-    std::fs::write(VERSION_1, file).unwrap();
+    assert!(!path(format::VERSION).exists(), "a stored sample is never rewritten");
+    std::fs::write(path(format::VERSION), file).unwrap();
 }
 
 fn settings() -> RankSettings {
@@ -128,7 +135,7 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
             begin(4, 1, Change::Join(vec![seat(3, home, 0)]), None),
             Event::Prepare(Some(CallSite(8))),
             Event::Commit,
-            settle(),
+            Event::SettleAndForget { stall: None },
         ],
         vec![
             Event::RefuseSpawn { parent: MemberId(0), serial: 1, reason: "no".into() },

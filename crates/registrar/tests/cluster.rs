@@ -71,7 +71,7 @@ impl Site {
         for (mesh, task) in self.registrars.drain(..) {
             task.abort();
             task.await.unwrap_err();
-            mesh.close().await;
+            mesh.crash().await;
         }
     }
 

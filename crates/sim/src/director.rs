@@ -111,7 +111,7 @@ impl World {
     fn start_job(&mut self, index: usize) {
         let (scenario, random) = (&self.context.scenario, &mut self.context.agenda.random);
         let (ranks, settings) = scenario.jobs[index].clone();
-        let mut nodes = scenario.node_ids();
+        let (mut nodes, _) = scenario.nodes_and_spares();
         if ranks < 100 && random.random() {
             nodes.retain(|node| node.domain() == DomainId::HOME);
         }
@@ -203,7 +203,8 @@ impl World {
     /// A measured resize touches the domains in turn, so that any size touches them all alike.
     fn plan(&mut self, job: &Job, errand: Errand) -> Resize {
         let (scenario, random) = (&self.context.scenario, &mut self.context.agenda.random);
-        let (mut nodes, mut members) = (scenario.node_ids(), job.map().seats().to_vec());
+        let (mut nodes, spares) = scenario.nodes_and_spares();
+        let mut members = job.map().seats().to_vec();
         let mut deadline = Duration::from_secs(30);
         if !scenario.is_measured() {
             nodes = (0..nodes.len()).filter_map(|_| nodes.choose(random).copied()).collect();
@@ -216,6 +217,9 @@ impl World {
         let targets = nodes.iter().copied().cycle();
         let change = match errand {
             Errand::Join(count) => Change::Join(seats(targets.take(count))),
+            Errand::Burst(count) => {
+                Change::Join(seats(spares.iter().flat_map(|&node| [node; 4]).take(count)))
+            }
             Errand::Leave(count) => {
                 Change::Leave(members.iter().take(count).map(|at| at.member).collect())
             }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use causeway_sim::{Errand, Scenario, Script, Summary, sweep};
+use causeway_sim::{Cost, Errand, Scenario, Script, Summary, sweep};
 use clap::Parser;
 
 const FAILURES_SHOWN_MAX: usize = 20;
@@ -19,7 +19,7 @@ struct Arguments {
     /// Run one job of this many ranks in eight domains, in place of a small random cluster
     #[arg(long, value_parser = clap::value_parser!(u32).range(1000..=100_000))]
     ranks: Option<u32>,
-    /// With no faults, count the cost of a join, a leave and a move of this many ranks
+    /// With no faults, count the cost of a join, a leave, a move and a join on new nodes, of this many ranks
     #[arg(long, value_name = "RANKS", requires = "ranks", value_parser = clap::value_parser!(u32).range(1..=1000))]
     measure: Option<u32>,
     /// Print faults, versions and outcomes as they happen
@@ -32,9 +32,12 @@ struct Arguments {
 fn main() -> ExitCode {
     let Arguments { seed, count, ranks, measure, trace, threads } = Arguments::parse();
     let script = match measure.map(|size| size as usize) {
-        Some(size) => {
-            Script::Measure(vec![Errand::Join(size), Errand::Leave(size), Errand::Move(size)])
-        }
+        Some(size) => Script::Measure(vec![
+            Errand::Join(size),
+            Errand::Leave(size),
+            Errand::Move(size),
+            Errand::Burst(size),
+        ]),
         None => Script::Faults { span: Duration::from_secs(10), size: 500 },
     };
     let scenario = |seed| match ranks {
@@ -46,7 +49,8 @@ fn main() -> ExitCode {
     }
     let (summary, failures) = sweep(seed..seed.saturating_add(count), threads.into(), scenario);
     for cost in &summary.costs {
-        println!("{:?}: {} round trips", cost.errand, cost.round_trips);
+        let Cost { errand, round_trips, dialled, .. } = cost;
+        println!("{errand:?}: {round_trips} round trips, {} new connections", dialled / 2);
         cost.busiest.iter().for_each(|(role, work)| println!("  busiest {role:?}: {work:?}"));
     }
     println!("{:?}", Summary { costs: Vec::new(), ..summary });

@@ -60,6 +60,7 @@ pub struct Network {
     pub estranged: BTreeSet<(HostId, HostId)>,
     /// What each host has sent and received on streams, heartbeats apart, if that is counted.
     pub work: Option<BTreeMap<HostId, Work>>,
+    acquainted: BTreeSet<(HostId, HostId)>,
     relays: Vec<Vec<HostId>>,
     one_way: Duration,
     loss: f64,
@@ -151,7 +152,9 @@ impl Network {
                 Post::Send(peer, message) => {
                     if let Some(&(id, side)) = self.open.get(&(own, peer)) {
                         let wire = wrap(message);
-                        self.count(own, peer, &wire);
+                        if !wire.is_heartbeat() {
+                            self.count(own, peer, &wire);
+                        }
                         self.push(id, 1 - side, Link::Message(wire), agenda);
                     }
                 }
@@ -239,9 +242,19 @@ impl Network {
         connection.queues[side].push_back((agenda.now + delay, link));
     }
 
-    fn count(&mut self, from: HostId, to: HostId, wire: &Wire) {
-        let Some(work) = self.work.as_mut().filter(|_| !wire.is_heartbeat()) else { return };
-        let bytes = codec::encode(wire).len() as u64;
+    /// The mesh connects two agents for their first message, and keeps that connection.
+    pub fn count_datagram(&mut self, from: HostId, to: HostId, message: &impl Serialize) {
+        self.count(from, to, message);
+        if let Some(work) = &mut self.work
+            && self.acquainted.insert((from.min(to), from.max(to)))
+        {
+            [from, to].into_iter().for_each(|host| work.entry(host).or_default().dialled += 1);
+        }
+    }
+
+    fn count(&mut self, from: HostId, to: HostId, message: &impl Serialize) {
+        let Some(work) = &mut self.work else { return };
+        let bytes = codec::encode(message).len() as u64;
         for host in [from, to] {
             let work = work.entry(host).or_default();
             work.messages += 1;

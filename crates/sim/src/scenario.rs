@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use causeway_delivery::Limits;
+use causeway_membership::Fanout;
 use causeway_wire::{DomainId, HostId, NodeId, RankSettings, Role, SendMode};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -13,6 +14,8 @@ pub struct Scenario {
     pub seed: u64,
     pub domains: u8,
     pub nodes_each: usize,
+    /// Further nodes in each domain, on which no job starts.
+    pub spares_each: usize,
     pub relays_each: usize,
     pub registrars: usize,
     /// The founders and the settings of each job.
@@ -23,6 +26,7 @@ pub struct Scenario {
     /// Whether ranks' frames cross between domains on real links, which hide loss from delivery.
     pub has_links: bool,
     pub limits: Limits,
+    pub fanout: Fanout,
     /// The most messages that a rank sends.
     pub messages_each: u32,
     pub script: Script,
@@ -43,6 +47,8 @@ pub enum Script {
 pub enum Errand {
     Move(usize),
     Join(usize),
+    /// A join on spare nodes, four ranks to each.
+    Burst(usize),
     Leave(usize),
     /// Offers one node, or releases all on offer, and moves nothing.
     Offer,
@@ -63,6 +69,7 @@ impl Scenario {
             jobs,
             seed,
             domains: pick(random, &[2, 3, 3, 4]),
+            spares_each: 0,
             nodes_each: random.random_range(1..=3),
             relays_each: random.random_range(1..=3),
             registrars: pick(random, &[1, 3, 3, 3, 3, 5]),
@@ -70,6 +77,11 @@ impl Scenario {
             loss: pick(random, &[0.0, 0.001, 0.01, 0.1]),
             limits: if random.random() { tight_limits() } else { Limits::default() },
             has_links: random.random(),
+            // The second passes every record along a chain of the few nodes.
+            fanout: pick(
+                random,
+                &[Fanout::default(), Fanout { direct_bytes_max: 0, width_bits: 0 }],
+            ),
             messages_each: 40,
             script: Script::Faults { span: Duration::from_secs(span), size: 3 },
             trace: false,
@@ -82,6 +94,7 @@ impl Scenario {
             seed,
             domains: 8,
             nodes_each: ranks.div_ceil(8 * 4),
+            spares_each: if matches!(script, Script::Measure(_)) { 32 } else { 0 },
             relays_each: 3,
             registrars: 3,
             jobs: vec![(ranks, RankSettings { elastic: true, ..RankSettings::default() })],
@@ -89,6 +102,7 @@ impl Scenario {
             loss: if matches!(script, Script::Measure(_)) { 0.0 } else { 0.001 },
             has_links: true,
             limits: Limits::default(),
+            fanout: Fanout::default(),
             messages_each: if matches!(script, Script::Measure(_)) { 0 } else { 3 },
             script,
             trace: false,
@@ -111,11 +125,18 @@ impl Scenario {
         (0..self.relays_each).map(|index| host(domain, Role::Relay, index)).collect()
     }
 
-    /// Neighbours in this list are in different domains.
+    /// Neighbours in this list are in different domains, and spares come last.
     pub(crate) fn node_ids(&self) -> Vec<NodeId> {
         let row =
             |index| self.domain_ids().map(move |domain| NodeId(host(domain, Role::Agent, index)));
-        (0..self.nodes_each).flat_map(row).collect()
+        (0..self.nodes_each + self.spares_each).flat_map(row).collect()
+    }
+
+    /// The nodes on which jobs start, and the spares.
+    pub(crate) fn nodes_and_spares(&self) -> (Vec<NodeId>, Vec<NodeId>) {
+        let mut nodes = self.node_ids();
+        let spares = nodes.split_off(self.nodes_each * usize::from(self.domains));
+        (nodes, spares)
     }
 }
 

@@ -63,6 +63,8 @@ pub struct Work {
     pub wide_area_messages: u64,
     pub bytes: u64,
     pub links: u64,
+    /// Connections to other agents that the resize opened.
+    pub dialled: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -72,12 +74,14 @@ pub struct Cost {
     pub round_trips: u32,
     /// The most that any host of each role did.
     pub busiest: BTreeMap<Role, Work>,
+    /// The ends of all the connections that it opened.
+    pub dialled: u64,
 }
 
 impl Cost {
     pub(crate) fn new(errand: Errand, span: Duration, round_trip: Duration) -> Self {
         let round_trips = span.div_duration_f64(round_trip).round() as u32;
-        Self { errand, round_trips, busiest: BTreeMap::new() }
+        Self { errand, round_trips, busiest: BTreeMap::new(), dialled: 0 }
     }
 
     pub(crate) fn add(&mut self, host: HostId, work: Work, links: u64) {
@@ -86,6 +90,8 @@ impl Cost {
         most.wide_area_messages = most.wide_area_messages.max(work.wide_area_messages);
         most.bytes = most.bytes.max(work.bytes);
         most.links = most.links.max(links);
+        most.dialled = most.dialled.max(work.dialled);
+        self.dialled += work.dialled;
     }
 }
 

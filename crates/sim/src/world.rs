@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_membership::messages::Link;
-use causeway_wire::{HostId, JobId, MemberId, NodeId, Role};
+use causeway_wire::{Epoch, HostId, JobId, MemberId, NodeId, Role};
 
 use crate::agenda::{Agenda, Event};
 use crate::checks::Checks;
@@ -52,7 +52,7 @@ impl Context {
             self.trace(|| {
                 let attempt =
                     job.attempt().map(|attempt| (attempt.id, attempt.kind(), attempt.phase));
-                let change = job.changes_since(causeway_wire::Epoch(0)).last();
+                let change = job.changes_since(Epoch(job.epoch().0.saturating_sub(1))).last();
                 let (id, version, epoch, life) = (job.id(), job.version(), job.epoch(), job.life());
                 format!(
                     "{id} version {version}: {life:?}, {attempt:?}, epoch {epoch} by {change:?}"

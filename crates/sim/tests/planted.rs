@@ -44,5 +44,6 @@ caught! { causeway_membership::planted:
     calling_a_move_done_too_soon = DoneWithResidue,
     dismissing_leavers_too_soon = DismissUndrained,
     evicting_on_one_relays_word = OneWitness,
+    forgetting_epochs_too_soon = ForgetTooSoon,
     trusting_an_old_disk = TrustOwnDisk,
 }

@@ -184,6 +184,8 @@ pub(super) fn next_of_attempt(
         return None;
     }
     let is_empty = matches!(&attempt.resize.change, Change::Move(moves) if moves.is_empty());
+    let stall = if is_empty { Some(Duration::ZERO) } else { stall };
+    let lags = |finding: &Finding| matches!(finding, Finding::Lagging | Finding::Adopting);
     Some(match attempt.phase {
         Phase::Staging if attempt.spawn.is_some() || is_empty => Event::Commit,
         Phase::Staging if sites.len() > 1 => {
@@ -192,7 +194,7 @@ pub(super) fn next_of_attempt(
         Phase::Staging => Event::Prepare(sites.pop_first()),
         Phase::Preparing(_) => Event::Commit,
         Phase::Adopting(epoch) if epoch > job.drained => return None,
-        Phase::Adopting(_) if is_empty => Event::Settle { stall: Some(Duration::ZERO) },
+        Phase::Adopting(_) if ballot.is_clear(lags) => Event::SettleAndForget { stall },
         Phase::Adopting(_) => Event::Settle { stall },
     })
 }

@@ -73,6 +73,9 @@ impl Coordinator {
                     Reply::Error(format!("no job is named {name:?}; `causeway status` lists them"))
                 }
             }),
+            Request::History(id) => {
+                self.with_job(*id, |this, job| Some(Reply::History(this.registry.history(job))))
+            }
             Request::Create { spec, seats } => self.create(held, spec, seats),
             Request::Resize(id, resize) => {
                 self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))

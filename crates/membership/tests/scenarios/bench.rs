@@ -71,7 +71,7 @@ pub struct Bench {
     pub replies: BTreeMap<Token, Reply>,
     /// The stage of each node's one rank, if it has called `MPI_Init`, and its exit.
     pub ranks: [(Option<Stage>, Option<Exit>); 2],
-    registry: Registry,
+    pub registry: Registry,
     /// What the leader has sent into a cut.
     delayed: Vec<Order>,
 }

@@ -19,17 +19,25 @@ fn feed(lineage: u64, signals: &[i32]) -> Link<ToAgent> {
     Link::Message(ToAgent::Feed(Feed::All(position, vec![Arc::new(job)])))
 }
 
+/// Whether the opening of a feed was news.
+fn read(follower: &mut Follower, feed: Link<ToAgent>) -> Result<bool, Rejection> {
+    follower.handle_herald(host(0, Role::Relay), Link::Message(ToAgent::Welcome));
+    follower.handle_herald(host(0, Role::Relay), feed);
+    let output = follower.poll();
+    output.rejected.first().map_or(Ok(output.is_changed), |&(_, rejection)| Err(rejection))
+}
+
 #[test]
 fn an_agent_rejects_a_log_that_lacks_what_it_saw_also_after_a_restart() {
-    let (relay, mut first) = (host(0, Role::Relay), Follower::new(node(0), Bookmark::default()));
-    assert_eq!(first.handle(relay, feed(1, &[10])), Ok(true));
+    let mut first = Follower::new(node(0), Bookmark::default());
+    assert_eq!(read(&mut first, feed(1, &[10])), Ok(true));
     let mut restarted = Follower::new(node(0), first.bookmark());
-    assert_eq!(first.handle(relay, feed(1, &[])), Ok(false));
-    assert_eq!(restarted.handle(relay, feed(1, &[])), Err(Rejection::Behind));
+    assert_eq!(read(&mut first, feed(1, &[])), Ok(false));
+    assert_eq!(read(&mut restarted, feed(1, &[])), Err(Rejection::Behind));
     for mut follower in [first, restarted] {
-        assert_eq!(follower.handle(relay, feed(1, &[12, 12])), Err(Rejection::Forked(JOB)));
-        assert_eq!(follower.handle(relay, feed(2, &[10, 12])), Err(Rejection::Lineage));
-        assert_eq!(follower.handle(relay, feed(1, &[10, 12])), Ok(true));
+        assert_eq!(read(&mut follower, feed(1, &[12, 12])), Err(Rejection::Forked(JOB)));
+        assert_eq!(read(&mut follower, feed(2, &[10, 12])), Err(Rejection::Lineage));
+        assert_eq!(read(&mut follower, feed(1, &[10, 12])), Ok(true));
         assert_eq!(follower.jobs().unwrap()[&JOB].version(), 3);
     }
 }

@@ -115,3 +115,16 @@ fn a_job_ends_when_its_console_is_gone() {
     bench.pass(2);
     assert_eq!(bench.job().life(), Life::Closed(Ending::ConsoleLost));
 }
+
+#[test]
+fn a_live_connection_speaks_for_a_busy_agent_but_not_for_ever() {
+    let mut bench = Bench::new(false);
+    bench.pass(1);
+    bench.node_speaks = false;
+    for second in 0..80 {
+        assert!(second > 60 || bench.job().deaths().is_empty());
+        bench.heralds[1].hear_connection(crate::bench::node(1).id, bench.now);
+        bench.pass(1);
+    }
+    assert_eq!(bench.job().deaths().len(), 1);
+}

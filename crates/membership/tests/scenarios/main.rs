@@ -1,5 +1,6 @@
 //! Short scenarios on the protocol's parts. Long ones, with faults, are the simulator's.
 
+mod age;
 mod bench;
 mod feeds;
 mod fuzz;

@@ -153,6 +153,10 @@ impl Checks {
         self.require(map.seat(member).is_some(), || {
             format!("{job}'s {member} is not in its first map")
         });
+        let before =
+            map.epoch().0.checked_sub(1).and_then(|at| self.epochs.maps.get(&(job, Epoch(at))));
+        let is_late = before.is_some_and(|before| before.seat(member).is_some());
+        self.require(!is_late, || format!("{job}'s {member} skips its first epochs"));
         self.epochs.adopted.insert((job, member), map.epoch());
         self.share(job, Arc::new(map))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_delivery::{Route, TICK};
-use causeway_membership::messages::Link;
+use causeway_membership::messages::{BetweenAgents, Link};
 use causeway_membership::timing::BEAT;
 use causeway_membership::{
     Action, Bookmark, CopyId, Exit, Facts, Follower, Incarnation, Job, MoveStep, NodeInfo, Process,
@@ -30,6 +30,7 @@ pub enum NodeEvent {
     /// A frozen rank, from that node. It is tried again until it is taken or its move is decided.
     Image(NodeId, Key),
     Frame(Frame),
+    Agent(NodeId, BetweenAgents),
 }
 
 #[derive(Clone)]
@@ -133,6 +134,15 @@ impl Node {
                         context.checks.see_frame(job, from, to, sent);
                         rank.take_frame(from, &bytes, context);
                     });
+                }
+                return;
+            }
+            NodeEvent::Agent(source, message) => {
+                if context.network.passes(source.0, self.id.0) {
+                    self.follower
+                        .iter_mut()
+                        .for_each(|at| at.handle_agent(source, message.clone()));
+                    self.flush(context);
                 }
                 return;
             }
@@ -265,7 +275,9 @@ impl Node {
                 context.checks.see_start(id, copy, self.id);
                 context.ranks.insert((id, copy.member), rank);
                 self.processes.insert((id, copy), Local::new(copy, None));
-                context.soon(self.id, 200, NodeEvent::Run((id, copy)));
+                // Now and then a program works for long before it calls `MPI_Init`.
+                let is_slow = context.agenda.chance(0.2 / context.scenario.jobs[0].0 as f64);
+                context.soon(self.id, if is_slow { 8000 } else { 200 }, NodeEvent::Run((id, copy)));
             }
             Action::StageMove(transfer) => {
                 context.soon(self.id, 100, NodeEvent::Staged(id, transfer.attempt));
@@ -318,9 +330,23 @@ impl Node {
         });
     }
 
-    fn flush(&mut self, Context { network, agenda, .. }: &mut Context) {
-        if let Some(follower) = &mut self.follower {
-            network.post(self.id.0, follower.poll(), Wire::FromAgent, agenda);
+    fn flush(&mut self, context: &mut Context) {
+        let Some(follower) = &mut self.follower else { return };
+        let (output, Context { network, agenda, checks, .. }) = (follower.poll(), &mut *context);
+        network.post(self.id.0, output.to_heralds, Wire::FromAgent, agenda);
+        for (node, message) in output.to_agents {
+            network.count_datagram(self.id.0, node.0, &message);
+            for delay in network.copies(self.id.0, node.0, agenda) {
+                agenda.after(delay, Event::Node(node, NodeEvent::Agent(self.id, message.clone())));
+            }
+        }
+        for (_, rejection) in output.rejected {
+            checks.fail(format!("{:?} rejects a relay: {rejection}", self.id));
+        }
+        if output.is_changed {
+            self.bookmark = follower.bookmark();
+            follower.jobs().into_iter().flatten().for_each(|(_, job)| checks.see_version(job));
+            self.touch(context);
         }
     }
 }
@@ -359,21 +385,8 @@ impl Host for Node {
     }
 
     fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, _: Duration) {
-        let Some(follower) = &mut self.follower else { return };
-        match follower.handle(peer, typed!(link, ToAgent)) {
-            Ok(false) => {}
-            Ok(true) => {
-                self.bookmark = follower.bookmark();
-                follower
-                    .jobs()
-                    .into_iter()
-                    .flatten()
-                    .for_each(|(_, job)| context.checks.see_version(job));
-                self.touch(context);
-            }
-            Err(rejection) => {
-                context.checks.fail(format!("{:?} rejects a relay: {rejection}", self.id))
-            }
+        if let Some(follower) = &mut self.follower {
+            follower.handle_herald(peer, typed!(link, ToAgent));
         }
         self.flush(context);
     }

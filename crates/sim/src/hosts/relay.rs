@@ -37,7 +37,7 @@ impl Host for Relay {
     }
 
     fn start(&mut self, context: &mut Context, now: Duration) -> Vec<HostId> {
-        self.herald = Herald::new(self.id.domain(), now);
+        self.herald = Herald::new(self.id.domain(), now).with_fanout(context.scenario.fanout);
         context.scenario.registrar_ids()
     }
 

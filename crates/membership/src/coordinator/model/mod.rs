@@ -92,7 +92,9 @@ impl State {
         match event {
             Event::Commit => self.ghost.judge_commit(&self.log[self.log.len() - 1].0),
             Event::Lost(nodes) => self.ghost.lost.extend(nodes),
-            Event::Settle { .. } => self.ghost.judge_done(&job, &self.nodes),
+            Event::Settle { .. } | Event::SettleAndForget { .. } => {
+                self.ghost.judge_done(&self.log[self.log.len() - 1].0, &job, &self.nodes);
+            }
             _ => {}
         }
         self.log.push(Version(Arc::new(job)));

@@ -54,14 +54,14 @@ impl Ghost {
         self.require(is_prepared && joiners_exist, "a commit follows every vote");
     }
 
-    pub fn judge_done(&mut self, job: &Job, nodes: &[Node]) {
+    pub fn judge_done(&mut self, before: &Job, job: &Job, nodes: &[Node]) {
         let Some((_, crate::Verdict::Done { epoch, .. })) = job.verdicts().last() else { return };
         let is_dead = |member| job.deaths().iter().any(|death| death.member == member);
         for (node, member, state) in nodes.iter().flat_map(|node| {
             let alive = node.processes.iter().filter(|at| at.exit.is_none() && at.state.is_some());
             alive.map(|process| (node.id, process.copy.member, process.state))
         }) {
-            let was_member = job.maps().any(|map| map.seat(member).is_some());
+            let was_member = before.maps().any(|map| map.seat(member).is_some());
             let is_seated = job.map().seat(member).is_some_and(|seat| seat.node == node);
             let has_adopted = state.is_some_and(|state| state.epoch >= Some(*epoch));
             let was_lost = is_dead(member) || self.lost.contains(&node);
