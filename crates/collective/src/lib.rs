@@ -20,7 +20,7 @@ mod tree;
 pub use hierarchy::Hierarchy;
 pub use plan::{Area, Plan, STRAND_BITS, Span};
 pub use reduce::{Operands, Order};
-pub use run::{Fault, Run, StepId, Transport};
+pub use run::{Fault, Immediate, Run, StepId, Transport};
 
 /// The longest vector that is always reduced in one piece, on one strand.
 pub const UNSLICED_BYTES_MAX: usize = 2 * hierarchy::SLICE_BYTES_MIN - 1;

@@ -51,7 +51,7 @@ pub(crate) enum Step {
         to: MemberId,
         from: Span,
     },
-    /// Posted when the run starts, and awaited here. So nothing may use `into` between the moment
+    /// Posted when the run first waits, and awaited here. So nothing may use `into` between the moment
     /// that the sender could send and this step.
     Receive {
         from: MemberId,

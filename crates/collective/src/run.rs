@@ -1,5 +1,6 @@
 //! The one executor of all plans.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,29 +13,22 @@ use crate::plan::{Area, Plan, Span, Step};
 /// Names a send or receive that finishes later, through [`Run::finish`].
 pub type StepId = u32;
 
+/// What can be done for a run at once, with nothing left open. Each call may decline.
 /// Messages between two members on one strand must arrive in order.
-pub trait Transport {
-    type Error;
+pub trait Immediate {
+    fn try_send(&mut self, to: MemberId, strand: u32, bytes: &[u8]) -> bool;
 
-    /// Each returns its outcome, the length of the message, if it finishes at once.
-    fn send(
-        &mut self,
-        step: StepId,
-        to: MemberId,
-        strand: u32,
-        data: Buffer,
-    ) -> Option<Result<usize, Self::Error>>;
-    fn receive(
-        &mut self,
-        step: StepId,
-        from: MemberId,
-        strand: u32,
-        into: Buffer,
-    ) -> Option<Result<usize, Self::Error>>;
+    /// Gives the length of the message.
+    fn try_receive(&mut self, from: MemberId, strand: u32, into: &mut [u8]) -> Option<usize>;
 
-    /// Sets `right = left op right`, or returns false to have the same asked again at the next
-    /// [`Run::advance`].
-    fn combine(&mut self, left: &Buffer, right: &Buffer) -> bool;
+    /// Sets `right = left op right`. If it declines, it is asked again at the next [`Run::advance`].
+    fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool;
+}
+
+/// Sends and receives that stay open until [`Run::finish`].
+pub trait Transport: Immediate {
+    fn send(&mut self, step: StepId, to: MemberId, strand: u32, data: Buffer);
+    fn receive(&mut self, step: StepId, from: MemberId, strand: u32, into: Buffer);
 }
 
 /// Why a run gave no result.
@@ -69,30 +63,56 @@ pub struct Run<E> {
 }
 
 impl<E> Run<E> {
-    pub fn new(plan: Arc<Plan>, given: impl IntoIterator<Item = Buffer>) -> Self {
+    /// `scratch` may be that of a run that has ended. It is replaced if it is too short.
+    #[inline]
+    pub fn new(plan: Arc<Plan>, given: SmallVec<[Buffer; 2]>, scratch: Buffer) -> Self {
+        let is_short = scratch.len() < plan.scratch_bytes;
         let run = Run {
-            given: given.into_iter().collect(),
-            scratch: Buffer::zeroed(plan.scratch_bytes),
+            given,
+            scratch: if is_short { Buffer::zeroed(plan.scratch_bytes) } else { scratch },
             strands: plan.strands().collect(),
-            arrived: smallvec![0; plan.steps.len().div_ceil(64)],
+            arrived: SmallVec::new(),
             unfinished: 0,
             posted: false,
             fault: None,
             plan,
         };
-        run.plan
-            .saved
-            .iter()
-            .for_each(|&(from, into)| run.buffer(into).copy_from(&run.buffer(from)));
+        run.plan.saved.iter().for_each(|&(from, into)| run.copy(from, into));
         run
     }
 
+    #[inline]
+    pub fn area(&self, area: Area) -> &Buffer {
+        match area {
+            Area::Scratch => &self.scratch,
+            Area::Given(index) => &self.given[index as usize],
+        }
+    }
+
+    /// For the next run, once this one has given its outcome.
+    #[inline]
+    pub fn take_scratch(&mut self) -> Buffer {
+        std::mem::take(&mut self.scratch)
+    }
+
+    /// Starts a plan of one strand, and takes steps for as long as each ends at once. Gives the
+    /// outcome if all did. Otherwise [`Run::advance`] goes on from there.
+    #[inline]
+    pub fn hurry(&mut self, means: &mut impl Immediate) -> Option<Result<(), Fault<E>>> {
+        let [strand] = self.strands.as_slice() else { return None };
+        for step in strand.clone() {
+            if !self.take_at_once(step, 0, means) {
+                self.strands[0].start = step;
+                return None;
+            }
+        }
+        Some(self.fault.take().map_or(Ok(()), Err))
+    }
+
     /// Takes every step that can be taken. Gives the outcome once nothing is left in the transport.
-    pub fn advance(
-        &mut self,
-        transport: &mut impl Transport<Error = E>,
-    ) -> Option<Result<(), Fault<E>>> {
+    pub fn advance(&mut self, transport: &mut impl Transport) -> Option<Result<(), Fault<E>>> {
         if !self.posted {
+            self.arrived = smallvec![0; self.plan.steps.len().div_ceil(64)];
             // What can leave at once does so first; others are waiting for it.
             self.take_steps(transport);
             self.post_receives(transport);
@@ -106,50 +126,70 @@ impl<E> Run<E> {
     pub fn finish(&mut self, step: StepId, outcome: Result<usize, E>) {
         self.unfinished -= 1;
         self.arrived[step as usize / 64] |= 1 << (step % 64);
-        match (outcome, self.plan.steps[step as usize]) {
-            (Err(error), _) => self.fail(Fault::Transport(error)),
-            (Ok(0), Step::Receive { from, .. }) => self.fail(Fault::Upstream(from)),
-            (Ok(actual), Step::Receive { into, exact, .. })
-                if actual > into.length || exact && actual < into.length =>
-            {
-                self.fail(Fault::Length { expected: into.length, actual });
-            }
-            _ => {}
+        match outcome {
+            Ok(length) => self.check_length(step as usize, length),
+            Err(error) => self.fail(Fault::Transport(error)),
         }
     }
 
+    #[inline]
+    fn check_length(&mut self, step: usize, actual: usize) {
+        let Step::Receive { from, into, exact } = self.plan.steps[step] else { return };
+        if actual == 0 {
+            self.fail(Fault::Upstream(from));
+        } else if actual > into.length || exact && actual < into.length {
+            self.fail(Fault::Length { expected: into.length, actual });
+        }
+    }
+
+    #[cold]
     fn fail(&mut self, fault: Fault<E>) {
         self.fault.get_or_insert(fault);
     }
 
     fn buffer(&self, span: Span) -> Buffer {
-        match span.area {
-            Area::Scratch => self.scratch.slice(span.start, span.length),
-            Area::Given(index) => self.given[index as usize].slice(span.start, span.length),
+        self.area(span.area).slice(span.start, span.length)
+    }
+
+    #[inline]
+    fn contiguous(&self, span: Span) -> Option<&[u8]> {
+        self.area(span.area).contiguous_part(span.start, span.length)
+    }
+
+    #[inline]
+    fn modify<T>(&self, span: Span, change: impl FnOnce(&mut [u8]) -> T) -> Option<T> {
+        self.area(span.area).modify_contiguous(span.start, span.length, change)
+    }
+
+    #[inline]
+    fn copy(&self, from: Span, into: Span) {
+        match self.contiguous(from) {
+            Some(bytes) => self.area(into.area).write(into.start, bytes),
+            None => self.buffer(into).copy_from(&self.buffer(from)),
         }
     }
 
-    fn began(&mut self, step: usize, outcome: Option<Result<usize, E>>) {
-        self.unfinished += 1;
-        if let Some(outcome) = outcome {
-            self.finish(step as StepId, outcome);
-        }
+    /// The right operand is always scratch, and so contiguous.
+    #[inline]
+    fn combine(&self, left: Span, right: Span, means: &mut impl Immediate) -> bool {
+        let packed = || Cow::Owned(self.buffer(left).to_vec());
+        let left = self.contiguous(left).map_or_else(packed, Cow::Borrowed);
+        self.modify(right, |right| means.try_combine(&left, right)).expect("scratch is contiguous")
     }
 
-    fn post_receives(&mut self, transport: &mut impl Transport<Error = E>) {
+    fn post_receives(&mut self, transport: &mut impl Transport) {
         self.posted = true;
         for strand in 0..self.strands.len() {
             for step in self.strands[strand].clone() {
                 if let Step::Receive { from, into, .. } = self.plan.steps[step] {
-                    let outcome =
-                        transport.receive(step as StepId, from, strand as u32, self.buffer(into));
-                    self.began(step, outcome);
+                    transport.receive(step as StepId, from, strand as u32, self.buffer(into));
+                    self.unfinished += 1;
                 }
             }
         }
     }
 
-    fn take_steps(&mut self, transport: &mut impl Transport<Error = E>) {
+    fn take_steps(&mut self, transport: &mut impl Transport) {
         for strand in 0..self.strands.len() {
             while !self.strands[strand].is_empty()
                 && self.take(self.strands[strand].start, strand as u32, transport)
@@ -160,28 +200,40 @@ impl<E> Run<E> {
     }
 
     /// Returns whether the step was taken.
-    fn take(
-        &mut self,
-        step: usize,
-        strand: u32,
-        transport: &mut impl Transport<Error = E>,
-    ) -> bool {
+    fn take(&mut self, step: usize, strand: u32, transport: &mut impl Transport) -> bool {
+        if self.take_at_once(step, strand, transport) {
+            return true;
+        }
+        let Step::Send { to, from } = self.plan.steps[step] else { return false };
+        let data = if self.fault.is_some() { Buffer::default() } else { self.buffer(from) };
+        transport.send(step as StepId, to, strand, data);
+        self.unfinished += 1;
+        true
+    }
+
+    #[inline(always)]
+    fn take_at_once(&mut self, step: usize, strand: u32, means: &mut impl Immediate) -> bool {
         let failed = self.fault.is_some();
         match self.plan.steps[step] {
-            Step::Receive { .. } => return self.arrived[step / 64] >> (step % 64) & 1 == 1,
+            Step::Receive { .. } if self.posted => {
+                return self.arrived[step / 64] >> (step % 64) & 1 == 1;
+            }
+            Step::Receive { from, into, .. } => {
+                match self.modify(into, |into| means.try_receive(from, strand, into)).flatten() {
+                    Some(length) => self.check_length(step, length),
+                    None => return false,
+                }
+            }
             Step::Send { to, from } => {
-                let data = if failed { Buffer::default() } else { self.buffer(from) };
-                let outcome = transport.send(step as StepId, to, strand, data);
-                self.began(step, outcome);
+                let bytes = if failed { Some(&[][..]) } else { self.contiguous(from) };
+                return bytes.is_some_and(|bytes| means.try_send(to, strand, bytes));
             }
             _ if failed => {}
             Step::Copy { from, into } if from.length > into.length => {
                 self.fail(Fault::Length { expected: into.length, actual: from.length });
             }
-            Step::Copy { from, into } => self.buffer(into).copy_from(&self.buffer(from)),
-            Step::Combine { left, right } => {
-                return transport.combine(&self.buffer(left), &self.buffer(right));
-            }
+            Step::Copy { from, into } => self.copy(from, into),
+            Step::Combine { left, right } => return self.combine(left, right, means),
         }
         true
     }

@@ -55,53 +55,68 @@ fn placement(random: &mut StdRng, size: usize) -> Seats {
 
 #[derive(Default)]
 struct Channel {
-    sends: VecDeque<(StepId, Buffer)>,
+    /// A send with no step ended at once, and left a copy.
+    sends: VecDeque<(Option<StepId>, Buffer)>,
     receives: VecDeque<(StepId, Buffer)>,
 }
 
-struct Network {
+struct Network<'a> {
     channels: BTreeMap<(usize, usize, u32), Channel>,
     matched: Vec<(usize, usize, u32)>,
     acting: usize,
-    combine: fn(u64, u64) -> u64,
+    case: &'a mut Case,
+    link_bytes: BTreeMap<(DomainId, DomainId), usize>,
 }
 
-impl Transport for Network {
-    type Error = ();
-
-    fn send(
-        &mut self,
-        step: StepId,
-        to: MemberId,
-        strand: u32,
-        data: Buffer,
-    ) -> Option<Result<usize, ()>> {
+impl Network<'_> {
+    fn push(&mut self, step: Option<StepId>, to: MemberId, strand: u32, data: Buffer) {
         let key = (self.acting, to.index(), strand);
+        let [from, to] = [key.0, key.1].map(|rank| self.case.seats[rank].1.domain());
+        if from != to {
+            *self.link_bytes.entry((from, to)).or_default() += data.len();
+        }
         let channel = self.channels.entry(key).or_default();
         channel.sends.push_back((step, data));
         self.matched.extend((channel.sends.len() <= channel.receives.len()).then_some(key));
-        None
+    }
+}
+
+impl Immediate for Network<'_> {
+    fn try_send(&mut self, to: MemberId, strand: u32, bytes: &[u8]) -> bool {
+        let sent = self.case.random.random();
+        if sent {
+            self.push(None, to, strand, Buffer::from_vec(bytes.to_vec()));
+        }
+        sent
     }
 
-    fn receive(
-        &mut self,
-        step: StepId,
-        from: MemberId,
-        strand: u32,
-        into: Buffer,
-    ) -> Option<Result<usize, ()>> {
+    fn try_receive(&mut self, from: MemberId, strand: u32, into: &mut [u8]) -> Option<usize> {
+        let channel = self.channels.get_mut(&(from.index(), self.acting, strand))?;
+        let works = self.case.broken != Some(self.acting);
+        let (_, data) = channel.sends.pop_front_if(|(step, _)| works && step.is_none())?;
+        data.read(0, &mut into[..data.len()]);
+        Some(data.len())
+    }
+
+    fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool {
+        for (left, right) in left.as_chunks().0.iter().zip(right.as_chunks_mut().0) {
+            let [a, b] = [*left, *right].map(u64::from_ne_bytes);
+            *right = operation(self.case.order)(a, b).to_ne_bytes();
+        }
+        true
+    }
+}
+
+impl Transport for Network<'_> {
+    fn send(&mut self, step: StepId, to: MemberId, strand: u32, data: Buffer) {
+        self.push(Some(step), to, strand, data);
+    }
+
+    fn receive(&mut self, step: StepId, from: MemberId, strand: u32, into: Buffer) {
         let key = (from.index(), self.acting, strand);
         let channel = self.channels.entry(key).or_default();
         channel.receives.push_back((step, into));
         self.matched.extend((channel.receives.len() <= channel.sends.len()).then_some(key));
-        None
-    }
-
-    fn combine(&mut self, left: &Buffer, right: &Buffer) -> bool {
-        let combined: Vec<u64> =
-            words(left).into_iter().zip(words(right)).map(|(a, b)| (self.combine)(a, b)).collect();
-        right.copy_from(&buffer(&combined));
-        true
     }
 }
 
@@ -159,50 +174,46 @@ impl Case {
             let mut plan = Plan::default();
             outputs.push(Buffer::zeroed(build(&mut plan, Hierarchy::new(&self.seats, rank), rank)));
             plans.push(Arc::new(plan));
-            runs.push(Run::new(
-                plans[rank].clone(),
-                [buffer(&self.inputs[rank]), outputs[rank].clone()],
-            ));
+            let given = [buffer(&self.inputs[rank]), outputs[rank].clone()];
+            // Scratch that an earlier run has left is not blank.
+            let used = Buffer::from_vec(vec![0xee; 4096]);
+            runs.push(Run::new(plans[rank].clone(), given.into(), used));
         }
         assert!(self.crossings(&plans) <= 1);
 
-        let mut network = Network {
-            channels: BTreeMap::new(),
-            matched: Vec::new(),
-            acting: 0,
-            combine: operation(self.order),
-        };
-        let mut ended: Vec<_> = (0..size).map(|_| None).collect();
-        let mut link_bytes = BTreeMap::new();
+        let (channels, link_bytes) = (BTreeMap::new(), BTreeMap::new());
+        let mut network =
+            Network { channels, matched: Vec::new(), acting: 0, case: self, link_bytes };
+        let mut ended = Vec::new();
+        for (rank, run) in runs.iter_mut().enumerate() {
+            network.acting = rank;
+            ended.push(run.hurry(&mut network));
+        }
         let mut awake: Vec<usize> = (0..size).collect();
         loop {
             for rank in awake.drain(..) {
                 network.acting = rank;
-                ended[rank] = runs[rank].advance(&mut network);
+                ended[rank] = ended[rank].or_else(|| runs[rank].advance(&mut network));
             }
             if network.matched.is_empty() {
                 break;
             }
-            let key @ (from, to, _) =
-                network.matched.swap_remove(self.random.random_range(0..network.matched.len()));
+            let next = network.case.random.random_range(0..network.matched.len());
+            let key @ (from, to, _) = network.matched.swap_remove(next);
             let channel = network.channels.get_mut(&key).unwrap();
             let ((send, data), (receive, into)) =
                 (channel.sends.pop_front().unwrap(), channel.receives.pop_front().unwrap());
             into.copy_from(&data);
-            runs[from].finish(send, Ok(data.len()));
-            runs[to]
-                .finish(receive, if self.broken == Some(to) { Err(()) } else { Ok(data.len()) });
-            let link = (self.seats[from].1.domain(), self.seats[to].1.domain());
-            if link.0 != link.1 {
-                *link_bytes.entry(link).or_default() += data.len();
-            }
+            send.inspect(|&send| runs[from].finish(send, Ok(data.len())));
+            let broken = network.case.broken == Some(to);
+            runs[to].finish(receive, if broken { Err(()) } else { Ok(data.len()) });
             awake.extend([from, to]);
         }
         let outputs = ended
             .into_iter()
             .zip(&outputs)
             .map(|(end, output)| end.expect("no rank hangs").map(|()| words(output)));
-        Outcome { outputs: outputs.collect(), link_bytes }
+        Outcome { outputs: outputs.collect(), link_bytes: network.link_bytes }
     }
 
     /// The most wide-area crossings on any chain of steps.

@@ -116,29 +116,44 @@ impl Buffer {
     /// The bytes in place, if they lie together.
     #[inline]
     pub fn contiguous(&self) -> Option<&[u8]> {
-        match self.scattered {
-            _ if self.length == 0 => Some(&[]),
-            Some(_) => None,
-            None => {
-                // SAFETY: the constructor's contract covers `length` bytes at `address`.
-                Some(unsafe { std::slice::from_raw_parts(self.address as *const u8, self.length) })
-            }
-        }
+        self.contiguous_part(0, self.length)
+    }
+
+    /// As [`Buffer::contiguous`] of a slice, without making one.
+    #[inline]
+    pub fn contiguous_part(&self, offset: usize, length: usize) -> Option<&[u8]> {
+        // SAFETY: the constructor's contract covers these bytes.
+        self.place(offset, length).map(|place| unsafe { &*place })
     }
 
     /// As [`Buffer::contiguous`], for a buffer that is to be written.
     #[inline]
     pub fn contiguous_mut(&mut self) -> Option<&mut [u8]> {
-        match self.scattered {
-            _ if self.length == 0 => Some(&mut []),
-            Some(_) => None,
-            None => {
-                // SAFETY: the constructor's contract covers these bytes, and nothing else uses them.
-                Some(unsafe {
-                    std::slice::from_raw_parts_mut(self.address as *mut u8, self.length)
-                })
-            }
-        }
+        // SAFETY: the constructor's contract covers these bytes, and nothing else uses them.
+        self.place(0, self.length).map(|place| unsafe { &mut *place })
+    }
+
+    /// Changes some bytes in place, if they lie together.
+    #[inline]
+    pub fn modify_contiguous<T>(
+        &self,
+        offset: usize,
+        length: usize,
+        change: impl FnOnce(&mut [u8]) -> T,
+    ) -> Option<T> {
+        // SAFETY: the constructor's contract covers these bytes, and nothing else uses them.
+        self.place(offset, length).map(|place| change(unsafe { &mut *place }))
+    }
+
+    #[inline]
+    fn place(&self, offset: usize, length: usize) -> Option<*mut [u8]> {
+        self.check(offset, length);
+        let start = match self.scattered {
+            _ if length == 0 => ptr::dangling_mut(),
+            Some(_) => return None,
+            None => self.address.wrapping_add(offset) as *mut u8,
+        };
+        Some(ptr::slice_from_raw_parts_mut(start, length))
     }
 
     /// The packed bytes, copied only if they are scattered.
@@ -158,10 +173,9 @@ impl Buffer {
     /// Changes the packed bytes: in place if they lie together, and otherwise through a copy.
     #[inline]
     pub fn modify<T>(&self, change: impl FnOnce(&mut [u8]) -> T) -> T {
-        if self.scattered.is_none() {
-            let mut view =
-                Buffer { address: self.address, length: self.length, ..Buffer::default() };
-            return change(view.contiguous_mut().unwrap_or_default());
+        if let Some(place) = self.place(0, self.length) {
+            // SAFETY: the constructor's contract covers these bytes, and nothing else uses them.
+            return change(unsafe { &mut *place });
         }
         let mut bytes = self.to_vec();
         let result = change(&mut bytes);

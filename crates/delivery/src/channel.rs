@@ -94,6 +94,14 @@ impl<T> Outgoing<T> {
         (self.sent < self.unconfirmed().end.min(self.confirmed + window)).then_some(self.sent)
     }
 
+    /// The next number, if it would be due as soon as it was pushed.
+    #[inline]
+    pub fn caught_up(&self, window: u64) -> Option<u64> {
+        let in_flight = self.kept.len() as u64;
+        (self.again.is_empty() && self.sent == self.confirmed + in_flight && in_flight < window)
+            .then_some(self.sent)
+    }
+
     /// Notes that what `due` gave has gone, and returns whether it had gone before.
     #[inline]
     pub fn advance(&mut self) -> bool {
@@ -237,6 +245,11 @@ impl<T> Incoming<T> {
             None if planted(Bug::NoDuplicateFilter) => Arrival::Next,
             _ => Arrival::Repeat,
         }
+    }
+
+    #[inline]
+    pub fn has_gap(&self) -> bool {
+        !self.early.is_empty()
     }
 
     pub fn keep(&mut self, number: u64, item: T) {

@@ -14,7 +14,8 @@ use crate::departure::close;
 use crate::limits::Limits;
 use crate::matching::{Content, Unexpected};
 use crate::message::{
-    Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Overrun, Pattern, Returned, Token,
+    Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Overrun, Pattern, Returned,
+    Token,
 };
 use crate::pair::{Network, Pair};
 use crate::planted::{Bug, planted};
@@ -98,13 +99,54 @@ impl<B: Buffer> Delivery<B> {
             return false;
         }
         let Some((pair, common)) = self.pair(to) else { return false };
-        let read = |into: &mut [u8]| into.copy_from_slice(bytes);
-        let sent = pair.buffers(mode, common)
-            && pair.push_whole(label, bytes.len(), false, common, read).is_some();
-        if sent {
-            pair.transmit(common, network);
+        pair.buffers(mode, common) && pair.send_at_once(label, bytes, common, network)
+    }
+
+    /// Starts a receive without posting it, which spares a request. If its message is `Coming`, the
+    /// caller offers the sender's frames to `try_receive`, and asks here again after any other call.
+    #[inline]
+    pub fn await_message(&mut self, pattern: Pattern, into: &mut [u8]) -> Awaited {
+        let matcher = &mut self.common.matcher;
+        let Some(key) = matcher.find(pattern) else {
+            let unrivalled = pattern.source.is_some_and(|from| !matcher.has_rival(from, pattern));
+            let coming = unrivalled && self.common.refuses_receive(pattern.source).is_none();
+            return if coming { Awaited::Coming } else { Awaited::Unknown };
+        };
+        let envelope = matcher.envelope(key);
+        let Some((payload, into)) = matcher.whole(key).zip(into.get_mut(..envelope.length)) else {
+            return Awaited::Unknown;
+        };
+        into.copy_from_slice(payload);
+        matcher.set_aside(key);
+        if let Some(Unexpected { content: Content::Whole(payload), .. }) = matcher.remove(key) {
+            self.release(envelope.peer, payload);
         }
-        sent
+        Awaited::Received(envelope)
+    }
+
+    /// Takes a frame if it is the message that `await_message` called `Coming`. If not, it is for `on_frame`.
+    #[inline]
+    pub fn try_receive(
+        &mut self,
+        frame: &[u8],
+        pattern: Pattern,
+        into: &mut [u8],
+    ) -> Option<Envelope> {
+        self.pairs.get_mut(&pattern.source?)?.receive_at_once(
+            frame,
+            pattern,
+            into,
+            &mut self.common,
+        )
+    }
+
+    /// A payload that waited has been received.
+    #[inline]
+    fn release(&mut self, from: MemberId, payload: Vec<u8>) {
+        if let Some(pair) = self.pairs.get_mut(&from) {
+            pair.free(cost(payload.len()), &mut self.common);
+        }
+        self.common.matcher.recycle(payload);
     }
 
     /// Posts a receive. A completion that is not returned here comes from `next_completion`.
@@ -153,22 +195,20 @@ impl<B: Buffer> Delivery<B> {
             return Some(Completion { token, buffer, outcome: Err(Failure::Sealed) });
         };
         let receive = Matched { token, buffer, envelope };
-        match (content, self.pairs.get_mut(&envelope.peer)) {
-            (Content::Whole(payload), pair) => {
-                if let Some(pair) = pair {
-                    pair.free(cost(payload.len()), &mut self.common);
-                }
+        match content {
+            Content::Whole(payload) => {
                 let completion = receive.finish(&payload);
-                self.common.matcher.recycle(payload);
+                self.release(envelope.peer, payload);
                 Some(completion)
             }
-            (Content::Announced { payload, synchronous }, Some(pair)) => {
-                pair.fetch(number, payload, synchronous, receive, &mut self.common)
-            }
-            (Content::Announced { .. }, None) => {
-                let outcome = Err(Failure::Unknown(envelope.peer));
-                Some(Completion { token, buffer: receive.buffer, outcome })
-            }
+            Content::Announced { payload, synchronous } => match self.pairs.get_mut(&envelope.peer)
+            {
+                Some(pair) => pair.fetch(number, payload, synchronous, receive, &mut self.common),
+                None => {
+                    let outcome = Err(Failure::Unknown(envelope.peer));
+                    Some(Completion { token, buffer: receive.buffer, outcome })
+                }
+            },
         }
     }
 

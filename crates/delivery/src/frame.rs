@@ -297,17 +297,22 @@ pub enum Body<'a> {
 impl<'a> Body<'a> {
     #[inline]
     pub fn read(body: &'a [u8]) -> Option<Self> {
-        let mut reader = Reader(body);
-        match reader.u8()? & !PROMPT {
-            WHOLE => {
-                Some(Body::Record(Record::Whole { label: reader.label()?, payload: reader.0 }))
-            }
-            kind => Self::read_rare(kind, reader),
+        match Self::read_whole(body) {
+            Some((label, payload)) => Some(Body::Record(Record::Whole { label, payload })),
+            None => Self::read_rare(Reader(body)),
         }
     }
 
-    fn read_rare(kind: u8, mut reader: Reader<'a>) -> Option<Self> {
-        Some(match kind {
+    /// The label and the payload of a [`Record::Whole`].
+    #[inline]
+    pub fn read_whole(body: &'a [u8]) -> Option<(Label, &'a [u8])> {
+        let mut reader = Reader(body);
+        reader.u8().filter(|kind| kind & !PROMPT == WHOLE)?;
+        Some((reader.label()?, reader.0))
+    }
+
+    fn read_rare(mut reader: Reader<'a>) -> Option<Self> {
+        Some(match reader.u8()? & !PROMPT {
             ANNOUNCE => Body::Record(Record::Announce {
                 payload: match reader.u8()? {
                     0 => Payload::Pushed,

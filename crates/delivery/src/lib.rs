@@ -4,6 +4,7 @@
 //! rank. Start at [`Delivery`]. A message goes through `sending`, `records` and `pair` at its sender,
 //! and through `receiving` and `matching` at its receiver.
 
+mod at_once;
 mod cancelling;
 mod channel;
 mod common;
@@ -25,8 +26,8 @@ pub use common::Counters;
 pub use delivery::Delivery;
 pub use limits::{Limits, TICK, WHOLE_BYTES_MAX};
 pub use message::{
-    Buffer, Claim, Completion, Envelope, Failure, Label, Loan, Mode, Overrun, Pattern, Returned,
-    Token,
+    Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Loan, Mode, Overrun, Pattern,
+    Returned, Token,
 };
 pub use pair::{Network, Route};
 #[cfg(feature = "planted-bugs")]

@@ -119,6 +119,18 @@ impl<B> Matcher<B> {
         self.any.posted.remove(wildcard?.1)
     }
 
+    /// Whether a posted receive might take a message of `from` that `pattern` accepts.
+    #[inline]
+    pub fn has_rival(&self, from: MemberId, pattern: Pattern) -> bool {
+        let competes = |posted: &Posted<B>| {
+            let tags = posted.pattern.tag.zip(pattern.tag);
+            posted.pattern.context == pattern.context
+                && tags.is_none_or(|(own, other)| own == other)
+        };
+        self.any.posted.iter().any(competes)
+            || self.sources.get(&from).is_some_and(|source| source.posted.iter().any(competes))
+    }
+
     pub fn posted(&self) -> impl Iterator<Item = &Posted<B>> {
         self.sources.values().chain([&self.any]).flat_map(|source| &source.posted)
     }
@@ -187,6 +199,15 @@ impl<B> Matcher<B> {
 
     pub fn envelope(&self, key: usize) -> Envelope {
         self.nodes[key].message.envelope
+    }
+
+    /// The payload of a message that came whole.
+    #[inline]
+    pub fn whole(&self, key: usize) -> Option<&[u8]> {
+        match &self.nodes[key].message.content {
+            Content::Whole(payload) => Some(payload),
+            Content::Announced { .. } => None,
+        }
     }
 
     /// Hides a message from `find`. Its key stays valid.

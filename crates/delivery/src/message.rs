@@ -141,6 +141,17 @@ pub struct Completion<B> {
     pub outcome: Result<Envelope, Failure>,
 }
 
+/// Where the message for a receive that is not posted will come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// It had come, and is now received.
+    Received(Envelope),
+    /// The next frame of its sender that fits is that message.
+    Coming,
+    /// Only a posted receive can tell.
+    Unknown,
+}
+
 /// A message that a matched probe has set aside for one receive.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Claim {

@@ -208,7 +208,7 @@ impl<B: Buffer> Pair<B> {
     }
 
     #[inline]
-    fn head(&self, number: u64) -> Head {
+    pub fn head(&self, number: u64) -> Head {
         let confirmed = self.records_in.accepted() as u32;
         Head { confirmed, credit: self.grant.given() as u32, number: number as u32 }
     }
@@ -218,6 +218,13 @@ impl<B: Buffer> Pair<B> {
         Route { to: self.peer, domain: self.domain, lane, urgent, light: false, after_loss: false }
     }
 
+    /// The route of a record, given the count and the bytes of the unconfirmed ones before it.
+    #[inline]
+    pub fn record_route(&self, (records, bytes): (u64, u64)) -> Route {
+        let light = !self.far && records < LIGHT_RECORDS && bytes < LIGHT_BYTES;
+        Route { light, ..self.route(Lane::Small, false) }
+    }
+
     fn has_told_all(&self) -> bool {
         (self.records_told, self.chunks_told)
             == (self.records_in.accepted(), self.chunks_in.accepted())
@@ -225,7 +232,7 @@ impl<B: Buffer> Pair<B> {
 
     /// A head has gone on the small lane. One on the bulk lane may be slow, and does not count.
     #[inline]
-    fn told(&mut self) {
+    pub fn told(&mut self) {
         self.records_told = self.records_in.accepted();
         self.grant.tell();
         self.untold_since = None;
@@ -237,13 +244,12 @@ impl<B: Buffer> Pair<B> {
     #[inline]
     pub fn transmit_records(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {
         while let Some(number) = self.records.channel.due(common.limits.window_records) {
-            let (head, mut route) = (self.head(number), self.route(Lane::Small, false));
+            let ahead = self.records.unconfirmed_before(number);
+            let (head, mut route) = (self.head(number), self.record_route(ahead));
             route.after_loss = self.records.channel.was_sent(number);
-            let (records, bytes) = self.records.unconfirmed_before(number);
+            route.light &= !route.after_loss;
             let body = self.records.body(number);
             route.urgent = body[0] & PROMPT != 0;
-            route.light =
-                !(self.far || route.after_loss) && records < LIGHT_RECORDS && bytes < LIGHT_BYTES;
             let write = |frame: &mut [u8]| head.write(frame).copy_from_slice(body);
             if !network.send(route, HEAD_BYTES + body.len(), write) {
                 return false;

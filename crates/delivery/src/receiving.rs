@@ -67,16 +67,11 @@ impl<B: Buffer> Pair<B> {
         let (head, bytes) = Head::read(frame)?;
         let body = Body::read(bytes)?;
         let prompt = bytes[0] & PROMPT != 0;
-        self.silent_since = None;
-        self.make_ticking(common);
         self.on_head(head, common);
         match body {
             Body::Record(record) => {
                 self.on_record(head.number, record, bytes, common);
-                let untold = self.records_in.accepted() - self.records_told;
-                if prompt || untold >= CONFIRM_AFTER_RECORDS.min(common.limits.window_records / 2) {
-                    self.owe(Owed::Now, common);
-                }
+                self.confirm_if_due(prompt, common);
             }
             Body::Chunk(piece, bytes) => {
                 self.on_chunk(head.number, piece, bytes, common)?;
@@ -87,6 +82,15 @@ impl<B: Buffer> Pair<B> {
             Body::Signal(signal) => self.on_signal(head.number, signal, common),
         }
         Some(())
+    }
+
+    /// A record has come, whose sender may be waiting to hear of it.
+    #[inline]
+    pub fn confirm_if_due(&mut self, prompt: bool, common: &mut Common<B>) {
+        let untold = self.records_in.accepted() - self.records_told;
+        if prompt || untold >= CONFIRM_AFTER_RECORDS.min(common.limits.window_records / 2) {
+            self.owe(Owed::Now, common);
+        }
     }
 
     fn on_signal(&mut self, chunks_confirmed: u32, signal: Signal, common: &mut Common<B>) {

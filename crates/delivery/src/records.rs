@@ -50,6 +50,13 @@ impl Records {
         &mut self.bytes[(kept.position - self.origin) as usize..][..kept.length as usize]
     }
 
+    /// How many records are unconfirmed, and their bytes.
+    #[inline]
+    pub fn unconfirmed(&self) -> (u64, u64) {
+        let numbers = self.channel.unconfirmed();
+        (numbers.end - numbers.start, self.end - self.start)
+    }
+
     /// How many unconfirmed records come before this one, and their bytes.
     #[inline]
     pub fn unconfirmed_before(&mut self, number: u64) -> (u64, u64) {

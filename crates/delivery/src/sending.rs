@@ -98,9 +98,15 @@ impl<B: Buffer> Pair<B> {
         }
     }
 
+    /// Whether a payload may travel with its envelope. If so, its credit is spent.
+    #[inline]
+    pub fn spend_on_whole(&mut self, length: usize, common: &Common<B>) -> bool {
+        length <= WHOLE_BYTES_MAX && self.allowance.spend(cost(length), common.base_units)
+    }
+
     /// Keeps a small message as one record, and gives its number, if there is credit for it.
     #[inline]
-    pub fn push_whole(
+    fn push_whole(
         &mut self,
         label: Label,
         length: usize,
@@ -108,8 +114,7 @@ impl<B: Buffer> Pair<B> {
         common: &Common<B>,
         read: impl FnOnce(&mut [u8]),
     ) -> Option<u64> {
-        let fits =
-            length <= WHOLE_BYTES_MAX && self.allowance.spend(cost(length), common.base_units);
+        let fits = self.spend_on_whole(length, common);
         let write = |body: &mut [u8]| read(write_whole(body, label));
         fits.then(|| self.records.push_with(WHOLE_PREFIX_BYTES + length, prompt, write))
     }
@@ -213,8 +218,10 @@ impl<B: Buffer> Pair<B> {
     }
 
     /// Acts on what any frame says of the messages that this rank sent.
-    #[inline]
+    #[inline(always)]
     pub fn on_head(&mut self, head: Head, common: &mut Common<B>) {
+        self.silent_since = None;
+        self.make_ticking(common);
         let in_flight = self.records.channel.unconfirmed();
         while let Some(number) = self.records.pop_confirmed(head.confirmed) {
             if let Some(Waiting { envelope, send, .. }) =

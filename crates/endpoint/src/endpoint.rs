@@ -1,8 +1,8 @@
 //! Messages, as the layer above sends and receives them.
 
 use causeway_delivery::{
-    Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Mode, Pattern, Returned,
-    Token,
+    Awaited, Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Mode, Pattern,
+    Returned, Token,
 };
 use causeway_placement::Profiler;
 use causeway_wire::MemberId;
@@ -12,8 +12,8 @@ use crate::membership::Membership;
 use crate::paths::Paths;
 use crate::runtime::Threads;
 
-/// A rank that only sends must still read its confirmations. It polls after this many small sends, or
-/// their worth in bytes.
+/// A rank that never has to wait must still hear all its peers. It polls after this many small messages,
+/// or their worth in bytes.
 const SENDS_A_POLL: usize = 128;
 const SEND_WORTH_BYTES: usize = 512;
 
@@ -60,21 +60,68 @@ impl<B: Buffer> Endpoint<B> {
     ) -> Option<Completion<B>> {
         let length = buffer.length();
         let completion = self.delivery.send(&mut self.paths, (to, label), buffer, mode, token);
-        self.after_send(length);
+        self.flush();
+        self.count_message(length);
         completion
     }
 
     /// Sends borrowed bytes if that can complete at once. On `false` nothing happened: use `send`.
+    /// A receiver that sleeps hears of them at the next `flush` or `try_receive`.
     #[inline]
     pub fn try_send(&mut self, to: MemberId, label: Label, bytes: &[u8], mode: Mode) -> bool {
         let sent = self.delivery.try_send(&mut self.paths, (to, label), bytes, mode);
-        self.after_send(bytes.len());
+        self.count_message(bytes.len());
         sent
     }
 
     #[inline]
-    fn after_send(&mut self, length: usize) {
+    pub fn flush(&mut self) {
         self.paths.flush();
+    }
+
+    /// Receives a small message that has come, or that a neighbour sends within microseconds. On `None`
+    /// nothing has been received: use `receive`.
+    #[inline]
+    pub fn try_receive(&mut self, pattern: Pattern, into: &mut [u8]) -> Option<Envelope> {
+        self.flush();
+        let received = self.await_message(pattern, into);
+        self.transmit();
+        let envelope = received?;
+        self.paths.direct.turn();
+        self.count_message(envelope.length);
+        Some(envelope)
+    }
+
+    /// Only the sender's ring is read meanwhile, so what others send early stays where it is.
+    #[inline]
+    fn await_message(&mut self, pattern: Pattern, into: &mut [u8]) -> Option<Envelope> {
+        let mut looks = self.looks_at_one_ring();
+        // Whatever has completed may be what the sender is waiting for.
+        while !self.delivery.has_completions() {
+            match self.delivery.await_message(pattern, into) {
+                Awaited::Received(envelope) => return Some(envelope),
+                Awaited::Unknown => return None,
+                Awaited::Coming => {}
+            }
+            let (from, delivery, mut outcome) = (pattern.source?, &mut self.delivery, Ok(None));
+            self.paths.receive_from(from, &mut looks, |frame| {
+                outcome = match delivery.try_receive(frame, pattern, into) {
+                    None => delivery.on_frame(from, frame).map(|()| None),
+                    received => Ok(received),
+                };
+            })?;
+            match outcome {
+                Ok(None) => self.changed = true,
+                Ok(received) => return received,
+                Err(overrun) => self.die(overrun),
+            }
+            self.transmit();
+        }
+        None
+    }
+
+    #[inline]
+    fn count_message(&mut self, length: usize) {
         self.unpolled_sends += 1 + length / SEND_WORTH_BYTES;
         if self.unpolled_sends >= SENDS_A_POLL {
             self.pump();

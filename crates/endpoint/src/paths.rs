@@ -79,6 +79,23 @@ impl Paths {
         parcels
     }
 
+    /// Passes on the next frame of a neighbour, unless `looks` run out first.
+    #[inline]
+    pub fn receive_from(
+        &mut self,
+        from: MemberId,
+        looks: &mut u32,
+        mut take: impl FnMut(&[u8]),
+    ) -> Option<()> {
+        let (slot, to) = (*self.neighbours.get(&from)?, self.member);
+        // The ring is this neighbour's own, unless its slot has just changed hands. A lost frame is sent again.
+        self.port.as_mut()?.receive_from(slot, looks, |parcel| {
+            if (parcel.address.from, parcel.address.to) == (from, to) {
+                take(parcel.frame());
+            }
+        })
+    }
+
     /// One that finds no room is dropped, and its session is tried again later.
     fn send_handshakes(&mut self) {
         for (to, handshake) in self.direct.handshakes.drain(..) {

@@ -12,6 +12,8 @@ use crate::{Endpoint, Guard, Layer, now};
 
 /// A wait reads the clock once in this many polls, so that the shortest waits never do.
 const POLLS_A_LOOK: u32 = 32;
+/// A receive from a neighbour watches that one ring for a few microseconds before it is posted.
+const LOOKS_AT_ONE_RING: u32 = 256;
 /// A program that tests this many times in vain, and sends nothing meanwhile, is waiting.
 const POLLS_A_WAIT: u32 = 16;
 /// Sleeping costs tens of microseconds, so a rank with a core of its own first spins for this long.
@@ -94,6 +96,20 @@ pub(crate) fn sleep_on<const N: usize>(
     polled.map(|descriptor| !descriptor.revents().is_empty())
 }
 
+impl<B> Endpoint<B> {
+    fn shares_cores(&self) -> bool {
+        let welcome = &self.membership.welcome;
+        welcome.ranks_on_node > welcome.cores
+    }
+
+    /// One look, unless spinning has been paying and keeps no other thread from the lock.
+    #[inline]
+    pub(crate) fn looks_at_one_ring(&self) -> u32 {
+        let spins = !self.shares_cores() && !self.threads.is_waiting();
+        if spins { LOOKS_AT_ONE_RING >> self.threads.patience.halvings } else { 1 }
+    }
+}
+
 impl<L: Layer> Guard<'_, L> {
     /// One round of progress, for `MPI_Test` and `MPI_Iprobe`. Returns whether anything happened.
     ///
@@ -102,7 +118,7 @@ impl<L: Layer> Guard<'_, L> {
     pub fn poll(&mut self) -> bool {
         let sent = self.locked.endpoint.unpolled_sends > 0;
         let changed = self.locked.advance(false);
-        let polls_a_yield = if self.shares_cores() { 4 } else { 8 * POLLS_A_LOOK };
+        let polls_a_yield = if self.endpoint.shares_cores() { 4 } else { 8 * POLLS_A_LOOK };
         let empty_polls = &mut self.locked.endpoint.threads.patience.empty_polls;
         *empty_polls = if changed || sent { 0 } else { empty_polls.wrapping_add(1) };
         let empty_polls = *empty_polls;
@@ -146,7 +162,7 @@ impl<L: Layer> Guard<'_, L> {
             (wait.leading, threads.led) = (true, true);
             paths.port.iter_mut().for_each(Port::attend);
         }
-        let spins = wait.leading && !self.shares_cores();
+        let spins = wait.leading && !self.endpoint.shares_cores();
         loop {
             wait.polls += 1;
             if self.locked.advance(false) {
@@ -177,11 +193,6 @@ impl<L: Layer> Guard<'_, L> {
                 self.sleep(wait.leading);
             }
         }
-    }
-
-    fn shares_cores(&self) -> bool {
-        let welcome = self.locked.endpoint.welcome();
-        welcome.ranks_on_node > welcome.cores
     }
 
     /// It must follow a poll with the lock held since, so that the port knows which rings are full.

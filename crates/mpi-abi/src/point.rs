@@ -97,7 +97,7 @@ calls! {
         buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, status: StatusOut,
     ) on comm {
         let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
-        deliver(point::blocking(|engine| point::post_receive(engine, from, buffer))?, status)
+        deliver(point::receive(from, buffer)?, status)
     }
 
     fn Irecv[c](
@@ -121,7 +121,7 @@ calls! {
     ) on comm {
         let (outgoing, incoming) = (outgoing.buffer(send_count, send_type)?, incoming.buffer(count, datatype)?);
         let (send, receive) = halves(comm, [destination, send_tag, source, tag], Some(outgoing), incoming)?;
-        deliver(point::blocking(|engine| point::post_exchange(engine, send, receive))?, status)
+        deliver(point::exchange(send, receive)?, status)
     }
 
     fn Isendrecv[c](
@@ -140,7 +140,7 @@ calls! {
     ) on comm {
         let buffer = buffer.buffer(count, datatype)?;
         let (send, receive) = halves(comm, [destination, send_tag, source, tag], None, buffer)?;
-        deliver(point::blocking(|engine| point::post_exchange(engine, send, receive))?, status)
+        deliver(point::exchange(send, receive)?, status)
     }
 
     fn Isendrecv_replace[c](

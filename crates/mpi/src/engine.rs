@@ -122,6 +122,8 @@ pub struct Requests {
     /// Tasks that wait for one of the program's threads.
     pub(crate) deferred: Vec<RequestId>,
     pub(crate) buffered_bytes: usize,
+    /// Memory that the last collective call has left for the next.
+    pub(crate) scratch: Buffer,
     cut: Vec<DomainId>,
 }
 
@@ -259,42 +261,67 @@ pub struct Engine<'a> {
 }
 
 impl Engine<'_> {
-    /// Sends if that can complete now. On `false` nothing has happened.
+    /// Starts a send, and gives its request unless it is complete already.
     #[inline]
-    pub(crate) fn send_at_once(
+    pub(crate) fn start_send(
         &mut self,
-        to: MemberId,
-        label: Label,
-        buffer: &Buffer,
+        communicator: &Arc<Communicator>,
+        (to, label): (MemberId, Label),
+        buffer: Buffer,
         mode: Mode,
-    ) -> bool {
-        let bytes = buffer.contiguous().filter(|_| !history::recording());
-        let sent = bytes.is_some_and(|bytes| self.endpoint.try_send(to, label, bytes, mode));
+    ) -> Option<RequestId> {
+        let operation = history::sent(recorded(to, label), || Fingerprint::of(&buffer.bytes()));
+        let sent =
+            buffer.contiguous().is_some_and(|bytes| self.endpoint.try_send(to, label, bytes, mode));
+        self.endpoint.profiler().sent(to, buffer.len(), now);
         if sent {
-            self.endpoint.profiler().sent(to, buffer.len(), now);
+            self.endpoint.flush();
+            history::send_ended(operation, SendOutcome::Completed);
+            return None;
         }
-        sent
+        let work = Work::Send { communicator: communicator.clone(), to, tag: label.tag, operation };
+        Some(self.open_send(work, (to, label), buffer, mode))
+    }
+
+    #[inline(never)]
+    fn open_send(
+        &mut self,
+        work: Work,
+        (to, label): (MemberId, Label),
+        buffer: Buffer,
+        mode: Mode,
+    ) -> RequestId {
+        let id = self.requests.insert_traffic(work, Some(Traffic::To(to)));
+        let completion = self.endpoint.send(to, label, Payload(buffer), mode, id.token(0));
+        self.dispatch(completion);
+        id
     }
 
     #[inline]
     pub(crate) fn send(
         &mut self,
-        communicator: Arc<Communicator>,
-        to: MemberId,
-        label: Label,
+        communicator: &Arc<Communicator>,
+        (to, label): (MemberId, Label),
         buffer: Buffer,
         mode: Mode,
     ) -> RequestId {
-        if self.send_at_once(to, label, &buffer, mode) {
-            return self.requests.insert_traffic(Work::Done(Outcome::EMPTY), Some(Traffic::To(to)));
-        }
-        self.endpoint.profiler().sent(to, buffer.len(), now);
-        let operation = history::sent(recorded(to, label), || Fingerprint::of(&buffer.bytes()));
-        let work = Work::Send { communicator, to, tag: label.tag, operation };
-        let id = self.requests.insert_traffic(work, Some(Traffic::To(to)));
-        let completion = self.endpoint.send(to, label, Payload(buffer), mode, id.token(0));
-        self.dispatch(completion);
-        id
+        self.start_send(communicator, (to, label), buffer, mode).unwrap_or_else(|| {
+            self.requests.insert_traffic(Work::Done(Outcome::EMPTY), Some(Traffic::To(to)))
+        })
+    }
+
+    /// Receives with no request, if the message is small and is here or about to be.
+    #[inline]
+    pub(crate) fn receive_at_once(
+        &mut self,
+        communicator: &Communicator,
+        pattern: Pattern,
+        buffer: &mut Buffer,
+    ) -> Option<Status> {
+        let message = self.endpoint.try_receive(pattern, buffer.contiguous_mut()?)?;
+        record_receipt(history::post(), pattern, message, buffer);
+        self.endpoint.profiler().received(message.peer, now);
+        Some(status_of(self.endpoint, communicator, message))
     }
 
     /// Removes a send, receive or task for the program, if it is done.
@@ -421,17 +448,9 @@ impl Engine<'_> {
                 (Outcome::from(outcome.map(|_| Status::EMPTY).map_err(explain)), communicator)
             }
             Work::Receive { communicator, pattern, operation } => {
-                if let Ok(Envelope { peer, label, length }) = outcome {
-                    request.traffic = Some(Traffic::From(peer));
-                    history::received(
-                        *operation,
-                        recorded(peer, label),
-                        pattern.tag.is_none(),
-                        || {
-                            let whole = length <= buffer.len();
-                            whole.then(|| Fingerprint::of(&buffer.slice(0, length).bytes()))
-                        },
-                    );
+                if let Ok(message) = outcome {
+                    request.traffic = Some(Traffic::From(message.peer));
+                    record_receipt(*operation, *pattern, message, &buffer);
                 }
                 (received(self.endpoint, communicator, buffer.len(), outcome), communicator)
             }
@@ -450,7 +469,16 @@ pub(crate) fn recorded(peer: MemberId, label: Label) -> causeway_history::Envelo
     causeway_history::Envelope { peer, context: label.context, tag: label.tag }
 }
 
+#[inline]
+fn record_receipt(operation: Operation, pattern: Pattern, message: Envelope, buffer: &Buffer) {
+    let Envelope { peer, label, length } = message;
+    history::received(operation, recorded(peer, label), pattern.tag.is_none(), || {
+        (length <= buffer.len()).then(|| Fingerprint::of(&buffer.slice(0, length).bytes()))
+    });
+}
+
 /// The status of a message, in the numbering of the epoch in which its receive was posted.
+#[inline]
 pub(crate) fn status_of(
     endpoint: &Endpoint,
     communicator: &Communicator,

@@ -3,11 +3,13 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use causeway_endpoint::{Claim, Failure, Mode, Pattern, now};
+use causeway_endpoint::{Claim, Failure, Label, Mode, Pattern, now};
 use causeway_history::rank as history;
+use causeway_wire::MemberId;
 
 use crate::engine::{Engine, Outcome, RequestId, Work, status_of};
 use crate::handle::{Table, locked};
+use crate::runtime::Library;
 use crate::{
     ANY_SOURCE, ANY_TAG, Buffer, Class, Communicator, PROC_NULL, Result, Status, TAG_MAX,
     communicator, request, runtime,
@@ -57,6 +59,12 @@ impl Peer {
     }
 
     #[inline]
+    fn address(&self) -> Result<(MemberId, Label)> {
+        self.communicator.check_admitted()?;
+        Ok((self.communicator.peers().member(self.rank)?, self.communicator.label(self.tag)))
+    }
+
+    #[inline]
     fn pattern(&self) -> Result<Pattern> {
         self.communicator.check_admitted()?;
         let source = match self.rank {
@@ -78,19 +86,15 @@ pub fn post_send(
     if to.rank == PROC_NULL {
         return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
     }
-    let Peer { communicator, rank, tag } = to;
-    communicator.check_admitted()?;
-    let (member, label) = (communicator.peers().member(rank)?, communicator.label(tag));
+    let (communicator, address) = (&to.communicator, to.address()?);
     Ok(match mode {
-        SendMode::Standard => engine.send(communicator, member, label, buffer, Mode::Standard),
-        SendMode::Synchronous => {
-            engine.send(communicator, member, label, buffer, Mode::Synchronous)
-        }
+        SendMode::Standard => engine.send(communicator, address, buffer, Mode::Standard),
+        SendMode::Synchronous => engine.send(communicator, address, buffer, Mode::Synchronous),
         SendMode::Buffered => {
             let bytes = buffer.len() + BUFFERED_OVERHEAD_BYTES;
             check_buffered_room(bytes, engine.requests.buffered_bytes)?;
             let copy = Buffer::from_vec(buffer.to_vec());
-            let id = engine.send(communicator, member, label, copy, Mode::Standard);
+            let id = engine.send(communicator, address, copy, Mode::Standard);
             if engine.requests.is_done(id) {
                 return Ok(id);
             }
@@ -124,21 +128,62 @@ pub fn post_exchange(
     Ok(receive)
 }
 
-/// A blocking send. One that completes at once never enters the table of requests.
+/// Starts a send that the caller will wait for. One that completes at once has no request.
+#[inline]
+fn start_send(
+    engine: &mut Engine,
+    to: Peer,
+    buffer: Buffer,
+    mode: SendMode,
+) -> Result<Option<RequestId>> {
+    if mode != SendMode::Standard || to.rank == PROC_NULL {
+        return post_send(engine, to, buffer, mode).map(Some);
+    }
+    let address = to.address()?;
+    let open = engine.start_send(&to.communicator, address, buffer, Mode::Standard);
+    if open.is_none() {
+        engine.endpoint.profiler().send_collected(address.0, now);
+    }
+    Ok(open)
+}
+
+#[inline]
+fn await_receive(library: &mut Library, from: Peer, mut buffer: Buffer) -> Result<Outcome> {
+    let mut engine = library.engine();
+    if from.rank != PROC_NULL
+        && let Some(status) =
+            engine.receive_at_once(&from.communicator, from.pattern()?, &mut buffer)
+    {
+        return Ok(Outcome { status, error: None });
+    }
+    let id = post_receive(&mut engine, from, buffer)?;
+    Ok(library.wait(id))
+}
+
 #[inline]
 pub fn send(to: Peer, buffer: Buffer, mode: SendMode) -> Result<()> {
     let mut library = runtime::lock()?;
-    let mut engine = library.engine();
-    if mode == SendMode::Standard
-        && let Some(&member) = to.communicator.peers().members().get(to.rank as usize)
-        && to.communicator.admitted
-        && engine.send_at_once(member, to.communicator.label(to.tag), &buffer, Mode::Standard)
-    {
-        engine.endpoint.profiler().send_collected(member, now);
-        return Ok(());
-    }
-    let id = post_send(&mut engine, to, buffer, mode)?;
-    library.wait(id).into_result().map(drop)
+    let open = start_send(&mut library.engine(), to, buffer, mode)?;
+    open.map_or(Ok(()), |id| library.wait(id).into_result().map(drop))
+}
+
+#[inline]
+pub fn receive(from: Peer, buffer: Buffer) -> Result<Outcome> {
+    await_receive(&mut runtime::lock()?, from, buffer)
+}
+
+/// A blocking send and receive, which has the receive's status.
+#[inline]
+pub fn exchange(
+    (to, outgoing): (Peer, Buffer),
+    (from, incoming): (Peer, Buffer),
+) -> Result<Outcome> {
+    to.communicator.check_admitted()?;
+    let mut library = runtime::lock()?;
+    let open = start_send(&mut library.engine(), to, outgoing, SendMode::Standard)?;
+    let received = await_receive(&mut library, from, incoming);
+    let unsent = open.and_then(|id| library.wait(id).error);
+    received.map(|outcome| Outcome { error: outcome.error.or(unsent), ..outcome })
 }
 
 /// Posts a request and waits for it.

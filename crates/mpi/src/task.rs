@@ -59,6 +59,7 @@ impl Running {
 /// A task's access to the network.
 pub struct Io<'a> {
     pub endpoint: &'a mut Endpoint,
+    pub(crate) scratch: &'a mut Buffer,
     id: RequestId,
     transfers: &'a mut Transfers,
     background: bool,
@@ -141,7 +142,9 @@ impl Engine<'_> {
         running.queued = false;
         if running.result.is_none() {
             let (transfers, background) = (&mut running.transfers, self.background);
-            let mut io = Io { endpoint: self.endpoint, id, transfers, background, deferred: false };
+            let scratch = &mut self.requests.scratch;
+            let mut io =
+                Io { endpoint: self.endpoint, scratch, id, transfers, background, deferred: false };
             RUNNING.set(true);
             running.result = running.task.advance(&mut io);
             RUNNING.set(false);

@@ -84,6 +84,32 @@ impl Inlets {
         parcels
     }
 
+    /// Looks at one ring up to `looks` times, counting them down, and passes on its first parcel.
+    #[inline]
+    pub fn take_one(
+        &mut self,
+        desks: &mut Desks,
+        number: usize,
+        looks: &mut u32,
+        mut take: impl FnMut(Parcel<'_>),
+    ) -> Option<()> {
+        let inlet = self.rings.get_mut(number)?.as_mut()?;
+        *looks = looks.checked_sub(1)?;
+        while inlet.reader.is_empty() {
+            *looks = looks.checked_sub(1)?;
+            std::hint::spin_loop();
+        }
+        inlet.idle_rounds = 0;
+        let drained = inlet.reader.drain(1, |record| {
+            Parcel::first(record).map(&mut take);
+            true
+        });
+        if drained.wake_writer {
+            desks.wake(number, true);
+        }
+        Some(())
+    }
+
     /// Whether no ring holds a parcel, other than one that was refused. This begins with the fence that
     /// pairs with the one in [`Outlets::flush`]: either a writer sees the desk or this sees the parcel.
     #[inline]

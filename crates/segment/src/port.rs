@@ -96,6 +96,18 @@ impl Port {
         self.inlets.drain(&self.file, &mut self.desks, |_| true, take)
     }
 
+    /// As [`Port::receive`], for the next parcel of the neighbour in `slot` alone. It spins until that
+    /// comes, and gives `None` if it has used up `looks` first.
+    #[inline]
+    pub fn receive_from(
+        &mut self,
+        slot: u32,
+        looks: &mut u32,
+        take: impl FnMut(Parcel<'_>),
+    ) -> Option<()> {
+        self.inlets.take_one(&mut self.desks, slot as usize, looks, take)
+    }
+
     /// Says that a thread of the program polls, so that nobody wakes the background thread.
     #[inline]
     pub fn attend(&mut self) {

@@ -2,21 +2,23 @@
 
 use std::sync::Arc;
 
-use causeway_collective::{Fault, Run, StepId, Transport};
+use causeway_collective::{Area, Fault, Immediate, Plan, Run, Span, StepId, Transport};
 use causeway_endpoint::{Failure, Label, Mode, Pattern};
 use causeway_history::{Operation, rank as history};
 use causeway_wire::{MemberId, RankMap};
 
 use super::call::Summary;
-use super::prepare::{BALLOT_BYTES, Manner, Prepared};
+use super::prepare::{BALLOT_BYTES, INPUT, Manner, OUTPUT, Prepared, ballot_spans};
 use super::state::everyone;
-use crate::engine::{Endpoint, Engine, RequestId};
+use crate::engine::{Endpoint, Engine};
 use crate::op::Reducer;
 use crate::task::{Io, Task};
 use crate::{Buffer, Communicator, Error, Result, Status};
 
 /// The ballot once two members have named different epochs.
 const DIVIDED: u64 = u64::MAX;
+/// The scratch of one call is kept for the next, up to this size.
+const SPARE_SCRATCH_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct Execution {
     communicator: Arc<Communicator>,
@@ -34,21 +36,17 @@ pub(super) struct Execution {
 /// Each member names the newest epoch that it knows. If all name the same, all plan from it from
 /// the next call on. Otherwise an epoch is still on its way, and the next ballot will take it up.
 struct Ballot {
-    /// `None` in a non-blocking call, whose end falls between different calls on each member.
+    /// Unless it is the epoch of this plan, or this is a non-blocking call, whose end falls between
+    /// different calls on each member.
     named: Option<Arc<RankMap>>,
-    /// The reduced value and ballot.
-    result: Buffer,
-    output: Buffer,
+    /// Where in the scratch the reduced value and ballot end up.
+    result: Span,
 }
 
 impl Execution {
-    pub fn start(
-        engine: &mut Engine,
-        communicator: Arc<Communicator>,
-        prepared: Prepared,
-    ) -> RequestId {
-        let Prepared { plan, mut buffers, reducer, balloted, manner, label, epoch, summary } =
-            prepared;
+    #[inline]
+    pub fn new(engine: &mut Engine, communicator: Arc<Communicator>, prepared: Prepared) -> Self {
+        let Prepared { plan, buffers, reducer, balloted, manner, label, epoch, summary } = prepared;
         engine.endpoint.profiler().collective(label.context, summary.bytes, causeway_endpoint::now);
         // Members may start persistent requests in different orders, so each has its own history.
         let series = if manner == Manner::Persistent { (label.tag as u64) << 3 } else { 0 };
@@ -57,21 +55,17 @@ impl Execution {
             history::collective(summary.name, label.context ^ series, epoch, members, || {
                 summary.input()
             });
+        let run = Run::new(plan, buffers, std::mem::take(&mut engine.requests.scratch));
         let ballot = balloted.then(|| {
-            let named = engine.endpoint.map().filter(|_| manner == Manner::Blocking).cloned();
-            let vote = named.as_ref().map_or(DIVIDED, |map| map.epoch().0.into());
-            let length = buffers[0].len();
-            let room = (length + BALLOT_BYTES).next_multiple_of(16);
-            let both = Buffer::zeroed(2 * room);
-            both.copy_from(&buffers[0]);
-            both.write(length, &vote.to_ne_bytes());
-            let result = both.slice(room, length + BALLOT_BYTES);
-            let output = std::mem::replace(&mut buffers[1], result.clone());
-            buffers[0] = both;
-            Ballot { named, result, output }
+            let newest = engine.endpoint.map().filter(|_| manner == Manner::Blocking);
+            let vote = newest.map_or(DIVIDED, |map| map.epoch().0.into());
+            let (input, scratch) = (run.area(Area::Given(INPUT as u32)), run.area(Area::Scratch));
+            scratch.copy_from(input);
+            scratch.write(input.len(), &vote.to_ne_bytes());
+            let [_, result] = ballot_spans(&mut Plan::default(), input.len() + BALLOT_BYTES);
+            Ballot { named: newest.filter(|map| map.epoch() != epoch).cloned(), result }
         });
-        let run = Run::new(plan, buffers);
-        engine.start(Execution {
+        Execution {
             communicator,
             run,
             label,
@@ -81,7 +75,24 @@ impl Execution {
             summary,
             recorded,
             began: false,
-        })
+        }
+    }
+
+    /// Runs a blocking call with no request, if none of its steps has to wait for long.
+    #[inline]
+    pub fn hurry(&mut self, engine: &mut Engine) -> Option<Result<()>> {
+        if self.communicator.has_lost_a_member() || !engine.endpoint.cut().is_empty() {
+            return None;
+        }
+        let steps = Steps {
+            label: self.label,
+            reducer: self.reducer.as_ref(),
+            balloted: self.ballot.is_some(),
+        };
+        let outcome = self.run.hurry(&mut Hurry { endpoint: engine.endpoint, steps });
+        engine.endpoint.flush();
+        let outcome = self.conclude(outcome?, &mut engine.requests.scratch);
+        Some(self.record(outcome))
     }
 
     fn proceed(&mut self, io: &mut Io) -> Option<Result<()>> {
@@ -93,9 +104,12 @@ impl Execution {
         if !self.began {
             return None;
         }
-        let balloted = self.ballot.is_some();
-        let mut network =
-            Network { io, label: self.label, reducer: self.reducer.as_ref(), balloted };
+        let steps = Steps {
+            label: self.label,
+            reducer: self.reducer.as_ref(),
+            balloted: self.ballot.is_some(),
+        };
+        let mut network = Network { io, steps };
         let mut transfer = network.io.ended();
         let outcome = loop {
             while let Some(ended) = transfer {
@@ -107,17 +121,37 @@ impl Execution {
             }
             transfer = Some(network.io.ended()?);
         };
-        if let (Ok(()), Some(Ballot { named, result, output })) = (&outcome, &self.ballot) {
-            let result = result.bytes();
+        Some(self.conclude(outcome, io.scratch))
+    }
+
+    /// Counts the ballot of a run that has ended, and leaves its scratch in `spare`.
+    #[inline]
+    fn conclude(&mut self, outcome: Result<(), Fault<Failure>>, spare: &mut Buffer) -> Result<()> {
+        outcome.map_err(|fault| self.explain(fault))?;
+        let scratch = self.run.take_scratch();
+        if let Some(Ballot { named, result }) = &self.ballot {
+            let result = scratch.contiguous_part(result.start, result.length).unwrap_or_default();
             let (value, vote) = result.split_at(result.len() - BALLOT_BYTES);
-            output.write(0, value);
+            self.run.area(Area::Given(OUTPUT as u32)).write(0, value);
             if let Some(map) = named.as_ref().filter(|_| vote != DIVIDED.to_ne_bytes()) {
                 self.communicator.collective.adopt(map);
             }
         }
-        Some(outcome.map_err(|fault| self.explain(fault)))
+        if scratch.len() <= SPARE_SCRATCH_BYTES_MAX {
+            *spare = scratch;
+        }
+        Ok(())
     }
 
+    #[inline]
+    fn record(&self, outcome: Result<()>) -> Result<()> {
+        history::collective_ended(self.recorded, outcome.is_ok(), || {
+            self.summary.result().filter(|_| outcome.is_ok())
+        });
+        outcome
+    }
+
+    #[cold]
     fn explain(&self, fault: Fault<Failure>) -> Error {
         let name = self.summary.name;
         match fault {
@@ -144,9 +178,7 @@ impl Execution {
 impl Task for Execution {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         let outcome = self.proceed(io)?;
-        history::collective_ended(self.recorded, outcome.is_ok(), || {
-            self.summary.result().filter(|_| outcome.is_ok())
-        });
+        let outcome = self.record(outcome);
         // A blocking call's error goes to that call's handler, which may be a file's or a window's.
         let scoped = |error: Error| {
             if self.manner == Manner::Blocking {
@@ -174,64 +206,98 @@ fn spans_a_cut(communicator: &Communicator, endpoint: &Endpoint) -> bool {
     !cut.is_empty() && everyone(communicator).any(is_cut_off)
 }
 
-struct Network<'a, 'io> {
-    io: &'a mut Io<'io>,
+/// What a call's steps mean, however they are taken.
+struct Steps<'a> {
     label: Label,
     reducer: Option<&'a Reducer>,
     balloted: bool,
 }
 
-impl Network<'_, '_> {
+impl Steps<'_> {
+    #[inline]
     fn label(&self, strand: u32) -> Label {
         Label { tag: self.label.tag | strand as i32, ..self.label }
+    }
+
+    #[inline]
+    fn calls_program(&self) -> bool {
+        self.reducer.is_some_and(Reducer::calls_program)
+    }
+
+    #[inline]
+    fn combine(&self, left: &[u8], right: &mut [u8]) {
+        let length = left.len() - if self.balloted { BALLOT_BYTES } else { 0 };
+        let (value, vote) = right.split_at_mut(length);
+        if let Some(vote) = vote.first_chunk_mut::<BALLOT_BYTES>()
+            && Some(&*vote) != left.last_chunk()
+        {
+            *vote = DIVIDED.to_ne_bytes();
+        }
+        self.reducer.inspect(|reducer| reducer.combine(&left[..length], value));
+    }
+}
+
+/// The calling thread's own way through a blocking call.
+struct Hurry<'a> {
+    endpoint: &'a mut Endpoint,
+    steps: Steps<'a>,
+}
+
+impl Immediate for Hurry<'_> {
+    #[inline]
+    fn try_send(&mut self, to: MemberId, strand: u32, bytes: &[u8]) -> bool {
+        self.endpoint.try_send(to, self.steps.label(strand), bytes, Mode::Collective)
+    }
+
+    #[inline]
+    fn try_receive(&mut self, from: MemberId, strand: u32, into: &mut [u8]) -> Option<usize> {
+        let pattern = Pattern::exact(from, self.steps.label(strand));
+        Some(self.endpoint.try_receive(pattern, into)?.length)
+    }
+
+    /// Only a task may call the program, since it refuses the program's own MPI calls meanwhile.
+    #[inline]
+    fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool {
+        let allowed = !self.steps.calls_program();
+        if allowed {
+            self.steps.combine(left, right);
+        }
+        allowed
+    }
+}
+
+struct Network<'a, 'io> {
+    io: &'a mut Io<'io>,
+    steps: Steps<'a>,
+}
+
+impl Immediate for Network<'_, '_> {
+    fn try_send(&mut self, to: MemberId, strand: u32, bytes: &[u8]) -> bool {
+        let sent = self.io.endpoint.try_send(to, self.steps.label(strand), bytes, Mode::Collective);
+        self.io.endpoint.flush();
+        sent
+    }
+
+    /// A task must not hold up the others.
+    fn try_receive(&mut self, _: MemberId, _: u32, _: &mut [u8]) -> Option<usize> {
+        None
+    }
+
+    fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool {
+        let allowed = !self.steps.calls_program() || self.io.on_program_thread();
+        if allowed {
+            self.steps.combine(left, right);
+        }
+        allowed
     }
 }
 
 impl Transport for Network<'_, '_> {
-    type Error = Failure;
-
-    fn send(
-        &mut self,
-        step: StepId,
-        to: MemberId,
-        strand: u32,
-        data: Buffer,
-    ) -> Option<Result<usize, Failure>> {
-        let label = self.label(strand);
-        if data
-            .contiguous()
-            .is_some_and(|bytes| self.io.endpoint.try_send(to, label, bytes, Mode::Collective))
-        {
-            return Some(Ok(data.len()));
-        }
-        self.io.send(step, to, label, data, Mode::Collective);
-        None
+    fn send(&mut self, step: StepId, to: MemberId, strand: u32, data: Buffer) {
+        self.io.send(step, to, self.steps.label(strand), data, Mode::Collective);
     }
 
-    fn receive(
-        &mut self,
-        step: StepId,
-        from: MemberId,
-        strand: u32,
-        into: Buffer,
-    ) -> Option<Result<usize, Failure>> {
-        self.io.receive(step, Pattern::exact(from, self.label(strand)), into);
-        None
-    }
-
-    fn combine(&mut self, left: &Buffer, right: &Buffer) -> bool {
-        if self.reducer.is_some_and(Reducer::calls_program) && !self.io.on_program_thread() {
-            return false;
-        }
-        let left = left.bytes();
-        let length = left.len() - if self.balloted { BALLOT_BYTES } else { 0 };
-        right.modify(|right| {
-            let (value, vote) = right.split_at_mut(length);
-            if self.balloted && *vote != left[length..] {
-                vote.copy_from_slice(&DIVIDED.to_ne_bytes());
-            }
-            self.reducer.inspect(|reducer| reducer.combine(&left[..length], value));
-        });
-        true
+    fn receive(&mut self, step: StepId, from: MemberId, strand: u32, into: Buffer) {
+        self.io.receive(step, Pattern::exact(from, self.steps.label(strand)), into);
     }
 }

@@ -30,7 +30,12 @@ pub fn run(communicator: &Arc<Communicator>, call: Call) -> Result<()> {
     }
     let prepared = Prepared::new(communicator, call, Manner::Blocking)?;
     let mut library = runtime::lock()?;
-    let id = Execution::start(&mut library.engine(), communicator.clone(), prepared);
+    let mut engine = library.engine();
+    let mut execution = Execution::new(&mut engine, communicator.clone(), prepared);
+    if let Some(outcome) = execution.hurry(&mut engine) {
+        return outcome;
+    }
+    let id = engine.start(execution);
     library.wait(id).into_result().map(drop)
 }
 
@@ -41,15 +46,18 @@ pub fn start(
     call: Call,
 ) -> Result<RequestId> {
     let prepared = Prepared::new(communicator, call, Manner::Immediate)?;
-    Ok(Execution::start(engine, communicator.clone(), prepared))
+    Ok(launch(engine, communicator, prepared))
+}
+
+fn launch(engine: &mut Engine, communicator: &Arc<Communicator>, prepared: Prepared) -> RequestId {
+    let execution = Execution::new(engine, communicator.clone(), prepared);
+    engine.start(execution)
 }
 
 /// Makes a persistent request, and gives its handle.
 pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
     let prepared = Prepared::new(&communicator, call, Manner::Persistent)?;
-    request::persistent(move |engine| {
-        Ok(Execution::start(engine, communicator.clone(), prepared.clone()))
-    })
+    request::persistent(move |engine| Ok(launch(engine, &communicator, prepared.clone())))
 }
 
 pub fn barrier(communicator: &Arc<Communicator>) -> Result<()> {
@@ -144,7 +152,7 @@ pub fn start_maximum(
     words: Buffer,
 ) -> Result<RequestId> {
     let prepared = Prepared::new(communicator, maximum_call(words), Manner::Blocking)?;
-    Ok(Execution::start(engine, communicator.clone(), prepared))
+    Ok(launch(engine, communicator, prepared))
 }
 
 fn maximum_call(output: Buffer) -> Call {

@@ -19,8 +19,14 @@ use crate::{Buffer, Communicator, PROC_NULL, Result};
 /// A ballot is one word after each value of a reduction: an epoch, for as long as all agree.
 pub(super) const BALLOT_BYTES: usize = 8;
 
-const INPUT: usize = 0;
-const OUTPUT: usize = 1;
+pub(super) const INPUT: usize = 0;
+pub(super) const OUTPUT: usize = 1;
+
+/// The copies of the input and the output that end in a ballot. They are the start of a plan's scratch.
+#[inline]
+pub(super) fn ballot_spans(plan: &mut Plan, bytes: usize) -> [Span; 2] {
+    [plan.scratch(bytes), plan.scratch(bytes)]
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Manner {
@@ -45,6 +51,7 @@ pub(super) struct Prepared {
 }
 
 impl Prepared {
+    #[inline]
     pub fn new(communicator: &Communicator, call: Call, manner: Manner) -> Result<Prepared> {
         communicator.check_whole()?;
         let inter = communicator.remote.is_some();
@@ -54,7 +61,10 @@ impl Prepared {
         let (plan, buffers) = match call {
             Call::Barrier => {
                 balloted = true;
-                (shaped(&mut agreed, communicator, Shape::Barrier), smallvec![Buffer::default(); 2])
+                (
+                    shaped(&mut agreed, communicator, Shape::Barrier),
+                    smallvec![Buffer::default(), Buffer::default()],
+                )
             }
             Call::Broadcast { root, data } => (
                 shaped(&mut agreed, communicator, Shape::Broadcast { root, bytes: data.len() }),
@@ -85,8 +95,14 @@ impl Prepared {
                     bytes += BALLOT_BYTES;
                     (in_place, item_bytes) = (false, bytes);
                 }
-                let shape =
-                    Shape::Reduce { reach, bytes, item_bytes, order: reducer.order, in_place };
+                let shape = Shape::Reduce {
+                    reach,
+                    bytes,
+                    item_bytes,
+                    order: reducer.order,
+                    in_place,
+                    balloted,
+                };
                 combining = Some(reducer);
                 (shaped(&mut agreed, communicator, shape), smallvec![input, output])
             }
@@ -120,13 +136,9 @@ fn shaped(agreed: &mut Agreed, communicator: &Communicator, shape: Shape) -> Arc
         let (me, local) = (communicator.member(), &communicator.local);
         match (&shape, &communicator.remote) {
             (Shape::Barrier, _) => {
-                let input = Span::given(INPUT, BALLOT_BYTES);
+                let [input, output] = ballot_spans(&mut plan, BALLOT_BYTES);
                 let operands = Operands { input, item_bytes: BALLOT_BYTES, order: Order::Any };
-                plan.allreduce(
-                    agreed.hierarchy(communicator),
-                    operands,
-                    Span::given(OUTPUT, BALLOT_BYTES),
-                );
+                plan.allreduce(agreed.hierarchy(communicator), operands, output);
             }
             (&Shape::Broadcast { root, bytes }, None) => {
                 plan.broadcast(
@@ -142,8 +154,14 @@ fn shaped(agreed: &mut Agreed, communicator: &Communicator, shape: Shape) -> Arc
                     plan.broadcast(&hierarchy, others.len(), Span::given(0, bytes));
                 }
             }
-            (&Shape::Reduce { ref reach, bytes, item_bytes, order, in_place }, remote) => {
-                let (input, output) = (Span::given(INPUT, bytes), Span::given(OUTPUT, bytes));
+            (
+                &Shape::Reduce { ref reach, bytes, item_bytes, order, in_place, balloted },
+                remote,
+            ) => {
+                let [input, output] = match balloted {
+                    true => ballot_spans(&mut plan, bytes),
+                    false => [INPUT, OUTPUT].map(|index| Span::given(index, bytes)),
+                };
                 let input = if in_place { plan.save(input) } else { input };
                 let operands = Operands { input, item_bytes, order };
                 match (reach, remote) {

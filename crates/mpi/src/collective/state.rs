@@ -35,8 +35,18 @@ pub(super) struct Agreed {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) enum Shape {
     Barrier,
-    Broadcast { root: Root, bytes: usize },
-    Reduce { reach: Reach, bytes: usize, item_bytes: usize, order: Order, in_place: bool },
+    Broadcast {
+        root: Root,
+        bytes: usize,
+    },
+    Reduce {
+        reach: Reach,
+        bytes: usize,
+        item_bytes: usize,
+        order: Order,
+        in_place: bool,
+        balloted: bool,
+    },
 }
 
 impl State {

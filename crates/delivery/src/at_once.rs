@@ -1,0 +1,67 @@
+//! Small messages that are sent or received with no request: no token, no queue and no completion.
+//!
+//! They are the same records as any others, numbered, kept and confirmed in the same way. Either call
+//! may decline, and has then changed nothing.
+
+use crate::channel::Arrival;
+use crate::common::Common;
+use crate::credit::cost;
+use crate::frame::{Body, HEAD_BYTES, Head, PROMPT, WHOLE_PREFIX_BYTES, write_whole};
+use crate::message::{Buffer, Envelope, Label, Pattern};
+use crate::pair::{Network, Pair};
+
+impl<B: Buffer> Pair<B> {
+    /// Sends a message if it has credit. Its frame leaves before its copy is made, if nothing is ahead of it.
+    #[inline]
+    pub fn send_at_once(
+        &mut self,
+        label: Label,
+        bytes: &[u8],
+        common: &mut Common<B>,
+        network: &mut impl Network,
+    ) -> bool {
+        if !self.spend_on_whole(bytes.len(), common) {
+            return false;
+        }
+        let length = WHOLE_PREFIX_BYTES + bytes.len();
+        let write = |body: &mut [u8]| write_whole(body, label).copy_from_slice(bytes);
+        let next = self.records.channel.caught_up(common.limits.window_records);
+        let sent = next.is_some_and(|number| {
+            let (head, route) = (self.head(number), self.record_route(self.records.unconfirmed()));
+            network.send(route, HEAD_BYTES + length, |frame| write(head.write(frame)))
+        });
+        self.records.push_with(length, false, write);
+        if sent {
+            self.records.channel.advance();
+            self.told();
+            self.make_ticking(common);
+        } else {
+            self.transmit(common, network);
+        }
+        true
+    }
+
+    /// Accepts a frame if it is the next message, is whole, fits `pattern`, and has room in `into`.
+    #[inline]
+    pub fn receive_at_once(
+        &mut self,
+        frame: &[u8],
+        pattern: Pattern,
+        into: &mut [u8],
+        common: &mut Common<B>,
+    ) -> Option<Envelope> {
+        let (head, bytes) = Head::read(frame)?;
+        let (label, payload) = Body::read_whole(bytes)?;
+        let arrival = self.records_in.classify(head.number, common.limits.window_records);
+        if !matches!(arrival, Arrival::Next) || self.records_in.has_gap() || !pattern.accepts(label)
+        {
+            return None;
+        }
+        into.get_mut(..payload.len())?.copy_from_slice(payload);
+        self.on_head(head, common);
+        self.records_in.accept();
+        self.free(cost(payload.len()), common);
+        self.confirm_if_due(bytes[0] & PROMPT != 0, common);
+        Some(Envelope { peer: self.peer, label, length: payload.len() })
+    }
+}
