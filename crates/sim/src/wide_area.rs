@@ -77,9 +77,12 @@ impl Context {
         };
         let [here, there] = [own, other].map(|domain| HostId::new(domain, Role::Relay, "any"));
         if let Some(datagram) = datagram.filter(|_| network.passes(there, here)) {
-            let sink =
-                |channel: Channel, bytes: &[u8]| side.arrived[channel as usize].extend(bytes);
-            if let Err(violation) = side.link.receive(datagram, Duration::ZERO, agenda.now, sink) {
+            let taken = side.link.receive(datagram, Duration::ZERO, agenda.now).and_then(|()| {
+                Channel::ALL.into_iter().try_for_each(|channel| {
+                    side.link.deliver(channel, |bytes| side.arrived[channel as usize].extend(bytes))
+                })
+            });
+            if let Err(violation) = taken {
                 checks
                     .fail(format!("the link from {other} to {own} rejects its peer: {violation}"));
             }
