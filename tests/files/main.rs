@@ -65,6 +65,33 @@ fn only_named_directories_are_served_and_programs_are_shipped() {
 }
 
 #[test]
+fn a_library_reaches_a_domain_once_however_many_nodes_its_ranks_move_to() {
+    let lab = Lab::up(LAB);
+    for folder in ["job", "tools"] {
+        fs::create_dir(lab.path(folder)).unwrap();
+    }
+    let table = noise(16);
+    fs::write(lab.path("tools/table"), &table).unwrap();
+    lab.write("tools/table.s", ".section .rodata\n.incbin \"table\"\n");
+    let source = causeway_harness::repository().join("tests/files/programs/journal.c");
+    let build = format!(
+        "cd tools && cc -shared -z noexecstack -o libtable.so.1.0 table.s && ln -s libtable.so.1.0 libtable.so && \
+         mpicc -o journal {} -L. -Wl,--no-as-needed -ltable -Wl,-rpath,$PWD/../tools",
+        source.display()
+    );
+    lab.exec("home-login", &format!("sh -c '{build}'")).succeeded();
+    let job = lab.run("--name j -n 3 --wdir job ../tools/journal");
+    job.wait_for("step");
+    let before = lab.wide_area_bytes();
+    lab.resize("move j 0-2:east").done();
+    let crossed = (lab.wide_area_bytes() - before) as usize;
+    assert!((table.len()..2 * table.len()).contains(&crossed), "{crossed} bytes crossed");
+    lab.resize("move j 0:east-2 2:home").done();
+    lab.write("job/stop", "");
+    job.wait().succeeded();
+}
+
+#[test]
 fn a_domain_fetches_an_input_once_and_sees_a_new_version_at_the_next_open() {
     let lab = Lab::up(LAB);
     let input = noise(24);

@@ -322,7 +322,11 @@ impl Target for Arriving {
     async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String> {
         loop {
             let job = self.expected(passage).await?;
-            job.setting().await.map_err(|error| format!("{error:#}"))?;
+            let setting = job.setting().await.map_err(|error| format!("{error:#}"))?;
+            // From the domain's cache. Whatever is still missing then comes from the rank's own node.
+            if let Some(seat) = job.replica().await.seat(passage.member) {
+                let _ = job.land_program(setting, seat.program.index()).await;
+            }
             if let Some(ledger) = job.ledger(passage.attempt) {
                 let _ = self.admitted.set(ledger.arrived.subscribe());
                 return Ok(ledger.arrivals.clone());

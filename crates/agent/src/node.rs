@@ -76,7 +76,7 @@ impl Node {
         let mesh = Mesh::join(&options.cluster, Role::Agent, options.domain, &options.name).await?;
         Ok(Self {
             follower: Follower::start(&mesh, capacity, state.directory())?,
-            warehouse: Warehouse::new(state.directory().join("programs")),
+            warehouse: Warehouse::new(mover.store()),
             fetcher: Fetcher::start(&mesh),
             switch: Switch::default(),
             jobs: RefCell::default(),
@@ -134,9 +134,6 @@ impl Node {
             .borrow_mut()
             .extract_if(.., |id, _| !jobs.contains_key(id))
             .for_each(|(_, job)| job.disown());
-        if jobs.is_empty() {
-            self.warehouse.sweep();
-        }
         for (&id, replica) in jobs {
             let job = self.job(id);
             job.replica.send_replace(Some(replica.clone()));

@@ -15,7 +15,6 @@ mod platform;
 mod protocol;
 mod scan;
 mod source;
-mod store;
 mod target;
 mod transfer;
 
@@ -27,6 +26,7 @@ use std::sync::Arc;
 pub use arrivals::Arrivals;
 use causeway_snapshot::carrier;
 pub use causeway_snapshot::{Cpu, Survey};
+use causeway_store::Store;
 use causeway_wire::AttemptId;
 pub use environment::launch_environment;
 pub use host::{Passage, Restorer, Source, Target};
@@ -66,7 +66,7 @@ pub struct Mover(Arc<Shared>);
 struct Shared {
     platform: Platform,
     restorer: PathBuf,
-    store: store::Store,
+    store: Arc<Store>,
 }
 
 impl Mover {
@@ -83,8 +83,12 @@ impl Mover {
         Ok(Self(Arc::new(Shared {
             platform: Platform::detect(&restorer)?,
             restorer,
-            store: store::Store::new(state.join(carrier::SHIPPED_DIRECTORY)),
+            store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),
         })))
+    }
+
+    pub fn store(&self) -> Arc<Store> {
+        self.0.store.clone()
     }
 
     pub fn platform(&self) -> Platform {

@@ -7,10 +7,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use causeway_snapshot::{Needs, Survey, Usage};
+use causeway_store::{Content, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
-use crate::store::{Content, Store};
 
 /// A larger file that is only read counts as the same if its size and its time of change are.
 const HASHED_INPUT_BYTES_MAX: u64 = 256 << 20;
@@ -185,8 +185,8 @@ impl Entry {
             return Ok(Found::InPlace);
         }
         let place = self.content.and_then(|content| store.place(Path::new(&self.path), content));
-        match place {
-            Some(place) if place.exists() => Ok(Found::Shipped(place)),
+        match place.zip(self.content) {
+            Some((place, content)) if store.holds(&place, content) => Ok(Found::Shipped(place)),
             Some(_) => Ok(Found::Missing),
             None => Err(Refusal::new(format_args!("cannot ship {}", self.path.display()))),
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_snapshot::carrier::{self, ACCEPTED, PAGE, READY};
+use causeway_store::SHIPPED_BYTES_MAX;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
@@ -15,7 +16,6 @@ use crate::pages::{Key, Seed};
 use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted, Wishes};
 use crate::scan::OFFERED_PAGES_MAX;
 use crate::source::{ImageSocket, REASON_BYTES_MAX};
-use crate::store::SHIPPED_BYTES_MAX;
 use crate::{Arrivals, Mover, Passage, Refusal, Restorer, Target, memory, transfer};
 
 /// How long a refusal waits for the source to read it.

@@ -1,4 +1,5 @@
-//! Content hashes of files, and the mapped files that were shipped to this node.
+//! Content hashes of files, and the files that were shipped to this node: the programs and libraries
+//! that a job starts with, and those that an arriving rank has mapped.
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
@@ -21,13 +22,13 @@ const KEPT_BYTES_MAX: u64 = 4 * SHIPPED_BYTES_MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Content {
     pub size: u64,
-    hash: [u8; 32],
+    pub hash: [u8; 32],
 }
 
 impl Content {
-    fn of(path: &Path) -> io::Result<Content> {
+    pub fn of(file: &File) -> io::Result<Content> {
         let mut hasher = blake3::Hasher::new();
-        hasher.update_reader(File::open(path)?)?;
+        hasher.update_reader(file)?;
         Ok(Content { size: hasher.count(), hash: hasher.finalize().into() })
     }
 }
@@ -62,16 +63,31 @@ impl Store {
             hashes.entry(version).or_default().clone()
         };
         let mut slot = slot.lock().unwrap();
-        slot.map_or_else(|| Ok(*slot.insert(Content::of(path)?)), Ok)
+        slot.map_or_else(|| Ok(*slot.insert(Content::of(&File::open(path)?)?)), Ok)
     }
 
     /// Where a shipped file is kept. The place ends in the file's own path, from which the rank
     /// learns its name again at its next move. A path that could lead elsewhere has no place.
     pub fn place(&self, path: &Path, content: Content) -> Option<PathBuf> {
         let inner = path.strip_prefix("/").ok().filter(|inner| inner.file_name().is_some())?;
-        let hash = blake3::Hash::from(content.hash).to_hex();
         let plain = inner.components().all(|part| matches!(part, Component::Normal(_)));
-        plain.then(|| self.directory.join(&hash[..32]).join(inner))
+        plain.then(|| self.folder(content).join(inner))
+    }
+
+    /// Whether a file is in its place. It need not be shipped again if it came under another name,
+    /// as a library does that is loaded through a link.
+    pub fn holds(&self, place: &Path, content: Content) -> bool {
+        if !place.exists()
+            && let Some(same) = files_under(&self.folder(content)).first()
+        {
+            let _ = place.parent().map(fs::create_dir_all);
+            let _ = fs::hard_link(same, place);
+        }
+        place.exists()
+    }
+
+    fn folder(&self, content: Content) -> PathBuf {
+        self.directory.join(&blake3::Hash::from(content.hash).to_hex()[..32])
     }
 
     pub fn incoming(&self) -> io::Result<NamedTempFile> {
@@ -82,7 +98,7 @@ impl Store {
     /// Gives a file that has arrived its place, if it is what the manifest said.
     pub fn keep(&self, file: NamedTempFile, path: &Path, content: Content) -> io::Result<()> {
         let place = self.place(path, content).ok_or(io::ErrorKind::InvalidFilename)?;
-        if Content::of(file.path())? != content {
+        if Content::of(&file.reopen()?)? != content {
             return Err(io::Error::other("it changed while it was sent"));
         }
         file.as_file().set_permissions(fs::Permissions::from_mode(0o555))?;
@@ -90,7 +106,8 @@ impl Store {
         file.as_file().sync_all()?;
         self.prune(KEPT_BYTES_MAX.saturating_sub(content.size));
         fs::create_dir_all(place.parent().unwrap_or(&self.directory))?;
-        match file.persist_noclobber(place) {
+        // A program cannot be started while a descriptor is open for writing it.
+        match file.into_temp_path().persist_noclobber(place) {
             // A rank may have mapped the first copy, and would see a replaced one as deleted.
             Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => {
                 Err(failure.error)
@@ -108,7 +125,8 @@ impl Store {
         folders.sort_unstable();
         let mut kept = 0;
         for (_, folder) in folders.into_iter().rev() {
-            kept += bytes_under(&folder);
+            let file = files_under(&folder).first().and_then(|file| file.metadata().ok());
+            kept += file.map_or(0, |file| file.len());
             if kept > bytes_max {
                 let _ = fs::remove_dir_all(folder);
             }
@@ -116,10 +134,10 @@ impl Store {
     }
 }
 
-fn bytes_under(path: &Path) -> u64 {
+fn files_under(path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.len()),
+        Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
+        Err(_) => path.is_file().then(|| path.into()).into_iter().collect(),
     }
 }
 
