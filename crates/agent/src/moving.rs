@@ -29,8 +29,6 @@ const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
 /// By then the streams of an attempt have ended.
 const TRIM_DELAY: Duration = Duration::from_millis(500);
 
-const POLL: Duration = Duration::from_millis(2);
-
 /// The attempt that this node works on. Dropping it stops the work.
 pub struct Move {
     pub attempt: AttemptId,
@@ -133,6 +131,7 @@ impl LocalJob {
         });
         let _work = AbortOnDropHandle::new(task);
         self.moving.replace(Some(Move { attempt, step: during, ledger, _work }));
+        self.touch();
     }
 
     fn ledger(&self, attempt: AttemptId) -> Option<Rc<Ledger>> {
@@ -247,9 +246,9 @@ impl Source for Departing<'_> {
     async fn freeze(&self, image: OwnedFd) -> io::Result<()> {
         let is_between_connections =
             |process: &Process| process.link.is_none() && !process.has_ended();
-        while self.job.processes.borrow().get(&self.copy).is_some_and(is_between_connections) {
-            tokio::time::sleep(POLL).await;
-        }
+        let is_settled =
+            || !self.job.processes.borrow().get(&self.copy).is_some_and(is_between_connections);
+        self.job.until(|| is_settled().then_some(())).await;
         let sent = self.job.with_process(self.copy, |process| {
             process.retag(|tag| tag.stopped_for = Some(self.attempt));
             let link = process.link.as_mut()?;
@@ -320,20 +319,20 @@ impl Arriving {
 
 impl Target for Arriving {
     async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String> {
-        loop {
-            let job = self.expected(passage).await?;
-            let setting = job.setting().await.map_err(|error| format!("{error:#}"))?;
-            // From the domain's cache. Whatever is still missing then comes from the rank's own node.
-            if let Some(seat) = job.replica().await.seat(passage.member) {
-                let _ = job.land_program(setting, seat.program.index()).await;
-            }
-            if let Some(ledger) = job.ledger(passage.attempt) {
-                let _ = self.admitted.set(ledger.arrived.subscribe());
-                return Ok(ledger.arrivals.clone());
-            }
-            // This node begins its own part once its outgoing ranks can be surveyed.
-            tokio::time::sleep(POLL).await;
+        let job = self.expected(passage).await?;
+        let setting = job.setting().await.map_err(|error| format!("{error:#}"))?;
+        // From the domain's cache. Whatever is still missing then comes from the rank's own node.
+        if let Some(seat) = job.replica().await.seat(passage.member) {
+            let _ = job.land_program(setting, seat.program.index()).await;
         }
+        // This node begins its own part once its outgoing ranks can be surveyed.
+        let decided = job.replica_when(|job| job.decided() >= passage.attempt);
+        let ledger = tokio::select! {
+            ledger = job.until(|| job.ledger(passage.attempt)) => ledger,
+            _ = decided => return Err("the target expects no such move".into()),
+        };
+        let _ = self.admitted.set(ledger.arrived.subscribe());
+        Ok(ledger.arrivals.clone())
     }
 
     async fn start(&self, passage: Passage, restorer: Restorer, note: Vec<u8>) -> io::Result<()> {

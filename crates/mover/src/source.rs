@@ -42,6 +42,13 @@ impl ImageSocket {
         Ok((ImageSocket(ours), theirs))
     }
 
+    /// Tells a restorer that its image is good. The socket may be full, and the restorer may be
+    /// waiting for a served file, and so for the caller's thread.
+    pub async fn accept(&self) -> io::Result<()> {
+        let mut socket = self.0.try_clone()?;
+        transfer::joined(tokio::task::spawn_blocking(move || socket.write_all(&[ACCEPTED]))).await
+    }
+
     /// Reads until there are `bytes_max` or the other end has closed.
     pub async fn read_up_to(&self, bytes_max: u64) -> io::Result<Vec<u8>> {
         self.0.set_nonblocking(true)?;
@@ -189,4 +196,22 @@ async fn clear_survey(source: &impl Source) -> Result<Survey, Refusal> {
 
 fn unreachable_rank(error: io::Error) -> Refusal {
     Refusal::new(format_args!("it does not answer its agent: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn accepting_an_image_on_a_full_socket_leaves_the_thread_free() {
+        let (mut socket, theirs) = ImageSocket::pair().unwrap();
+        socket.0.set_nonblocking(true).unwrap();
+        while socket.0.write(&[0; 4096]).is_ok() {}
+        socket.0.set_nonblocking(false).unwrap();
+        socket.0.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+        let theirs = ImageSocket(theirs);
+        let accept = async { socket.accept().await.and(socket.0.shutdown(Shutdown::Write)) };
+        let (accepted, read) = tokio::join!(biased; accept, theirs.read_up_to(u64::MAX));
+        assert!(accepted.is_ok() && read.unwrap().ends_with(&[0, ACCEPTED]));
+    }
 }

@@ -1,12 +1,12 @@
 //! The half of a move that runs where the rank is going.
 
-use std::io::{self, Write};
+use std::io;
 use std::net::Shutdown;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_snapshot::carrier::{self, ACCEPTED, PAGE, READY};
+use causeway_snapshot::carrier::{self, PAGE, READY};
 use causeway_store::SHIPPED_BYTES_MAX;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -162,7 +162,10 @@ impl Mover {
             u64::MAX,
         )
         .await;
-        let delivered = received.and_then(|mut socket| socket.write_all(&[ACCEPTED]));
+        let delivered = match received {
+            Ok(_) => socket.accept().await,
+            Err(error) => Err(error),
+        };
         let _ = socket.0.shutdown(Shutdown::Write);
         let answer = socket.read_up_to(REASON_BYTES_MAX).await?;
         let restorer_left = |error: &io::Error| {

@@ -2,6 +2,7 @@
 
 use crate::linux;
 use crate::shared::address::RESTORER;
+use crate::shared::errand::Errand;
 use crate::shared::image::{
     ADDRESS_END, Fingerprint, Index, Mapping, READ, Record, STREAM_DESCRIPTOR, Span, WRITE,
 };
@@ -10,6 +11,10 @@ use crate::shared::text::{Failure, Lossy, PathText, failure};
 
 /// Below this, faulting pages in one at a time costs less than another system call.
 const PREFAULT_BYTES_MIN: usize = 4 * PAGE;
+
+/// One core faults pages in more slowly than a link brings them, above all in a fresh virtual
+/// machine. So a long run is faulted in by a thread for each stripe of this size.
+const STRIPE_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct Stream {
@@ -105,19 +110,39 @@ pub fn fill(stream: &mut Stream) -> Result<(), Failure> {
             if sealed {
                 protect(run.span, READ | WRITE)?;
             }
-            let (start, length) = (run.span.start, run.span.length());
-            if length >= PREFAULT_BYTES_MIN {
-                // SAFETY: this only faults pages in. Where it fails, the read does the same.
-                let _ =
-                    unsafe { syscall!(linux::MADVISE, start, length, linux::MADV_POPULATE_WRITE) };
-            }
-            // SAFETY: the span is clear of the restorer, and only the kernel touches it.
-            stream.read(unsafe { core::slice::from_raw_parts_mut(start as *mut u8, length) })?;
+            read_into(run.span, stream)?;
             if sealed {
                 protect(run.span, run.protection)?;
             }
         }
     }
+}
+
+/// `span` must be writable, and that of a checked run.
+fn read_into(span: Span, stream: &mut Stream) -> Result<(), Failure> {
+    let errands: [Errand; Index::BYTES_MAX / STRIPE_BYTES] = Default::default();
+    let starts = span.range().step_by(STRIPE_BYTES);
+    let stripes = starts.map(|start| (start, STRIPE_BYTES.min(span.end - start))).zip(&errands);
+    let populate = |(start, length)| [start, length, linux::MADV_POPULATE_WRITE];
+    // SAFETY: the calls only fault pages in, and where they fail the reads do the same. Signals are
+    // blocked, and each errand is finished below.
+    unsafe {
+        for (stripe, errand) in stripes.clone().skip(1) {
+            errand.start(linux::MADVISE, populate(stripe));
+        }
+        if span.length() >= PREFAULT_BYTES_MIN {
+            let _ =
+                sys::call(linux::MADVISE, &populate((span.start, STRIPE_BYTES.min(span.length()))));
+        }
+    }
+    let mut read = Ok(());
+    for ((start, length), errand) in stripes {
+        let _ = errand.finish();
+        // SAFETY: the stripe is clear of the restorer, and only the kernel touches it.
+        let stripe = unsafe { core::slice::from_raw_parts_mut(start as *mut u8, length) };
+        read = read.and_then(|()| stream.read(stripe));
+    }
+    read
 }
 
 /// `span` must be the image's.

@@ -100,7 +100,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     };
 
     let (locks, mut written) = (&carried.descriptors.locks, Ok(()));
-    locks.mark();
+    locks.offer();
     let handoff = parking.checkpoint(|| written = dump::write(stream.as_raw_fd(), &header));
     if let Some(handoff) = &handoff {
         finish_new_copy(&carried, &parking, handoff);
@@ -111,7 +111,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         if written.is_ok() && is_accepted(stream) {
             wait_for_release(token);
         }
-        locks.unmark();
+        locks.keep();
     }
     written.map(|()| handoff)
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
 
 use crate::context;
 use crate::shared::image::Handoff;
-use crate::shared::sys::{self, Attempt, syscall};
+use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::Failure;
 
 const ARCH_SET_FS: usize = 0x1002;
@@ -109,7 +109,7 @@ impl Thread {
         let flags = (sharing | threading | id) as usize;
         let (stack, place) = (self.stack.load(Ordering::Acquire), self.id_address);
         // SAFETY: the child gets this record's stack pointer and TLS.
-        let result = unsafe {
+        let start = || unsafe {
             if keep_id {
                 let ids = &raw const self.id as usize;
                 // clone3 wants a stack's base and size, and starts the child at their sum.
@@ -120,7 +120,13 @@ impl Thread {
                 context::clone_and_resume(flags, stack, place, place, self.tls, libc::SYS_clone)
             }
         };
-        sys::outcome(result).or_cannot("start a thread on the target").map(drop)
+        // One of the restorer's errands may have had this id, and keeps it for a moment after its end.
+        let mut result = sys::outcome(start());
+        while result == Err(Errno(libc::EEXIST)) {
+            rustix::thread::sched_yield();
+            result = sys::outcome(start());
+        }
+        result.or_cannot("start a thread on the target").map(drop)
     }
 
     /// Tells the new kernel the rest. The thread itself calls this.

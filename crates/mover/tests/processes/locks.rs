@@ -47,6 +47,19 @@ async fn a_new_copy_waits_until_the_old_one_has_let_go_of_a_shared_lock() {
 }
 
 #[tokio::test]
+async fn a_rank_that_stays_waits_until_its_copy_has_let_go() {
+    let mut subject = Subject::running("locks.c", &[]);
+    subject.stage().await.unwrap();
+    subject.prepare().await.unwrap();
+    std::fs::write(subject.directory.path().join("stop"), "").unwrap();
+    subject.release();
+    std::thread::sleep(Duration::from_millis(200));
+    assert!(!subject.has_printed());
+    subject.end_arrival();
+    subject.finish();
+}
+
+#[tokio::test]
 async fn a_rank_whose_locked_file_was_changed_does_not_go_on() {
     let mut subject = Subject::running("locks.c", &[]);
     subject.stage().await.unwrap();

@@ -214,9 +214,17 @@ impl Subject {
 
     /// Kills the arrival, and releases the process.
     pub fn abort(&mut self) {
-        end(self.arrival.take());
-        causeway_mover::release(self.pid(), self.attempt).unwrap();
+        self.end_arrival();
+        self.release();
         self.agent();
+    }
+
+    pub fn end_arrival(&self) {
+        end(self.arrival.take());
+    }
+
+    pub fn release(&self) {
+        causeway_mover::release(self.pid(), self.attempt).unwrap();
     }
 
     pub async fn relocate(&mut self) -> Sent {

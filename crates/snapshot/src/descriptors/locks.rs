@@ -9,11 +9,11 @@ use std::os::fd::RawFd;
 use std::time::Duration;
 
 use super::borrow;
-use super::errand::Errand;
 use crate::list::List;
-use crate::procfs;
+use crate::shared::errand::Errand;
 use crate::shared::sys::{self, Attempt, Errno, MONOTONIC, PAGE, each_line, syscall};
 use crate::shared::text::{Failure, PathText, failure, words};
+use crate::{clock, procfs};
 
 /// Asks the job's file service for a descriptor's locks, of which this kernel has no record. The
 /// answer is up to a page of lines like those in /proc/*/fdinfo.
@@ -23,6 +23,8 @@ const HDF5_SIGNATURE: [u8; 8] = *b"\x89HDF\r\n\x1a\n";
 
 /// Nothing tells when a lock that is merely watched has gone.
 const WATCH_PAUSE: Duration = Duration::from_millis(2);
+/// The other copy is killed at the verdict, unless its node is cut off.
+const WATCH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A lock that was taken with `flock`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,18 +113,24 @@ impl Held {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Owner {
+    Old = 0,
+    New = 1,
+}
+
 /// The locks of a stopped process. Every signal must be blocked while this is used.
 pub struct Locks {
     held: List<Held>,
-    /// A byte far past any file's end. The old copy has a record lock on it in each file that it
-    /// shares, by which the new copy tells that copy's shared lock from everyone else's.
-    marker: i64,
+    /// The first of two bytes far past any file's end. Each copy has a record lock on one of them
+    /// in every locked file, by which the other sees whether it is still there.
+    markers: i64,
 }
 
 impl Locks {
     pub fn new() -> Locks {
         let unique = sys::clock_nanoseconds(MONOTONIC) ^ i64::from(std::process::id()) << 39;
-        Locks { held: List::new(), marker: 1 << 62 | unique & ((1 << 61) - 1) }
+        Locks { held: List::new(), markers: 1 << 62 | unique & ((1 << 61) - 1) }
     }
 
     pub fn add(&mut self, number: RawFd, lock: Lock) -> Result<(), Failure> {
@@ -132,26 +140,25 @@ impl Locks {
         self.held.push(Held { number, lock, errand, range, status, version })
     }
 
-    /// In the old copy, before it is copied. Where this fails, the new copy just does not wait.
-    pub fn mark(&self) {
-        self.on_markers(libc::F_OFD_SETLK, libc::F_RDLCK);
+    /// In the old copy, before it is copied.
+    pub fn offer(&self) {
+        self.on_markers(Owner::Old, libc::F_OFD_SETLK, libc::F_RDLCK);
     }
 
     /// In the old copy, if it is to run on.
-    pub fn unmark(&self) {
-        self.on_markers(libc::F_OFD_SETLK, libc::F_UNLCK);
+    pub fn keep(&self) {
+        self.outlive(Owner::Old, Owner::New);
     }
 
     /// In the new copy, before the verdict.
     pub fn claim(&self) -> Result<(), Failure> {
-        self.on_each(Lock::Exclusive, Held::stat);
-        for held in self.all(Lock::Exclusive) {
+        self.on_markers(Owner::New, libc::F_OFD_SETLK, libc::F_RDLCK);
+        on_each(self.exclusive(), Held::stat);
+        for held in self.exclusive() {
             held.errand.finish().or_cannot(format_args!("examine {}", held.path()))?;
             held.version.set(held.present_version());
         }
-        for lock in [Lock::Shared, Lock::Exclusive] {
-            self.on_each(lock, |held| held.flock(libc::LOCK_NB));
-        }
+        on_each(self.held.iter(), |held| held.flock(libc::LOCK_NB));
         for held in self.held.iter() {
             let claimed = match held.errand.finish() {
                 Err(Errno(libc::EWOULDBLOCK)) if held.lock == Lock::Exclusive => {
@@ -166,14 +173,13 @@ impl Locks {
         Ok(())
     }
 
-    /// In the new copy, after the verdict. Waits until the old copy's locks are gone, so that the
-    /// program never finds them in its way.
+    /// In the new copy, if it is to run.
     pub fn take_over(&self) -> Result<(), Failure> {
-        for held in self.all(Lock::Exclusive) {
+        for held in self.exclusive() {
             held.errand.finish().or_cannot(format_args!("lock {} again", held.path()))?;
         }
-        self.on_each(Lock::Exclusive, Held::stat);
-        for held in self.all(Lock::Exclusive) {
+        on_each(self.exclusive(), Held::stat);
+        for held in self.exclusive() {
             if held.errand.finish().is_err() || held.present_version() != held.version.get() {
                 return Err(failure!(
                     "another process changed {}, which it had locked",
@@ -181,48 +187,56 @@ impl Locks {
                 ));
             }
         }
+        self.outlive(Owner::New, Owner::Old);
+        Ok(())
+    }
+
+    /// Waits until the other copy's locks are gone, so that the program does not find them in its way.
+    fn outlive(&self, own: Owner, other: Owner) {
         let is_marked = |held: &Held| {
             let range = held.range.get();
             held.errand.finish().is_ok()
-                && (range.l_type, range.l_start) == (libc::F_RDLCK as i16, self.marker)
+                && (range.l_type, range.l_start)
+                    == (libc::F_RDLCK as i16, self.markers + other as i64)
         };
-        loop {
-            self.on_markers(libc::F_OFD_GETLK, libc::F_WRLCK);
-            if !self.all(Lock::Shared).any(is_marked) {
-                return Ok(());
+        self.on_markers(own, libc::F_OFD_SETLK, libc::F_UNLCK);
+        let deadline = clock::now() + WATCH_PATIENCE;
+        while clock::now() < deadline {
+            self.on_markers(other, libc::F_OFD_GETLK, libc::F_WRLCK);
+            if !self.held.iter().any(is_marked) {
+                return;
             }
-            let _ = rustix::thread::nanosleep(&WATCH_PAUSE.try_into().expect("it is short"));
+            std::thread::sleep(WATCH_PAUSE);
         }
     }
 
-    fn all(&self, lock: Lock) -> impl Iterator<Item = &Held> {
-        self.held.iter().filter(move |held| held.lock == lock)
+    fn exclusive(&self) -> impl Iterator<Item = &Held> + Clone {
+        self.held.iter().filter(|held| held.lock == Lock::Exclusive)
     }
 
-    fn on_markers(&self, command: i32, kind: i32) {
-        self.on_each(Lock::Shared, |held| {
+    /// Where a file system refuses this, the copies just do not wait for each other.
+    fn on_markers(&self, owner: Owner, command: i32, kind: i32) {
+        on_each(self.held.iter(), |held| {
             let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
-            held.range.set(libc::flock {
-                l_type,
-                l_whence,
-                l_start: self.marker,
-                l_len: 1,
-                l_pid: 0,
-            });
+            let l_start = self.markers + owner as i64;
+            held.range.set(libc::flock { l_type, l_whence, l_start, l_len: 1, l_pid: 0 });
             (
                 libc::SYS_fcntl,
                 [held.number as usize, command as usize, held.range.as_ptr() as usize],
             )
         });
     }
+}
 
-    /// Makes one call for each lock of a kind, all at once, and leaves the results in their errands.
-    fn on_each(&self, lock: Lock, call: impl Fn(&Held) -> (i64, [usize; 3])) {
-        for held in self.all(lock) {
-            let (call, arguments) = call(held);
-            // SAFETY: the calls above point only into `held`, and each is finished below.
-            unsafe { held.errand.start(call, arguments) };
-        }
-        self.all(lock).for_each(|held| _ = held.errand.finish());
+/// Makes one call for each lock, all at once, and leaves the results in their errands.
+fn on_each<'a>(
+    locks: impl Iterator<Item = &'a Held> + Clone,
+    call: impl Fn(&Held) -> (i64, [usize; 3]),
+) {
+    for held in locks.clone() {
+        let (call, arguments) = call(held);
+        // SAFETY: the calls above point only into `held`, and each is finished below.
+        unsafe { held.errand.start(call, arguments) };
     }
+    locks.for_each(|held| _ = held.errand.finish());
 }

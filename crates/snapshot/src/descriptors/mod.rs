@@ -1,6 +1,5 @@
 //! Open descriptors: what each one is, and whether it can move.
 
-mod errand;
 mod locks;
 mod probing;
 mod saved;

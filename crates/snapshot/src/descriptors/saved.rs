@@ -9,7 +9,6 @@ use rustix::fs::{self, FileType, MemfdFlags, Mode, OFlags, SeekFrom};
 use rustix::io::{self, FdFlags};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
-use super::errand::Errand;
 use super::locks::{Lock, Locks};
 use super::probing::{are_duplicates, examine_event, is_open_elsewhere, lists_more};
 use super::{Descriptor, Kind, borrow};
@@ -17,6 +16,7 @@ use crate::birth;
 use crate::birth::Inode;
 use crate::list::List;
 use crate::procfs::MEMFD;
+use crate::shared::errand::Errand;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
 

@@ -224,7 +224,7 @@ const _: () = assert!(size_of::<Index>() == PAGE);
 impl Index {
     pub const RUNS_MAX: usize = 170;
     /// An index is sent before its pages, so this much is examined before any of it leaves.
-    pub const BYTES_MAX: usize = 4 << 20;
+    pub const BYTES_MAX: usize = 16 << 20;
 
     pub fn checked_runs(&self) -> Result<&[Run], Failure> {
         let valid = |run: &Run| {

@@ -3,6 +3,7 @@
 #![allow(dead_code)]
 
 pub mod address;
+pub mod errand;
 pub mod image;
 pub mod sys;
 pub mod text;

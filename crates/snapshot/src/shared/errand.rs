@@ -1,12 +1,17 @@
-//! Makes many system calls at once. On a file system across the wide area each takes round trips,
-//! and the whole job waits for them.
+//! Makes several slow system calls at once, such as those that go to a file server across the wide
+//! area, while the whole job waits for them.
 
-use std::arch::asm;
-use std::sync::atomic::{AtomicIsize, AtomicU32, Ordering};
+use core::arch::asm;
+use core::sync::atomic::{AtomicIsize, AtomicU32, Ordering};
 
-use rustix::thread::futex;
+use super::sys::{self, Errno, syscall};
 
-use crate::shared::sys::{self, Errno};
+const CLONE: isize = 56;
+const EXIT: i32 = 60;
+const FUTEX: i64 = 202;
+const FUTEX_WAIT: usize = 0;
+/// `CLONE_VM`, `FS`, `FILES`, `SIGHAND`, `THREAD` and `CHILD_CLEARTID`.
+const AS_THREAD: usize = 0x21_0f00;
 
 /// A system call that runs on a thread of its own, which needs neither a stack nor the C library.
 #[derive(Default)]
@@ -23,8 +28,6 @@ impl Errand {
     /// The arguments must suit the call. The caller must block every signal, and must keep this
     /// value and all that they point to in place until [`Errand::finish`] has returned.
     pub unsafe fn try_start(&self, call: i64, arguments: [usize; 3]) -> Result<(), Errno> {
-        let sharing = libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND;
-        let kind = sharing | libc::CLONE_THREAD | libc::CLONE_CHILD_CLEARTID;
         self.running.store(1, Ordering::SeqCst);
         let thread: isize;
         // SAFETY: the child starts with a copy of these registers, and touches only `result`.
@@ -35,9 +38,9 @@ impl Errand {
                 "mov [r15], rax",
                 "mov eax, {exit}", "xor edi, edi", "syscall",
                 "2:",
-                exit = const libc::SYS_exit,
-                inlateout("rax") libc::SYS_clone as isize => thread,
-                in("rdi") kind as usize, in("rsi") 0usize, in("rdx") 0usize,
+                exit = const EXIT,
+                inlateout("rax") CLONE => thread,
+                in("rdi") AS_THREAD, in("rsi") 0usize, in("rdx") 0usize,
                 in("r10") self.running.as_ptr(), in("r9") call,
                 in("r12") arguments[0], in("r13") arguments[1], in("r14") arguments[2],
                 in("r15") self.result.as_ptr(),
@@ -64,7 +67,8 @@ impl Errand {
 
     pub fn finish(&self) -> Result<usize, Errno> {
         while self.running.load(Ordering::SeqCst) != 0 {
-            let _ = futex::wait(&self.running, futex::Flags::empty(), 1, None);
+            // SAFETY: the call only reads the word.
+            let _ = unsafe { syscall!(FUTEX, self.running.as_ptr(), FUTEX_WAIT, 1) };
         }
         sys::outcome(self.result.load(Ordering::SeqCst))
     }
