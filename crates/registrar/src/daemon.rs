@@ -21,6 +21,9 @@ const ENTRIES_MAX: usize = 1024;
 /// How often a registrar that cannot catch up says why.
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(10);
 
+/// How often the nodes are counted for the metrics.
+const COUNT_PERIOD: Duration = Duration::from_secs(1);
+
 /// The leading registrar's values hold for the whole cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
@@ -57,7 +60,7 @@ pub async fn serve(
     let mut heralds = Links::listen(&mesh, HERALD_SERVICE, |_, peer| peer.role() == Role::Relay);
     let mut commands =
         Links::listen(&mesh, COMMAND_SERVICE, |_, peer| is_at_home(peer, Role::Operator));
-    let mut next_complaint = COMPLAINT_PERIOD;
+    let (mut next_complaint, mut next_count) = (COMPLAINT_PERIOD, Duration::ZERO);
     loop {
         tokio::select! {
             _ = outbound.next() => {}
@@ -72,7 +75,12 @@ pub async fn serve(
                 registrar.set_domain_names(domain_names(&mesh));
                 registrar.tick(now);
                 let jobs = registrar.registry().map(|registry| registry.live().clone());
-                gauges.send_replace(Gauges { leads: registrar.leads(), jobs });
+                gauges.send_modify(|gauges| {
+                    (gauges.leads, gauges.jobs) = (registrar.leads(), jobs);
+                    if now >= next_count {
+                        (gauges.nodes, next_count) = (registrar.node_counts(), now + COUNT_PERIOD);
+                    }
+                });
                 if let Some((age, missing)) = registrar.awaited(now).filter(|_| now >= next_complaint)
                     && age >= COMPLAINT_PERIOD
                 {

@@ -3,12 +3,14 @@
 use causeway_membership::Jobs;
 use causeway_mesh::Cluster;
 use causeway_mesh::metrics::Metrics;
+use causeway_wire::DomainId;
 
 #[derive(Clone, Debug, Default)]
 pub struct Gauges {
     pub(crate) leads: bool,
     /// Nothing while it recovers.
     pub(crate) jobs: Option<Jobs>,
+    pub(crate) nodes: Vec<(DomainId, usize)>,
 }
 
 impl Gauges {
@@ -16,6 +18,11 @@ impl Gauges {
         metrics.add("registrar_leads", "Whether this registrar leads", &[], f64::from(self.leads));
         let caught_up = f64::from(self.jobs.is_some());
         metrics.add("registrar_caught_up", "Whether it may vote", &[], caught_up);
+        for &(domain, count) in &self.nodes {
+            let name = cluster.domain_name(domain);
+            let labels = [("domain", name.as_str())];
+            metrics.add("domain_nodes", "Nodes that can take ranks", &labels, count as f64);
+        }
         for job in self.jobs.iter().flat_map(Jobs::values) {
             let id = job.id().to_string();
             let labels = [("id", id.as_str()), ("name", job.spec().name.as_str())];

@@ -123,6 +123,11 @@ impl<D: Disk> Registrar<D> {
         self.coordinator.is_some()
     }
 
+    /// How many nodes of each domain can take ranks. Only the leader knows.
+    pub fn node_counts(&self) -> Vec<(DomainId, usize)> {
+        self.coordinator.iter().flat_map(Coordinator::node_counts).collect()
+    }
+
     /// How long it has been recovering, and who has not answered.
     pub fn awaited(&self, now: Duration) -> Option<(Duration, Vec<HostId>)> {
         let State::Recovering(recovery) = &self.state else { return None };

@@ -40,7 +40,10 @@ pub struct Domain {
     pub name: String,
     pub reachable: bool,
     pub relays: Vec<Host>,
+    /// The nodes that answer.
     pub nodes: Vec<Node>,
+    /// Of all jobs, also on nodes that do not answer.
+    pub ranks: usize,
 }
 
 #[derive(Serialize)]
@@ -143,7 +146,8 @@ fn host_name(cluster: &Cluster, host: HostId) -> String {
 impl Domain {
     fn new(view: &DomainView, jobs: &[JobView], cluster: &Cluster) -> Self {
         let mut ranks: BTreeMap<_, usize> = BTreeMap::new();
-        for seat in jobs.iter().flat_map(|view| view.job.map().seats()) {
+        let seats = jobs.iter().flat_map(|view| view.job.map().seats());
+        for seat in seats.filter(|seat| seat.node.domain() == view.id) {
             *ranks.entry(seat.node).or_default() += 1;
         }
         let relays = cluster.domain(view.id).into_iter().flat_map(|domain| domain.relay_ids());
@@ -160,6 +164,7 @@ impl Domain {
             reachable: view.is_reachable(),
             relays: relays.collect(),
             nodes: nodes.collect(),
+            ranks: ranks.values().sum(),
         }
     }
 }

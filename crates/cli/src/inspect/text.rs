@@ -44,7 +44,7 @@ fn domain(domain: &Domain) -> Vec<String> {
         domain.nodes.len().to_string(),
         nodes().map(|node| u64::from(node.cores)).sum::<u64>().to_string(),
         HumanBytes(nodes().fold(0, |sum, node| node.memory_bytes.saturating_add(sum))).to_string(),
-        nodes().map(|node| node.ranks).sum::<usize>().to_string(),
+        domain.ranks.to_string(),
         hosts(&domain.relays),
     ]
 }
@@ -57,7 +57,10 @@ fn links(status: &Status) -> String {
     }
     let rows = pairs.into_iter().map(|((from, to), links)| {
         let up = || links.iter().filter(|link| link.up);
-        let worst = |of: fn(&Link) -> f64| up().map(|link| of(link)).fold(0.0, f64::max);
+        let worst = |of: fn(&Link) -> f64, decimals: usize, unit| {
+            let worst = up().map(|link| of(link)).reduce(f64::max);
+            worst.map_or("-".into(), |value| format!("{value:.decimals$}{unit}"))
+        };
         let sum = |of: fn(&Link) -> u64| links.iter().map(|link| of(link)).sum::<u64>();
         let mut carriers: Vec<_> = up().map(|link| link.carrier.as_str()).collect();
         carriers.sort_unstable();
@@ -65,16 +68,21 @@ fn links(status: &Status) -> String {
         vec![
             format!("{from} > {to}"),
             format!("{}/{} {}", up().count(), links.len(), carriers.join("+")),
-            format!("{:.1} ms", worst(|link| link.round_trip_ms)),
-            format!("{:.2}%", worst(|link| link.loss_percent)),
+            worst(|link| link.round_trip_ms, 1, " ms"),
+            worst(|link| link.loss_percent, 2, "%"),
             format!("{:.1} Mbit/s", sum(|link| link.bytes_per_second) as f64 * 8e-6),
-            format!("{:.1} ms", worst(|link| link.queue_ms)),
+            worst(|link| link.queue_ms, 1, " ms"),
             DecimalBytes(sum(|link| link.sent_bytes)).to_string(),
         ]
     });
     match table("LINKS|UP|ROUND TRIP|LOSS|RATE|QUEUE|SENT", rows) {
         empty if empty.is_empty() => empty,
-        rows => format!("{rows}Wide-area bytes sent: {}\n", DecimalBytes(status.wide_area_bytes)),
+        rows => {
+            let bytes = DecimalBytes(status.wide_area_bytes);
+            format!(
+                "{rows}Wide-area bytes sent: {bytes}, by the relays that answer, since each started\n"
+            )
+        }
     }
 }
 

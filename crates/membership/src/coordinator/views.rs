@@ -28,6 +28,12 @@ impl Coordinator {
         }
     }
 
+    /// How many nodes of each domain can take ranks.
+    pub fn node_counts(&self) -> Vec<(DomainId, usize)> {
+        let count = |&id| (id, self.domains.nodes(id, self.vigil.now()).len());
+        self.settings.domain_names.keys().map(count).collect()
+    }
+
     pub(super) fn domain_views(&self) -> Vec<DomainView> {
         let now = self.vigil.now();
         let view = |(&id, name): (&DomainId, &String)| DomainView {

@@ -1,0 +1,55 @@
+//! What an operator sees of a cluster. The scripts beside this file test how it is installed.
+
+use causeway_harness::{Lab, Process, compile, eventually};
+
+/// Quotes and braces mean something in a metric's labels, and a dollar in a shell.
+const NAME: &str = r#"a"b{$c}"#;
+
+/// A job whose rank 0 waits for a message that never comes.
+fn stuck_job(lab: &Lab) -> Process {
+    let program = compile("tests/site/stuck.c");
+    let job = lab.run(&format!("--name '{NAME}' --on home:2,east:2 -n 4 {program}"));
+    job.wait_for_lines("ready", 4);
+    job
+}
+
+/// The words of the first line that starts with `start`.
+fn row(text: &str, start: &str) -> String {
+    let line = text.lines().find(|line| line.starts_with(start)).unwrap_or_default();
+    Vec::from_iter(line.split_whitespace()).join(" ")
+}
+
+#[test]
+fn status_and_top_show_a_stuck_rank_and_then_a_cut() {
+    let lab = Lab::up("--domain home:2 --domain east:1 --relays 1");
+    let _job = stuck_job(&lab);
+    let show = |line: &str| lab.causeway(line).stdout;
+    eventually("rank 0 is seen to wait", || {
+        row(&show("top j1 --count 1"), "0 ").contains("rank 3 of MPI_COMM_WORLD, tag 7")
+    });
+    let status = lab.causeway("status").succeeded().said("Wide-area bytes sent").stdout;
+    assert_eq!(row(&status, NAME), format!("{NAME} j1 running 0 4 east 2/1, home 2/2"));
+
+    lab.cut("east");
+    eventually("the cut shows, with the ranks behind it", || {
+        let status = show("status j1");
+        row(&status, "east  ").starts_with("east cut off 0 0 0 B 2 ")
+            && row(&status, "home > east").starts_with("home > east 0/1 - - ")
+            && row(&status, "2-3") == "2-3 (cut off)"
+    });
+}
+
+#[test]
+fn the_leading_registrar_counts_nodes_and_ranks_for_prometheus() {
+    let lab = Lab::up("--domain home:2 --domain east:1 --relays 1 --registrars 1");
+    let _job = stuck_job(&lab);
+    let lines = [
+        r#"causeway_domain_nodes{domain="home"} 2"#,
+        r#"causeway_job_ranks{id="j1",name="a\"b{$c}",domain="east"} 2"#,
+    ];
+    eventually("the metrics are complete", || {
+        let line = "curl --silent --noproxy * http://127.0.0.1:7412/metrics";
+        let metrics = lab.exec("home-registrar-0", line).stdout;
+        lines.iter().all(|line| metrics.contains(line))
+    });
+}
