@@ -5,12 +5,14 @@ use causeway_harness::{Lab, Witness, compile, example};
 const THREE_DOMAINS: &str = "--domain home:2 --domain east:2 --domain west:2";
 
 fn lab() -> Lab {
-    Lab::up(&format!("{THREE_DOMAINS} --rtt-ms 20 --loss-percent 0.1"))
+    Lab::up_for_faults(&format!("{THREE_DOMAINS} --rtt-ms 20 --loss-percent 0.1"))
 }
 
 #[test]
 fn the_model_bursts_loses_a_relay_comes_home_and_gives_the_same_bits() {
-    let lab = Lab::up(&format!("{THREE_DOMAINS} --rtt-ms 4 --loss-percent 0.1 --private-files ."));
+    let lab = Lab::up_for_faults(&format!(
+        "{THREE_DOMAINS} --rtt-ms 4 --loss-percent 0.1 --private-files ."
+    ));
     let model = example("coupled");
     let job = lab.run(&format!(
         "--name model --history burst -n 6 {model} --history burst.out --stop-file stop"
@@ -40,7 +42,9 @@ fn the_model_bursts_loses_a_relay_comes_home_and_gives_the_same_bits() {
 
 #[test]
 fn released_nodes_can_be_killed_the_moment_shrink_returns() {
-    let lab = Lab::up(&format!("{THREE_DOMAINS} --rtt-ms 20 --loss-percent 0.1 --private-files ."));
+    let lab = Lab::up_for_faults(&format!(
+        "{THREE_DOMAINS} --rtt-ms 20 --loss-percent 0.1 --private-files ."
+    ));
     let witness = Witness::start(&lab, "job", "-n 6");
     lab.resize("grow job east west --spread").done();
     witness.progresses();

@@ -17,13 +17,12 @@ pub const SPREAD: &str = "--on home:2,east:2,west:1 -n 5";
 pub const BRIEFLY: Duration = Duration::from_secs(3);
 pub const PAST_EVERY_TIME_OUT: Duration = Duration::from_secs(40);
 
-/// `FAULTS_LAB` adds options, such as `--block-udp`, to repeat the tests on another kind of cluster.
 pub fn lab() -> Lab {
-    lab_with(&std::env::var("FAULTS_LAB").unwrap_or_default())
+    lab_with("")
 }
 
 pub fn lab_with(options: &str) -> Lab {
-    Lab::up(&format!(
+    Lab::up_for_faults(&format!(
         "--domain home:2 --domain east:2 --domain west:2 --rtt-ms 20 --loss-percent 0.1 {options}"
     ))
 }

@@ -37,16 +37,23 @@ fn rank_zero_leaves_until_no_founder_is_left() {
 /// has bulk data for that one, which may be in any cycle.
 const WIDE_AREA_CONNECTIONS_MAX: u64 = 6 * (2 + 8);
 
-/// Compares every daemon after the first fifth of the cycles with itself at the end.
+/// The memory and the descriptors of all the ranks at home.
+fn held_by_ranks(lab: &Lab) -> (u64, u64) {
+    let [one, other] = ["home-0", "home-1"].map(|node| lab.usage_of_named(node, "witness"));
+    (one.resident_kib + other.resident_kib, one.descriptors + other.descriptors)
+}
+
+/// Compares every daemon, and the ranks, after the first fifth of the cycles with themselves at the end.
 fn stays_flat(cycles: usize, options: &str, cycle: [&str; 2]) {
     let lab = cluster::lab();
     let witness = Witness::start(&lab, "job", options);
     let daemons =
         || lab.plan().hosts.iter().map(|host| &host.name).filter(|name| *name != "home-login");
-    let mut before = Vec::new();
+    let (mut before, mut ranks_before) = (Vec::new(), (0, 0));
     for number in 0..cycles {
         if number == cycles / 5 {
             before = daemons().map(|host| lab.usage(host)).collect();
+            ranks_before = held_by_ranks(&lab);
         }
         cycle.iter().for_each(|line| _ = lab.resize(line).done());
     }
@@ -62,6 +69,11 @@ fn stays_flat(cycles: usize, options: &str, cycle: [&str; 2]) {
         eprintln!("{host}: {before:?}, then {now:?}");
         assert!(now.resident_kib <= before.resident_kib * 3 / 2 + 16 * 1024, "{host} grew");
     }
+    // Each rank may open its one socket for datagrams in any cycle.
+    let (kib, descriptors) = held_by_ranks(&lab);
+    eprintln!("ranks: {ranks_before:?}, then {:?}", (kib, descriptors));
+    assert!(ranks_before.0 > 0 && kib <= ranks_before.0 * 3 / 2 + 16 * 1024, "the ranks grew");
+    assert!(descriptors <= ranks_before.1 + 6, "the ranks leak descriptors");
     witness.finish();
 }
 
@@ -112,6 +124,12 @@ fn five_hundred_senders_flood_a_sleeping_rank_with_two_gigabytes() {
     let lab = cluster::lab();
     let job = start_flood(&lab, 167, 1000);
     thread::sleep(BRIEFLY);
+    // The flood must wait at its senders, and not on its way.
+    for host in lab.plan().hosts.iter().filter(|host| host.name != "home-login") {
+        let usage = lab.usage(&host.name);
+        eprintln!("{}: {usage:?}", host.name);
+        assert!(usage.resident_kib < 250_000, "{} holds {usage:?}", host.name);
+    }
     finish_flood(&lab, &job);
 }
 

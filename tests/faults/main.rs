@@ -11,3 +11,4 @@ mod load;
 mod phases;
 mod registrars;
 mod soak;
+mod spawns;

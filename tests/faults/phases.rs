@@ -88,6 +88,28 @@ fn case(kind: Kind, phase: &str, victim: Victim, blow: Blow) {
     lab.assert_daemons_survived();
 }
 
+/// The command is killed and typed again, while its first request may still be on its way to an epoch.
+fn repeat_the_command(kind: Kind, phase: &str) {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    cluster::slow_down(&lab);
+    cluster::resize_until(&lab, kind.line(), phase).signal(Signal::KILL);
+    let second = lab.resize(kind.line()).0;
+    cluster::speed_up(&lab);
+    cluster::settle(&lab, "job");
+    // A request that is killed after its decision has its epoch all the same.
+    let by_first = usize::from(phase == "adopting")..=1;
+    let by_second = match second.code {
+        0 => 1..=1,
+        4 => 0..=1,
+        _ => 0..=0,
+    };
+    let possible = by_first.start() + by_second.start()..=by_first.end() + by_second.end();
+    let made = lab.epochs("job").len() - 1;
+    assert!(possible.contains(&made), "{made} epochs, and {second}");
+    cluster::recovers(&lab, witness);
+}
+
 /// Says whether the host's daemon is left dead.
 fn strike(lab: &Lab, command: &Process, host: &str, victim: Victim, blow: Blow) -> bool {
     match (victim, blow) {
@@ -187,6 +209,12 @@ macro_rules! matrix {
                 kill_command Command Kill, pause_command Command Pause,
                 $($own)*
             );
+
+            #[test]
+            #[ignore = "part of the full matrix"]
+            fn restart_command() {
+                crate::phases::repeat_the_command(crate::phases::Kind::$kind, stringify!($phase));
+            }
         }
     };
     (@cases $phase:ident, $kind:ident, $($name:ident $victim:ident $blow:ident),*) => {$(

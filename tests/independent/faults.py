@@ -44,7 +44,7 @@ class Faults:
         event["ended"] = time.time()
 
     def _interrupt(self, kind: str, hosts: list[str], seconds: float, lethal: bool = False) -> None:
-        control = self.lab.control
+        control, signal = self.lab.control, self.lab.signal_clients
         strike, repair = {
             "kill daemon": (lambda host: control("kill", host, "--daemon"), lambda host: control("start", host)),
             "kill": (lambda host: control("kill", host), lambda host: control("start", host)),
@@ -52,6 +52,8 @@ class Faults:
             "pause daemon": (lambda host: control("pause", host, "--daemon"), lambda host: control("resume", host)),
             "pause": (lambda host: control("pause", host), lambda host: control("resume", host)),
             "unplug": (self.lab.unplug, self.lab.plug),
+            "pause a rank": (lambda host: signal(host, "STOP", 1), lambda host: signal(host, "CONT", 999)),
+            "kill a rank": (lambda host: signal(host, "KILL", 1), lambda host: None),
         }[kind]
         with self._noted(kind, hosts, lethal=lethal):
             for host in hosts:
@@ -87,7 +89,10 @@ class Faults:
             hosts = draws.sample(relays(domain), draws.choice([1, 1, 2, 3]))
             self._interrupt(draws.choice(["kill", "wipe", "pause", "unplug"]), hosts, seconds)
 
-    def strike_registrars(self, draws: random.Random) -> None:
+    def strike_control(self, draws: random.Random) -> None:
+        """The registrars, or the host of `run` and of the resize commands."""
+        if draws.random() < 0.25:
+            return self._interrupt("unplug", ["home-login"], draws.uniform(0, 3))
         hosts = REGISTRARS if draws.random() < 0.15 else [draws.choice(REGISTRARS)]
         self._interrupt(draws.choice(["kill", "pause", "unplug"]), hosts, draws.uniform(0, 3))
         time.sleep(draws.uniform(0, 4))
@@ -95,13 +100,18 @@ class Faults:
     def strike_a_node(self, draws: random.Random) -> None:
         node = draws.choice(self.involved)
         with self.locks[node]:
-            if not self.is_deadly or draws.random() < 0.6:
-                kind = draws.choice(["kill daemon", "kill daemon", "pause daemon", "pause", "unplug"])
+            if not self.is_deadly or draws.random() < 0.4:
+                kind = draws.choice(["kill daemon", "kill daemon", "pause daemon", "pause", "unplug", "pause a rank"])
                 self._interrupt(kind, [node], draws.uniform(0, BRIEF_SECONDS))
                 # Brief silences must not add up to a long one.
                 time.sleep(BRIEF_SECONDS)
             elif draws.random() < 0.75:
-                self._interrupt(draws.choice(["kill", "wipe"]), [node], draws.uniform(0, 2), lethal=True)
+                self._interrupt(
+                    draws.choice(["kill", "wipe", "kill a rank", "kill a rank"]),
+                    [node],
+                    draws.uniform(0, 2),
+                    lethal=True,
+                )
             else:
                 kind = draws.choice(["pause", "unplug", "kill daemon"])
                 self._interrupt(kind, [node], draws.uniform(9, LETHAL_SECONDS), lethal=True)

@@ -16,7 +16,7 @@ PLAN_TO_FORGE = Plan(
     sends="confirmed",
     has_send_timeout=False,
     bytes_max=100_000,
-    features=["collect", "baton", "ping-pong"],
+    features=["collect", "baton", "ping-pong", "halo"],
     ending="finish",
 )
 
@@ -62,7 +62,7 @@ def swap_two_messages(record: Record) -> None:
     seen: dict[tuple[int, int], int] = {}
     for at, entry in enumerate(record.entries):
         if entry.kind == "received" and entry.words[1] == "0":
-            earlier_at = seen.setdefault((entry.client, entry.values[0] >> 19), at)
+            earlier_at = seen.setdefault((entry.client, entry.values[0] >> 20), at)
             if earlier_at != at:
                 earlier = record.entries[earlier_at]
                 record.entries[at] = entry._replace(words=earlier.words[:2] + entry.words[2:])
@@ -148,6 +148,7 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (streams.input_goes_on_at_the_same_byte, repeat("input")),
     (streams.a_signal_reaches_each_rank_once, lambda record: record.account.update(signals=2)),
     (endings.nothing_hangs, lambda record: last_done(record, "leave").update(status=4)),
+    (endings.no_daemon_crashes, lambda record: record.account["crashed"].append("home-0")),
     (endings.nobody_dies_without_cause, call_a_leave_a_death),
     (endings.the_exit_status_is_true, lambda record: record.account.update(status=1)),
     (endings.the_exit_status_is_true, drop("finalised")),

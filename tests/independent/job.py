@@ -37,7 +37,7 @@ class Plan:
         possible = ["collect", "baton"] + (["hand-over"] if is_elastic else ["window", "spawn"])
         features = [feature for feature in possible if draws.random() < 0.5]
         others = ["abort", "crash", "kill", "exit", "vanish", "cancel", "lose a node"]
-        return Plan(
+        plan = Plan(
             places=dict(zip(DOMAINS, draws.choice([(2, 2, 1), (6,), (4, 4, 4), (1, 6, 1)]))),
             is_elastic=is_elastic,
             is_deadly=draws.random() < (0.5 if is_elastic else 0.1),
@@ -48,6 +48,9 @@ class Plan:
             features=features + ([] if has_send_timeout else ["ping-pong"]),
             ending="finish" if draws.random() < 0.65 else draws.choice(others),
         )
+        if not (plan.is_deadly or has_send_timeout) and plan.ending == "finish":
+            plan.features.append("halo")
+        return plan
 
 
 class Job:
@@ -86,9 +89,9 @@ class Job:
         status, epochs, _ = self.lab.ask("epochs", self.name)
         return [seat for seat in epochs[-1]["ranks"] if seat["world"] == 0] if status == 0 else []
 
-    def resize(self, *words: str, must_be_done: bool = False) -> dict[str, Any]:
+    def resize(self, *words: str, must_be_done: bool = False, kill_after: float | None = None) -> dict[str, Any]:
         began = time.time()
-        status, answer, errors = self.lab.ask(words[0], self.name, *words[1:])
+        status, answer, errors = self.lab.ask(words[0], self.name, *words[1:], kill_after=kill_after)
         resize = {"words": words, "began": began, "ended": time.time(), "status": status, "answer": answer}
         self.resizes.append(resize | {"errors": errors, "must_be_done": must_be_done})
         return resize
@@ -114,7 +117,8 @@ class Job:
         words, involved = draws.choice(choices)
         self.faults.announce_resize(involved)
         deadline = ["--deadline", f"{draws.uniform(0.3, 3):.2f}"] if draws.random() < 0.15 else []
-        resize = self.resize(*words, *deadline)
+        kill_after = draws.uniform(0.01, 0.4) if draws.random() < 0.1 else None
+        resize = self.resize(*words, *deadline, kill_after=kill_after)
         # A spawn may use a node again at any time.
         if resize["status"] == 0 and "spawn" not in self.plan.features and draws.random() < 0.6:
             self.faults.switch_off(resize["answer"]["plan"]["released_nodes"])
@@ -126,7 +130,7 @@ class Job:
             while not end.wait(draws.uniform(0, 0.8)):
                 self.resize_at_random(draws)
 
-        strikes = [self.faults.strike_links, self.faults.strike_registrars, self.faults.strike_a_node]
+        strikes = [self.faults.strike_links, self.faults.strike_control, self.faults.strike_a_node]
         with ThreadPoolExecutor() as pool:
             actors = [pool.submit(self.faults.repeat, strike, random.Random(draws.random()), end) for strike in strikes]
             actors.append(pool.submit(keep_resizing, random.Random(draws.random())))
@@ -196,6 +200,8 @@ class Job:
             "plan": asdict(self.plan),
             "status": self.run.poll(),
             "hang": hang,
+            "crashed": self.lab.crashed(),
+            "threads": hang and self.lab.threads(),
             "signals": self.signals,
             "faults": self.faults.events,
             "resizes": self.resizes,

@@ -55,23 +55,46 @@ class Lab:
         line = self._line("exec", "home-login", "--", str(self.causeway), *words)
         return subprocess.Popen(line, cwd=folder or self.work, env=self.environment, **streams)
 
-    def ask(self, *words: str) -> tuple[int, Any, str]:
-        """Runs `causeway --json WORDS`, and gives its exit status, its answer and its standard error."""
+    def ask(self, *words: str, kill_after: float | None = None) -> tuple[int | None, Any, str]:
+        """Runs `causeway --json WORDS`, and gives its exit status unless it was killed, its answer and its errors."""
         command = self.start("--json", *words, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         try:
-            output, errors = command.communicate(timeout=PATIENCE_SECONDS)
+            output, errors = command.communicate(timeout=kill_after or PATIENCE_SECONDS)
         except subprocess.TimeoutExpired:
             command.kill()
+            command.communicate()
+            if kill_after:
+                return None, None, ""
             raise Hang(f"{' '.join(words)} never returned") from None
         return command.returncode, json.loads(output or "null"), errors.decode()
 
     def wait_until_ready(self) -> None:
-        self.control("exec", "home-login", "--", str(self.causeway), "lab", "await", str(self.folder))
+        try:
+            self.control("exec", "home-login", "--", str(self.causeway), "lab", "await", str(self.folder))
+        except RuntimeError as error:
+            raise Hang(str(error)) from None
+
+    def _hosts(self) -> list[dict[str, Any]]:
+        return json.loads(self.control("status", "--json"))["hosts"]
+
+    def crashed(self) -> list[str]:
+        """The daemons that do not run, or have panicked."""
+        logs = [log.name for log in (self.folder / "logs").iterdir() if b"panicked" in log.read_bytes()]
+        return logs + [str(host) for host in self._hosts() if host["state"] not in ("running", "no daemon")]
+
+    def threads(self) -> dict[str, str]:
+        """What each node's threads are doing, for whoever looks into a hang."""
+        listing = ["ps", "-eLo", "pid,ppid,stat,wchan:24,comm,cputime"]
+        return {node: self.control("exec", node, "--", *listing) for node in NODES}
+
+    def signal_clients(self, node: str, signal: str, count: int) -> None:
+        """A host's `/proc` shows only its own processes, and its shell can reach no others."""
+        found = f"$(grep -lsx client /proc/[0-9]*/comm | shuf -n {count} | cut -d/ -f3)"
+        self.control("exec", node, "--", "sh", "-c", f"kill -{signal} {found} 2>/dev/null; true")
 
     def processes(self) -> dict[str, int]:
         """What each node runs besides its agent."""
-        hosts = json.loads(self.control("status", "--json"))["hosts"]
-        return {host["name"]: host["processes"] - 1 for host in hosts if host["name"] in NODES}
+        return {host["name"]: host["processes"] - 1 for host in self._hosts() if host["name"] in NODES}
 
     def unplug(self, host: str) -> None:
         chains = " ".join(

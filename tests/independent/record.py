@@ -67,7 +67,12 @@ class Facts:
             self.of[entry.kind].append(entry)
             self.logs[entry.client].append(entry)
 
-        self.epochs = record.account["epochs"] or []
+        # If the first world finishes before a spawned one, it leaves in an epoch that concerns no rule.
+        self.epochs = [
+            epoch
+            for epoch in record.account["epochs"] or []
+            if any(seat["world"] == 0 for seat in epoch["ranks"]) or "spawn" not in self.plan["features"]
+        ]
         # For each epoch, the seats of the world that `run` started.
         self.seats = [[seat for seat in epoch["ranks"] if seat["world"] == 0] for epoch in self.epochs]
         # The clients of each step, in rank order.
@@ -82,7 +87,9 @@ class Facts:
         self.departures: dict[str, int] = {}
         for number in range(1, len(self.seats)):
             present = {seat["member"] for seat in self.seats[number]}
-            self.departures |= {seat["member"]: number for seat in self.seats[number - 1] if seat["member"] not in present}
+            self.departures |= {
+                seat["member"]: number for seat in self.seats[number - 1] if seat["member"] not in present
+            }
         self.leavers = {client for client, member in self.members.items() if self.departure(member) == "leave"}
         self.finalised = {entry.client for entry in self.of["finalised"]}
         exited = {entry.client for entry in self.of["exit"]}
@@ -92,17 +99,26 @@ class Facts:
             for client in exited & (self.leavers | self.finalised)
             if not self.lethal_faults(self.logs[client][-1].node, self.logs[client][-1].time)
         }
-        self.has_deaths = any(epoch["change"] == "failure" for epoch in self.epochs) or not self.intact >= set(self.members)
+        self.has_deaths = any(epoch["change"] == "failure" for epoch in self.epochs) or not self.intact >= set(
+            self.members
+        )
 
     def departure(self, member: str) -> str | None:
         return self.epochs[self.departures[member]]["change"] if member in self.departures else None
 
     def lethal_faults(self, node: str, time: float) -> list[dict[str, Any]]:
         """Those on this node that fell between this time and the end of the resize that was then running."""
-        ends = [resize["ended"] if resize["status"] == 0 else float("inf") for resize in self.resizes if resize["began"] < time]
+        ends = [
+            resize["ended"] if resize["status"] == 0 else float("inf")
+            for resize in self.resizes
+            if resize["began"] < time
+        ]
         until = ends[-1] if ends and ends[-1] > time else float("inf")
         return [
             fault
             for fault in self.faults
-            if fault["lethal"] and node in fault["hosts"] and fault["began"] < until and time < fault.get("ended", time) + 5
+            if fault["lethal"]
+            and node in fault["hosts"]
+            and fault["began"] < until
+            and time < fault.get("ended", time) + 5
         ]

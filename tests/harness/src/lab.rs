@@ -22,12 +22,12 @@ pub struct Lab {
     janitor: Child,
 }
 
-/// What a host's daemon holds.
+/// What some processes hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Usage {
     pub resident_kib: u64,
     pub descriptors: u64,
-    /// Those of its descriptors that are TCP connections to other domains.
+    /// The host's TCP connections to other domains, all of which are its daemon's.
     pub wide_area_connections: u64,
 }
 
@@ -49,6 +49,13 @@ impl Lab {
         let lab = Self { handle: handle.unwrap_or_else(|_| panic!("{outcome}")), root, janitor };
         outcome.succeeded();
         lab
+    }
+
+    /// `FAULTS_LAB` adds options, such as `--block-udp`, to repeat a test on another kind of cluster.
+    #[track_caller]
+    pub fn up_for_faults(options: &str) -> Self {
+        let added = env::var("FAULTS_LAB").unwrap_or_default();
+        Self::up(&format!("{options} {}", if options.contains(&added) { "" } else { &added }))
     }
 
     pub fn plan(&self) -> &Plan {
@@ -213,19 +220,31 @@ impl Lab {
         report.processes - usize::from(report.daemon.is_some())
     }
 
+    /// What a host's daemon holds.
     #[track_caller]
     pub fn usage(&self, host: &str) -> Usage {
         let daemon = self.handle.host(host).unwrap().daemon.expect("a daemon runs there");
+        self.usage_of(host, &format!("/proc/{daemon}"))
+    }
+
+    /// What the processes of this name on a host hold together.
+    #[track_caller]
+    pub fn usage_of_named(&self, host: &str, name: &str) -> Usage {
+        self.usage_of(host, &format!("$(grep -lsx {name} /proc/[0-9]*/comm | cut -d/ -f1-3)"))
+    }
+
+    #[track_caller]
+    fn usage_of(&self, host: &str, folders: &str) -> Usage {
         let script = format!(
-            "sh -c 'grep RssAnon /proc/{daemon}/status; ls /proc/{daemon}/fd | wc -l; ss -Htn state established dst 198.18.0.0/16 | wc -l'"
+            "sh -c 'ss -Htn state established dst 198.18.0.0/16 | wc -l; for p in {folders}; do grep RssAnon $p/status; ls $p/fd | wc -l; done'"
         );
         let output = self.exec(host, &script).succeeded().stdout;
         let numbers: Vec<u64> =
             output.split_whitespace().filter_map(|word| word.parse().ok()).collect();
         Usage {
-            resident_kib: numbers[0],
-            descriptors: numbers[1],
-            wide_area_connections: numbers[2],
+            resident_kib: numbers.iter().skip(1).step_by(2).sum(),
+            descriptors: numbers.iter().skip(2).step_by(2).sum(),
+            wide_area_connections: numbers[0],
         }
     }
 

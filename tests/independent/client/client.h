@@ -12,6 +12,8 @@
 struct world {
     int step, rank, size;
     int clients[RANKS_MAX];
+    /* The first letter of each rank's host name. */
+    int domains[RANKS_MAX];
 };
 
 extern struct world world;
@@ -34,6 +36,7 @@ uint32_t digest(const void *bytes, size_t length);
 void start_messages(int bytes_max, int collects_returns);
 void exchange_until(MPI_Request *request, int *code);
 int play_ping_pong(void);
+void exchange_halos(void);
 void finish_messages(void);
 void record_open_receives(void);
 

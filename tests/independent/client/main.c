@@ -1,4 +1,4 @@
-/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [window] [spawn] [baton]
+/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [window] [spawn] [baton]
  *
  * Logs to FOLDER, and steps until the file FOLDER/order says how to end. A step that meets an error is given up,
  * and the next barrier begins a new one. */
@@ -60,9 +60,10 @@ static void hand_over(void) {
 /* Passes the barrier, and learns who is in the world and whether to finish. */
 static int meet(int *finishes) {
     struct {
-        int client, step, finishes;
+        int client, domain, step, finishes;
     } mine, all[RANKS_MAX];
     int epoch;
+    char host[64];
     double entered = now();
     if (has("hand-over")) hand_over();
     if (!succeeded("Barrier", MPI_Barrier(MPI_COMM_WORLD))) return 0;
@@ -72,11 +73,13 @@ static int meet(int *finishes) {
     record("barrier %d %d %d %.6f %d %.6f", epoch, world.rank, world.size, entered, getpid(), MPI_Wtime());
 
     /* Every pass counts, also one that is given up, so that no two steps share a number. */
-    mine.client = me, mine.step = ++world.step, mine.finishes = obey_order();
-    if (!succeeded("Allgather", MPI_Allgather(&mine, 3, MPI_INT, all, 3, MPI_INT, MPI_COMM_WORLD))) return 0;
+    gethostname(host, sizeof host);
+    mine.client = me, mine.domain = host[0], mine.step = ++world.step, mine.finishes = obey_order();
+    if (!succeeded("Allgather", MPI_Allgather(&mine, 4, MPI_INT, all, 4, MPI_INT, MPI_COMM_WORLD))) return 0;
     char list[RANKS_MAX * 8];
     for (int rank = 0, length = 0; rank < world.size; rank++) {
         world.clients[rank] = all[rank].client;
+        world.domains[rank] = all[rank].domain;
         if (all[rank].step > world.step) world.step = all[rank].step;
         *finishes |= all[rank].finishes;
         length += sprintf(list + length, " %d", all[rank].client);
@@ -97,6 +100,7 @@ static void step(void) {
     if (passes_baton) read_baton();
     if (!call_a_collective()) return;
     if (has("ping-pong") && world.step % 4 == 0 && !play_ping_pong()) return;
+    if (has("halo") && world.step % 4 == 2) exchange_halos();
     if (has("window") && world.step % 3 == 0) take_a_ticket();
     if (has("spawn") && world.step % 16 == 0) spawn_children(words[0], words[1]);
 }

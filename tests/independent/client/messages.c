@@ -9,14 +9,15 @@
 #include "causeway.h"
 #include "client.h"
 
-#define SERIAL_BITS 19
+#define SERIAL_BITS 20
 #define SENDS 96
 #define RECEIVES 4
 #define BYTES_MIN 8
 
 /* The first bytes of each payload. */
 struct head {
-    int tag, is_last;
+    int tag;
+    unsigned bytes : 31, is_last : 1;
 };
 
 static struct send {
@@ -67,9 +68,9 @@ static struct head *compose(int lane, int rank, int bytes, int synchronous, int 
     static int serial;
     struct head *payload = malloc(bytes);
     int tag = me << SERIAL_BITS | ++serial;
-    if (serial >> SERIAL_BITS) exit(70);
+    if (serial >> SERIAL_BITS || me >> (28 - SERIAL_BITS)) exit(70);
     fill(payload, bytes, tag);
-    *payload = (struct head){tag, is_last};
+    *payload = (struct head){tag, bytes, is_last};
     record("post %d %d %d %d %u %d", tag, lane, world.clients[rank], bytes, digest(payload, bytes), synchronous);
     return payload;
 }
@@ -102,7 +103,7 @@ static int test_sends(void) {
             continue;
         }
         record("sent %d %d", send->payload->tag, class_of(code));
-        explicit_bzero(send->payload, BYTES_MIN);
+        explicit_bzero(send->payload, send->payload->bytes);
         free(send->payload);
         send->payload = NULL;
     }
@@ -114,7 +115,7 @@ static void record_receipt(int lane, long order, int step, const MPI_Status *sta
     MPI_Get_count(status, MPI_BYTE, &bytes);
     record("received %d %d %ld %d %d %d %u", status->MPI_TAG, lane, order, step, status->MPI_SOURCE, bytes,
            digest(payload, bytes));
-    lasts_received += payload->is_last == 1;
+    lasts_received += payload->is_last;
 }
 
 /* The first receive names a source, and the others take any. */
@@ -125,7 +126,7 @@ static void post_receives(void) {
         receive->named = source == MPI_ANY_SOURCE ? -1 : world.clients[source];
         receive->order = receives_posted++;
         receive->step = world.step;
-        receive->payload->tag = 0;
+        *receive->payload = (struct head){0};
         succeeded("Irecv", MPI_Irecv(receive->payload, bytes_max, MPI_BYTE, source, MPI_ANY_TAG, MPI_COMM_WORLD,
                                      &receive->request));
     }
@@ -172,10 +173,19 @@ static void collect_returns(void) {
     }
 }
 
+/* As fast as sends complete, which fills whatever lies between two clients. */
+static void flood(int rank) {
+    for (int sent = 0; sent < 2000 && test_sends() < SENDS;)
+        while (post_send(rank, 0)) sent++;
+}
+
 /* Keeps traffic going while it waits, so that sends are posted into cuts. In some steps a client receives
  * nothing, and so a leaver has messages to give back. */
 void exchange_until(MPI_Request *request, int *code) {
-    int is_deaf = draw(3) == 0;
+    static int deaf_until;
+    if (draw(3) == 0 && deaf_until <= world.step) deaf_until = world.step + (draw(10) ? 1 : 12);
+    int is_deaf = world.step < deaf_until;
+    if (draw(100) == 0) flood(draw(world.size));
     for (int done = 0, pass = 0; !done; pass++) {
         collect_returns();
         int burst = pass == 0 ? draw(40) : pass < 60 || pass % 20 == 0;
@@ -198,11 +208,12 @@ int play_ping_pong(void) {
     MPI_Comm lane;
     int partner = world.rank ^ (1 + mix(world.step) % 3), is_well = 1;
     if (!succeeded("Comm_dup", MPI_Comm_dup(MPI_COMM_WORLD, &lane))) return 0;
-    for (int stroke = 0; stroke < 10 && partner < world.size && is_well; stroke++) {
+    int strokes = partner >= world.size ? 0 : world.domains[partner] == world.domains[world.rank] ? 60 : 4;
+    for (int stroke = 0; stroke < strokes && is_well; stroke++) {
         if (stroke % 2 == (world.rank < partner)) {
             int bytes = draw_size();
             struct head *payload = compose(world.step, partner, bytes, 0, 0);
-            /* With a buffer of its own, so that a partner that never receives cannot hold this client. */
+            /* A large one is buffered, so that a partner that never receives cannot hold this client. */
             int code = (bytes <= 4096 ? MPI_Send : MPI_Bsend)(payload, bytes, MPI_BYTE, partner, payload->tag, lane);
             record("%s %d %d", bytes <= 4096 ? "sent" : "buffered", payload->tag, class_of(code));
             is_well = succeeded("Send", code);
@@ -215,6 +226,50 @@ int play_ping_pong(void) {
     }
     MPI_Comm_free(&lane);
     return is_well;
+}
+
+/* Every other byte of a buffer, or all of them. */
+static MPI_Datatype draw_layout(int bytes, int *stride) {
+    MPI_Datatype layout;
+    *stride = draw(3) ? 1 : 2;
+    MPI_Type_vector(bytes, 1, *stride, MPI_BYTE, &layout);
+    MPI_Type_commit(&layout);
+    return layout;
+}
+
+/* Round a ring, with named sources and blocking waits. Only for jobs in which nobody dies. */
+void exchange_halos(void) {
+    int next = (world.rank + 1) % world.size, previous = (world.rank + world.size - 1) % world.size;
+    char *out = malloc(2 * bytes_max), *in = malloc(2 * bytes_max);
+    MPI_Comm lane;
+    MPI_Comm_dup(MPI_COMM_WORLD, &lane);
+    for (int round = 0; round < 3; round++) {
+        int bytes = draw(4) ? draw_size() : BYTES_MIN + (int)draw(bytes_max - BYTES_MIN), out_stride, in_stride;
+        struct head *payload = compose(world.step, next, bytes, 0, 0);
+        MPI_Datatype out_layout = draw_layout(bytes, &out_stride);
+        for (int at = 0; at < bytes; at++) out[at * out_stride] = ((char *)payload)[at];
+        MPI_Request requests[2];
+        MPI_Status statuses[2];
+        MPI_Isend(out, 1, out_layout, next, payload->tag, lane, &requests[0]);
+        int room = bytes_max, count;
+        if (draw(2)) {
+            MPI_Probe(previous, MPI_ANY_TAG, lane, &statuses[1]);
+            MPI_Get_count(&statuses[1], MPI_BYTE, &room);
+        }
+        MPI_Datatype in_layout = draw_layout(room, &in_stride);
+        MPI_Irecv(in, 1, in_layout, previous, MPI_ANY_TAG, lane, &requests[1]);
+        record("sent %d %d", payload->tag, class_of(MPI_Waitall(2, requests, statuses)));
+        memset(out, 0, bytes * out_stride);
+        MPI_Get_count(&statuses[1], MPI_BYTE, &count);
+        for (int at = 0; at < count; at++) ((char *)scratch)[at] = in[at * in_stride];
+        record_receipt(world.step, receives_posted++, world.step, &statuses[1], scratch);
+        MPI_Type_free(&out_layout);
+        MPI_Type_free(&in_layout);
+        free(payload);
+    }
+    MPI_Comm_free(&lane);
+    free(out);
+    free(in);
 }
 
 /* Each client sends all a last message, and receives until it has everybody's. */
@@ -234,6 +289,7 @@ void finish_messages(void) {
 /* A leaver exits inside a call, and cannot ask what its open receives matched. Their buffers tell. */
 void record_open_receives(void) {
     for (struct receive *receive = receives; receive < receives + RECEIVES; receive++)
-        if (receive->payload && receive->request != MPI_REQUEST_NULL && receive->payload->tag)
-            record("held %d %ld", receive->payload->tag, receive->order);
+        if (receive->payload && receive->request != MPI_REQUEST_NULL)
+            record("held %d %ld %u", receive->payload->tag, receive->order,
+                   digest(receive->payload, receive->payload->bytes));
 }

@@ -53,7 +53,9 @@ def what_is_got_was_offered(facts: Facts) -> Iterator[str]:
 
 def a_call_fails_only_after_a_death(facts: Facts) -> Iterator[str]:
     """And the world's barrier never does."""
-    causes = [fault["began"] for fault in facts.faults if fault["lethal"]] + [entry.time for entry in facts.of["obeying"]]
+    causes = [fault["began"] for fault in facts.faults if fault["lethal"]] + [
+        entry.time for entry in facts.of["obeying"]
+    ]
     for entry in facts.of["failed"]:
         call, error = entry.words[0], int(entry.words[1])
         if call == "Barrier" or error != PROC_FAILED or not any(time < entry.time for time in causes):

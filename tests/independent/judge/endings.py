@@ -18,6 +18,10 @@ def nothing_hangs(facts: Facts) -> Iterator[str]:
             yield f"with every fault repaired: {resize}"
 
 
+def no_daemon_crashes(facts: Facts) -> Iterator[str]:
+    yield from facts.account["crashed"]
+
+
 def nobody_dies_without_cause(facts: Facts) -> Iterator[str]:
     struck = {host for fault in facts.faults if fault["lethal"] for host in fault["hosts"]}
     suicides = {facts.members[entry.client] for entry in facts.of["obeying"]}
@@ -65,4 +69,4 @@ def is_without(facts: Facts, epoch: str, fault: dict[str, list[str]]) -> bool:
     return all(seat["node"] not in fault["hosts"] for seat in facts.seats[int(epoch)])
 
 
-RULES = [nothing_hangs, nobody_dies_without_cause, the_exit_status_is_true, a_death_is_known_in_time]
+RULES = [nothing_hangs, no_daemon_crashes, nobody_dies_without_cause, the_exit_status_is_true, a_death_is_known_in_time]

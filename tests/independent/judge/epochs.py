@@ -6,7 +6,7 @@ from typing import Any
 
 from record import Facts
 
-DONE, ERROR, REFUSED, PENDING = 0, 1, 3, 4
+DONE, ERROR, REFUSED, PENDING, KILLED = 0, 1, 3, 4, None
 CHANGES = {"move": "move", "grow": "move", "shrink": "move", "join": "join", "leave": "leave"}
 
 
@@ -15,7 +15,10 @@ def epochs_form_a_chain(facts: Facts) -> Iterator[str]:
     seen = {seat["member"] for seats in facts.seats[:1] for seat in seats}
     for number, (before, after) in enumerate(pairwise(facts.epochs), 1):
         old, new = ({seat["member"]: seat["node"] for seat in facts.seats[at]} for at in (number - 1, number))
-        survivors, joiners = [member for member in old if member in new], [member for member in new if member not in old]
+        survivors, joiners = (
+            [member for member in old if member in new],
+            [member for member in new if member not in old],
+        )
         if (
             (after["epoch"], after["previous"]) != (number, before["hash"])
             or list(new) != survivors + joiners
@@ -95,14 +98,16 @@ def outcomes_are_true(facts: Facts) -> Iterator[str]:
     }
     for resize in facts.resizes:
         outcome = (resize["answer"] or {}).get("outcome")
-        if {DONE: "done", REFUSED: "refused", PENDING: "pending", ERROR: outcome}.get(resize["status"], "") != outcome:
+        if {DONE: "done", REFUSED: "refused", PENDING: "pending", ERROR: outcome, KILLED: None}.get(
+            resize["status"], ""
+        ) != outcome:
             yield f"{resize}: the exit status is not that of the outcome"
         elif resize["status"] == DONE:
             number = resize["answer"]["epoch"]
             if number not in unclaimed or not fits(facts, resize, number):
                 yield f"{resize}, but that epoch is something else"
             unclaimed.discard(number)
-    unsettled = [resize for resize in facts.resizes if resize["status"] in (PENDING, ERROR)]
+    unsettled = [resize for resize in facts.resizes if resize["status"] in (PENDING, ERROR, KILLED)]
     for number in sorted(unclaimed):
         if resize := next((resize for resize in unsettled if fits(facts, resize, number)), None):
             unsettled.remove(resize)

@@ -39,7 +39,8 @@ def ledger(facts: Facts) -> dict[int, Message]:
         message.completion, message.error = entry, entry.values[1]
         message.returns += [str(entry)] * (message.error == RETURNED)
     for entry in facts.of["received"] + facts.of["held"]:
-        if message := messages.get(entry.values[0]):
+        # A leaver's open receive has taken a message only if all of it is there.
+        if (message := messages.get(entry.values[0])) and (entry.kind != "held" or entry.values[2] == message.digest):
             message.deliveries.append(entry)
     for entry in facts.of["returned"]:
         if message := messages.get(entry.values[0]):
@@ -87,7 +88,9 @@ def no_message_is_lost(facts: Facts) -> Iterator[str]:
         is_excused = (
             not {message.post.client, message.receiver} <= facts.intact
             or message.error == TIMED_OUT
-            or (message.lane != 0 and {(message.receiver, message.lane), (message.post.client, message.lane)} & given_up)
+            or (
+                message.lane != 0 and {(message.receiver, message.lane), (message.post.client, message.lane)} & given_up
+            )
         )
         if not (message.deliveries or message.returns or is_excused):
             yield f"{message.post}; {message.completion}"
@@ -95,7 +98,9 @@ def no_message_is_lost(facts: Facts) -> Iterator[str]:
 
 def messages_keep_their_order(facts: Facts) -> Iterator[str]:
     """Every receive takes any tag, so a pair's messages must match them in the order of their posting."""
-    pairs = defaultdict(list)
+    pairs, open_orders = defaultdict(list), defaultdict(list)
+    for entry in facts.of["held"]:
+        open_orders[entry.client].append(entry.values[1])
     for message in ledger(facts).values():
         pairs[message.post.client, message.receiver, message.lane].append(message)
     for (sender, receiver, _), messages in pairs.items():
@@ -108,7 +113,9 @@ def messages_keep_their_order(facts: Facts) -> Iterator[str]:
             order = delivery.values[2 if delivery.kind == "received" else 1]
             if order <= last_order:
                 yield f"{delivery} overtook an earlier message"
-            if skipped and {sender, receiver} <= facts.intact:
+            # A message comes back also if the receive that it matched was still waiting for its payload.
+            was_awaited = any(last_order < open_order < order for open_order in open_orders[receiver])
+            if skipped and {sender, receiver} <= facts.intact and not was_awaited:
                 yield f"{delivery}, but an earlier message came back: {skipped.returns}"
             last_order, skipped = order, None
 
