@@ -2,18 +2,25 @@
  * `end CASE MICROSECONDS CALLS`: the mean over a long loop, on the slowest rank.
  *
  * Every call sends new values, and every receiver checks them: one word in each page of a buffer
- * and its last, so that checking costs little beside moving the bytes. */
+ * and its last, so that checking costs little beside moving the bytes. With `fresh-` before its name,
+ * a case rewrites every cache line that it sends, as a program that computes does. */
 #include "../../examples/common.h"
 
+#define FRESH "fresh-"
 #define WORLD MPI_COMM_WORLD
-enum { PAGE_WORDS = 512, WINDOW = 1000 };
-static int rank, size, words;
+enum { LINE_WORDS = 8, PAGE_WORDS = 512, WINDOW = 1000 };
+static int rank, size, words, fresh;
 static double *out, *in, round_;
 static MPI_Datatype every_other;
 
 #define SAMPLES(at) for (int at = (words - 1) % PAGE_WORDS; at < words; at += PAGE_WORDS)
 
-static void stamp(double *block, int stride, double value) { SAMPLES(at) block[at * stride] = value; }
+static void stamp(double *block, int stride, double value) {
+    /* Otherwise most of a buffer never changes, and may still be in its receiver's cache. */
+    if (fresh)
+        for (int at = 0; at < words; at += LINE_WORDS) block[at * stride] = value;
+    SAMPLES(at) block[at * stride] = value;
+}
 
 static void expect(const double *block, int stride, double value) {
     SAMPLES(at) CHECK(block[at * stride] == value, "rank %d got %g for %g", rank, block[at * stride], value);
@@ -63,6 +70,17 @@ static void halo(void) { ring(1, words, MPI_DOUBLE); }
 
 static void strided_halo(void) { ring(2, 1, every_other); }
 
+/* The same ring, in two blocking calls. */
+static void sendrecv(void) {
+    int peers[2] = {(rank + size - 1) % size, (rank + 1) % size};
+    stamp(out, 1, round_ + rank);
+    for (int side = 0; side < 2; side++) {
+        MPI_Sendrecv(out, words, MPI_DOUBLE, peers[1 - side], side, in, words, MPI_DOUBLE, peers[side], side, WORLD,
+                     MPI_STATUS_IGNORE);
+        expect(in, 1, round_ + peers[side]);
+    }
+}
+
 /* A halo and three short allreduces. */
 static void step(void) {
     int halo_words = words;
@@ -70,6 +88,19 @@ static void step(void) {
     words = 1;
     for (int sum = 0; sum < 3; sum++) round_++, allreduce();
     words = halo_words;
+}
+
+/* A fixed amount of arithmetic, of about 0.6 ms. */
+static void compute(void) {
+    volatile unsigned long state = round_;
+    for (int turn = 0; turn < 500000; turn++) state = state * 6364136223846793005u + 1;
+}
+
+static void computed_step(void) {
+    int halo_words = words;
+    compute();
+    halo();
+    words = 1, allreduce(), words = halo_words;
 }
 
 /* One round trip between ranks 0 and 1. */
@@ -104,7 +135,8 @@ static const struct {
     void (*call)(void);
 } CALLS[] = {{"barrier", barrier},   {"allreduce", allreduce}, {"bcast", bcast},   {"allgather", allgather},
              {"alltoall", alltoall}, {"halo", halo},           {"step", step},     {"strided-halo", strided_halo},
-             {"pingpong", pingpong}, {"window", window},       {NULL, NULL}};
+             {"pingpong", pingpong}, {"window", window},       {"sendrecv", sendrecv},
+             {"compute", compute},   {"computed-step", computed_step}, {NULL, NULL}};
 
 static double slowest(void (*call)(void), long calls) {
     MPI_Barrier(WORLD);
@@ -119,7 +151,8 @@ static void measure(const char *label, double seconds) {
     char name[32];
     int bytes, which = 0;
     CHECK(sscanf(label, "%31[^:]:%d", name, &bytes) == 2, "%s is not NAME:BYTES", label);
-    while (CALLS[which].name && strcmp(CALLS[which].name, name)) which++;
+    fresh = strncmp(name, FRESH, strlen(FRESH)) == 0;
+    while (CALLS[which].name && strcmp(CALLS[which].name, name + fresh * strlen(FRESH))) which++;
     CHECK(CALLS[which].name, "there is no case called %s", name);
     void (*call)(void) = CALLS[which].call;
     words = bytes < 8 ? 1 : bytes / 8;

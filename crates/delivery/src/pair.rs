@@ -46,6 +46,11 @@ pub trait Network {
     /// Has `write` fill a frame of `length` bytes, or returns `false` to push back.
     fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool;
 
+    /// Whether light chunks for this member take a faster way than others do.
+    fn has_short_cut(&self, _to: MemberId) -> bool {
+        false
+    }
+
     /// Lets a receiver read a payload in place until its send completes, if it is close enough for that.
     fn lend(&self, _to: MemberId, _payload: &[u8]) -> Option<Loan> {
         None
@@ -271,11 +276,15 @@ impl<B: Buffer> Pair<B> {
         let chunk_bytes = limits.chunk_bytes;
         let window = if self.far { limits.window_far_bytes } else { limits.window_near_bytes };
         let window = (window / chunk_bytes) as u64;
+        // A payload of any length stays light if it waits for its confirmations.
+        let paced = !self.far && network.has_short_cut(self.peer);
+        let window = if paced { window.min(LIGHT_CHUNKS) } else { window };
+        let prompt_every = PROMPT_EVERY_CHUNKS.min(window.div_ceil(2));
         while let Some(number) =
             self.chunks.due(window).or_else(|| self.cut_chunk(chunk_bytes, window))
         {
             let Chunk { message, offset, last } = *self.chunks.get(number);
-            let prompt = last || number.is_multiple_of(PROMPT_EVERY_CHUNKS.min(window));
+            let prompt = last || number.is_multiple_of(prompt_every);
             // A returned message leaves chunks behind, until the ledger that follows it drops them.
             let Some(outbound) = self.outbound.get(&message) else { break };
             let length = outbound.envelope.length;
@@ -287,7 +296,7 @@ impl<B: Buffer> Pair<B> {
                 |frame: &mut [u8]| outbound.read(offset, piece.write(head.write(frame), prompt));
             let mut route = self.route(Lane::Bulk, true);
             route.after_loss = self.chunks.was_sent(number);
-            let rest = (length - offset).div_ceil(chunk_bytes) as u64;
+            let rest = if paced { 1 } else { (length - offset).div_ceil(chunk_bytes) as u64 };
             route.light = !(self.far || route.after_loss)
                 && number - self.chunks.unconfirmed().start + rest <= LIGHT_CHUNKS;
             if !network.send(route, bytes, write) {

@@ -81,9 +81,11 @@ impl<B: Buffer> Outbound<B> {
 }
 
 fn copy_of(buffer: &impl Buffer) -> Vec<u8> {
-    let mut copy = vec![0; buffer.length()];
-    buffer.read(0, &mut copy);
-    copy
+    buffer.contiguous().map(<[u8]>::to_vec).unwrap_or_else(|| {
+        let mut copy = vec![0; buffer.length()];
+        buffer.read(0, &mut copy);
+        copy
+    })
 }
 
 impl<B: Buffer> Pair<B> {

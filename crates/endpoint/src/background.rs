@@ -59,16 +59,20 @@ impl<L: Layer> Background<L> {
                 return;
             };
             locked.endpoint.paths.rise(Sleeper::Background);
+            locked.endpoint.paths.direct.heard = false;
             self.work(&mut locked);
+            let busy =
+                locked.endpoint.threads.is_waiting() || locked.endpoint.threads.calls != self.calls;
             let mut timeout = None;
             if !locked.endpoint.paths.rest(Sleeper::Background, &bell) {
                 // Whatever comes from now on rings. If the program is in the library too, it does the rest.
                 self.work(&mut locked);
-                let busy = locked.endpoint.threads.is_waiting()
-                    || locked.endpoint.threads.calls != self.calls;
                 timeout = Some(if busy { TICK } else { Duration::ZERO });
             }
             self.calls = locked.endpoint.threads.calls;
+            // A payload that has begun to flow goes on while the program computes, with no more nudges.
+            let direct = &locked.endpoint.paths.direct;
+            let datagrams = direct.listening().filter(|_| direct.heard && !busy).cloned();
             let now = now();
             let ticking = locked.endpoint.delivery.needs_tick();
             self.tick_at = ticking.then(|| self.tick_at.unwrap_or(now + TICK));
@@ -81,7 +85,8 @@ impl<L: Layer> Background<L> {
                 self.tick_at.into_iter().chain(unconnected.map(|talk| talk.reconnect_at));
             let timeout = deadlines.map(|at| at.saturating_sub(now)).chain(timeout).min();
             let socket = connection.map(|connection| connection.stream.as_fd());
-            let [rung, readable] = sleep_on([Some(bell.as_fd()), socket], timeout);
+            let datagrams = datagrams.as_ref().map(|socket| socket.as_fd());
+            let [rung, readable, _] = sleep_on([Some(bell.as_fd()), socket, datagrams], timeout);
             if rung {
                 bell.clear(false);
             }

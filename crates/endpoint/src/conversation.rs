@@ -152,6 +152,7 @@ fn attach<B: Buffer>(
     endpoint.paths.detach();
     endpoint.paths.port = Some(Port::attach(connection.descriptor()?, welcome.slot)?);
     endpoint.membership.welcome = welcome;
+    endpoint.set_ranks_on_node(endpoint.welcome().ranks_on_node);
     // Each connection starts from no cut, and the agent says only what differs.
     endpoint.delivery.set_cut(now(), Vec::new());
     endpoint.delivery.on_new_path(now(), None);

@@ -23,15 +23,15 @@ use crate::random;
 /// A pair is busy once it sends and then waits this many times in one tick. A stream that nobody waits
 /// for is cheaper through the agents, which batch it.
 const BUSY_TURNS: u32 = 4;
-/// More frames than this with no wait between them are a burst, which the agents batch.
+/// More small frames than this with no wait between them are a burst, which the agents batch.
 const BURST_FRAMES: u32 = 24;
 /// How many senders may share a rank's socket.
 const SESSIONS_MAX: usize = 128;
 /// The ticks between two tries at a session double between these bounds.
 const RETRY_TICKS_MIN: u64 = 8;
 const RETRY_TICKS_MAX: u64 = 2048;
-const READS_A_POLL: usize = 4096;
-/// The count of a session's first frame, which only tries the path.
+const READS_A_POLL: usize = 2048;
+/// The count of a session's first bundle, which only tries the path.
 const TRIAL: u64 = 1;
 
 /// Whether this job's ranks may open sessions. The environment is read once, before the program can change it.
@@ -114,9 +114,13 @@ pub struct Direct {
     ticks: u64,
     turns: u64,
     sealer: Sealer,
+    /// Whose frames wait in the sealer.
+    bundled_for: Option<MemberId>,
     spare: Vec<u8>,
     /// A datagram has gone since the caller last cleared this.
     pub expects: bool,
+    /// One has come since the caller last cleared this.
+    pub heard: bool,
     /// For the caller to send through the agent.
     pub handshakes: Vec<(MemberId, Handshake)>,
 }
@@ -168,6 +172,11 @@ impl Direct {
         self.inbound.retain(|&peer, _| hears(peer));
     }
 
+    pub fn takes_chunks(&self, to: MemberId) -> bool {
+        let session = self.outbound.get(&to).and_then(|outbound| outbound.session.as_ref());
+        session.is_some_and(|session| session.works && session.roomy)
+    }
+
     /// Counts a frame, and says whether a session takes it.
     #[inline]
     pub fn takes(&mut self, route: Route) -> bool {
@@ -180,7 +189,8 @@ impl Direct {
         let outbound = self.outbound.entry(route.to).or_default();
         let in_turn = outbound.in_turn.add(self.turns);
         if let Some(session) = outbound.session.as_ref().filter(|session| session.works) {
-            let takes = in_turn <= BURST_FRAMES && (session.roomy || route.lane == Lane::Small);
+            let takes =
+                if route.lane == Lane::Small { in_turn <= BURST_FRAMES } else { session.roomy };
             if takes && route.urgent && !self.unheard.contains(&route.to) {
                 self.unheard.push(route.to);
             }
@@ -230,15 +240,31 @@ impl Direct {
         }
     }
 
+    /// Frames for one peer leave together, by the next `flush` at the latest.
     pub fn send(&mut self, to: MemberId, length: usize, write: impl FnOnce(&mut [u8])) {
+        if self.bundled_for != Some(to) || !self.sealer.has_room(length) {
+            self.flush();
+        }
+        self.bundled_for = Some(to);
+        self.sealer.add(length, write);
+    }
+
+    #[inline]
+    pub fn flush(&mut self) {
+        if let Some(to) = self.bundled_for.take() {
+            self.send_bundle(to);
+        }
+    }
+
+    fn send_bundle(&mut self, to: MemberId) {
         if let Some(session) = self.outbound.get_mut(&to).and_then(|own| own.session.as_mut())
             && let (Some(socket), Some(address)) = (&self.socket, session.address)
         {
             session.count += 1;
             self.expects = true;
-            let seal = (self.member, &session.key, session.count);
-            socket.send(address, self.sealer.seal(seal, length, write));
+            socket.send(address, self.sealer.seal(self.member, &session.key, session.count));
         }
+        self.sealer.clear();
     }
 
     /// Passes on the frames that have come, and counts them.
@@ -249,7 +275,7 @@ impl Direct {
         };
         let mut frames = 0;
         for _ in 0..READS_A_POLL {
-            let Some(pieces) = socket.receive() else { break };
+            let (pieces, more) = socket.receive();
             for piece in pieces {
                 let (from, count) = (piece.from, piece.count);
                 let Some((session, opener)) = self.inbound.get_mut(&from) else { continue };
@@ -264,7 +290,11 @@ impl Direct {
                     frames += 1;
                 });
             }
+            if !more {
+                break;
+            }
         }
+        self.heard |= frames > 0;
         frames
     }
 
@@ -284,6 +314,7 @@ impl Direct {
                 if let Some(session) = self.session(from, session).filter(|own| own.count < TRIAL) {
                     (session.address, session.roomy) = (Some(address), roomy);
                     self.send(from, FRAME_BYTES_MAX, |trial| trial.fill(0));
+                    self.flush();
                 }
             }
             Handshake::Works { session } => {

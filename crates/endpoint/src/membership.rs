@@ -200,7 +200,7 @@ impl<B: Buffer> Endpoint<B> {
     pub(crate) fn on_neighbours(&mut self, neighbours: Vec<(MemberId, u32)>) {
         // Ranks come and go, and those that stay get no new welcome.
         let others = neighbours.iter().filter(|&&(member, _)| member != self.member).count();
-        self.membership.welcome.ranks_on_node = others as u32 + 1;
+        self.set_ranks_on_node(others as u32 + 1);
         let old = self.paths.set_neighbours(neighbours.into_iter().collect());
         let now = now();
         for (&member, slot) in &self.paths.neighbours {

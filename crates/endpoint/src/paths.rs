@@ -16,6 +16,8 @@ pub struct Paths {
     /// It outlives its agent, so that neighbours go on talking until there is a new one.
     pub port: Option<Port>,
     pub neighbours: FxHashMap<MemberId, u32>,
+    /// The job has more ranks on this node than the node has cores.
+    pub shares_cores: bool,
     pub direct: Direct,
     mark: Option<Mark>,
     /// The process number of each neighbour that has lent a payload, while its memory can be read.
@@ -31,6 +33,7 @@ impl Paths {
             domain: DomainId::HOME,
             port: None,
             neighbours: FxHashMap::default(),
+            shares_cores: false,
             direct: Direct::new(member, None),
             mark: Mark::new(),
             lenders: FxHashMap::default(),
@@ -113,6 +116,7 @@ impl Paths {
 
     #[inline]
     pub fn flush(&mut self) {
+        self.direct.flush();
         if let Some(port) = &mut self.port {
             port.flush();
         }
@@ -156,6 +160,10 @@ impl Network for Paths {
         self.port.as_mut().is_some_and(|port| port.send(hop, address, length, write))
     }
 
+    fn has_short_cut(&self, to: MemberId) -> bool {
+        !self.neighbours.contains_key(&to) && self.direct.takes_chunks(to)
+    }
+
     fn lend(&self, to: MemberId, payload: &[u8]) -> Option<Loan> {
         let mark = self.mark.as_ref().filter(|_| self.neighbours.contains_key(&to))?;
         Some(mark.lend(payload))
@@ -164,6 +172,10 @@ impl Network for Paths {
     fn collect(&mut self, from: MemberId, loan: Loan, into: &mut [u8]) -> bool {
         if from == self.member {
             return loan::collect(std::process::id() as i32, loan, into);
+        }
+        let slot = self.neighbours.get(&from).filter(|_| !self.shares_cores);
+        if self.port.as_ref().zip(slot).is_some_and(|(port, &slot)| port.would_stream(slot)) {
+            return false;
         }
         let holder = || self.port.as_ref()?.holder(*self.neighbours.get(&from)?);
         let lender = self.lenders.entry(from).or_insert_with(holder);

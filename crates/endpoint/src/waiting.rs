@@ -97,15 +97,14 @@ pub(crate) fn sleep_on<const N: usize>(
 }
 
 impl<B> Endpoint<B> {
-    fn shares_cores(&self) -> bool {
-        let welcome = &self.membership.welcome;
-        welcome.ranks_on_node > welcome.cores
+    pub(crate) fn set_ranks_on_node(&mut self, ranks: u32) {
+        self.paths.shares_cores = ranks > self.membership.welcome.cores;
     }
 
     /// One look, unless spinning has been paying and keeps no other thread from the lock.
     #[inline]
     pub(crate) fn looks_at_one_ring(&self) -> u32 {
-        let spins = !self.shares_cores() && !self.threads.is_waiting();
+        let spins = !self.paths.shares_cores && !self.threads.is_waiting();
         if spins { LOOKS_AT_ONE_RING >> self.threads.patience.halvings } else { 1 }
     }
 }
@@ -118,7 +117,7 @@ impl<L: Layer> Guard<'_, L> {
     pub fn poll(&mut self) -> bool {
         let sent = self.locked.endpoint.unpolled_sends > 0;
         let changed = self.locked.advance(false);
-        let polls_a_yield = if self.endpoint.shares_cores() { 4 } else { 8 * POLLS_A_LOOK };
+        let polls_a_yield = if self.endpoint.paths.shares_cores { 4 } else { 8 * POLLS_A_LOOK };
         let empty_polls = &mut self.locked.endpoint.threads.patience.empty_polls;
         *empty_polls = if changed || sent { 0 } else { empty_polls.wrapping_add(1) };
         let empty_polls = *empty_polls;
@@ -162,7 +161,7 @@ impl<L: Layer> Guard<'_, L> {
             (wait.leading, threads.led) = (true, true);
             paths.port.iter_mut().for_each(Port::attend);
         }
-        let spins = wait.leading && !self.endpoint.shares_cores();
+        let spins = wait.leading && !self.endpoint.paths.shares_cores;
         loop {
             wait.polls += 1;
             if self.locked.advance(false) {

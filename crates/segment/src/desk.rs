@@ -100,6 +100,11 @@ impl Desks {
         self.word(party, ATTENDED_AT).load(SeqCst) != 0
     }
 
+    /// Whether a thread of the party is in a blocking call, and awake.
+    pub fn is_polling(&self, party: usize) -> bool {
+        self.is_attended(party) && self.sleeper(party, Sleeper::Waiter).0.load(Relaxed) == 0
+    }
+
     #[inline]
     pub fn wake(&mut self, party: usize, urgent: bool) {
         if !self.ring(party, Sleeper::Waiter) && urgent && !self.is_attended(party) {

@@ -9,6 +9,7 @@ use crate::desk::Desks;
 use crate::layout::{AGENT, File, OUTBOXES, RingId, RingMemory};
 use crate::parcel::Parcel;
 use crate::ring::{Reader, Writer};
+use crate::stream::Streamer;
 
 /// What one ring may give in one round, so that a busy ring starves no other.
 const SHARE_BYTES: usize = 64 << 10;
@@ -184,11 +185,16 @@ const FULL: usize = 2;
 pub struct Outlets {
     rings: Vec<Option<Box<Outlet>>>,
     lists: [Vec<usize>; 3],
+    streamer: Streamer,
 }
 
 impl Outlets {
     pub fn ranges(&self) -> impl Iterator<Item = Range<usize>> {
         self.rings.iter().flatten().map(|outlet| outlet.writer.memory().range())
+    }
+
+    pub fn streams(&self) -> bool {
+        self.streamer.is_on()
     }
 
     #[inline]
@@ -204,7 +210,7 @@ impl Outlets {
             self.open(file, key, ring);
         }
         let Some(outlet) = &mut self.rings[key] else { return false };
-        let pushed = outlet.writer.push(length, write);
+        let pushed = outlet.writer.push(length, |record| self.streamer.fill(record, write));
         for (list, belongs) in [(WRITTEN, pushed), (URGENT, urgent || !pushed), (FULL, !pushed)] {
             if belongs && !outlet.listed[list] {
                 outlet.listed[list] = true;

@@ -56,6 +56,17 @@ impl Port {
         self.file.holder(slot as usize)
     }
 
+    /// Whether a payload would come sooner from the neighbour in `slot` through its ring than out of its
+    /// memory. That needs streaming stores, and a neighbour that polls or is just about to.
+    pub fn would_stream(&self, slot: u32) -> bool {
+        const LOOKS: u32 = 64;
+        let polls = |_| {
+            std::hint::spin_loop();
+            self.desks.is_polling(slot as usize % PARTIES)
+        };
+        self.outlets.streams() && (0..LOOKS).any(polls)
+    }
+
     /// Has `write` fill a frame of `length` bytes in place, unless the ring is full.
     /// The reader hears of it at the next [`Port::flush`].
     #[inline]

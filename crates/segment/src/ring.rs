@@ -103,8 +103,10 @@ impl<M: Memory> Writer<M> {
             return false;
         }
         if skipped > 0 {
+            self.clear_ahead(skipped);
             self.commit(SKIP, skipped);
         }
+        self.clear_ahead(lines);
         self.memory.fill(line_of(&self.memory, self.tail), length, write);
         self.commit(length, lines);
         true
@@ -140,17 +142,21 @@ impl<M: Memory> Writer<M> {
         end.wrapping_sub(self.head) <= self.memory.lines()
     }
 
+    /// The line after a record may hold an old payload that happens to read as its stamp. Clearing it
+    /// only then leaves that line shared with the reader, who polls it next.
     #[inline]
-    fn commit(&mut self, length: usize, lines: u64) {
+    fn clear_ahead(&mut self, lines: u64) {
         let next = self.tail.wrapping_add(lines);
-        // The next line may hold an old payload that happens to read as its stamp. Clearing it only
-        // then leaves that line shared with the reader, who polls it next.
         if committed(&self.memory, next).is_some() {
             self.memory.store(Word::Stamp(line_of(&self.memory, next)), 0, Relaxed);
         }
+    }
+
+    #[inline]
+    fn commit(&mut self, length: usize, lines: u64) {
         let word = Word::Stamp(line_of(&self.memory, self.tail));
         self.memory.store(word, stamp(self.tail, length), Release);
-        self.tail = next;
+        self.tail = self.tail.wrapping_add(lines);
     }
 }
 

@@ -1,4 +1,5 @@
-//! A frame as datagrams: sealed whole, then cut into pieces that the kernel sends in one call.
+//! Frames as datagrams. A *bundle* is frames for one peer, each after its length. It is sealed whole,
+//! then cut into pieces that the kernel sends in one call.
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -11,17 +12,22 @@ use rustix::net::sockopt;
 
 pub type Key = [u8; 16];
 
-/// A piece starts with its sender, the frame's count in its session, its own index, and the last index.
+/// A piece starts with its sender, the bundle's count in its session, its own index, and the last index.
 const HEADER_BYTES: usize = 14;
 /// This fits an MTU of 1,400 with IPv6.
 const PIECE_BYTES: usize = 1352;
 const TAG_BYTES: usize = 16;
-const SEALED_BYTES_MAX: usize = FRAME_BYTES_MAX + TAG_BYTES;
+const LENGTH_BYTES: usize = 2;
+/// A chunk has room for its announcement, or for the short chunk that ends its payload.
+const BUNDLE_BYTES_MAX: usize = FRAME_BYTES_MAX + 8192;
+const SEALED_BYTES_MAX: usize = BUNDLE_BYTES_MAX + TAG_BYTES;
 /// The most that the kernel joins into one read.
 const READ_BYTES: usize = 64 << 10;
+/// With room for a second read, one system call also tells that there is no more.
+const READS_A_CALL: usize = 2;
 /// The kernel may allow less.
 const SOCKET_BYTES: usize = 4 << 20;
-/// A frame may be overtaken by this many. Delivery drops repeats among them.
+/// A bundle may be overtaken by this many. Delivery drops repeats among them.
 const REORDERING_MAX: u64 = 1024;
 
 /// Each key has one sender, which never uses a count twice.
@@ -29,26 +35,37 @@ fn cipher(key: &Key, count: u64) -> Aegis128L<TAG_BYTES> {
     Aegis128L::new(key, &u128::from(count).to_le_bytes())
 }
 
-/// Seals frames, in allocations that it reuses.
+/// Collects a bundle and seals it, in allocations that it reuses.
 #[derive(Default)]
 pub struct Sealer {
-    sealed: Vec<u8>,
+    bundle: Vec<u8>,
+    filled: usize,
     pieces: Vec<u8>,
 }
 
 impl Sealer {
-    /// The pieces, end to end, of a frame that `write` fills.
-    pub fn seal(
-        &mut self,
-        (from, key, count): (MemberId, &Key, u64),
-        length: usize,
-        write: impl FnOnce(&mut [u8]),
-    ) -> &[u8] {
-        self.sealed.resize(self.sealed.len().max(length + TAG_BYTES), 0);
-        let sealed = &mut self.sealed[..length + TAG_BYTES];
-        let (frame, tag) = sealed.split_at_mut(length);
-        write(frame);
-        tag.copy_from_slice(&cipher(key, count).encrypt_in_place(frame, &[]));
+    pub fn has_room(&self, length: usize) -> bool {
+        self.filled + LENGTH_BYTES + length <= BUNDLE_BYTES_MAX
+    }
+
+    /// Has `write` fill the next frame.
+    pub fn add(&mut self, length: usize, write: impl FnOnce(&mut [u8])) {
+        let (start, end) = (self.filled + LENGTH_BYTES, self.filled + LENGTH_BYTES + length);
+        self.bundle.resize(self.bundle.len().max(end + TAG_BYTES), 0);
+        self.bundle[self.filled..start].copy_from_slice(&(length as u16).to_le_bytes());
+        write(&mut self.bundle[start..end]);
+        self.filled = end;
+    }
+
+    pub fn clear(&mut self) {
+        self.filled = 0;
+    }
+
+    /// The pieces, end to end, of a bundle that has at least one frame.
+    pub fn seal(&mut self, from: MemberId, key: &Key, count: u64) -> &[u8] {
+        let sealed = &mut self.bundle[..self.filled + TAG_BYTES];
+        let (bundle, tag) = sealed.split_at_mut(self.filled);
+        tag.copy_from_slice(&cipher(key, count).encrypt_in_place(bundle, &[]));
         let parts = sealed.chunks(PIECE_BYTES - HEADER_BYTES);
         let last = parts.len() as u8 - 1;
         self.pieces.clear();
@@ -83,7 +100,7 @@ impl<'a> Piece<'a> {
 pub struct Opener {
     key: Key,
     newest: u64,
-    /// The frame whose pieces are arriving. They must come in order; otherwise it is lost.
+    /// The bundle whose pieces are arriving. They must come in order; otherwise it is lost.
     partial: Vec<u8>,
     expected: (u64, u8),
 }
@@ -93,9 +110,9 @@ impl Opener {
         Self { key, newest: 0, partial: Vec::new(), expected: (0, 0) }
     }
 
-    /// Passes on the frame that a piece completes, if it is authentic and recent. `spare` lends the
+    /// Passes on the frames of the bundle that a piece completes, if it is authentic and recent. `spare` lends the
     /// room to join pieces in, so that idle sessions hold none.
-    pub fn open(&mut self, piece: Piece<'_>, spare: &mut Vec<u8>, take: impl FnOnce(&[u8])) {
+    pub fn open(&mut self, piece: Piece<'_>, spare: &mut Vec<u8>, take: impl FnMut(&[u8])) {
         let Piece { count, index, last, part, .. } = piece;
         if last == 0 {
             return self.unseal(count, part, take);
@@ -116,13 +133,20 @@ impl Opener {
         }
     }
 
-    fn unseal(&mut self, count: u64, sealed: &mut [u8], take: impl FnOnce(&[u8])) {
+    fn unseal(&mut self, count: u64, sealed: &mut [u8], mut take: impl FnMut(&[u8])) {
         if self.newest.saturating_sub(count) < REORDERING_MAX
-            && let Some((frame, tag)) = sealed.split_last_chunk_mut()
-            && cipher(&self.key, count).decrypt_in_place(frame, tag, &[]).is_ok()
+            && let Some((bundle, tag)) = sealed.split_last_chunk_mut()
+            && cipher(&self.key, count).decrypt_in_place(bundle, tag, &[]).is_ok()
         {
             self.newest = self.newest.max(count);
-            take(frame);
+            let mut rest = &*bundle;
+            while let Some((&length, frames)) = rest.split_first_chunk::<LENGTH_BYTES>()
+                && let Some((frame, later)) =
+                    frames.split_at_checked(u16::from_le_bytes(length).into())
+            {
+                take(frame);
+                rest = later;
+            }
         }
     }
 }
@@ -139,7 +163,7 @@ impl Socket {
         let state = UdpSocketState::new((&udp).into())?;
         sockopt::set_socket_recv_buffer_size(&udp, SOCKET_BYTES)?;
         sockopt::set_socket_send_buffer_size(&udp, SOCKET_BYTES)?;
-        Ok(Self { udp: Arc::new(udp), state, read: vec![0; READ_BYTES] })
+        Ok(Self { udp: Arc::new(udp), state, read: vec![0; READS_A_CALL * READ_BYTES] })
     }
 
     /// Whether the kernel gave room enough for several senders' chunks.
@@ -157,13 +181,19 @@ impl Socket {
         }
     }
 
-    /// The pieces of one read, unless nothing has come.
+    /// The pieces that one system call gives, and whether more may be waiting.
     #[inline]
-    pub fn receive(&mut self) -> Option<impl Iterator<Item = Piece<'_>>> {
-        let (mut into, mut meta) = ([IoSliceMut::new(&mut self.read)], [RecvMeta::default()]);
-        self.state.recv((&*self.udp).into(), &mut into, &mut meta).ok()?;
-        let [RecvMeta { len, stride, .. }] = meta;
-        Some(self.read.get_mut(..len)?.chunks_mut(stride.max(1)).filter_map(Piece::read))
+    pub fn receive(&mut self) -> (impl Iterator<Item = Piece<'_>>, bool) {
+        let mut rooms = self.read.chunks_mut(READ_BYTES);
+        let mut into =
+            [(); READS_A_CALL].map(|()| IoSliceMut::new(rooms.next().unwrap_or_default()));
+        let mut metas = [RecvMeta::default(); READS_A_CALL];
+        let reads = self.state.recv((&*self.udp).into(), &mut into, &mut metas).unwrap_or(0);
+        let filled = self.read.chunks_mut(READ_BYTES).zip(metas).take(reads);
+        let datagrams = filled.flat_map(|(room, RecvMeta { len, stride, .. })| {
+            room[..len.min(READ_BYTES)].chunks_mut(stride.max(1))
+        });
+        (datagrams.filter_map(Piece::read), reads == READS_A_CALL)
     }
 }
 
@@ -177,9 +207,9 @@ mod tests {
     const KEY: Key = [7; 16];
 
     fn sealed(count: u64, length: usize) -> Vec<u8> {
-        Sealer::default()
-            .seal((MemberId(0), &KEY, count), length, |frame| frame.fill(b'x'))
-            .to_vec()
+        let mut sealer = Sealer::default();
+        sealer.add(length, |frame| frame.fill(b'x'));
+        sealer.seal(MemberId(0), &KEY, count).to_vec()
     }
 
     fn opened(opener: &mut Opener, mut pieces: Vec<u8>) -> Option<Vec<u8>> {
@@ -213,6 +243,23 @@ mod tests {
             }
             assert_eq!(opened(&mut opener, pieces), Some(vec![b'x'; length]));
         }
+    }
+
+    #[test]
+    fn the_frames_of_a_bundle_come_apart_in_order() {
+        let (mut sealer, mut found) = (Sealer::default(), Vec::new());
+        let frames = [vec![1; 35], vec![2; FRAME_BYTES_MAX], vec![3; 300]];
+        for frame in &frames {
+            assert!(sealer.has_room(frame.len()));
+            sealer.add(frame.len(), |room| room.copy_from_slice(frame));
+        }
+        assert!(!sealer.has_room(FRAME_BYTES_MAX));
+        let (mut pieces, mut opener) =
+            (sealer.seal(MemberId(0), &KEY, 1).to_vec(), Opener::new(KEY));
+        for piece in pieces.chunks_mut(PIECE_BYTES).filter_map(Piece::read) {
+            opener.open(piece, &mut Vec::new(), |frame| found.push(frame.to_vec()));
+        }
+        assert_eq!(found, frames);
     }
 
     #[test]

@@ -58,6 +58,7 @@ fn a_session_carries_frames_until_a_loss_and_is_tried_again_later() {
     let (mut sender, mut receiver) = opened();
     assert!(sender.takes(LIGHT));
     sender.send(RECEIVER, 5, |frame| frame.copy_from_slice(b"hello"));
+    sender.flush();
     await_datagram(&receiver);
     assert_eq!(
         receiver.receive(|from, frame| assert_eq!((from, frame), (SENDER, &b"hello"[..]))),

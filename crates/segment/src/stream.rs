@@ -1,0 +1,82 @@
+//! Writes long records past the writer's cache.
+//!
+//! On AMD processors, cores that share no cache pass a changed line about four times slower than
+//! memory does, and those that share one are hardly faster. Other processors keep ordinary stores.
+
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::{__cpuid, __m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+
+use crate::ring::LINE_BYTES;
+
+/// A shorter record arrives sooner from cache to cache.
+const STREAMED_BYTES_MIN: usize = 1024;
+
+/// It is made anew on each node, since a rank may move to another make of processor.
+pub struct Streamer {
+    /// Where a record is put together, if streaming pays here.
+    staging: Option<Vec<u8>>,
+}
+
+impl Default for Streamer {
+    fn default() -> Self {
+        let is_amd = __cpuid(0).ebx.to_le_bytes() == *b"Auth";
+        Self { staging: is_amd.then(Vec::new) }
+    }
+}
+
+impl Streamer {
+    pub fn is_on(&self) -> bool {
+        self.staging.is_some()
+    }
+
+    /// Has `write` give the bytes of `record`. They are ordered before any later store.
+    #[inline]
+    pub fn fill(&mut self, record: &mut [u8], write: impl FnOnce(&mut [u8])) {
+        match &mut self.staging {
+            Some(staging) if record.len() >= STREAMED_BYTES_MIN => {
+                staging.resize(staging.len().max(record.len()), 0);
+                let staged = &mut staging[..record.len()];
+                write(staged);
+                stream(staged, record);
+            }
+            _ => write(record),
+        }
+    }
+}
+
+/// The lines at either end are shared with other bytes, and take ordinary stores.
+fn stream(from: &[u8], into: &mut [u8]) {
+    let start = into.as_ptr().align_offset(LINE_BYTES).min(into.len());
+    let end = into.len() - (into.len() - start) % LINE_BYTES;
+    into[end..].copy_from_slice(&from[end..]);
+    let lines = from[start..end].as_chunks::<LINE_BYTES>().0.iter();
+    for (from, into) in lines.zip(into[start..end].as_chunks_mut::<LINE_BYTES>().0) {
+        let (from, into) = (from.as_ptr().cast::<__m128i>(), into.as_mut_ptr().cast::<__m128i>());
+        for word in 0..LINE_BYTES / size_of::<__m128i>() {
+            // SAFETY: both words lie in their lines, and the line that is written is aligned.
+            unsafe { _mm_stream_si128(into.add(word), _mm_loadu_si128(from.add(word))) };
+        }
+    }
+    // SAFETY: every x86-64 processor has this instruction.
+    unsafe { _mm_sfence() };
+    into[..start].copy_from_slice(&from[..start]);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_streamed_record_is_whole_and_touches_nothing_around_it() {
+        let mut streamer = Streamer { staging: Some(Vec::new()) };
+        for (start, length) in
+            (0..70).flat_map(|start| (1020..1100).map(move |length| (start, length)))
+        {
+            let bytes: Vec<u8> = (0..length).map(|at| (at % 251 + 1) as u8).collect();
+            let mut ring = vec![0; 1200];
+            streamer.fill(&mut ring[start..][..length], |record| record.copy_from_slice(&bytes));
+            assert_eq!(ring, [vec![0; start], bytes, vec![0; 1200 - start - length]].concat());
+        }
+    }
+}
