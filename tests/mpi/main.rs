@@ -1,5 +1,6 @@
 //! The MPI library, as programs that were built with stock MPICH see it.
 
+mod corners;
 mod elastic;
 mod sites;
 mod surface;

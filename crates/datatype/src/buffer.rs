@@ -66,8 +66,10 @@ impl Buffer {
     /// pass for it.
     pub fn laid_out(count: usize, datatype: &Datatype) -> (Buffer, usize) {
         let item = datatype.true_bounds();
-        let item = item.start.min(datatype.lower_bound())
-            ..item.end.max(datatype.lower_bound() + datatype.extent());
+        // A function may copy an item's padding too. Bounds that lie far from the data are no padding.
+        let (lower, reach) = (datatype.lower_bound(), datatype.extent().abs());
+        let item = lower.clamp(item.start - reach, item.start)
+            ..(lower + datatype.extent()).clamp(item.end, item.end + reach);
         let last = datatype.extent().strict_mul(count.saturating_sub(1) as i64);
         // Rounding down keeps the first item as aligned as the allocation.
         let low = item.start.strict_add(last.min(0)) & !15;

@@ -50,6 +50,17 @@ impl Datatype {
         packed
     }
 
+    /// The packed bytes of the whole scalars among the first `external_bytes`, which may end within an item.
+    pub fn native_prefix(&self, external_bytes: usize) -> usize {
+        let Some(items) = external_bytes.checked_div(self.external_size()) else { return 0 };
+        let (mut bytes, mut end) = (items * self.size(), items * self.external_size());
+        self.each_scalar(1, &mut |scalar, external_size| {
+            end += external_size;
+            bytes += if end <= external_bytes { scalar.size() } else { 0 };
+        });
+        bytes
+    }
+
     fn each_scalar(&self, count: usize, visit: &mut dyn FnMut(Scalar, usize)) {
         match &self.description().signature {
             _ if self.size() == 0 => {}

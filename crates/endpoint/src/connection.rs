@@ -5,12 +5,22 @@ use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use causeway_wire::codec;
-use causeway_wire::local::{ToAgent, ToRank};
+use causeway_wire::local::{RankState, Stage, ToAgent, ToRank};
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
+
+static NEWEST: Mutex<Weak<UnixStream>> = Mutex::new(Weak::new());
+
+/// Tells the agent that the program has aborted, from a thread that cannot take the library's lock.
+pub fn report_abort(status: i32) {
+    if let Some(stream) = NEWEST.try_lock().and_then(|newest| newest.upgrade()) {
+        write(&stream, &ToAgent::State(RankState { epoch: None, stage: Stage::Aborted(status) }));
+    }
+}
 
 /// The reading side. Whoever holds the library's lock writes to `stream`.
 pub struct Connection {
@@ -22,6 +32,7 @@ pub struct Connection {
 impl Connection {
     pub fn open(path: &str) -> io::Result<Self> {
         let stream = Arc::new(UnixStream::connect(path)?);
+        *NEWEST.lock() = Arc::downgrade(&stream);
         Ok(Self { stream, bytes: Vec::new(), descriptors: VecDeque::new() })
     }
 

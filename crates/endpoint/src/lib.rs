@@ -21,6 +21,7 @@ pub use causeway_delivery::{
     Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Token,
 };
 pub use clock::now;
+pub use connection::report_abort;
 pub use endpoint::Endpoint;
 pub use membership::Adopted;
 pub use runtime::{Guard, Layer, Locked, Runtime, StartError};

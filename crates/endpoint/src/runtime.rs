@@ -113,6 +113,11 @@ impl<L: Layer> Runtime<L> {
     pub fn lock(&self) -> Guard<'_, L> {
         Guard { locked: self.locked.lock(), turn: &self.turn }
     }
+
+    /// For a caller that may hold the lock already, as a signal handler's thread does.
+    pub fn lock_within(&self, patience: std::time::Duration) -> Option<Guard<'_, L>> {
+        Some(Guard { locked: self.locked.try_lock_for(patience)?, turn: &self.turn })
+    }
 }
 
 fn host_name() -> String {

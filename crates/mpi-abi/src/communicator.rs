@@ -2,18 +2,15 @@
 
 use std::ffi::c_char;
 
-use causeway_mpi::communicator::{self, WORLD};
+use causeway_mpi::communicator;
 use causeway_mpi::construct::{self, Made};
 use causeway_mpi::engine::Outcome;
 use causeway_mpi::group::{self, Likeness};
-use causeway_mpi::handle::locked;
-use causeway_mpi::{Result, TAG_MAX, UNDEFINED, dynamic, elastic, handler, info, request};
+use causeway_mpi::handler::{Kind, Slot};
+use causeway_mpi::{Name, Result, TAG_MAX, UNDEFINED, dynamic, elastic, handler, info, request};
 
 use crate::argument::{Comm, Out, Text};
 use crate::call_site;
-
-/// `MPI_MAX_OBJECT_NAME`.
-const NAME_BYTES: usize = 128;
 
 const TYPE_SHARED: i32 = 1;
 const TYPE_HARDWARE_GUIDED: i32 = 2;
@@ -26,11 +23,10 @@ pub fn store(new: Out<Comm>, make: impl FnOnce() -> Made) -> Result<()> {
 }
 
 fn duplicate(comm: Comm, hints: i32, new: Out<Comm>) -> Result<()> {
-    store(new, || {
-        let (hints, twin) = (info::hints(hints)?, construct::duplicate(&*comm.get()?)?);
-        twin.properties.add_hints(&hints)?;
-        Ok(Some(twin))
-    })
+    new.set(Comm(communicator::NULL))?;
+    let (hints, twin) = (info::hints(hints)?, Comm(construct::duplicate(&*comm.get()?)?));
+    twin.get()?.properties.add_hints(&hints)?;
+    new.set(twin)
 }
 
 /// A duplicate needs no message, so it is complete at once.
@@ -40,12 +36,22 @@ fn start_duplicate(comm: Comm, hints: i32, new: Out<Comm>, request: Out<i32>) ->
     request.set(request::post(|engine| Ok(engine.requests.finished(Outcome::EMPTY)))?)
 }
 
-/// For the calls that have no parent to inherit from.
-fn furnish(made: Made, hints: i32, handler: i32) -> Made {
-    let Some(made) = made? else { return Ok(None) };
-    made.properties.add_hints(&info::hints(hints)?)?;
-    made.properties.handler.set(if handler == handler::NULL { handler::FATAL } else { handler })?;
-    Ok(Some(made))
+/// For the calls that have no parent to inherit from. Their own errors go to `handler` too.
+fn store_furnished(
+    new: Out<Comm>,
+    hints: i32,
+    handler: i32,
+    make: impl FnOnce() -> Made,
+) -> Result<()> {
+    let handler = if handler == handler::NULL { handler::FATAL } else { handler };
+    let slot = Slot::with(Kind::Communicator, handler)?;
+    let furnished = || {
+        let (hints, Some(made)) = (info::hints(hints)?, make()?) else { return Ok(None) };
+        made.properties.add_hints(&hints)?;
+        made.properties.handler.set(handler)?;
+        Ok(Some(made))
+    };
+    store(new, furnished).map_err(|error| error.on(slot.scope(communicator::NULL as isize)))
 }
 
 calls! {
@@ -87,16 +93,13 @@ calls! {
     }
 
     fn Comm_set_name(comm: Comm, name: Text) on comm {
-        *locked(&comm.get()?.properties.name) = name.bytes()?.trim_ascii_end().to_vec();
+        comm.get()?.properties.name.set(name.bytes()?);
         Ok(())
     }
 
     fn Comm_get_name(comm: Comm, name: Out<c_char>, length: Out<i32>) on comm {
-        let text = match comm.0 {
-            communicator::NULL => "MPI_COMM_NULL".into(),
-            _ => locked(&comm.get()?.properties.name).clone(),
-        };
-        length.set(name.set_text(&text, NAME_BYTES)?)
+        let text = if comm.0 == communicator::NULL { "MPI_COMM_NULL".into() } else { comm.get()?.properties.name.get() };
+        length.set(name.set_text(&text, Name::BYTES)?)
     }
 
     fn Comm_set_info(comm: Comm, hints: i32) on comm {
@@ -133,10 +136,7 @@ calls! {
     }
 
     fn Comm_create_from_group(members: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>) {
-        store(new, || {
-            let made = construct::create_for_group(&*Comm(WORLD).get()?, group::get(members)?, &tag.bytes()?);
-            furnish(made, hints, handler)
-        })
+        store_furnished(new, hints, handler, || construct::create_from_group(group::get(members)?, tag.bytes()?))
     }
 
     fn Comm_split(comm: Comm, colour: i32, key: i32, new: Out<Comm>) on comm {
@@ -166,10 +166,9 @@ calls! {
     fn Intercomm_create_from_groups(
         local: i32, leader: i32, remote: i32, remote_leader: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>,
     ) {
-        store(new, || {
+        store_furnished(new, hints, handler, || {
             let (local, remote) = (group::get(local)?, group::get(remote)?);
-            let made = construct::intercommunicator_of_groups(local, leader, remote, remote_leader, tag.bytes()?);
-            furnish(made, hints, handler)
+            construct::intercommunicator_of_groups(local, leader, remote, remote_leader, tag.bytes()?)
         })
     }
 

@@ -4,7 +4,7 @@ use std::ffi::c_char;
 
 use causeway_mpi::datatype::pack::Representation;
 use causeway_mpi::datatype::{self, Combiner, Constructor, FortranKind, Width};
-use causeway_mpi::{Buffer, Datatype, Result, Status, UNDEFINED};
+use causeway_mpi::{Buffer, Datatype, Name, Result, Status, UNDEFINED};
 
 use crate::argument::{Address, Comm, In, Out, Text, Type, items, length};
 
@@ -279,11 +279,12 @@ calls! {
     }
 
     fn Type_get_name(handle: i32, name: Out<c_char>, length: Out<i32>) {
-        length.set(name.set_text(&datatype::object(handle)?.name(), datatype::NAME_BYTES_MAX + 1)?)
+        let text = if handle == datatype::NULL { "MPI_DATATYPE_NULL".into() } else { datatype::object(handle)?.name.get() };
+        length.set(name.set_text(&text, Name::BYTES)?)
     }
 
     fn Type_set_name(handle: i32, name: Text) {
-        datatype::object(handle)?.set_name(name.bytes()?);
+        datatype::object(handle)?.name.set(name.bytes()?);
         Ok(())
     }
 

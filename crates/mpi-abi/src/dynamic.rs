@@ -5,8 +5,8 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::os::fd::BorrowedFd;
 
-use causeway_mpi::dynamic::{self, Command};
-use causeway_mpi::{Result, communicator, info, names};
+use causeway_mpi::dynamic::{self, Command, names};
+use causeway_mpi::{Result, communicator, info};
 
 use crate::argument::{Comm, In, Out, Text, items};
 use crate::communicator::store;
@@ -56,7 +56,7 @@ calls! {
     fn Comm_join(socket: i32, new: Out<Comm>) {
         ensure!(socket >= 0, Arg, "{socket} is not a socket");
         let swap = |ours: &[u8]| swap_names(socket, ours).map_err(|cause| error!(Other, "the socket failed: {cause}"));
-        store(new, || dynamic::join(swap).map(Some))
+        store(new, || dynamic::join(swap))
     }
 
     fn Comm_spawn(
@@ -104,7 +104,7 @@ calls! {
     }
 
     fn Comm_connect(name: Text, hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
-        store(new, || dynamic::connect(&comm.get()?, root, &info::hints(hints)?, || Ok(name.bytes()?.to_vec())).map(Some))
+        store(new, || dynamic::connect(&comm.get()?, root, || Ok((name.bytes()?.to_vec(), info::hints(hints)?))).map(Some))
     }
 
     fn Publish_name(service: Text, _hints: i32, port: Text) {

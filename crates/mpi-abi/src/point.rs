@@ -2,7 +2,7 @@
 
 use causeway_mpi::engine::Outcome;
 use causeway_mpi::point::{self, Peer, SendMode};
-use causeway_mpi::{Buffer, Result, Status, request};
+use causeway_mpi::{Buffer, Result, Status, buffered, request};
 
 use crate::argument::{Address, Comm, Out, StatusOut, Type, items};
 
@@ -82,7 +82,7 @@ pub fn detach<T: Copy + From<i16> + TryFrom<usize>>(
     size: Out<T>,
 ) -> Result<()> {
     let (address, size) = (address.checked()?, size.checked()?);
-    let attached = point::detach_buffer(owner)?;
+    let attached = buffered::detach(owner)?;
     address.set(attached.0)?;
     size.set_number(attached.1)
 }
@@ -182,19 +182,19 @@ calls! {
     }
 
     fn Buffer_attach[c](address: isize, size: Count) {
-        point::attach_buffer(0, address, items(size)?)
+        buffered::attach(buffered::PROCESS, address, items(size)?)
     }
 
     fn Buffer_detach[c](address: Out<isize>, size: Out<Count>) {
-        detach(0, address, size)
+        detach(buffered::PROCESS, address, size)
     }
 
     fn Buffer_flush() {
-        point::flush_buffers()
+        buffered::flush(buffered::PROCESS)
     }
 
     fn Comm_attach_buffer[c](comm: Comm, address: isize, size: Count) on comm {
-        point::attach_buffer(comm.get()?.handle(), address, items(size)?)
+        buffered::attach(comm.get()?.handle(), address, items(size)?)
     }
 
     fn Comm_detach_buffer[c](comm: Comm, address: Out<isize>, size: Out<Count>) on comm {
@@ -210,6 +210,6 @@ calls! {
     }
 
     fn Comm_flush_buffer(comm: Comm) on comm {
-        comm.get().and_then(|_| point::flush_buffers())
+        buffered::flush(comm.get()?.handle())
     }
 }

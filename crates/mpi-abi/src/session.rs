@@ -6,7 +6,7 @@ use std::sync::Once;
 use causeway_mpi::handler::{Kind, Scope, Slot};
 use causeway_mpi::info::Info;
 use causeway_mpi::lifecycle::{self, PROCESS_SETS};
-use causeway_mpi::{Result, group, point};
+use causeway_mpi::{Result, buffered, group};
 
 use crate::argument::{Out, Text, items};
 use crate::handler::HasHandler;
@@ -43,10 +43,10 @@ extern "C" fn at_exit() {
 }
 
 calls! {
-    fn Session_init(_hints: i32, handler: i32, session: Out<Session>) {
+    fn Session_init(hints: i32, handler: i32, session: Out<Session>) {
         static REGISTERED: Once = Once::new();
         crate::environment::prepare_process();
-        session.checked()?.set(Session(lifecycle::open_session(handler)?))?;
+        session.checked()?.set(Session(lifecycle::open_session(hints, handler)?))?;
         // SAFETY: the library is never unloaded, so the function outlives the process's exit.
         REGISTERED.call_once(|| unsafe { libc::atexit(at_exit); });
         Ok(())
@@ -85,7 +85,7 @@ calls! {
     }
 
     fn Session_attach_buffer[c](session: Session, address: isize, size: Count) on session {
-        point::attach_buffer(session.checked()?, address, items(size)?)
+        buffered::attach(session.checked()?, address, items(size)?)
     }
 
     fn Session_detach_buffer[c](session: Session, address: Out<isize>, size: Out<Count>) on session {
@@ -97,6 +97,6 @@ calls! {
     }
 
     fn Session_flush_buffer(session: Session) on session {
-        session.checked().and_then(|_| point::flush_buffers())
+        buffered::flush(session.checked()?)
     }
 }

@@ -4,10 +4,9 @@ use std::ffi::c_char;
 use std::sync::Arc;
 
 use causeway_mpi::attribute::{Attributes, Value};
-use causeway_mpi::handle::locked;
 use causeway_mpi::handler::{Kind, Scope, Slot};
 use causeway_mpi::window::{self, Action, Flavour, Memory, Place, Segment, Window};
-use causeway_mpi::{Buffer, Communicator, Datatype, PROC_NULL, Result, datatype, group, info};
+use causeway_mpi::{Buffer, Communicator, Datatype, Name, PROC_NULL, Result, group, info};
 
 use crate::argument::{Address, Comm, Out, Text, Type, length};
 use crate::attribute::Attributed;
@@ -97,7 +96,7 @@ macro_rules! accesses {
         }
 
         fn $requested[c]($($argument: $type,)* win: Win, request: Out<i32>) on win {
-            request.checked()?.set(win.get()?.request($place?, $action)?)
+            request.checked()?.set(win.get()?.request(win.0, $place?, $action)?)
         }
     })*};
 }
@@ -173,8 +172,8 @@ calls! {
     }
 
     fn Win_free(win: Out<Win>) on win {
-        window::free(win.get()?.0)?;
-        win.set(Win(window::NULL))
+        let ended = window::free(win.get()?.0)?;
+        win.set(Win(window::NULL)).and(ended)
     }
 
     fn Win_get_group(win: Win, members: Out<i32>) on win {
@@ -190,11 +189,12 @@ calls! {
     }
 
     fn Win_get_name(win: Win, name: Out<c_char>, length: Out<i32>) on win {
-        length.set(name.set_text(&locked(&win.get()?.name), datatype::NAME_BYTES_MAX + 1)?)
+        let text = if win.0 == window::NULL { "MPI_WIN_NULL".into() } else { win.get()?.name.get() };
+        length.set(name.set_text(&text, Name::BYTES)?)
     }
 
     fn Win_set_name(win: Win, name: Text) on win {
-        *locked(&win.get()?.name) = name.bytes()?.to_vec();
+        win.get()?.name.set(name.bytes()?);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Scope};
 use crate::info::Info;
 use crate::topology::Topology;
-use crate::{Class, Group, Result, collective};
+use crate::{Class, Group, Name, Result, buffered, collective};
 
 pub const NULL: i32 = 0x0400_0000;
 pub const WORLD: i32 = 0x4400_0000;
@@ -55,7 +55,7 @@ impl Context {
 
 /// What a program attaches to a handle. The world keeps it when its members change.
 pub struct Properties {
-    pub name: Mutex<Vec<u8>>,
+    pub name: Name,
     hints: Mutex<Info>,
     pub handler: handler::Slot,
     pub attributes: Attributes,
@@ -65,7 +65,7 @@ pub struct Properties {
 impl Properties {
     pub fn new(handler: handler::Slot) -> Arc<Self> {
         Arc::new(Self {
-            name: Mutex::default(),
+            name: Name::default(),
             hints: Mutex::default(),
             handler,
             attributes: Attributes::new(Kind::Communicator),
@@ -75,7 +75,7 @@ impl Properties {
 
     pub(crate) fn predefined(handle: i32, name: &str) -> Arc<Self> {
         let properties = Self::new(handler::Slot::new(Kind::Communicator, handler::FATAL));
-        *locked(&properties.name) = name.into();
+        properties.name.set(name);
         properties.handle.get_or_init(|| handle);
         properties
     }
@@ -212,7 +212,7 @@ impl Communicator {
 
     /// A name for messages.
     pub fn describe(&self) -> String {
-        match locked(&self.properties.name).as_slice() {
+        match self.properties.name.get().as_slice() {
             [] => format!("a communicator of {} ranks", self.size()),
             name => name.escape_ascii().to_string(),
         }
@@ -355,5 +355,6 @@ pub fn scope(handle: i32) -> Option<Scope> {
 /// Ends a handle. Operations that are still open keep the communicator alive.
 pub fn free(handle: i32) -> Result<()> {
     COMMUNICATORS.get(handle)?.properties.attributes.clear(handle)?;
+    buffered::detach(handle)?;
     COMMUNICATORS.release(handle).map(drop)
 }

@@ -9,16 +9,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::communicator::{self, Channel, Context};
 use crate::topology::{Edges, Graph, Grid, Topology};
-use crate::{Class, Communicator, Error, Group, Result, UNDEFINED, collective, letter, runtime};
+use crate::{
+    Class, Communicator, Error, Group, PROC_NULL, Result, UNDEFINED, collective, letter, runtime,
+};
 
 /// `None` for a process that is not in the new communicator.
 pub type Made = Result<Option<Arc<Communicator>>>;
 
-/// `MPI_Comm_dup`: a duplicate with the attributes that their keys copy.
-pub fn duplicate(parent: &Communicator) -> Result<Arc<Communicator>> {
+/// `MPI_Comm_dup`: the handle of a duplicate with the attributes that their keys copy.
+pub fn duplicate(parent: &Communicator) -> Result<i32> {
     let twin = parent.duplicate()?;
-    parent.properties.attributes.copy_to(parent.handle(), &twin.properties.attributes)?;
-    Ok(twin)
+    let handle = communicator::register(twin.clone());
+    if let Err(error) =
+        parent.properties.attributes.copy_to(parent.handle(), &twin.properties.attributes)
+    {
+        return communicator::free(handle).and(Err(error));
+    }
+    Ok(handle)
 }
 
 /// Every member's `value`, looked up by member. An intercommunicator's two groups both take part.
@@ -26,12 +33,11 @@ fn gather_all<const N: usize>(
     communicator: &Arc<Communicator>,
     value: [i32; N],
 ) -> Result<impl Fn(MemberId) -> [i32; N] + use<N>> {
-    let bytes = collective::allgather(communicator, &value.map(i32::to_le_bytes).concat())?;
-    let values: Vec<_> = bytes.as_chunks().0.iter().map(|&word| i32::from_le_bytes(word)).collect();
+    let values = collective::allgather_words(communicator, value.map(|number| number as u64))?;
     let everyone = collective::members(communicator);
     Ok(move |member| {
-        let start = N * everyone.position(member).expect("the groups make up the whole");
-        std::array::from_fn(|at| values[start + at])
+        values[everyone.position(member).expect("the groups make up the whole")]
+            .map(|word| word as i32)
     })
 }
 
@@ -116,14 +122,37 @@ pub fn create_for_group(parent: &Communicator, group: Group, tag: &impl Serializ
         return Ok(None);
     }
     let context = parent.derive_context(&(tag, group.members()));
-    if parent.has_lost_a_member()
-        && let Some(map) = runtime::lock()?.endpoint().map()
-        && let Some(gone) = group.iter().find(|&member| map.seat(member).is_none())
-    {
-        return Err(error!(ProcAborted, "member {gone} is no longer in the job"));
+    if parent.has_lost_a_member() {
+        check_seated(&group)?;
     }
     // The parent's collectives may be changing epoch on another thread, so start from its first.
     parent.relative(context, group, parent.founding_map.clone()).open().map(Some)
+}
+
+/// `MPI_Comm_create_from_group`.
+pub fn create_from_group(group: Group, tag: &[u8]) -> Made {
+    let world = communicator::get(communicator::WORLD)?;
+    if check_subset(&world, &group).is_ok() {
+        return create_for_group(&world, group, &tag);
+    }
+    if !group.contains(world.member()) {
+        return Ok(None);
+    }
+    check_seated(&group)?;
+    // Members of several worlds know of no epoch that all of them have. They plan as if they shared a
+    // node, which is slow but right, until their first barrier or allreduce agrees on one.
+    let (alone, stem) =
+        (communicator::get(communicator::SELF)?, Context::of(&(tag, group.members())));
+    let nowhere = Arc::new(RankMap::first(Vec::new()).expect("no seats are in order"));
+    world.relative(Context::of(&(stem, alone.count(stem))), group, nowhere).open().map(Some)
+}
+
+fn check_seated(group: &Group) -> Result<()> {
+    let map = runtime::lock()?.endpoint().map().cloned();
+    match map.and_then(|map| group.iter().find(|&member| map.seat(member).is_none())) {
+        Some(gone) => Err(error!(ProcAborted, "member {gone} is no longer in the job")),
+        None => Ok(()),
+    }
 }
 
 fn first_ranks(parent: &Communicator, count: usize) -> Group {
@@ -153,7 +182,9 @@ pub fn adjacent_graph(
     destinations: Edges,
     weighted: bool,
 ) -> Made {
-    for &rank in sources.ranks.iter().chain(&destinations.ranks) {
+    // MPICH lets programs name `MPI_PROC_NULL` for a missing neighbour, as a grid does.
+    for &rank in sources.ranks.iter().chain(&destinations.ranks).filter(|&&rank| rank != PROC_NULL)
+    {
         parent.local.member(rank)?;
     }
     subset(
@@ -208,7 +239,7 @@ impl Introduction {
     /// Swaps introductions with a leader that does the same.
     pub fn swap(&self, leader: MemberId, label: Label) -> Result<Introduction> {
         letter::send(leader, label, self)?;
-        Ok(letter::receive(Some(leader), label)?.1)
+        letter::receive(leader, label)
     }
 }
 
@@ -287,8 +318,7 @@ pub fn intercommunicator_of_groups(
     remote_leader: i32,
     tag: &[u8],
 ) -> Made {
-    let world = communicator::get(communicator::WORLD)?;
-    let Some(local) = create_for_group(&world, local, &tag)? else { return Ok(None) };
+    let Some(local) = create_from_group(local, tag)? else { return Ok(None) };
     link(&local, leader, |introduce| {
         introduce()?
             .swap(remote.member(remote_leader)?, letter::label(Context::of(&("groups", tag)), 0))

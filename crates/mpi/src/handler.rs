@@ -59,6 +59,15 @@ impl Slot {
         Self { kind, handler: Mutex::new(if handler == FATAL { NEVER_SET } else { handler }) }
     }
 
+    /// For a call that takes its new object's handler as an argument.
+    pub fn with(kind: Kind, handler: i32) -> Result<Self> {
+        let slot = Self::new(kind, FATAL);
+        if handler != NULL {
+            slot.set(handler)?;
+        }
+        Ok(slot)
+    }
+
     pub fn set(&self, handler: i32) -> Result<()> {
         if !is_predefined(handler) {
             let (kind, _) = HANDLERS.get(handler)?;
@@ -84,7 +93,9 @@ impl Slot {
 
     /// Where errors on the object with this C handle go now.
     pub fn scope(&self, object: isize) -> Scope {
-        self.own_scope(object).unwrap_or_else(Scope::unattached)
+        self.own_scope(object)
+            .or_else(|| Scope::predefined(communicator::WORLD))
+            .unwrap_or(Scope::Fatal)
     }
 
     fn own_scope(&self, object: isize) -> Option<Scope> {
@@ -122,14 +133,13 @@ impl Scope {
     /// For an error that belongs to no object. MPI 3 gives it to the world and MPI 4 to
     /// `MPI_COMM_SELF`, so it goes to whichever the program has set.
     pub fn unattached() -> Scope {
-        let scopes = [communicator::WORLD, communicator::SELF].map(|handle| {
-            communicator::get(handle).ok()?.properties.handler.own_scope(handle as isize)
-        });
-        scopes
-            .into_iter()
-            .flatten()
-            .find(|scope| !matches!(scope, Scope::Fatal))
-            .unwrap_or(Scope::Fatal)
+        let mut scopes =
+            [communicator::WORLD, communicator::SELF].into_iter().filter_map(Scope::predefined);
+        scopes.find(|scope| !matches!(scope, Scope::Fatal)).unwrap_or(Scope::Fatal)
+    }
+
+    fn predefined(handle: i32) -> Option<Scope> {
+        communicator::get(handle).ok()?.properties.handler.own_scope(handle as isize)
     }
 
     /// Runs the handler, and gives the code as it leaves it. No lock may be held.

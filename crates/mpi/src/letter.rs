@@ -1,13 +1,13 @@
 //! Messages of any length between the libraries of two processes.
 
-use causeway_endpoint::{Label, Mode, Pattern};
+use causeway_endpoint::{Failure, Label, Mode, Pattern};
 use causeway_wire::{MemberId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::communicator::{Channel, Context};
 use crate::task::{self, Io, Task};
-use crate::{Buffer, Result, Status, runtime};
+use crate::{Buffer, Result, Status, collective, runtime};
 
 pub fn label(context: Context, tag: i32) -> Label {
     Label { context: context.channel(Channel::Library), tag }
@@ -35,23 +35,26 @@ impl Task for Single {
     }
 }
 
-/// A heading with the sender and the length, then the letter itself.
-pub fn parts(sender: MemberId, letter: &impl Serialize) -> [Buffer; 2] {
-    let body = codec::encode(letter);
-    let heading = [sender.0, body.len() as u32].map(u32::to_le_bytes).concat();
-    [heading, body].map(Buffer::from_vec)
-}
+/// The step of a service's sends, which it need not follow.
+pub const SENT: u32 = 1;
 
-pub fn send(to: MemberId, label: Label, letter: &impl Serialize) -> Result<()> {
-    send_bare(to, label, parts(runtime::member()?, letter))
+/// The length, then the letter itself.
+fn parts(letter: &impl Serialize) -> [Buffer; 2] {
+    let body = codec::encode(letter);
+    [collective::words(&[body.len() as u64]), Buffer::from_vec(body)]
 }
 
 /// Sends without waiting. Each letter is answered, and the wait for that fails if the reader has gone.
-pub fn send_bare(
-    to: MemberId,
-    label: Label,
-    parts: impl IntoIterator<Item = Buffer>,
-) -> Result<()> {
+pub fn send(to: MemberId, label: Label, letter: &impl Serialize) -> Result<()> {
+    post(to, label, parts(letter))
+}
+
+/// Sends a service a note, which is short enough to be one message.
+pub fn send_note(to: MemberId, label: Label, note: &impl Serialize) -> Result<()> {
+    post(to, label, [Buffer::from_vec(codec::encode(note))])
+}
+
+fn post(to: MemberId, label: Label, parts: impl IntoIterator<Item = Buffer>) -> Result<()> {
     let mut library = runtime::lock()?;
     let mut engine = library.engine();
     for part in parts {
@@ -61,18 +64,46 @@ pub fn send_bare(
     Ok(())
 }
 
-/// Waits for a letter from one member, or from any.
-pub fn receive<T: DeserializeOwned>(from: Option<MemberId>, label: Label) -> Result<(MemberId, T)> {
-    let part = |source, length| {
-        let buffer = Buffer::zeroed(length);
-        let pattern = Pattern { source, context: label.context, tag: Some(label.tag) };
-        task::run(Single::Receive(pattern, buffer.clone())).map(|_| buffer.to_vec())
-    };
-    let heading = part(from, 8)?;
-    let [sender, length] =
-        [0, 4].map(|at| u32::from_le_bytes(std::array::from_fn(|byte| heading[at + byte])));
-    let body = part(Some(MemberId(sender)), (length as usize).min(codec::MESSAGE_BYTES_MAX))?;
-    Ok((MemberId(sender), decode(&body)?))
+/// For a service: its next note and the sender, once one has come. `Some(None)` ends the service.
+pub fn next_note(
+    io: &mut Io,
+    listening: &mut bool,
+    label: Label,
+    bytes_max: usize,
+) -> Option<Option<(MemberId, Buffer)>> {
+    loop {
+        if !std::mem::replace(listening, true) {
+            let pattern = Pattern { source: None, context: label.context, tag: Some(label.tag) };
+            io.receive(0, pattern, Buffer::zeroed(bytes_max));
+        }
+        let transfer = io.ended()?;
+        *listening = transfer.step == SENT;
+        match transfer.outcome {
+            _ if *listening => {}
+            Ok(note) => return Some(Some((note.peer, transfer.buffer))),
+            Err(Failure::Sealed) => return Some(None),
+            // The sender died halfway.
+            Err(_) => {}
+        }
+    }
+}
+
+/// For a service: answers a note with a letter.
+pub fn reply(io: &mut Io, to: MemberId, label: Label, letter: &impl Serialize) {
+    parts(letter).into_iter().for_each(|part| io.send(SENT, to, label, part, Mode::Collective));
+}
+
+/// Waits for one message, and pads it to `length`.
+pub fn receive_bytes(from: MemberId, label: Label, length: usize) -> Result<Vec<u8>> {
+    let buffer = Buffer::zeroed(length);
+    task::run(Single::Receive(Pattern::exact(from, label), buffer.clone()))?;
+    Ok(buffer.to_vec())
+}
+
+/// Waits for a letter. Only one thread at a time may wait for a member's letters with a label.
+pub fn receive<T: DeserializeOwned>(from: MemberId, label: Label) -> Result<T> {
+    let length = collective::first_word(&Buffer::from_vec(receive_bytes(from, label, 8)?));
+    decode(&receive_bytes(from, label, (length as usize).min(codec::MESSAGE_BYTES_MAX))?)
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

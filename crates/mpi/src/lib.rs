@@ -7,6 +7,7 @@
 pub mod error;
 
 pub mod attribute;
+pub mod buffered;
 pub mod collective;
 pub mod communicator;
 pub mod construct;
@@ -21,7 +22,7 @@ pub mod handler;
 pub mod info;
 mod letter;
 pub mod lifecycle;
-pub mod names;
+mod name;
 pub mod op;
 pub mod partitioned;
 pub mod point;
@@ -37,6 +38,7 @@ pub use causeway_datatype::{Buffer, Datatype};
 pub use communicator::Communicator;
 pub use error::{Class, Error, Result};
 pub use group::Group;
+pub use name::Name;
 pub use status::Status;
 
 pub const PROC_NULL: i32 = -1;

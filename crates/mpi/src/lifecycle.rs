@@ -113,18 +113,15 @@ pub struct Session {
 
 static SESSIONS: Table<Arc<Session>> = Table::new(SESSION_NULL, Class::Session);
 
-pub fn open_session(handler: i32) -> Result<i32> {
-    let mut session = Session {
-        handler: handler::Slot::new(Kind::Session, handler::FATAL),
-        hints: Info::default(),
-    };
-    if handler != handler::NULL {
-        session.handler.set(handler)?;
-    }
+/// Its errors go to `handler`.
+pub fn open_session(hints: i32, handler: i32) -> Result<i32> {
+    let mut session =
+        Session { handler: handler::Slot::with(Kind::Session, handler)?, hints: Info::default() };
     for key in ["thread_level", "mpi_thread_support_level"] {
         session.hints.set(key, "MPI_THREAD_MULTIPLE")?;
     }
-    runtime::start()?;
+    let started = crate::info::hints(hints).and_then(|_| runtime::start());
+    started.map_err(|error| error.on(session.handler.scope(SESSION_NULL as isize)))?;
     USED_SESSIONS.store(true, SeqCst);
     OPEN_SESSIONS.fetch_add(1, SeqCst);
     Ok(SESSIONS.insert(Arc::new(session)))
@@ -135,6 +132,7 @@ pub fn session(handle: i32) -> Result<Arc<Session>> {
 }
 
 pub fn close_session(handle: i32) -> Result<()> {
+    SESSIONS.get(handle).and_then(|_| crate::buffered::detach(handle))?;
     SESSIONS.release(handle)?;
     OPEN_SESSIONS.fetch_sub(1, SeqCst);
     Ok(())

@@ -1,14 +1,13 @@
 //! Point-to-point calls. A rank becomes a member here, when an operation is posted.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use causeway_endpoint::{Claim, Failure, Label, Mode, Pattern, now};
 use causeway_history::rank as history;
 use causeway_wire::MemberId;
 
 use crate::engine::{Engine, Outcome, RequestId, Work, status_of};
-use crate::handle::{Table, locked};
+use crate::handle::Table;
 use crate::runtime::Library;
 use crate::{
     ANY_SOURCE, ANY_TAG, Buffer, Class, Communicator, PROC_NULL, Result, Status, TAG_MAX,
@@ -91,8 +90,7 @@ pub fn post_send(
         SendMode::Standard => engine.send(communicator, address, buffer, Mode::Standard),
         SendMode::Synchronous => engine.send(communicator, address, buffer, Mode::Synchronous),
         SendMode::Buffered => {
-            let bytes = buffer.len() + BUFFERED_OVERHEAD_BYTES;
-            check_buffered_room(bytes, engine.requests.buffered_bytes)?;
+            let bytes = crate::buffered::cost(buffer.len(), engine.requests.buffered_bytes)?;
             let copy = Buffer::from_vec(buffer.to_vec());
             let id = engine.send(communicator, address, copy, Mode::Standard);
             if engine.requests.is_done(id) {
@@ -260,61 +258,4 @@ pub fn post_matched_receive(
     }
     let (work, claim) = MESSAGES.release(message)?.expect("a message has one reference");
     Ok(engine.receive_claimed(work, claim, buffer))
-}
-
-/// `MPI_BSEND_OVERHEAD`.
-const BUFFERED_OVERHEAD_BYTES: usize = 96;
-
-/// Stock MPICH frees a small message's room at once, and programs size their buffers by that. Here
-/// a message is held until it is confirmed, so the copies live on the heap, with this much to spare.
-const BUFFERED_SPARE_BYTES: usize = 64 << 20;
-
-/// `MPI_BUFFER_AUTOMATIC`, for which the library finds the room.
-const AUTOMATIC: isize = -2;
-const AUTOMATIC_BYTES: usize = 1 << 32;
-
-/// The room that the program has attached, in all.
-static ATTACHED_BYTES: AtomicUsize = AtomicUsize::new(0);
-
-/// Each attached buffer's owner, address and size. An owner is a communicator's or a session's
-/// handle, or zero for the process.
-static ATTACHED: Mutex<Vec<(i32, isize, usize)>> = Mutex::new(Vec::new());
-
-fn check_buffered_room(bytes: usize, used: usize) -> Result<()> {
-    let room = ATTACHED_BYTES.load(Ordering::Relaxed);
-    ensure!(
-        bytes - BUFFERED_OVERHEAD_BYTES <= room
-            && room > 0
-            && used + bytes <= room + BUFFERED_SPARE_BYTES,
-        Buffer,
-        "the message needs {bytes} bytes; {room} are attached and {used} in use"
-    );
-    Ok(())
-}
-
-fn room_of(address: isize, size: usize) -> usize {
-    if address == AUTOMATIC { AUTOMATIC_BYTES } else { size }
-}
-
-pub fn attach_buffer(owner: i32, address: isize, size: usize) -> Result<()> {
-    let mut attached = locked(&ATTACHED);
-    ensure!(attached.iter().all(|entry| entry.0 != owner), Buffer, "a buffer is attached already");
-    attached.push((owner, address, size));
-    ATTACHED_BYTES.fetch_add(room_of(address, size), Ordering::Relaxed);
-    Ok(())
-}
-
-/// Waits until all buffered messages have been sent.
-pub fn flush_buffers() -> Result<()> {
-    runtime::lock()?.wait_until(|engine| (engine.requests.buffered_bytes == 0).then_some(()));
-    Ok(())
-}
-
-/// Gives back the address and size that were attached, or zeros.
-pub fn detach_buffer(owner: i32) -> Result<(isize, usize)> {
-    flush_buffers()?;
-    let found = locked(&ATTACHED).extract_if(.., |entry| entry.0 == owner).next();
-    let (_, address, size) = found.unwrap_or_default();
-    ATTACHED_BYTES.fetch_sub(room_of(address, size), Ordering::Relaxed);
-    Ok((address, size))
 }

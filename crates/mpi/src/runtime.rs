@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
 
 use causeway_endpoint::{Guard, Layer, Locked, Runtime};
 use causeway_history::rank as history;
@@ -184,20 +185,26 @@ fn await_dismissal(mut library: Library) {
     history::finished();
 }
 
-/// Ends the job with `status`.
+/// Ends the job with `status`. A reduction operation or a signal handler may call this with the lock held.
 pub fn abort(status: i32, cause: &str) -> ! {
-    let mut library = lock();
-    ENDED.store(true, Ordering::Relaxed);
-    match &mut library {
-        Ok(library) => {
+    let patience = Duration::from_secs(if task::is_running() { 0 } else { 1 });
+    let runtime = RUNTIME.get().filter(|_| !has_ended());
+    let mut library = runtime.and_then(|runtime| runtime.0.lock_within(patience)).map(Library);
+    match (&mut library, runtime) {
+        (Some(library), _) => {
             let (membership, engine) = library.parts();
             let node = &engine.endpoint.welcome().node_name;
             report(&format!("rank {} on {node}: {cause}", membership.world.rank));
             history::flush();
             engine.endpoint.set_stage(Stage::Aborted(status));
         }
-        Err(_) => report(cause),
+        (None, Some((_, member))) => {
+            report(&format!("member {member}: {cause}"));
+            causeway_endpoint::report_abort(status);
+        }
+        (None, None) => report(cause),
     }
+    ENDED.store(true, Ordering::Relaxed);
     drop(library);
     std::process::exit(status)
 }

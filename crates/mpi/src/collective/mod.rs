@@ -106,6 +106,15 @@ pub fn allgather(communicator: &Arc<Communicator>, bytes: &[u8]) -> Result<Vec<u
     Ok(all.to_vec())
 }
 
+/// Every member's `words`, in rank order.
+pub(crate) fn allgather_words<const N: usize>(
+    communicator: &Arc<Communicator>,
+    words: [u64; N],
+) -> Result<Vec<[u64; N]>> {
+    let bytes = allgather(communicator, words.map(u64::to_ne_bytes).as_flattened())?;
+    Ok(bytes.as_chunks().0.as_chunks().0.iter().map(|rank| rank.map(u64::from_ne_bytes)).collect())
+}
+
 /// Sends each rank its list, and gives the list from each.
 pub fn alltoall(communicator: &Arc<Communicator>, lists: Vec<Vec<u8>>) -> Result<Vec<Vec<u8>>> {
     let communicator = &as_one_group(communicator)?;

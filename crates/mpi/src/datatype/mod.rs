@@ -15,13 +15,12 @@ pub use self::fortran::{FortranKind, match_size, parameterised, value_index};
 use crate::attribute::Attributes;
 use crate::handle::{Table, locked};
 use crate::handler::Kind;
-use crate::{Class, Error, Result};
+use crate::{Class, Error, Name, Result};
 
 pub const NULL: i32 = 0x0c00_0000;
 pub const BYTE: i32 = 0x4c00_010d;
 /// `MPI_UINT64_T`.
 pub const WORD: i32 = 0x4c00_083e;
-pub const NAME_BYTES_MAX: usize = 127;
 
 #[derive(Clone)]
 struct Entry {
@@ -34,7 +33,7 @@ struct Entry {
 pub struct Object {
     pub attributes: Attributes,
     pub recipe: Recipe,
-    name: Mutex<Vec<u8>>,
+    pub name: Name,
     /// How often the program has still to free the handle. The table counts the library's own
     /// references as well.
     program_references: AtomicU32,
@@ -45,20 +44,10 @@ static PREDEFINED: Mutex<BTreeMap<i32, Arc<Object>>> = Mutex::new(BTreeMap::new(
 
 impl Object {
     fn new(recipe: Recipe, name: &str) -> Arc<Object> {
-        Arc::new(Object {
-            attributes: Attributes::new(Kind::Datatype),
-            recipe,
-            name: Mutex::new(name.into()),
-            program_references: AtomicU32::new(1),
-        })
-    }
-
-    pub fn name(&self) -> Vec<u8> {
-        locked(&self.name).clone()
-    }
-
-    pub fn set_name(&self, name: &[u8]) {
-        *locked(&self.name) = name[..name.len().min(NAME_BYTES_MAX)].to_vec();
+        let (attributes, program_references) = (Attributes::new(Kind::Datatype), AtomicU32::new(1));
+        let object = Object { attributes, recipe, name: Name::default(), program_references };
+        object.name.set(name);
+        Arc::new(object)
     }
 }
 

@@ -23,8 +23,9 @@ pub use self::barrier::barrier;
 pub use self::hand_over::{Pending, adopt_pending, pending};
 pub use self::stack::{Frame, Stack};
 use crate::communicator::{self, Context, Properties};
+use crate::dynamic::names;
 use crate::engine::{Endpoint, Engine, RequestId};
-use crate::{Buffer, Communicator, Group, collective, names};
+use crate::{Buffer, Communicator, Group, collective};
 
 /// Only the world that `run` started is joined and left.
 const FIRST_WORLD: WorldId = WorldId(0);

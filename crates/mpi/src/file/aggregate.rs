@@ -37,7 +37,8 @@ pub(super) fn write(
     if collective::maximum(communicator, wanted.into())? == 0 {
         return Ok(None);
     }
-    let mut outcome = Ok(());
+    // What this rank wrote earlier must land before what others are about to write for it.
+    let mut outcome = descriptor.flush_if_remote();
     for round in
         0..collective::maximum(communicator, data.len().div_ceil(CHUNK_BYTES) as u64)? as usize
     {

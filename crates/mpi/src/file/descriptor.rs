@@ -8,6 +8,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use causeway_wire::Epoch;
+use rustix::fs::{AtFlags, StatxFlags};
 
 use super::{CREATE, EXCLUSIVE, READ_ONLY, WRITE_ONLY};
 use crate::handle::locked;
@@ -20,12 +21,18 @@ const SIEVE_BYTES_MAX: u64 = 4 << 20;
 /// An offset in the file, and a length.
 pub type Run = (u64, usize);
 
+/// An epoch, and the numbers of the device that the file is on.
+type Whereabouts = (Epoch, [u32; 2]);
+
 pub struct Descriptor {
     file: fs::File,
     path: PathBuf,
     written: AtomicBool,
-    /// Whether the file was served from afar in an epoch. A move can change that.
-    remote: Mutex<Option<(Epoch, bool)>>,
+    /// Other ranks have written for this one, behind its node's cache.
+    stale: AtomicBool,
+    /// Whether the file was served from afar, when last asked. A moved rank may run before it hears of
+    /// the epoch, so the device counts too.
+    remote: Mutex<Option<(Whereabouts, bool)>>,
 }
 
 pub fn failure(action: &str, path: &Path, cause: &io::Error) -> Error {
@@ -58,6 +65,7 @@ impl Descriptor {
             file,
             path: path.into(),
             written: AtomicBool::new(false),
+            stale: AtomicBool::new(false),
             remote: Mutex::default(),
         })
     }
@@ -98,14 +106,31 @@ impl Descriptor {
         if self.written.load(Ordering::Relaxed) { self.sync() } else { Ok(()) }
     }
 
+    pub fn flush_if_remote(&self) -> Result<()> {
+        if self.is_remote()? { self.flush() } else { Ok(()) }
+    }
+
+    pub fn mark_stale(&self) {
+        self.stale.store(true, Ordering::Relaxed);
+    }
+
+    pub fn take_stale(&self) -> bool {
+        self.stale.swap(false, Ordering::Relaxed)
+    }
+
     /// Whether the file is behind a FUSE mount, whose caches other nodes do not share.
     pub fn is_remote(&self) -> Result<bool> {
         const FUSE: rustix::fs::FsWord = 0x6573_5546;
         let epoch = runtime::lock()?.endpoint().map().map(|map| map.epoch()).unwrap_or_default();
+        // Unlike `fstatfs`, this asks no server.
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let found = rustix::fs::statx(&self.file, "", flags, StatxFlags::empty());
+        let place =
+            (epoch, found.map_or([0; 2], |found| [found.stx_dev_major, found.stx_dev_minor]));
         let mut known = locked(&self.remote);
-        known.take_if(|(then, _)| *then != epoch);
+        known.take_if(|(then, _)| *then != place);
         let ask =
-            || (epoch, rustix::fs::fstatfs(&self.file).is_ok_and(|system| system.f_type == FUSE));
+            || (place, rustix::fs::fstatfs(&self.file).is_ok_and(|system| system.f_type == FUSE));
         Ok(known.get_or_insert_with(ask).1)
     }
 

@@ -59,7 +59,7 @@ impl File {
             self.move_bytes(direction, &view, visible?, &stored)?
         };
         if converts && bytes > 0 {
-            bytes = bytes / datatype.external_size() * datatype.size();
+            bytes = datatype.native_prefix(bytes);
             if direction == Direction::Read {
                 data.write(0, &datatype.from_external(&stored.bytes())[..bytes]);
             }
@@ -93,16 +93,8 @@ impl File {
             }
             Position::Ordered => {
                 let communicator = self.communicator();
-                let all =
-                    collective::allgather(communicator, &units.clone().unwrap_or(0).to_ne_bytes())?;
-                let sum = |ranks| {
-                    all.as_chunks()
-                        .0
-                        .iter()
-                        .take(ranks)
-                        .map(|&word| u64::from_ne_bytes(word))
-                        .sum::<u64>()
-                };
+                let all = collective::allgather_words(communicator, [units.clone().unwrap_or(0)])?;
+                let sum = |ranks: usize| all[..ranks].as_flattened().iter().sum::<u64>();
                 let start = match communicator.rank {
                     0 => {
                         self.update_shared(|old| Ok(old.saturating_add(sum(communicator.size()))))?
@@ -179,7 +171,11 @@ impl File {
         visible: usize,
         data: &Buffer,
     ) -> Result<usize> {
-        if direction == Direction::Read && !data.is_empty() && self.syncs_each_access()? {
+        if direction == Direction::Read
+            && !data.is_empty()
+            && (self.syncs_each_access()?
+                || self.descriptor.take_stale() && self.descriptor.is_remote()?)
+        {
             self.descriptor.sync()?;
         }
         for start in (0..data.len()).step_by(CHUNK_BYTES) {
@@ -200,8 +196,13 @@ impl File {
     fn write_together(&self, view: &View, visible: Result<usize>, data: &Buffer) -> Result<usize> {
         let given = visible.as_ref().map_or((0, Buffer::default()), |&start| (start, data.clone()));
         match aggregate::write(self.communicator(), &self.descriptor, view, given.0, &given.1)? {
-            Some(written) => agree(self.communicator(), visible.and(written).and(self.publish()))
-                .map(|()| data.len()),
+            Some(written) => {
+                // A rank must find its own write, whichever rank carried it out and whatever the hints say.
+                let flushed = self.descriptor.flush_if_remote();
+                agree(self.communicator(), visible.and(written).and(flushed))?;
+                self.descriptor.mark_stale();
+                Ok(data.len())
+            }
             None => self.move_bytes(Direction::Write, view, visible?, data),
         }
     }

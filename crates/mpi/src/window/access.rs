@@ -10,6 +10,7 @@ use super::request::{HEAD_BYTES, Request, Tag, Update};
 use super::{Shared, Window, context};
 use crate::engine::{Outcome, RequestId};
 use crate::handle::locked;
+use crate::handler::Scope;
 use crate::runtime::{self, Library};
 use crate::task::{Io, Task};
 use crate::{Buffer, Datatype, Error, PROC_NULL, Result, Status};
@@ -46,17 +47,24 @@ impl Window {
     /// Starts an access that the next synchronising call completes.
     pub fn access(&self, place: Place, action: Action) -> Result<()> {
         let mut library = runtime::lock()?;
-        let id = self.start(&mut library, place, action)?;
+        let id = self.start(&mut library, place, action, None)?;
         library.engine().requests.abandon(id);
         Ok(())
     }
 
     /// Starts an access, and gives the handle of a request for its local completion.
-    pub fn request(&self, place: Place, action: Action) -> Result<i32> {
-        Ok(self.start(&mut runtime::lock()?, place, action)?.handle())
+    pub fn request(&self, handle: i32, place: Place, action: Action) -> Result<i32> {
+        let scope = self.handler.scope(handle as isize);
+        Ok(self.start(&mut runtime::lock()?, place, action, Some(scope))?.handle())
     }
 
-    fn start(&self, library: &mut Library, place: Place, action: Action) -> Result<RequestId> {
+    fn start(
+        &self,
+        library: &mut Library,
+        place: Place,
+        action: Action,
+        scope: Option<Scope>,
+    ) -> Result<RequestId> {
         if place.rank == PROC_NULL {
             return Ok(library.engine().requests.finished(Outcome::EMPTY));
         }
@@ -108,8 +116,12 @@ impl Window {
             fetch: result.is_some(),
         };
         let reply = result.map(|result| Reply::Data(result.slice(0, length)));
-        let id = self.exchange(library, target, request.encode(&data), reply, Mode::Collective);
-        self.note_access(target, update != Update::Leave);
+        let id =
+            self.exchange(library, target, request.encode(&data), reply, Mode::Collective, scope);
+        // A reply shows that the access is complete at the target too.
+        if result.is_none() {
+            self.await_flush(target);
+        }
         Ok(id)
     }
 
@@ -118,7 +130,7 @@ impl Window {
         let reply = (request == Request::Flush).then_some(Reply::Verdict);
         // Nothing answers the end of an access epoch, so only its confirmation can show a cut.
         let mode = if request == Request::Complete { Mode::Standard } else { Mode::Collective };
-        let id = self.exchange(library, target, request.encode(&[]), reply, mode);
+        let id = self.exchange(library, target, request.encode(&[]), reply, mode, None);
         library.engine().requests.abandon(id);
     }
 
@@ -129,6 +141,7 @@ impl Window {
         message: Buffer,
         reply: Option<Reply>,
         mode: Mode,
+        scope: Option<Scope>,
     ) -> RequestId {
         let mut shared = locked(&self.shared);
         *shared.open.entry(target).or_default() += 1;
@@ -142,6 +155,7 @@ impl Window {
             reply,
             mode,
             shared,
+            scope,
             open: None,
             error: None,
         })
@@ -181,6 +195,8 @@ struct Exchange {
     reply: Option<Reply>,
     mode: Mode,
     shared: Arc<Mutex<Shared>>,
+    /// Where an error goes if the program holds the request. Otherwise the window keeps it.
+    scope: Option<Scope>,
     /// The transfers that have not ended, once they are posted.
     open: Option<usize>,
     error: Option<Error>,
@@ -247,8 +263,13 @@ impl Task for Exchange {
         if shared.open[&self.target] == 0 {
             shared.open.remove(&self.target);
         }
-        shared.error = shared.error.take().or(self.error.clone());
-        Some(self.error.take().map_or(Ok(Status::EMPTY), Err))
+        Some(match (self.error.take(), self.scope.take()) {
+            (Some(error), Some(scope)) => Err(error.on(scope)),
+            (error, _) => {
+                shared.error = shared.error.take().or(error);
+                Ok(Status::EMPTY)
+            }
+        })
     }
 
     fn describe(&self) -> Option<String> {

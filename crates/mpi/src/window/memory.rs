@@ -1,12 +1,20 @@
 //! The memory that a window exposes.
 
-use std::fs::{File, OpenOptions};
-use std::io;
-use std::os::fd::AsRawFd;
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 
 use memmap2::{MmapMut, MmapRaw};
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags,
+};
 
 use crate::{Communicator, Result, collective, runtime};
 
@@ -57,51 +65,35 @@ impl Memory {
         if communicator.size() == 1 {
             return Memory::allocate(Flavour::Shared, own);
         }
-        // The file comes first: it pins rank 0 to the node that it is about to name.
-        let file = (communicator.rank == 0)
-            .then(|| memfd_create("causeway-window", MemfdFlags::CLOEXEC).map(File::from));
-        let descriptor = file.iter().flatten().next().map_or(0, AsRawFd::as_raw_fd);
-        let node = {
-            let mut library = runtime::lock()?;
-            library.endpoint().map().and_then(|map| Some(map.seat(communicator.member())?.node.0.0))
-        };
-        let words = [
-            own.size as u64,
-            own.unit as u64,
-            node.unwrap_or(0),
-            std::process::id().into(),
-            descriptor as u64,
-        ];
-        let all = collective::allgather(communicator, words.map(u64::to_ne_bytes).as_flattened())?;
-        let all: Vec<[u64; 5]> = all
-            .as_chunks()
-            .0
-            .as_chunks()
-            .0
-            .iter()
-            .map(|rank| rank.map(u64::from_ne_bytes))
-            .collect();
-        let [_, _, node, process, descriptor] = all[0];
+        // The socket comes first: it pins this rank to the node that it is about to name.
+        let failure = |cause: io::Error| error!(RmaShared, "cannot share memory: {cause}");
+        let name = crate::dynamic::random();
+        let socket = UnixDatagram::bind_addr(&address_of(name)).map_err(failure);
+        let socket = collective::agree(communicator, socket)?;
+        let seat = runtime::lock()?
+            .endpoint()
+            .map()
+            .and_then(|map| map.seat(communicator.member()).copied());
+        let words = [own.size as u64, own.unit as u64, seat.map_or(0, |seat| seat.node.0.0), name];
+        let all = collective::allgather_words(communicator, words)?;
         ensure!(
-            all.iter().all(|rank| rank[2] == node),
+            all.iter().all(|rank| rank[2] == all[0][2]),
             RmaShared,
             "the ranks are on several nodes; take the communicator from MPI_Comm_split_type"
         );
 
         let total = all.iter().fold(0u64, |total, rank| total.saturating_add(rank[0]));
-        let map = || -> io::Result<MmapRaw> {
-            let file = OpenOptions::new()
-                .read(true)
-                .write(true)
-                .open(format!("/proc/{process}/fd/{descriptor}"))?;
-            file.set_len(total.max(1))?;
-            MmapRaw::map_raw(&file)
-        };
+        let names = all.iter().map(|rank| rank[3]);
+        let sent = if communicator.rank == 0 { hand_out(total.max(1), names) } else { Ok(0) };
+        let inode = collective::maximum(
+            communicator,
+            collective::agree(communicator, sent.map_err(failure))?,
+        )?;
         let mapping =
-            map().map_err(|cause| error!(RmaShared, "cannot map {total} shared bytes: {cause}"));
+            take(&socket, inode).and_then(|file| MmapRaw::map_raw(&file)).map_err(failure);
         let mapping = collective::agree(communicator, mapping)?;
         let mut address = mapping.as_ptr() as usize;
-        let place = |&[size, unit, ..]: &[u64; 5]| {
+        let place = |&[size, unit, ..]: &[u64; 4]| {
             address += size as usize;
             Segment { address: address - size as usize, size: size as usize, unit: unit as usize }
         };
@@ -112,5 +104,44 @@ impl Memory {
             neighbours,
             _mapping: Some(mapping),
         })
+    }
+}
+
+fn address_of(name: u64) -> SocketAddr {
+    SocketAddr::from_abstract_name(format!("causeway-window-{name:x}")).expect("the name is short")
+}
+
+/// Sends each socket the same new memory, and gives its inode. Ranks cannot open each other's
+/// descriptors instead, because one that has moved has process ids of its own.
+fn hand_out(bytes: u64, names: impl Iterator<Item = u64>) -> io::Result<u64> {
+    let file = File::from(memfd_create("causeway-window", MemfdFlags::CLOEXEC)?);
+    file.set_len(bytes)?;
+    for name in names {
+        let socket = UnixDatagram::unbound()?;
+        socket.connect_addr(&address_of(name))?;
+        let (mut space, descriptors) =
+            ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file.as_fd()]);
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        rustix::net::sendmsg(&socket, &[], &mut control, SendFlags::DONTWAIT)?;
+    }
+    Ok(file.metadata()?.ino())
+}
+
+/// Any process on the node can write to the socket, so all but the memory with this inode is dropped.
+fn take(socket: &UnixDatagram, inode: u64) -> io::Result<File> {
+    let device =
+        File::from(memfd_create("causeway-window", MemfdFlags::CLOEXEC)?).metadata()?.dev();
+    loop {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+        rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [])], &mut control, flags)?;
+        if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = control.drain().next()
+            && let Some(file) = descriptors.next().map(File::from)
+            && file.metadata().is_ok_and(|found| (found.dev(), found.ino()) == (device, inode))
+        {
+            return Ok(file);
+        }
     }
 }

@@ -27,13 +27,13 @@ use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Slot};
 use crate::info::Info;
 use crate::runtime::{self, Library};
-use crate::{Buffer, Class, Communicator, Error, Result, collective};
+use crate::{Buffer, Class, Communicator, Error, Name, Result, collective};
 
 pub const NULL: i32 = 0x2000_0000;
 
 pub struct Window {
     pub communicator: Arc<Communicator>,
-    pub name: Mutex<Vec<u8>>,
+    pub name: Name,
     hints: Mutex<Info>,
     pub handler: Slot,
     pub attributes: Attributes,
@@ -98,7 +98,7 @@ impl Window {
         const UNIFIED_MODEL: isize = 2;
         let window = Window {
             communicator,
-            name: Mutex::default(),
+            name: Name::default(),
             hints: Mutex::default(),
             handler: Slot::new(Kind::Window, handler::FATAL),
             attributes: Attributes::new(Kind::Window),
@@ -170,14 +170,12 @@ impl Window {
         Ok(neighbours.get(rank as usize).copied().or(is_own.then_some(*own)).unwrap_or_default())
     }
 
-    /// Waits until nobody can still access the window, and stops its service.
+    /// Stops the service. The ranks must have met since their last accesses.
     pub fn close(&self) -> Result<()> {
-        locked(&self.epochs).check_idle()?;
-        let agreed = collective::barrier(&self.communicator);
         let mut library = runtime::lock()?;
         locked(&self.shared).closed = true;
         library.engine().nudge(self.service);
-        agreed
+        Ok(())
     }
 
     /// Drives progress until `ready`, or until the window loses a member.
@@ -205,10 +203,19 @@ pub fn get(handle: i32) -> Result<Arc<Window>> {
     WINDOWS.get(handle)
 }
 
-pub fn free(handle: i32) -> Result<()> {
+/// The inner error is that of a window which has lost a member, and is freed all the same.
+pub fn free(handle: i32) -> Result<Result<()>> {
     let window = get(handle)?;
-    locked(&window.epochs).check_idle()?;
+    if window.communicator.check_whole().is_ok() {
+        locked(&window.epochs).check_idle()?;
+    }
+    // An attribute's delete function may free the memory, so all access must have ended first.
+    let met = collective::barrier(&window.communicator);
+    if met.is_err() {
+        window.close()?;
+    }
     window.attributes.clear(handle)?;
     window.close()?;
-    WINDOWS.release(handle).map(drop)
+    WINDOWS.release(handle)?;
+    Ok(met.map_err(|error| error.on(window.handler.scope(handle as isize))))
 }

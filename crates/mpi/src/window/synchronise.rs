@@ -96,10 +96,8 @@ impl Window {
         Ok(())
     }
 
-    pub(super) fn note_access(&self, target: MemberId, writes: bool) {
-        if writes {
-            locked(&self.epochs).unflushed.insert(target);
-        }
+    pub(super) fn await_flush(&self, target: MemberId) {
+        locked(&self.epochs).unflushed.insert(target);
     }
 
     /// Completes the accesses to one target or to all: here, and if `remotely` there too.
@@ -247,7 +245,7 @@ impl Window {
     ) -> Result<()> {
         targets.into_iter().try_for_each(|target| {
             self.signal(library, target, Request::Lock(lock));
-            self.note_access(target, true);
+            self.await_flush(target);
             self.settle(library, Some(target), true)
         })
     }
@@ -275,7 +273,7 @@ impl Window {
     fn release(&self, library: &mut Library, targets: impl IntoIterator<Item = MemberId>) {
         for target in targets {
             self.signal(library, target, Request::Unlock);
-            self.note_access(target, true);
+            self.await_flush(target);
         }
     }
 

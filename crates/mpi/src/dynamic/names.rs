@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use causeway_endpoint::{Label, Mode, Pattern};
+use causeway_endpoint::Label;
 use causeway_wire::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use crate::communicator::Context;
 use crate::engine::{Endpoint, Engine};
 use crate::handle::locked;
 use crate::task::{Io, Task};
-use crate::{Buffer, Result, Status, letter, runtime};
+use crate::{Result, Status, letter, runtime};
 
 const NAME_BYTES_MAX: usize = 1024;
 const NAMES_MAX: usize = 1 << 16;
@@ -72,22 +72,11 @@ impl Directory {
 impl Task for Directory {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         loop {
-            if !std::mem::replace(&mut self.listening, true) {
-                let pattern =
-                    Pattern { source: None, ..Pattern::exact(MemberId(0), label(QUESTIONS)) };
-                io.receive(QUESTIONS as u32, pattern, Buffer::zeroed(3 * NAME_BYTES_MAX));
-            }
-            let transfer = io.ended()?;
-            if transfer.step != QUESTIONS as u32 {
-                continue;
-            }
-            let Ok(asker) = transfer.outcome else { return Some(Ok(Status::EMPTY)) };
-            self.listening = false;
-            let answer =
-                codec::decode(&transfer.buffer.bytes()).ok().and_then(|asked| self.answer(asked));
-            for part in letter::parts(io.endpoint.member(), &answer) {
-                io.send(ANSWERS as u32, asker.peer, label(ANSWERS), part, Mode::Collective);
-            }
+            let note =
+                letter::next_note(io, &mut self.listening, label(QUESTIONS), 3 * NAME_BYTES_MAX)?;
+            let Some((asker, question)) = note else { return Some(Ok(Status::EMPTY)) };
+            let answer = codec::decode(&question.bytes()).ok().and_then(|asked| self.answer(asked));
+            letter::reply(io, asker, label(ANSWERS), &answer);
         }
     }
 }
@@ -99,12 +88,8 @@ fn ask(service: &[u8], question: Question) -> Result<Option<Vec<u8>>> {
     let _turn = locked(&TURN);
     let server = oldest(runtime::lock()?.endpoint());
     let server = server.ok_or_else(|| error!(Other, "this joiner has not been admitted"))?;
-    letter::send_bare(
-        server,
-        label(QUESTIONS),
-        [Buffer::from_vec(codec::encode(&(service, question)))],
-    )?;
-    Ok(letter::receive(Some(server), label(ANSWERS))?.1)
+    letter::send_note(server, label(QUESTIONS), &(service, question))?;
+    letter::receive(server, label(ANSWERS))
 }
 
 pub fn publish(service: &[u8], port: &[u8]) -> Result<()> {
@@ -127,5 +112,5 @@ pub fn withdraw(service: &[u8]) -> Result<()> {
 
 pub fn find(service: &[u8]) -> Result<Vec<u8>> {
     ask(service, Question::Find)?
-        .ok_or_else(|| error!(Name, "\"{}\" is not published", service.escape_ascii()))
+        .ok_or_else(|| error!(Name, "\"{}\" is not published in this job", service.escape_ascii()))
 }

@@ -1,0 +1,106 @@
+/* Corners of MPI-IO, for three ranks that do not share a cache. */
+#include "cases.h"
+
+static MPI_File open_new(const char *visibility) {
+    MPI_File file;
+    MPI_Info hints;
+    MPI_Info_create(&hints), MPI_Info_set(hints, "causeway_visibility", visibility);
+    MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
+    MPI_File_open(WORLD, "corner", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, hints, &file);
+    MPI_Info_free(&hints);
+    return file;
+}
+
+static MPI_Offset length_of(MPI_File file) {
+    MPI_Offset length;
+    MPI_File_get_size(file, &length);
+    return length;
+}
+
+static void every_rank_sees_a_new_size(void) {
+    MPI_File file = open_new("sync");
+    char bytes[100] = "";
+    MPI_Status status;
+    for (int length = 90, count; length > 0; length -= 30) {
+        MPI_File_set_size(file, length);
+        CHECK(length_of(file) == length);
+        MPI_File_read_at(file, 0, bytes, sizeof bytes, MPI_CHAR, &status);
+        MPI_Get_count(&status, MPI_CHAR, &count);
+        CHECK(count == length);
+    }
+    MPI_File_preallocate(file, 200);
+    CHECK(length_of(file) == 200);
+    MPI_File_close(&file);
+}
+
+static void the_end_follows_other_ranks_writes(void) {
+    MPI_File file = open_new("immediate");
+    for (int round = 0; round < 2 * size; round++) {
+        MPI_Offset end;
+        if (rank == round % size) MPI_File_write_at(file, round, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE);
+        MPI_Barrier(WORLD);
+        CHECK(length_of(file) == round + 1);
+        MPI_File_seek(file, 0, MPI_SEEK_END), MPI_File_get_position(file, &end);
+        CHECK(end == round + 1);
+        MPI_Barrier(WORLD);
+    }
+    MPI_File_close(&file);
+}
+
+/* Other ranks do the writing in a collective call, and that must not show. */
+static void a_rank_reads_its_own_collective_write(void) {
+    enum { COUNT = 1 << 18 };
+    static int written[COUNT], back[COUNT];
+    MPI_File file = open_new("sync");
+    MPI_Datatype every_third;
+    MPI_Type_create_resized(MPI_INT, 0, size * sizeof(int), &every_third), MPI_Type_commit(&every_third);
+    MPI_File_set_view(file, rank * sizeof(int), MPI_INT, every_third, "native", MPI_INFO_NULL);
+    for (int round = 1; round < 7; round++) {
+        for (int at = 0; at < COUNT; at++) written[at] = (at * size + rank) * round + 1;
+        if (round % 2) MPI_File_write_at(file, 0, &(int){-1}, 1, MPI_INT, MPI_STATUS_IGNORE);
+        MPI_File_write_at_all(file, 0, written, COUNT, MPI_INT, MPI_STATUS_IGNORE);
+        MPI_File_read_at(file, 0, back, COUNT, MPI_INT, MPI_STATUS_IGNORE);
+        CHECK(!memcmp(written, back, sizeof back));
+    }
+    MPI_File_close(&file), MPI_Type_free(&every_third);
+}
+
+static void a_rank_may_see_nothing_of_a_file(void) {
+    static int values[1000];
+    MPI_File file = open_new("immediate");
+    MPI_Datatype tile;
+    MPI_Type_vector(rank ? 1000 : 0, 1, 2, MPI_INT, &tile), MPI_Type_commit(&tile);
+    MPI_File_set_view(file, rank * sizeof(int), MPI_INT, tile, "native", MPI_INFO_NULL);
+    MPI_File_write_all(file, values, rank ? 1000 : 0, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_File_sync(file), MPI_Barrier(WORLD), MPI_File_sync(file);
+    CHECK(length_of(file) == 2001 * sizeof(int));
+    MPI_File_close(&file), MPI_Type_free(&tile);
+}
+
+static void a_short_read_counts_its_elements(void) {
+    for (const char **form = (const char *[]){"native", "external32", NULL}; *form; form++) {
+        int values[4] = {1, 2, 3}, back[4] = {0, 0, 0, 9}, count;
+        MPI_File file = open_new("immediate");
+        MPI_Datatype pair;
+        MPI_Status status;
+        MPI_Type_contiguous(2, MPI_INT, &pair), MPI_Type_commit(&pair);
+        MPI_File_set_view(file, 0, MPI_INT, MPI_INT, *form, MPI_INFO_NULL);
+        if (rank == 0) MPI_File_write_at(file, 0, values, 3, MPI_INT, MPI_STATUS_IGNORE);
+        MPI_File_sync(file), MPI_Barrier(WORLD), MPI_File_sync(file);
+        MPI_File_read_at(file, 0, back, 2, pair, &status);
+        MPI_Get_elements(&status, pair, &count);
+        CHECK(count == 3 && back[2] == 3 && back[3] == 9);
+        MPI_File_close(&file), MPI_Type_free(&pair);
+    }
+}
+
+int main(int count, char **words) {
+    const Case cases[] = {
+        CASE(every_rank_sees_a_new_size),
+        CASE(the_end_follows_other_ranks_writes),
+        CASE(a_rank_reads_its_own_collective_write),
+        CASE(a_rank_may_see_nothing_of_a_file),
+        CASE(a_short_read_counts_its_elements),
+        {0}};
+    return run_cases(count, words, cases);
+}
