@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
-use causeway_mover::{Arrivals, Passage, Refusal, Restorer, Served, Source, Staged, Target};
+use causeway_mover::{
+    Arrivals, Baggage, Passage, Refusal, Restorer, Served, Source, Staged, Target,
+};
 use causeway_wire::local::{Question, ToRank};
 use causeway_wire::{AttemptId, Change, DomainId, HostId, JobId, Lane, MemberId, codec};
 use futures::future::{try_join, try_join_all};
@@ -176,6 +178,7 @@ impl LocalJob {
         let process = processes.get_mut(&copy).expect("the review names only listed processes");
         if process.link.as_ref().is_some_and(|link| !link.frozen) {
             process.retag(|tag| tag.stopped_for = None);
+            process.baggage.iter_mut().for_each(Baggage::note_release);
             self.touch();
             return false;
         }
@@ -232,6 +235,10 @@ impl Source for Departing<'_> {
 
     fn has_company(&self) -> bool {
         self.has_company
+    }
+
+    fn baggage(&self) -> Option<Baggage> {
+        self.job.processes.borrow().get(&self.copy)?.baggage.clone()
     }
 
     fn is_at_home(&self) -> bool {
@@ -377,9 +384,12 @@ pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
         () = abandoned => return Ok(()),
     };
     // The source reports a failure, with its cause.
-    if let Served::Arrived(passage) = served
-        && let Some(ledger) = node.find(passage.job).and_then(|job| job.ledger(passage.attempt))
+    if let Served::Arrived(passage, baggage) = served
+        && let Some(job) = node.find(passage.job)
+        && let Some(ledger) = job.ledger(passage.attempt)
     {
+        let copy = CopyId { member: passage.member, made_by: passage.attempt };
+        job.with_process(copy, |process| process.baggage = Some(baggage));
         ledger.arrived.send_modify(|arrived| _ = arrived.insert(passage.member));
     }
     Ok(())

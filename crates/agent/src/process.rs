@@ -43,6 +43,8 @@ pub struct Process {
     /// Its keeper was found after a restart, and has not answered yet.
     pub unknown: bool,
     pub link: Option<Link>,
+    /// Absent unless it has moved here since this agent started.
+    pub baggage: Option<causeway_mover::Baggage>,
     pub spawns: Vec<SpawnRequest>,
     pub questions: Vec<(Question, oneshot::Sender<Vec<u8>>)>,
     pub unasked: Vec<Question>,

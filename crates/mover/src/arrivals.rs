@@ -1,8 +1,8 @@
 //! What a target keeps about all the ranks that one attempt brings: the memory that they need, and
-//! the pages that they have in common.
+//! the pages that have come ahead of them.
 //!
-//! While the ranks still run, each offers the keys of its pages. A page that two or more offer is
-//! fetched from one of them, and the images then only name it.
+//! While the ranks still run, each offers the keys of its pages. A page that two or more offer, or
+//! that has long been unchanged, is fetched from one of them, and the images then only name it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, Write};
@@ -15,14 +15,16 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::spawn_blocking;
 
 use crate::Refusal;
-use crate::pages::{Key, Pool, Seed};
+use crate::pages::{Key, Offer, Pool, Seed};
 use crate::transfer::joined;
 
 /// How long one rank waits for the others' offers. A later one shares nothing.
 const OFFER_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Fewer common pages than this do not repay a round trip.
-const COMMON_PAGES_MIN: usize = 256;
+/// Fewer pages than this do not repay a round trip.
+const FETCHED_PAGES_MIN: usize = 256;
+
+type Offers = BTreeMap<MemberId, Arc<Offer>>;
 
 /// For each rank that offered, the positions in its offer of the pages that it is to supply.
 type Shares = BTreeMap<MemberId, Vec<usize>>;
@@ -31,7 +33,7 @@ type Shares = BTreeMap<MemberId, Vec<usize>>;
 pub struct Arrivals {
     expected: usize,
     needs: Mutex<BTreeMap<MemberId, u64>>,
-    offers: watch::Sender<BTreeMap<MemberId, Arc<Vec<Key>>>>,
+    offers: watch::Sender<Offers>,
     shares: OnceCell<Shares>,
     supplied: watch::Sender<BTreeSet<MemberId>>,
     pub(crate) pool: Arc<RwLock<Pool>>,
@@ -76,17 +78,17 @@ impl Arrivals {
     pub(crate) async fn offer(
         &self,
         member: MemberId,
-        keys: Arc<Vec<Key>>,
+        offer: Arc<Offer>,
         available: u64,
     ) -> Option<&[usize]> {
-        self.offers.send_modify(|offers| drop(offers.insert(member, keys)));
+        self.offers.send_modify(|offers| drop(offers.insert(member, offer)));
         let divide = async || {
             let mut offers = self.offers.subscribe();
             let all = offers.wait_for(|offers| offers.len() >= self.expected);
             drop(tokio::time::timeout(OFFER_PATIENCE, all).await);
             let offers = self.offers.send_replace(BTreeMap::new());
-            // The pool grows by doubling, and must leave the ranks their room.
-            let pages_max = available.saturating_sub(self.needed()) as usize / 4 / PAGE;
+            // The pool must leave the ranks their room.
+            let pages_max = available.saturating_sub(self.needed()) as usize / 2 / PAGE;
             joined(spawn_blocking(move || divide(&offers, pages_max))).await
         };
         self.shares.get_or_init(divide).await.get(&member).map(Vec::as_slice)
@@ -97,28 +99,33 @@ impl Arrivals {
         Intake { seed, pool: self.pool.clone() }
     }
 
-    /// Waits until every share has come, and says which of `keys` the pool holds.
-    pub(crate) async fn held(&self, member: MemberId, keys: Arc<Vec<Key>>) -> Vec<usize> {
+    /// Waits until every share has come, and says which pages of `offer` the pool holds.
+    pub(crate) async fn held(&self, member: MemberId, offer: Arc<Offer>) -> Vec<usize> {
         self.supplied.send_modify(|supplied| _ = supplied.insert(member));
         let suppliers = self.shares.get().map_or(0, Shares::len);
         drop(self.supplied.subscribe().wait_for(|supplied| supplied.len() >= suppliers).await);
         let pool = self.pool.clone();
         joined(spawn_blocking(move || {
-            let pool = pool.read().unwrap();
+            let (pool, keys) = (pool.read().unwrap(), &offer.keys);
             (0..keys.len()).filter(|&position| pool.get(keys[position]).is_some()).collect()
         }))
         .await
     }
 }
 
-/// Deals the common pages out in runs, so that every source sends some and they still compress.
-fn divide(offers: &BTreeMap<MemberId, Arc<Vec<Key>>>, pages_max: usize) -> Shares {
-    let mut keys: Vec<Key> = offers.values().flat_map(|keys| keys.iter().copied()).collect();
+/// Deals the pages out in runs, so that every source sends some and they still compress.
+fn divide(offers: &Offers, pages_max: usize) -> Shares {
+    let mut keys: Vec<Key> = offers.values().flat_map(|offer| offer.keys.iter().copied()).collect();
     keys.sort_unstable();
     let repeated = keys.chunk_by(Key::eq).filter(|same| same.len() > 1);
     let mut holders: HashMap<Key, usize> =
         repeated.take(pages_max).map(|same| (same[0], same.len())).collect();
-    if holders.len() < COMMON_PAGES_MIN {
+    for &key in offers.values().flat_map(|offer| offer.keys.iter().take(offer.settled)) {
+        if holders.len() < pages_max {
+            holders.entry(key).or_insert(1);
+        }
+    }
+    if holders.len() < FETCHED_PAGES_MIN {
         return Shares::new();
     }
     let fair = holders.len().div_ceil(offers.len());
@@ -136,7 +143,7 @@ fn divide(offers: &BTreeMap<MemberId, Arc<Vec<Key>>>, pages_max: usize) -> Share
         }
         share
     };
-    offers.iter().map(|(&member, keys)| (member, share(keys, &mut holders))).collect()
+    offers.iter().map(|(&member, offer)| (member, share(&offer.keys, &mut holders))).collect()
 }
 
 struct Intake {
@@ -163,22 +170,31 @@ mod tests {
 
     use super::*;
 
-    fn offers(ranges: &[Range<u64>]) -> BTreeMap<MemberId, Arc<Vec<Key>>> {
-        let keys =
-            |range: &Range<u64>| Arc::new(range.clone().map(|at| Key(at.to_le_bytes())).collect());
-        (0..).map(MemberId).zip(ranges.iter().map(keys)).collect()
+    fn offers(ranges: &[Range<u64>]) -> Offers {
+        let offer =
+            |range: &Range<u64>| Offer { keys: range.clone().map(Key).collect(), settled: 0 };
+        (0..).map(MemberId).zip(ranges.iter().map(offer).map(Arc::new)).collect()
     }
 
     #[test]
     fn each_common_page_has_one_supplier_and_no_other_page_has_any() {
         let offers = offers(&[0..1000, 500..2000, 500..1200, 5000..6000]);
         let shares = divide(&offers, usize::MAX);
-        let supplied =
-            shares.iter().flat_map(|(member, share)| share.iter().map(|&at| offers[member][at]));
-        let mut supplied: Vec<_> = supplied.map(|key| u64::from_le_bytes(key.0)).collect();
+        let supplied = shares
+            .iter()
+            .flat_map(|(member, share)| share.iter().map(|&at| offers[member].keys[at]));
+        let mut supplied: Vec<_> = supplied.map(|key| key.0).collect();
         supplied.sort_unstable();
         assert_eq!(supplied, Vec::from_iter(500..1200));
         assert!(shares.values().all(|share| share.len() <= 350));
+    }
+
+    #[test]
+    fn settled_pages_come_too_as_far_as_memory_allows() {
+        let mut offers = offers(&[0..1000, 900..2000]);
+        Arc::get_mut(offers.get_mut(&MemberId(0)).unwrap()).unwrap().settled = 500;
+        let fetched = |pages_max| divide(&offers, pages_max).values().map(Vec::len).sum::<usize>();
+        assert_eq!((fetched(usize::MAX), fetched(300)), (600, 300));
     }
 
     #[test]

@@ -100,7 +100,7 @@ impl Packer {
         for (at, page) in plain.as_chunks().0.iter().enumerate() {
             if let Some(key) = self.known.find(page) {
                 head.named |= 1 << at;
-                front.extend(key.0);
+                front.extend(key.0.to_le_bytes());
             }
         }
         if head.named != 0 {
@@ -167,7 +167,7 @@ impl Unpacker {
         for at in 0..head.plain_bytes.div_ceil(PAGE) {
             let named = head.named >> at & 1 == 1;
             plain.extend_from_slice(if named {
-                pool.get(Key(*keys.next()?))?
+                pool.get(Key(u64::from_le_bytes(*keys.next()?)))?
             } else {
                 literal.next()?
             });

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use causeway_wire::{AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::Arrivals;
+use crate::{Arrivals, Baggage};
 
 /// One member's move in one attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +27,9 @@ pub trait Source {
 
     /// Whether the attempt brings other ranks to the same node, with which it could share pages.
     fn has_company(&self) -> bool;
+
+    /// What the rank arrived with, if it has moved before.
+    fn baggage(&self) -> Option<Baggage>;
 
     /// Whether this node is in the domain that the rank will return to.
     fn is_at_home(&self) -> bool;

@@ -5,6 +5,7 @@
 //! leaves, and the [`Arrivals`] of each node.
 
 mod arrivals;
+mod baggage;
 mod chunk;
 mod environment;
 mod host;
@@ -24,6 +25,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use arrivals::Arrivals;
+pub use baggage::Baggage;
 use causeway_snapshot::carrier;
 pub use causeway_snapshot::{Cpu, Survey};
 use causeway_store::Store;

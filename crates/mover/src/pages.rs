@@ -13,7 +13,16 @@ pub type Page = [u8; PAGE];
 /// A page's hash. It is short because it need not be proof: an image's checksum covers the pages
 /// themselves, so a collision fails one attempt, and the next has another seed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Key(pub [u8; 8]);
+pub struct Key(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// The pages that a running rank could send ahead.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Offer {
+    pub keys: Vec<Key>,
+    /// So many of the first are unchanged since the rank arrived. The others are worth sending only
+    /// if another rank has them too.
+    pub settled: usize,
+}
 
 /// The same for all ranks of one attempt.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,7 +34,7 @@ impl Seed {
     }
 
     pub fn key(self, page: &Page) -> Key {
-        Key(xxh3_64_with_seed(page, self.0).to_le_bytes())
+        Key(xxh3_64_with_seed(page, self.0))
     }
 }
 

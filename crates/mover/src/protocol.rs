@@ -2,7 +2,7 @@
 //!
 //! | Phase | Source | Target |
 //! |---|---|---|
-//! | stage | [`Opening`], the keys of the rank's pages | [`Wanted`] |
+//! | stage | [`Opening`], an offer of the rank's pages | [`Wanted`] |
 //! | | if anything was wanted: each file, then the pages, as transfers | [`Held`] |
 //! | prepare | [`Opening`], the agent's note, the image as a transfer | [`Outcome`], early if it fails |
 //!

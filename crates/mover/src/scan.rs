@@ -1,4 +1,4 @@
-//! Reads a running rank's pages from outside, to find those that it has in common with others.
+//! Reads a running rank's pages from outside, to find those that could go ahead of it.
 //!
 //! The rank may change a page at any moment. That is harmless, since pages go by their content and
 //! the image decides what the rank holds.
@@ -11,7 +11,8 @@ use std::os::unix::fs::FileExt;
 
 use causeway_snapshot::carrier::{self, PAGE};
 
-use crate::pages::{Key, Page, Seed};
+use crate::Baggage;
+use crate::pages::{Key, Offer, Page, Seed};
 
 /// The most pages that one rank offers: 8 GiB of memory, and 16 MiB of keys.
 pub const OFFERED_PAGES_MAX: usize = 1 << 21;
@@ -21,16 +22,24 @@ const BATCH_PAGES: usize = 64;
 pub struct Scan {
     memory: File,
     seed: Seed,
-    /// In the order of their addresses.
-    pages: Vec<(Key, usize)>,
+    baggage: Option<Baggage>,
+    /// The settled ones first, and otherwise in the order of their addresses.
+    pages: Vec<Seen>,
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    key: Key,
+    address: usize,
+    is_settled: bool,
 }
 
 impl Scan {
     /// This fails where the kernel does not let an agent read its own descendants.
-    pub fn of(pid: u32, seed: Seed) -> io::Result<Scan> {
+    pub fn of(pid: u32, seed: Seed, baggage: Option<Baggage>) -> io::Result<Scan> {
         let pagemap = File::open(format!("/proc/{pid}/pagemap"))?;
-        let mut scan =
-            Scan { memory: File::open(format!("/proc/{pid}/mem"))?, seed, pages: Vec::new() };
+        let memory = File::open(format!("/proc/{pid}/mem"))?;
+        let mut scan = Scan { memory, seed, baggage, pages: Vec::new() };
         let maps = fs::read(format!("/proc/{pid}/maps"))?;
         let mut batch = vec![[0; PAGE]; BATCH_PAGES];
         for range in maps.split(|&byte| byte == b'\n').filter_map(carrier::writable_range) {
@@ -44,9 +53,9 @@ impl Scan {
                 }
             }
         }
-        scan.pages.sort_unstable();
-        scan.pages.dedup_by_key(|(key, _)| *key);
-        scan.pages.sort_unstable_by_key(|(_, address)| *address);
+        scan.pages.sort_unstable_by_key(|page| page.key);
+        scan.pages.dedup_by_key(|page| page.key);
+        scan.pages.sort_unstable_by_key(|page| (!page.is_settled, page.address));
         Ok(scan)
     }
 
@@ -65,18 +74,25 @@ impl Scan {
                     .iter()
                     .zip((address..).step_by(PAGE))
                     .filter(|(page, _)| **page != [0; PAGE]);
-                self.pages.extend(found.map(|(page, address)| (self.seed.key(page), address)));
+                self.pages.extend(found.map(|(page, address)| Seen {
+                    key: self.seed.key(page),
+                    address,
+                    is_settled: self.baggage.as_ref().is_some_and(|baggage| baggage.holds(page)),
+                }));
             }
             address += run.len() * PAGE;
         }
         Ok(())
     }
 
-    pub fn keys(&self) -> Vec<Key> {
-        self.pages.iter().map(|&(key, _)| key).collect()
+    /// A rank that goes to its node alone offers only its settled pages.
+    pub fn offer(&self, has_company: bool) -> Offer {
+        let settled = self.pages.partition_point(|page| page.is_settled);
+        let offered = if has_company { &self.pages[..] } else { &self.pages[..settled] };
+        Offer { keys: offered.iter().map(|page| page.key).collect(), settled }
     }
 
-    fn read(&self, key: Key, address: usize) -> Option<Page> {
+    fn read(&self, Seen { key, address, .. }: Seen) -> Option<Page> {
         let mut page = [0; PAGE];
         self.memory.read_exact_at(&mut page, address as u64).ok()?;
         (self.seed.key(&page) == key).then_some(page)
@@ -84,9 +100,8 @@ impl Scan {
 
     /// The pages at these positions among the keys, but for those that have changed since.
     pub fn supply(self, positions: Vec<usize>) -> impl Read + Send + 'static {
-        let pages = positions.into_iter().filter_map(move |position| {
-            self.pages.get(position).and_then(|&(key, address)| self.read(key, address))
-        });
+        let pages =
+            positions.into_iter().filter_map(move |position| self.read(*self.pages.get(position)?));
         Supply { pages, page: VecDeque::new() }
     }
 }

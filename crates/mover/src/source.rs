@@ -17,14 +17,14 @@ use crate::manifest::Manifest;
 use crate::pages::{Known, Seed};
 use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted};
 use crate::scan::{self, Scan};
-use crate::{Mover, Passage, Refusal, Sent, Source, transfer};
+use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, transfer};
 
 /// A program that reads /proc or runs a short command is an obstacle for a moment only.
 const SURVEYS_MAX: u32 = 3;
 const SURVEY_PAUSE: Duration = Duration::from_millis(50);
 
-/// A smaller rank has too little to share.
-const SHARING_BYTES_MIN: u64 = 2 << 20;
+/// A smaller rank has too little to send ahead.
+const SCANNED_BYTES_MIN: u64 = 2 << 20;
 
 /// The longest reason that a rank or a restorer may give.
 pub const REASON_BYTES_MAX: u64 = 1024;
@@ -77,7 +77,7 @@ pub struct Staged {
 
 impl Mover {
     /// Surveys a running rank, and has the target at the other end of `stream` check it and fetch
-    /// the mapped files that it lacks and the pages that its arrivals have in common.
+    /// the mapped files that it lacks and the pages that are worth sending ahead.
     pub async fn stage(
         &self,
         passage: Passage,
@@ -87,12 +87,15 @@ impl Mover {
         let survey = self.open(Phase::Stage, passage, source, &mut stream).await?;
         let (pid, seed) = (source.pid(), Seed::of(passage));
         let mut scan = None;
-        if source.has_company() && survey.bytes >= SHARING_BYTES_MIN {
-            let scanned = self.blocking(move |_| Scan::of(scan::rank_pid(pid), seed)).await;
+        let (has_company, baggage) =
+            (source.has_company(), source.baggage().filter(Baggage::is_telling));
+        if (has_company || baggage.is_some()) && survey.bytes >= SCANNED_BYTES_MIN {
+            let scanned =
+                self.blocking(move |_| Scan::of(scan::rank_pid(pid), seed, baggage)).await;
             scan = scanned.inspect_err(|error| tracing::debug!("cannot scan a rank: {error}")).ok();
         }
-        let keys = scan.as_ref().map(Scan::keys).unwrap_or_default();
-        protocol::write(&mut stream, &keys).await?;
+        let offer = scan.as_ref().map(|scan| scan.offer(has_company)).unwrap_or_default();
+        protocol::write(&mut stream, &offer).await?;
         let wishes = protocol::read::<Wanted>(&mut stream).await??;
         if wishes.is_empty() {
             return Ok(Staged::default());
@@ -111,7 +114,8 @@ impl Mover {
             _ => transfer::send_whole(io::empty(), &mut stream).await?,
         };
         let held = protocol::read::<Held>(&mut stream).await??;
-        let keys = held.into_iter().filter_map(|position| keys.get(position).copied()).collect();
+        let keys =
+            held.into_iter().filter_map(|position| offer.keys.get(position).copied()).collect();
         Ok(Staged { known: Arc::new(Known { seed, keys }), sent })
     }
 

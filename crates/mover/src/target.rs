@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +12,13 @@ use causeway_store::SHIPPED_BYTES_MAX;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
+use crate::baggage::Inspector;
 use crate::manifest::{Entry, Found, Manifest};
-use crate::pages::{Key, Seed};
+use crate::pages::{Offer, Seed};
 use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted, Wishes};
 use crate::scan::OFFERED_PAGES_MAX;
 use crate::source::{ImageSocket, REASON_BYTES_MAX};
-use crate::{Arrivals, Mover, Passage, Refusal, Restorer, Target, memory, transfer};
+use crate::{Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Target, memory, transfer};
 
 /// How long a refusal waits for the source to read it.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -27,7 +29,7 @@ pub enum Served {
     /// A stage request was answered. The source reports the outcome.
     Checked,
     /// The new copy is whole, and waits to be released or killed.
-    Arrived(Passage),
+    Arrived(Passage, Baggage),
     /// The image did not arrive. A restorer that was started exits by itself.
     Failed(Passage, Refusal),
 }
@@ -51,15 +53,21 @@ impl Mover {
             take_leave(stream).await;
             return Ok(Served::Checked);
         }
-        let outcome: Outcome = match checked {
+        let outcome = match checked {
             Ok(checked) => self.restore(target, passage, checked, &mut stream).await,
             Err(refusal) => Err(refusal),
         };
         // Whether the source hears this changes nothing about the copy here.
-        let _ = protocol::write(&mut stream, &outcome).await;
-        let Err(refusal) = outcome else { return Ok(Served::Arrived(passage)) };
-        take_leave(stream).await;
-        Ok(Served::Failed(passage, refusal))
+        let _ = protocol::write(&mut stream, &outcome.as_ref().map(drop)).await;
+        match outcome {
+            Ok(inspector) => {
+                Ok(Served::Arrived(passage, self.blocking(|_| inspector.finish()).await))
+            }
+            Err(refusal) => {
+                take_leave(stream).await;
+                Ok(Served::Failed(passage, refusal))
+            }
+        }
     }
 
     async fn check(
@@ -98,10 +106,10 @@ impl Mover {
         arrivals.reserve(member, checked.bytes, available)?;
         let (files, entries): (Vec<_>, Vec<_>) = checked.missing()?.into_iter().unzip();
 
-        let mut keys: Vec<Key> = protocol::read(stream).await?;
-        keys.truncate(OFFERED_PAGES_MAX);
-        let keys = Arc::new(keys);
-        let share = arrivals.offer(member, keys.clone(), available).await;
+        let mut offer: Offer = protocol::read(stream).await?;
+        offer.keys.truncate(OFFERED_PAGES_MAX);
+        let offer = Arc::new(offer);
+        let share = arrivals.offer(member, offer.clone(), available).await;
         let wishes = Wishes { files, pages: share.map(<[_]>::to_vec) };
         let is_done = wishes.is_empty();
         protocol::write(stream, &Wanted::Ok(wishes)).await?;
@@ -118,7 +126,7 @@ impl Mover {
         let bytes_max = (share.unwrap_or_default().len() * PAGE) as u64;
         transfer::receive(stream, Arc::default(), arrivals.intake(Seed::of(passage)), bytes_max)
             .await?;
-        let held = if share.is_some() { arrivals.held(member, keys).await } else { Vec::new() };
+        let held = if share.is_some() { arrivals.held(member, offer).await } else { Vec::new() };
         Ok(protocol::write(stream, &Held::Ok(held)).await?)
     }
 
@@ -135,7 +143,7 @@ impl Mover {
         passage: Passage,
         checked: Checked,
         stream: &mut (impl AsyncRead + Unpin),
-    ) -> Outcome {
+    ) -> Result<Inspector<UnixStream>, Refusal> {
         let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
             Found::InPlace => None,
             Found::Shipped(place) => Some(Ok((entry.path, place.into()))),
@@ -158,12 +166,12 @@ impl Mover {
         let received = transfer::receive(
             stream,
             checked.arrivals.pool.clone(),
-            socket.0.try_clone()?,
+            Inspector::new(socket.0.try_clone()?),
             u64::MAX,
         )
         .await;
         let delivered = match received {
-            Ok(_) => socket.accept().await,
+            Ok(inspector) => socket.accept().await.map(|()| inspector),
             Err(error) => Err(error),
         };
         let _ = socket.0.shutdown(Shutdown::Write);
@@ -172,7 +180,7 @@ impl Mover {
             matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
         };
         match (delivered, &answer[..]) {
-            (Ok(()), [READY]) => Ok(()),
+            (Ok(inspector), [READY]) => Ok(inspector),
             (Err(error), _) if !restorer_left(&error) => Err(error.into()),
             (_, []) => {
                 Err(Refusal::new("its new copy died on the target, perhaps for lack of memory"))

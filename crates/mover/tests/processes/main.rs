@@ -125,6 +125,20 @@ async fn untouched_and_zero_pages_do_not_travel() {
 }
 
 #[tokio::test]
+async fn pages_that_lasted_a_whole_stay_go_ahead_and_no_others() {
+    let mut subject = Subject::running("fields.c", &[]);
+    assert!(subject.relocate().await.packed_bytes > 15 << 20);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let ahead = subject.stage().await.unwrap().sent.packed_bytes;
+    let stopped = subject.prepare().await.unwrap().packed_bytes;
+    for bytes in [ahead, stopped] {
+        assert!((7 << 20..9 << 20).contains(&bytes), "{ahead} went ahead, {stopped} in the stop");
+    }
+    subject.commit();
+    subject.finish();
+}
+
+#[tokio::test]
 async fn what_cannot_move_is_named_and_runs_on() {
     for (obstacle, cause) in [
         ("socket", "is a socket"),

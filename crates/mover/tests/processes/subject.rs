@@ -12,7 +12,9 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use causeway_mover::{Arrivals, Mover, Passage, Refusal, Restorer, Sent, Source, Staged, Target};
+use causeway_mover::{
+    Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Sent, Served, Source, Staged, Target,
+};
 use causeway_wire::local::{Question, TICKET_VARIABLE, ToRank};
 use causeway_wire::{AttemptId, JobId, MemberId, codec};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
@@ -47,6 +49,10 @@ pub struct Subject {
     arrival: RefCell<Option<Child>>,
     lines: (mpsc::Sender<String>, mpsc::Receiver<String>),
     attempt: AttemptId,
+    arrivals: Arc<Arrivals>,
+    staged: Staged,
+    /// That of the last copy to arrive.
+    baggage: RefCell<Option<Baggage>>,
 }
 
 impl Subject {
@@ -68,6 +74,9 @@ impl Subject {
             arrival: RefCell::default(),
             lines: mpsc::channel(),
             attempt: AttemptId(0),
+            arrivals: Arc::new(Arrivals::new(1)),
+            staged: Staged::default(),
+            baggage: RefCell::default(),
         }
     }
 
@@ -176,10 +185,11 @@ impl Subject {
     }
 
     pub async fn stage(&mut self) -> Result<Staged, Refusal> {
-        self.attempt = self.attempt.next();
+        (self.attempt, self.arrivals) = (self.attempt.next(), Arc::new(Arrivals::new(1)));
         let (near, far) = tokio::io::duplex(1 << 20);
         let stage = self.mover.stage(self.passage(), self, near);
-        tokio::join!(stage, self.mover.serve(self, far)).0
+        self.staged = tokio::join!(stage, self.mover.serve(self, far)).0?;
+        Ok(self.staged.clone())
     }
 
     pub async fn prepare(&self) -> Result<Sent, Refusal> {
@@ -192,8 +202,12 @@ impl Subject {
         near: impl AsyncRead + AsyncWrite + Unpin,
         far: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Sent, Refusal> {
-        let prepare = self.mover.prepare(self.passage(), self, Staged::default(), near);
-        tokio::join!(prepare, self.mover.serve(self, far)).0
+        let prepare = self.mover.prepare(self.passage(), self, self.staged.clone(), near);
+        let (sent, served) = tokio::join!(prepare, self.mover.serve(self, far));
+        if let Ok(Served::Arrived(_, baggage)) = served {
+            self.baggage.replace(Some(baggage));
+        }
+        sent
     }
 
     pub fn commit(&mut self) {
@@ -204,6 +218,7 @@ impl Subject {
     /// Commits, and does not wait for the new copy to call.
     pub fn commit_silently(&mut self) {
         self.release_arrival();
+        self.baggage.get_mut().iter_mut().for_each(Baggage::note_release);
         end(std::mem::replace(&mut self.process, self.arrival.take()));
     }
 
@@ -276,6 +291,10 @@ impl Source for Subject {
         false
     }
 
+    fn baggage(&self) -> Option<Baggage> {
+        self.baggage.borrow().clone()
+    }
+
     fn is_at_home(&self) -> bool {
         self.conditions.leaves_home
     }
@@ -308,7 +327,7 @@ impl Source for Subject {
 
 impl Target for Subject {
     async fn admit(&self, _: Passage) -> Result<Arc<Arrivals>, String> {
-        Ok(Arc::new(Arrivals::new(1)))
+        Ok(self.arrivals.clone())
     }
 
     async fn start(&self, _: Passage, mut restorer: Restorer, note: Vec<u8>) -> io::Result<()> {
