@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use anyhow::{Context, anyhow};
-use causeway_files::{MountRequest, SESSION_SERVICE};
+use causeway_files::{MountRequest, SESSION_SERVICE, write_block};
 use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
-use causeway_mesh::{MessageReader, MessageWriter};
+use causeway_mesh::MessageReader;
 use causeway_wire::Lane;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -165,7 +165,7 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
                 .await?;
             }
             MountRequest::Block(_, key) => {
-                MessageWriter::new(stream).send(&node.fetcher.fetch(console, key).await).await?;
+                write_block(stream, node.fetcher.fetch(console, key).await).await?;
             }
             MountRequest::Ready(_) => {
                 let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();

@@ -1,21 +1,28 @@
 //! The way of a block from home to a node: through one relay of the node's domain, which keeps it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use causeway_mesh::{Mesh, Reach, Stream};
+use bytes::{Buf, BufMut, Bytes};
+use causeway_mesh::{Mesh, MessageReader, MessageWriter, Reach, Stream};
 use causeway_wire::{HostId, Lane, Role};
 use futures::FutureExt;
-use tokio::sync::watch;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Semaphore, watch};
 
 use crate::cache::BlockCache;
-use crate::protocol::BlockKey;
+use crate::protocol::{BLOCK_BYTES, BlockKey};
 
-/// On a relay and on the console: a console and a [`BlockKey`], answered with an `Option<Bytes>`.
+/// On a relay and on the console: a console and a [`BlockKey`], answered by [`write_block`].
 pub const BLOCK_SERVICE: &str = "block";
+
+const NO_BLOCK: u32 = u32::MAX;
+
+/// To one host. The second keeps the way busy as the first ends.
+const BLOCKS_AT_ONCE: usize = 2;
 
 const RELAY_CACHE_BYTES: usize = 128 << 20;
 
@@ -93,25 +100,66 @@ async fn ask(
 ) -> io::Result<Option<Bytes>> {
     let stream = mesh.connect(host, BLOCK_SERVICE, Lane::Bulk);
     stream.set_patience(PATIENCE);
-    let (mut reader, mut writer) = stream.messages();
+    let mut writer = MessageWriter::new(stream);
     writer.send(&(console, key)).await?;
-    reader.expect().await
+    read_block(writer.into_inner()).await
 }
 
-/// Answers one request for a block.
-pub async fn answer<F>(stream: Stream, find: impl FnOnce(HostId, BlockKey) -> F) -> io::Result<()>
-where
-    F: Future<Output = Option<Bytes>>,
-{
-    stream.set_patience(PATIENCE);
-    let (mut reader, mut writer) = stream.messages();
-    let (console, key) = reader.expect().await?;
-    writer.send(&find(console, key).await).await
+/// Sends a block, or says that there is none. It goes bare, since encoding would copy it at every host.
+pub async fn write_block(mut stream: impl AsyncWrite + Unpin, block: Option<Bytes>) -> io::Result<()> {
+    let length = block.as_ref().map_or(NO_BLOCK, |block| block.len() as u32).to_be_bytes();
+    stream.write_all_buf(&mut Buf::chain(length.as_slice(), block.unwrap_or_default())).await
+}
+
+pub async fn read_block(mut stream: impl AsyncRead + Unpin) -> io::Result<Option<Bytes>> {
+    let length = match stream.read_u32().await? {
+        NO_BLOCK => return Ok(None),
+        length if u64::from(length) > BLOCK_BYTES => return Err(io::ErrorKind::InvalidData.into()),
+        length => length as usize,
+    };
+    let mut block = Vec::with_capacity(length).limit(length);
+    while block.has_remaining_mut() {
+        if stream.read_buf(&mut block).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(Some(block.into_inner().into()))
+}
+
+/// Answers requests for blocks, each host's in the order in which they become ready. Clones share it.
+///
+/// Blocks that shared the way would all arrive together, and last. The reader would then ask for more
+/// only once the link had run empty.
+#[derive(Clone, Default)]
+pub struct Counter(Arc<Mutex<HashMap<HostId, Weak<Semaphore>>>>);
+
+impl Counter {
+    pub async fn answer<F>(self, stream: Stream, find: impl FnOnce(HostId, BlockKey) -> F) -> io::Result<()>
+    where
+        F: Future<Output = Option<Bytes>>,
+    {
+        stream.set_patience(PATIENCE);
+        let queue = self.queue(stream.peer());
+        let (console, key) = MessageReader::new(stream.clone()).expect().await?;
+        let block = find(console, key).await;
+        let _turn = queue.acquire().await;
+        write_block(stream, block).await
+    }
+
+    fn queue(&self, host: HostId) -> Arc<Semaphore> {
+        let mut queues = self.0.lock().unwrap();
+        queues.get(&host).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queue = Arc::new(Semaphore::new(BLOCKS_AT_ONCE));
+            queues.retain(|_, queue| queue.strong_count() > 0);
+            queues.insert(host, Arc::downgrade(&queue));
+            queue
+        })
+    }
 }
 
 /// Runs a relay's share of its domain's read cache.
 pub async fn serve_domain(mesh: Mesh) {
-    let cache = BlockCache::new(RELAY_CACHE_BYTES);
+    let (cache, counter) = (BlockCache::new(RELAY_CACHE_BYTES), Counter::default());
     let mut listener = mesh.listen(BLOCK_SERVICE);
     loop {
         let stream = listener.accept().await;
@@ -120,7 +168,7 @@ pub async fn serve_domain(mesh: Mesh) {
             continue;
         }
         let (mesh, cache) = (mesh.clone(), cache.clone());
-        tokio::spawn(answer(stream, move |console, key| async move {
+        tokio::spawn(counter.clone().answer(stream, move |console, key| async move {
             // Only a command may fill the cache, which all jobs share.
             let console = Some(console).filter(|host| host.role() == Role::Operator)?;
             cache.get(key, async { ask(&mesh, console, console, key).await.ok().flatten() }).await

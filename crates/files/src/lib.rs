@@ -11,7 +11,7 @@ mod programs;
 mod protocol;
 mod remote;
 
-pub use blocks::{Fetcher, serve_domain};
+pub use blocks::{Fetcher, serve_domain, write_block};
 pub use home::{Marker, Scope, Server, Share, Trouble};
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};

@@ -20,7 +20,7 @@ pub const BLOCK_BYTES: u64 = 1 << 20;
 pub enum MountRequest {
     /// Join this connection to the console's [`SESSION_SERVICE`].
     Session(JobId),
-    /// Answer with the block, as [`crate::Fetcher`] gives it.
+    /// Answer with the block, through [`crate::write_block`].
     Block(JobId, BlockKey),
     /// The directories are mounted. To each `()` that the agent then sends, the mount answers once
     /// all earlier writes are home, with a `Result<(), String>` that says whether all succeeded.

@@ -18,14 +18,17 @@ use causeway_wire::{NodeId, Role};
 use rustix::fs::{Access, Mode, OFlags};
 pub use share::{Marker, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::mpsc;
 
-use crate::blocks::{self, BLOCK_SERVICE};
+use crate::blocks::{BLOCK_SERVICE, Counter};
 use crate::programs::Cargo;
-use crate::protocol::Call;
+use crate::protocol::{Call, Request};
 use blobs::Blobs;
 use session::Session;
 pub use tree::Scope;
 use tree::Tree;
+
+const CALLS_AHEAD_MAX: usize = 2;
 
 type Sessions = HashMap<(NodeId, u64), Arc<Mutex<Session>>>;
 
@@ -34,6 +37,7 @@ type Sessions = HashMap<(NodeId, u64), Arc<Mutex<Session>>>;
 pub struct Server {
     home: Arc<Home>,
     sessions: Arc<Mutex<Sessions>>,
+    awaited_calls: Arc<Mutex<HashMap<NodeId, u64>>>,
 }
 
 /// What the user must be told.
@@ -81,7 +85,7 @@ impl Server {
             damaged: Mutex::default(),
             reported_links: Mutex::default(),
         };
-        Ok(Self { home: Arc::new(home), sessions: Arc::default() })
+        Ok(Self { home: Arc::new(home), sessions: Arc::default(), awaited_calls: Arc::default() })
     }
 
     /// The directories served, none inside another.
@@ -103,7 +107,7 @@ impl Server {
 
     /// Answers the relays' requests for blocks.
     pub async fn serve_blocks(self, mesh: Mesh) {
-        let mut listener = mesh.listen(BLOCK_SERVICE);
+        let (mut listener, counter) = (mesh.listen(BLOCK_SERVICE), Counter::default());
         loop {
             let stream = listener.accept().await;
             if stream.peer().role() != Role::Relay {
@@ -111,7 +115,7 @@ impl Server {
                 continue;
             }
             let home = self.home.clone();
-            tokio::spawn(blocks::answer(stream, |_, key| async move {
+            tokio::spawn(counter.clone().answer(stream, |_, key| async move {
                 tokio::task::spawn_blocking(move || home.blobs.read(key)).await.ok()?
             }));
         }
@@ -128,18 +132,36 @@ impl Server {
         let id: u64 = reader.expect().await?;
         let mut reader = reader.cast::<Call>();
         let session = self.sessions.lock().unwrap().entry((node, id)).or_default().clone();
-        while let Some(call) = reader.receive().await?
-            && admitted()
-        {
-            let (session, home) = (session.clone(), self.home.clone());
-            let reply =
-                tokio::task::spawn_blocking(move || session.lock().unwrap().answer(&home, call))
-                    .await?;
-            if let Some(reply) = reply {
-                writer.send(&reply).await?;
+        // The next calls arrive and are decoded while one runs.
+        let (arrived, mut calls) = mpsc::channel(CALLS_AHEAD_MAX);
+        let receive = async move {
+            while let Some(call) = reader.receive().await? {
+                let _ = arrived.send(call).await;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        let run = async {
+            while let Some(call) = calls.recv().await {
+                if !admitted() {
+                    return Err(io::ErrorKind::PermissionDenied.into());
+                }
+                if !matches!(call.request, Request::Write { .. } | Request::Close(_) | Request::Look(_)) {
+                    *self.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
+                }
+                let (session, home) = (session.clone(), self.home.clone());
+                let answer = move || session.lock().unwrap().answer(&home, call);
+                if let Some(reply) = tokio::task::spawn_blocking(answer).await? {
+                    writer.send(&reply).await?;
+                }
+            }
+            Ok(())
+        };
+        tokio::try_join!(receive, run).map(drop)
+    }
+
+    /// How many calls each node's ranks have had to wait for since this was last asked.
+    pub fn take_awaited_calls(&self) -> HashMap<NodeId, u64> {
+        std::mem::take(&mut self.awaited_calls.lock().unwrap())
     }
 
     /// Closes the files of the nodes that have left the job.

@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
-use causeway_mesh::MessageReader;
+use bytes::Bytes;
 
 use super::agent::{Agent, RETRY_DELAY};
+use crate::blocks::read_block;
 use crate::cache::BlockCache;
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, MountRequest};
 
@@ -59,21 +59,21 @@ impl Reader {
             let reader = self.clone();
             tokio::spawn(async move { reader.block(BlockKey { blob, index }).await });
         }
-        let mut bytes = BytesMut::new();
+        let mut parts = Vec::new();
         for index in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
             let block = self.block(BlockKey { blob, index }).await?;
             let within =
                 |offset: u64| offset.saturating_sub(index * BLOCK_BYTES).min(BLOCK_BYTES) as usize;
-            bytes.extend_from_slice(block.get(within(range.start)..within(range.end))?);
+            parts.push(block.slice_ref(block.get(within(range.start)..within(range.end))?));
         }
-        Some(bytes.freeze())
+        Some(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
     }
 
     async fn block(&self, key: BlockKey) -> Option<Bytes> {
         let fetch = async {
             loop {
                 let stream = self.agent.connect(|job| MountRequest::Block(job, key)).await;
-                match MessageReader::new(stream).expect().await {
+                match read_block(stream).await {
                     Ok(block) => return block,
                     Err(_) => tokio::time::sleep(RETRY_DELAY).await,
                 }

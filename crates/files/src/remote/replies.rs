@@ -31,7 +31,7 @@ pub fn kind(mode: u32) -> FileType {
 
 /// Home's user ids mean nothing here. Home checks each access as the user who runs the job.
 pub fn attributes(stat: &Stat) -> FileAttr {
-    let time = |since| SystemTime::UNIX_EPOCH + since;
+    let time = |since| SystemTime::UNIX_EPOCH.checked_add(since).unwrap_or(SystemTime::UNIX_EPOCH);
     FileAttr {
         ino: INodeNo(stat.number()),
         size: stat.size,

@@ -2,8 +2,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
 
+use causeway_wire::codec;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
 use super::*;
-use crate::protocol::{BLOCK_BYTES, BlockKey, NewMode, Outcome};
+use crate::protocol::{BLOCK_BYTES, BlockKey, Lock, NewMode, Outcome, Records, Time};
 use crate::{Scope, Server, Trouble};
 
 const HANDLE: Handle = Handle(1);
@@ -69,6 +73,50 @@ fn a_failed_write_is_reported_once_and_stops_later_ones() {
         assert!(bench.call(write(Some(offset), "data")).is_err());
     }
     assert_eq!((bench.failures.lock().unwrap().len(), path.metadata().unwrap().len()), (1, 0));
+}
+
+/// A flipped bit can name any path, number or flag, so the files around the served one must not change.
+#[test]
+fn damaged_requests_and_replies_are_refused_or_harmless() {
+    let top = tempfile::tempdir().unwrap();
+    let root = top.path().join("served");
+    std::fs::create_dir(&root).unwrap();
+    std::fs::write(top.path().join("serve"), "private").unwrap();
+    let mut bench = Bench::new(&root);
+    let (handle, path) = (HANDLE, || root.join("file").into_os_string());
+    let (lock, records) = (Lock::Exclusive, Records { owner: 1, bytes: 0..=u64::MAX >> 1 });
+    let mode = NewMode { asked: 0o600, umask: 0 };
+    let times = [Some(Time::Now), Some(Time::Since1970(Duration::MAX))];
+    let requests = [
+        Request::Create { path: path(), handle, flags: libc::O_RDWR as u32, mode },
+        write(Some(5), "text"),
+        Request::Read { handle, offset: u64::MAX - 1, length: u32::MAX },
+        Request::Look(handle),
+        Request::Alter { target: Target::Open(handle), mode: None, size: None, times },
+        Request::Lock { handle, lock, records: Some(records.clone()) },
+        Request::FindConflict { handle, lock, records },
+        Request::List { target: Target::Path(root.clone().into()), position: 0 },
+        Request::Rename { from: path(), to: root.join("other").into(), flags: 0 },
+        Request::Remove { path: path(), directory: false },
+        Request::Flush { handle, owner: 1, last: true },
+    ];
+    let mut random = StdRng::seed_from_u64(1);
+    let mut damage = |mut bytes: Vec<u8>| {
+        let at = random.random_range(0..bytes.len());
+        bytes[at] ^= random.random::<u8>() & random.random::<u8>();
+        bytes
+    };
+    let mut succeeded = 0;
+    for request in requests.iter().cycle().take(20_000) {
+        let Ok(request) = codec::decode(&damage(codec::encode(request))) else { continue };
+        let outcome = bench.call(request);
+        bench.session.replies.clear();
+        succeeded += usize::from(outcome.is_ok());
+        let _ = codec::decode::<Outcome>(&damage(codec::encode(&outcome)));
+    }
+    assert!(succeeded > 1000, "only {succeeded} requests ran");
+    assert_eq!(std::fs::read_dir(top.path()).unwrap().count(), 2);
+    assert_eq!(std::fs::read_to_string(top.path().join("serve")).unwrap(), "private");
 }
 
 #[test]
