@@ -73,7 +73,8 @@ int main(int count, char **words) {
             for (int at = 2; at < BLOCK_WORDS; at++) state = mix(state + in[at]);
         }
         state = make_rounds(compute(state, work), step, group);
-        bulk[state % bulk_words] ^= state;
+        /* Every page changes at every step, as a model's fields do. */
+        for (size_t at = state % 512; at < bulk_words; at += 512) bulk[at] ^= state;
 
         /* The word to end travels with the traffic that the pattern has anyway. */
         uint64_t mine[2] = {0, state}, all[2];

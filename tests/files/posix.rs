@@ -62,7 +62,7 @@ fn a_full_disk_fails_a_synchronous_write_and_spares_the_last_checkpoint() {
 }
 
 #[test]
-fn a_listing_and_inode_numbers_survive_a_move() {
+fn directory_positions_and_inode_numbers_mean_the_same_after_a_move() {
     let lab = lab_with_program();
     fs::create_dir(lab.path("listed")).unwrap();
     (0..3000).for_each(|at| lab.write(&format!("listed/a-file-with-a-long-name-{at}"), ""));

@@ -56,6 +56,17 @@ fn dry_runs_mistakes_and_refusals_change_nothing() {
 }
 
 #[test]
+fn a_slow_link_is_learnt_from_a_move_and_a_deadline_is_then_refused_at_once() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 20 --mbit 40");
+    let model = format!("-n 2 {} --work 4 --memory 20", example("coupled"));
+    let job = lab.run(&format!("--name model {model} --stop-file stop"));
+    job.wait_for("step 3");
+    lab.resize("move model 1:east --link-mbit 40").done();
+    lab.resize("shrink model east --deadline 2").refused().said("cannot be met");
+    assert_same_bits(&lab, &job, &model);
+}
+
+#[test]
 fn ranks_join_and_leave_by_domain_and_by_number() {
     let lab = Lab::up("--domain home:1 --domain east:2 --domain west:1 --rtt-ms 20");
     let job =

@@ -59,6 +59,15 @@ fn run_says_when_blocking_sends_dominate() {
 }
 
 #[test]
+fn run_says_when_a_rank_waits_for_its_files() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 200 --private-files .");
+    let job = lab.run(&format!("--on east:1 -n 1 {}", compile("tests/resize/programs/looking.c")));
+    job.wait_until("run gives its advice", || job.stderr().contains("look at files"));
+    lab.write("stop", "");
+    job.wait().succeeded().said("rank 0 spends");
+}
+
+#[test]
 fn grow_names_the_nodes_that_it_has_no_use_for() {
     // With more nodes than the machine has cores, each offers one.
     let offered = std::thread::available_parallelism().unwrap().get().max(3);

@@ -78,10 +78,11 @@ pub struct Options {
     /// the bytes to move]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     deadline: Option<Duration>,
-    /// Watch the job for this long before planning [default: until it repeats itself, at most 8]
+    /// Watch the job for this long before planning [default: until it repeats itself; at most 8, or 60
+    /// if its ranks are only seen computing]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     watch: Option<Duration>,
-    /// Plan for links of this rate [default: the highest seen, or 1000 if that is more]
+    /// Plan for links of this rate [default: as measured; at least 1000 if they have never been full]
     #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
     link_mbit: Option<u32>,
 }

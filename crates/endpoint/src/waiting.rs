@@ -125,7 +125,12 @@ impl<L: Layer> Guard<'_, L> {
             self.locked.endpoint.paths.direct.turn();
         }
         if empty_polls > 0 && empty_polls.is_multiple_of(polls_a_yield) {
+            self.locked.endpoint.profiler.wait_began(now());
             self.unlocked(std::thread::yield_now);
+            self.locked.endpoint.profiler.wait_ended(now());
+        }
+        if empty_polls > 0 {
+            self.locked.endpoint.profiler.poll_missed(now);
         }
         changed
     }

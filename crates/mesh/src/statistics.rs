@@ -19,6 +19,10 @@ use crate::stream::{Listener, Stream};
 pub const SERVICE: &str = "mesh.links";
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A link is full if bulk data has waited this long at so many samples in a row.
+const FULL_DELAY: Duration = Duration::from_millis(1);
+const FULL_SAMPLES: u32 = 3;
+
 /// How a relay's link to a relay of another domain is doing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkStatistics {
@@ -34,6 +38,8 @@ pub struct LinkStatistics {
     pub bytes_per_second: u64,
     /// The highest such rate since the relay started: a lower bound on the link's capacity.
     pub bytes_per_second_peak: u64,
+    /// Whether it has ever had more to send than it could for a second, so that the peak is its capacity.
+    pub has_been_full: bool,
     pub queue_bytes: u64,
     /// How long the oldest queued packet has waited.
     pub queue_delay: Duration,
@@ -79,6 +85,8 @@ struct Rate {
     sent_bytes: u64,
     recent: u64,
     peak: u64,
+    /// How many samples in a row have found a backlog, until that is enough.
+    backlogs: u32,
 }
 
 pub fn links(host: &Host) -> Vec<LinkStatistics> {
@@ -100,6 +108,7 @@ pub fn links(host: &Host) -> Vec<LinkStatistics> {
             loss: 0.0,
             bytes_per_second: rate.recent,
             bytes_per_second_peak: rate.peak,
+            has_been_full: rate.backlogs == FULL_SAMPLES,
             queue_bytes: 0,
             queue_delay: Duration::ZERO,
             sent_bytes: gauges.sent_bytes.load(Relaxed),
@@ -126,10 +135,19 @@ pub async fn sample(host: Arc<Host>) {
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let now = host.now();
-        for gauges in host.gauges.lock().values() {
+        let all = host.gauges.lock().clone();
+        for (to, gauges) in all {
+            let backlog = host.hop(to).is_some_and(|hop| {
+                hop.health() == Health::Good
+                    && hop.queued_bytes(Lane::Bulk) > 0
+                    && hop.queue_delay() > FULL_DELAY
+            });
             let (mut rate, sent) = (gauges.rate.lock(), gauges.sent_bytes.load(Relaxed));
             rate.recent = ((sent - rate.sent_bytes) as f64 / (now - before).as_secs_f64()) as u64;
             (rate.sent_bytes, rate.peak) = (sent, rate.peak.max(rate.recent));
+            if rate.backlogs < FULL_SAMPLES {
+                rate.backlogs = if backlog && rate.recent > 0 { rate.backlogs + 1 } else { 0 };
+            }
         }
         before = now;
     }

@@ -11,9 +11,13 @@ use crate::{Node, Situation, Workload};
 const TOLERANCE: f64 = 1.06;
 const BISECTIONS: usize = 10;
 
+/// Equal work may be measured as this share of what is typical, on a node that is faster than the rest.
+const FAST_NODE_SHARE: f64 = 0.7;
+
 pub(crate) struct Packer<'a> {
     situation: &'a Situation<'a>,
-    workload: &'a Workload,
+    /// The core seconds to allow for each rank.
+    work: Vec<f64>,
     /// Sorted by domain.
     nodes: &'a [&'a Node],
     /// Each domain's part of `nodes`, nearest to home first.
@@ -39,6 +43,23 @@ struct Cluster<'a> {
     domain: Option<usize>,
 }
 
+/// Each rank's work, raised to that of the ranks like it. One that only seems lighter, because its node
+/// is fast, would otherwise share its next node with too many, and the whole job would wait for them.
+fn allowances(workload: &Workload) -> Vec<f64> {
+    let mut work: Vec<f64> = workload.work.iter().map(|work| work.core_seconds).collect();
+    let mut order: Vec<usize> = (0..work.len()).collect();
+    order.sort_by(|&a, &b| work[a].total_cmp(&work[b]));
+    let mut unlike = vec![order.as_slice()];
+    while let Some(ranks) = unlike.pop() {
+        let Some(typical) = ranks.get(ranks.len() / 2).map(|&rank| work[rank]) else { continue };
+        let first = ranks.partition_point(|&rank| work[rank] < typical * FAST_NODE_SHARE);
+        let end = ranks.partition_point(|&rank| work[rank] <= typical / FAST_NODE_SHARE);
+        ranks[first..end].iter().for_each(|&rank| work[rank] = work[rank].max(typical));
+        unlike.extend([&ranks[..first], &ranks[end..]]);
+    }
+    work
+}
+
 impl<'a> Packer<'a> {
     pub fn new(
         situation: &'a Situation<'a>,
@@ -62,7 +83,7 @@ impl<'a> Packer<'a> {
         let old_domains = (seats.iter())
             .map(|seat| domains.iter().position(|range| id(range) == seat.node.domain()))
             .collect();
-        Self { situation, workload, nodes, domains, old_nodes, old_domains }
+        Self { situation, work: allowances(workload), nodes, domains, old_nodes, old_domains }
     }
 
     /// A node for each rank, with each cluster in one domain and the busiest node as idle as can be found.
@@ -73,7 +94,7 @@ impl<'a> Packer<'a> {
         };
         clusters.sort_by_cached_key(|cluster| (!stuck(cluster), -cluster.class));
 
-        let all: f64 = self.workload.work.iter().map(|work| work.core_seconds).sum();
+        let all: f64 = self.work.iter().sum();
         let (mut low, mut high) = (seconds_min, all.max(seconds_min) * TOLERANCE);
         let mut best = self.pack(&clusters, high)?;
         for _ in 0..BISECTIONS {
@@ -100,14 +121,14 @@ impl<'a> Packer<'a> {
             }
         }
         let domain = (0..bytes.len()).rev().filter(|&at| bytes[at] > 0).max_by_key(|&at| bytes[at]);
-        let mean = self.workload.work[0].core_seconds.max(1e-9);
+        let mean = self.work[0].max(1e-9);
         let class = (core_seconds.max(1e-9) / mean / ranks.len() as f64).log2().round() as i32
             + (ranks.len() as f64).log2().round() as i32;
         Cluster { ranks, core_seconds, class, domain }
     }
 
     fn work(&self, rank: usize) -> f64 {
-        self.workload.work[rank].core_seconds
+        self.work[rank]
     }
 
     fn rooms(&self, limit: f64) -> Vec<Room> {

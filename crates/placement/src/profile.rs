@@ -23,6 +23,9 @@ const GROUPS_COUNTED_MAX: usize = 4096;
 /// Two readings can be compared only if they are at most this far apart.
 pub const READING_GAP_MAX: Duration = Duration::from_secs(30);
 
+/// Polls that follow each other this closely have no work between them.
+const POLL_GAP_MAX: Duration = Duration::from_micros(2);
+
 /// A count of events, and the sum of the work clock's readings at each, in microseconds. The sum wraps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
@@ -70,6 +73,8 @@ pub struct Profile {
     pub processor: Duration,
     /// The time for which its main thread was ready to run and had no core.
     pub queued: Duration,
+    /// Its collective calls and turns of receiving, since it started.
+    pub meetings: u64,
     pub peers: Vec<(MemberId, Peer)>,
     /// By a key that is the same on all members of the communicator, and on no other.
     pub groups: Vec<(u64, Group)>,
@@ -82,7 +87,10 @@ pub struct Profiler {
     waited: Duration,
     waiting_since: Duration,
     waiters: u32,
+    /// The work clock at the last poll that found nothing.
+    polled: Duration,
     sends: u64,
+    meetings: u64,
     peers: FxHashMap<MemberId, (Peer, Turns)>,
     groups: FxHashMap<u64, Group>,
 }
@@ -110,6 +118,16 @@ impl Profiler {
         self.waiters = self.waiters.saturating_sub(1);
     }
 
+    /// A call such as `MPI_Test` has found nothing. A tight loop of those is a wait.
+    #[inline]
+    pub fn poll_missed(&mut self, now: impl FnOnce() -> Duration) {
+        let Some(worked) = self.watched(now) else { return };
+        match worked.saturating_sub(self.polled) {
+            gap if gap < POLL_GAP_MAX => self.waited += gap,
+            _ => self.polled = worked,
+        }
+    }
+
     /// The rank posts a send. Resends do not count.
     pub fn sent(&mut self, to: MemberId, bytes: usize, now: impl FnOnce() -> Duration) {
         let stamp = self.stamp(now).unwrap_or(0);
@@ -133,12 +151,15 @@ impl Profiler {
         let stamp = self.stamp(now).unwrap_or(0);
         let (peer, turns) = self.peers.entry(from).or_default();
         peer.received.add(stamp);
-        peer.receive_turns += u64::from(turns.receive.replace(self.sends) != Some(self.sends));
+        let turn = u64::from(turns.receive.replace(self.sends) != Some(self.sends));
+        peer.receive_turns += turn;
+        self.meetings += turn;
     }
 
     /// The rank enters a collective call, to which it gives `bytes`. The call's own messages are not
     /// counted as sends and receives, since their pattern changes with the placement.
     pub fn collective(&mut self, communicator: u64, bytes: usize, now: impl FnOnce() -> Duration) {
+        self.meetings += 1;
         if self.stamp(now).is_some()
             && (self.groups.len() < GROUPS_COUNTED_MAX || self.groups.contains_key(&communicator))
         {
@@ -164,21 +185,27 @@ impl Profiler {
             worked: self.worked(now),
             processor,
             queued,
+            meetings: self.meetings,
             peers: busiest(peers, PEERS_MAX, |peer| peer.sent.count + peer.received.count),
             groups: busiest(groups, GROUPS_MAX, |group| group.calls),
         }
     }
 
-    /// The work clock, if anybody watches.
     #[inline]
     fn stamp(&mut self, now: impl FnOnce() -> Duration) -> Option<u64> {
+        self.watched(now).map(|worked| worked.as_micros() as u64)
+    }
+
+    /// The work clock, if anybody watches.
+    #[inline]
+    fn watched(&mut self, now: impl FnOnce() -> Duration) -> Option<Duration> {
         let until = self.watched_until.get()?;
         let now = now();
         if now > until {
             self.watched_until.set(None);
             self.groups.clear();
         }
-        Some(self.worked(now).as_micros() as u64)
+        Some(self.worked(now))
     }
 
     fn worked(&self, now: Duration) -> Duration {

@@ -9,6 +9,12 @@ use causeway_wire::{MemberId, RankMap};
 
 use crate::{Peer, Pool, Profile, Tally};
 
+/// What a program may well need just to set itself up.
+const MEETINGS_AT_START: u64 = 16;
+
+/// For each second of processor time. At 60 ms each, this many would cost 2%.
+const MEETINGS_A_SECOND_HARMLESS: f64 = 0.3;
+
 /// A rank's profile at the start and at the end of the time for which it was watched.
 #[derive(Clone, Debug, Default)]
 pub struct Observation {
@@ -22,6 +28,7 @@ pub struct Workload {
     pub(crate) work: Vec<Work>,
     pub(crate) bonds: Vec<Bond>,
     events_min: Option<u64>,
+    silent_ranks: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,6 +98,14 @@ impl Observation {
         clock(&self.after).saturating_sub(clock(&self.before)).as_secs_f64() / self.seconds()
     }
 
+    /// Whether the rank met no other while it was watched, though it has done so often before.
+    fn is_silent(&self) -> bool {
+        let usual = self.before.meetings as f64 / self.after.processor.as_secs_f64().max(1e-3);
+        self.after.meetings == self.before.meetings
+            && self.before.meetings > MEETINGS_AT_START
+            && usual > MEETINGS_A_SECOND_HARMLESS
+    }
+
     fn work(&self, contention: f64) -> Work {
         let worked = self.share(|profile| profile.worked);
         let processor = self.share(|profile| profile.processor);
@@ -121,6 +136,12 @@ impl Observation {
             Some(waits.stall(round_trip(*member)?.as_secs_f64(), worked))
         };
         self.after.peers.iter().filter_map(stall).fold(0.0, f64::max).min(1.0 - worked)
+    }
+
+    /// The share of its time for which the rank sleeps outside MPI, as it does for a file.
+    pub fn blocked_share(&self) -> f64 {
+        let ready = self.share(|profile| profile.processor + profile.queued);
+        (self.share(|profile| profile.worked) - ready).max(0.0)
     }
 
     /// A peer that is in one reading alone was either new or crowded out, and says nothing reliable,
@@ -171,6 +192,7 @@ impl Workload {
             work: observations.iter().map(|observation| observation.work(contention)).collect(),
             bonds: Vec::new(),
             events_min: None,
+            silent_ranks: observations.iter().filter(|observation| observation.is_silent()).count(),
         };
         workload.add_pairs(map, observations, confirmed);
         workload.add_groups(observations);
@@ -179,7 +201,12 @@ impl Workload {
 
     /// Whether the ranks were watched for several repeats of everything that they were seen to do.
     pub fn is_steady(&self) -> bool {
-        self.events_min.is_some_and(|events| events >= 4)
+        self.events_min.is_some_and(|events| events >= 4) && !self.misses_a_phase()
+    }
+
+    /// Whether a good part of the job was only seen computing, so that its ties are not known.
+    pub fn misses_a_phase(&self) -> bool {
+        self.silent_ranks * 10 > self.work.len()
     }
 
     fn saw(&mut self, events: f64) {

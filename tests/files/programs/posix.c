@@ -184,7 +184,7 @@ static void full_disk(void) {
     REQUIRE(read(open("checkpoint", O_RDONLY), field, sizeof field) == 4);
 }
 
-/* Holds files and a half-read directory open until a line arrives, for the test to move it meanwhile. */
+/* Holds a file open and a position in a directory until a line arrives, for the test to move it meanwhile. */
 static void moved(void) {
     enum { FILES = 3000 };
     struct stat held, opened;
@@ -192,9 +192,12 @@ static void moved(void) {
     REQUIRE(fstat(file, &held) == 0);
     DIR *listed = opendir("listed");
     while (seen < 10) seen += readdir(listed)->d_name[0] != '.';
+    long position = telldir(listed);
+    closedir(listed);
     printf("ready\n");
     fflush(stdout);
     REQUIRE(getchar() == '\n');
+    seekdir(listed = opendir("listed"), position);
     REQUIRE(seen + count_entries(listed) == FILES);
     REQUIRE(stat("held", &opened) == 0 && (unsigned)opened.st_ino == (unsigned)held.st_ino);
 }

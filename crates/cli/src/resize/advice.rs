@@ -1,14 +1,16 @@
-//! Tells the user of `run`, once, if the job spends its time waiting for sends to be confirmed.
+//! Tells the user of `run`, once each, if the job spends its time waiting for sends to be confirmed,
+//! or for its files.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_files::Server;
 use causeway_membership::Job;
 use causeway_mesh::Mesh;
 use causeway_placement::{Observation, Profile};
 use causeway_wire::local::Question;
-use causeway_wire::{MemberId, NodeId, SendMode, codec};
+use causeway_wire::{DomainId, MemberId, NodeId, Rank, SendMode, codec};
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -26,53 +28,86 @@ const INQUIRY_WAIT: Duration = Duration::from_secs(5);
 const NODES_MAX: usize = 16;
 const DOMINANT_SHARE: f64 = 0.6;
 
-/// Runs until it has given its advice, or is dropped.
-pub async fn watch(mesh: Mesh, job: watch::Receiver<Arc<Job>>) {
+/// No forecast counts waits for files, so a smaller share of those is worth a note.
+const FILES_SHARE: f64 = 0.3;
+
+/// The shares of one rank's time.
+struct Waits {
+    rank: Rank,
+    confirmations: f64,
+    files: f64,
+}
+
+/// Runs until it has no advice left to give, or is dropped.
+pub async fn watch(mesh: Mesh, job: watch::Receiver<Arc<Job>>, files: Server) {
     let mut pause = PAUSE_FIRST;
-    while job.borrow().spec().settings.sends == SendMode::Confirmed {
+    let mut told_of_sends = job.borrow().spec().settings.sends != SendMode::Confirmed;
+    let mut told_of_files = false;
+    while !told_of_sends || !told_of_files {
         sleep(pause).await;
         pause = PAUSE_MAX.min(2 * pause);
         let job = job.borrow().clone();
-        if let Some((member, share)) = worst_wait(&mesh, &job).await
-            && share > DOMINANT_SHARE
-            && let Some(rank) = job.map().rank(member)
-        {
+        let waits = look(&mesh, &job, &files).await;
+        let worst = |share: fn(&Waits) -> f64, least: f64| {
+            let worst = waits.iter().max_by(|a, b| share(a).total_cmp(&share(b)))?;
+            (share(worst) > least).then(|| {
+                format!("rank {} spends {:.0}% of its time", worst.rank, share(worst) * 100.0)
+            })
+        };
+        if !told_of_sends && let Some(rank) = worst(|waits| waits.confirmations, DOMINANT_SHARE) {
+            told_of_sends = true;
             eprintln!(
-                "causeway: note: rank {rank} spends {:.0}% of its time waiting for another domain to confirm \
-                 its sends. Post more sends before waiting for them, or run with --sends buffered",
-                share * 100.0
+                "causeway: note: {rank} waiting for another domain to confirm its sends. \
+                 Post more sends before waiting for them, or run with --sends buffered"
             );
-            return;
+        }
+        if !told_of_files && let Some(rank) = worst(|waits| waits.files, FILES_SHARE) {
+            told_of_files = true;
+            eprintln!(
+                "causeway: note: {rank} waiting for home to open, close or look at files. \
+                 Hold them open, or bring it home with `causeway move`"
+            );
         }
     }
 }
 
-async fn worst_wait(mesh: &Mesh, job: &Job) -> Option<(MemberId, f64)> {
+async fn look(mesh: &Mesh, job: &Job, files: &Server) -> Vec<Waits> {
     let mut nodes: Vec<NodeId> = job.map().seats().iter().map(|seat| seat.node).collect();
     nodes.sort_unstable();
     nodes.dedup();
-    if nodes.first()?.domain() == nodes.last()?.domain() {
-        return None;
+    if nodes.iter().all(|node| node.domain() == DomainId::HOME) {
+        return Vec::new();
     }
-    let nodes: Vec<_> = nodes.iter().copied().step_by(nodes.len().div_ceil(NODES_MAX)).collect();
+    let mut nodes: Vec<_> =
+        nodes.iter().copied().step_by(nodes.len().div_ceil(NODES_MAX)).collect();
+    // One rank often does all of a job's output.
+    let busiest = files.take_awaited_calls().into_iter().max_by_key(|&(_, calls)| calls);
+    nodes.extend(busiest.map(|(node, _)| node).filter(|node| !nodes.contains(node)));
     let mut before = profiles(mesh, job, &nodes).await;
+    files.take_awaited_calls();
     sleep(WATCH).await;
+    let calls = files.take_awaited_calls();
     let (after, links) = tokio::join!(profiles(mesh, job, &nodes), mesh.all_links(LINKS_WAIT));
-    let share = |(member, after): (MemberId, Profile)| {
-        let here = job.seat(member)?.node.domain();
-        let round_trip = |peer| {
-            let path = (here, job.seat(peer)?.node.domain());
-            let links = links
-                .iter()
-                .filter(|link| link.up && (link.from.domain(), link.to.domain()) == path);
+    let waits = |(member, after): (MemberId, Profile)| {
+        let node = job.seat(member)?.node;
+        let round_trip = |to: DomainId| {
+            let links = links.iter().filter(|link| {
+                link.up && (link.from.domain(), link.to.domain()) == (node.domain(), to)
+            });
             links.map(|link| link.round_trip).min()
         };
-        Some((
-            member,
-            Observation { before: before.remove(&member)?, after }.confirmation_share(round_trip),
-        ))
+        let seen = Observation { before: before.remove(&member)?, after };
+        let node_waited = round_trip(DomainId::HOME)
+            .unwrap_or_default()
+            .mul_f64(*calls.get(&node).unwrap_or(&0) as f64);
+        Some(Waits {
+            rank: job.map().rank(member)?,
+            confirmations: seen
+                .confirmation_share(|peer| round_trip(job.seat(peer)?.node.domain())),
+            files: seen.blocked_share().min(node_waited.div_duration_f64(WATCH)),
+        })
     };
-    after.into_iter().filter_map(share).max_by(|a, b| a.1.total_cmp(&b.1))
+    after.into_iter().filter_map(waits).collect()
 }
 
 async fn profiles(mesh: &Mesh, job: &Job, nodes: &[NodeId]) -> BTreeMap<MemberId, Profile> {

@@ -9,7 +9,7 @@ use causeway_placement::{
 use causeway_snapshot::Survey;
 use causeway_wire::{Change, MemberId, NodeId, RankMap};
 
-use super::scene::Scene;
+use super::scene::{LINK_ASSUMED, LINK_HOPED, Scene};
 use super::{Command, refuse};
 
 /// The default deadline is this, plus a multiple of the forecast stall that suits a link far slower
@@ -28,6 +28,8 @@ pub struct Plan {
     /// Nodes that were offered and would not help. The job does not hold them.
     pub unused: Vec<NodeId>,
     pub transfer: Transfer,
+    /// The stall if the links that have never been full turn out fast.
+    stall_min: Duration,
     pub forecast: Option<Forecast>,
 }
 
@@ -56,8 +58,8 @@ impl Plan {
 
     fn of(scene: &Scene, change: Change) -> anyhow::Result<Self> {
         let map = scene.job.map().apply(&change)?;
-        let (offer, release, unused, transfer) = Default::default();
-        Ok(Self { change, map, offer, release, unused, transfer, forecast: None })
+        let (offer, release, unused, transfer, stall_min) = Default::default();
+        Ok(Self { change, map, offer, release, unused, transfer, stall_min, forecast: None })
     }
 
     /// What is left of the user's deadline, or else the default. Refuses if that is too little.
@@ -71,7 +73,7 @@ impl Plan {
             return Ok(DEADLINE_BASE + self.transfer.stall * DEADLINE_STALLS);
         };
         let left = deadline.saturating_sub(spent);
-        if left <= self.transfer.stall {
+        if left <= self.stall_min {
             let advice = match scene.options.link_mbit {
                 None if self.transfer.wide_area_bytes > 0 => {
                     "; if the links are faster than they have been so far, pass --link-mbit"
@@ -81,9 +83,14 @@ impl Plan {
             return refuse(format!(
                 "the deadline cannot be met: moving {:.0} MB takes about {:.1} s, and {:.1} s are left{advice}",
                 self.transfer.bytes as f64 / 1e6,
-                self.transfer.stall.as_secs_f64(),
+                self.stall_min.as_secs_f64(),
                 left.as_secs_f64()
             ));
+        }
+        if left <= self.transfer.stall {
+            eprintln!(
+                "causeway: the deadline can be met only if the links are faster than they have had to be so far"
+            );
         }
         Ok(left)
     }
@@ -114,6 +121,7 @@ fn require_elastic(scene: &Scene) -> anyhow::Result<()> {
 struct Ranks<'a> {
     scene: &'a Scene<'a>,
     links: Links,
+    links_hoped: Links,
     surveys: Vec<Survey>,
     workload: Option<Workload>,
 }
@@ -127,7 +135,9 @@ impl<'a> Ranks<'a> {
     ) -> anyhow::Result<Self> {
         let surveys = scene.survey(nodes).await?;
         let workload = if watch { scene.watch().await? } else { None };
-        Ok(Self { scene, links: scene.link_model().await, surveys, workload })
+        let (links, links_hoped) =
+            (scene.link_model(LINK_ASSUMED).await, scene.link_model(LINK_HOPED).await);
+        Ok(Self { scene, links, links_hoped, surveys, workload })
     }
 
     fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
@@ -159,12 +169,13 @@ impl<'a> Ranks<'a> {
 
     fn plan(&self, moves: Moves) -> anyhow::Result<Plan> {
         self.require_movable(&moves)?;
-        let (transfer, forecast) = self.consider(|situation| {
+        let (transfer, stall_min, forecast) = self.consider(|situation| {
             let forecast =
                 self.workload.as_ref().map(|workload| situation.forecast(workload, &moves));
-            (situation.transfer(&moves), forecast)
+            let hoped = Situation { links: &self.links_hoped, ..*situation };
+            (situation.transfer(&moves), hoped.transfer(&moves).stall, forecast)
         });
-        Ok(Plan { transfer, forecast, ..Plan::of(self.scene, Change::Move(moves))? })
+        Ok(Plan { transfer, stall_min, forecast, ..Plan::of(self.scene, Change::Move(moves))? })
     }
 }
 

@@ -31,9 +31,15 @@ const WATCH_FIRST: Duration = Duration::from_secs(1);
 const WATCH_STEP_MIN: Duration = Duration::from_millis(200);
 const WATCH_MAX: Duration = Duration::from_secs(8);
 
+/// For a job with long steps, which was only seen computing. Splitting it blindly could slow it manyfold.
+const WATCH_MAX_SILENT: Duration = Duration::from_secs(60);
+
 /// What a link is taken to be until the relays know better.
-const LINK_ASSUMED: Link =
+pub const LINK_ASSUMED: Link =
     Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 / 8.0 };
+
+/// What it may turn out to be. No deadline is refused on an assumption.
+pub const LINK_HOPED: Link = Link { bytes_per_second: 1e10 / 8.0, ..LINK_ASSUMED };
 
 /// Puts a question to all of a job's ranks on one node. It waits for as long as the node is silent.
 pub async fn inquire(
@@ -109,22 +115,25 @@ impl<'a> Scene<'a> {
     }
 
     /// Each pair of domains' shortest round trip, and the rate that its relays have reached together.
-    pub async fn link_model(&self) -> Links {
+    /// A link that has never been full is taken to be no slower than `unknown`.
+    pub async fn link_model(&self, unknown: Link) -> Links {
         let given = self.options.link_mbit.map(|mbit| f64::from(mbit) * 1e6 / 8.0);
-        let mut seen: BTreeMap<_, Link> = BTreeMap::new();
+        let mut seen: BTreeMap<_, (Link, bool)> = BTreeMap::new();
         for link in self.links().await.iter().filter(|link| link.up) {
-            let total = seen.entry((link.from.domain(), link.to.domain()));
-            let total =
-                total.or_insert(Link { round_trip: link.round_trip, bytes_per_second: 0.0 });
+            let idle = Link { round_trip: link.round_trip, bytes_per_second: 0.0 };
+            let (total, full) =
+                seen.entry((link.from.domain(), link.to.domain())).or_insert((idle, false));
             total.round_trip = total.round_trip.min(link.round_trip);
             total.bytes_per_second += link.bytes_per_second_peak as f64;
+            *full |= link.has_been_full;
         }
-        let assumed = given.unwrap_or(LINK_ASSUMED.bytes_per_second);
-        let mut links = Links::new(Link { bytes_per_second: assumed, ..LINK_ASSUMED });
-        for (&(from, to), link) in &seen {
-            let back = seen.get(&(to, from)).map_or(0.0, |back| back.bytes_per_second);
-            let bytes_per_second = given.unwrap_or(link.bytes_per_second.max(back).max(assumed));
-            links.insert(from, to, Link { bytes_per_second, ..*link });
+        let assumed = given.unwrap_or(unknown.bytes_per_second);
+        let mut links = Links::new(Link { bytes_per_second: assumed, ..unknown });
+        for (&(from, to), &(link, full)) in &seen {
+            let (back, back_full) = seen.get(&(to, from)).copied().unwrap_or((link, full));
+            let peak = link.bytes_per_second.max(back.bytes_per_second);
+            let measured = if full || back_full { peak } else { peak.max(assumed) };
+            links.insert(from, to, Link { bytes_per_second: given.unwrap_or(measured), ..link });
         }
         links
     }
@@ -142,8 +151,8 @@ impl<'a> Scene<'a> {
     /// Watches the job until it repeats itself. `None` means that a rank gave no profile.
     pub async fn watch(&self) -> anyhow::Result<Option<Workload>> {
         let limit =
-            self.options.deadline.map_or(WATCH_MAX, |deadline| WATCH_MAX.min(deadline / 10));
-        let mut period = self.options.watch.unwrap_or(WATCH_FIRST.min(limit));
+            |most: Duration| self.options.deadline.map_or(most, |deadline| most.min(deadline / 10));
+        let mut period = self.options.watch.unwrap_or(limit(WATCH_FIRST));
         let began = Instant::now();
         let Some(before) = self.profiles().await? else { return Ok(None) };
         loop {
@@ -160,7 +169,8 @@ impl<'a> Scene<'a> {
             let workload = Workload::new(&self.pool, self.job.map(), &observations, confirmed);
             // A large job is read less often, since each reading takes longer.
             period += WATCH_STEP_MIN.max(3 * reading_at.elapsed());
-            if workload.is_steady() || period > limit || self.options.watch.is_some() {
+            let most = if workload.misses_a_phase() { WATCH_MAX_SILENT } else { WATCH_MAX };
+            if workload.is_steady() || period > limit(most) || self.options.watch.is_some() {
                 return Ok(Some(workload));
             }
         }

@@ -108,7 +108,7 @@ async fn run(
         shares: Vec::new(),
         programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
     };
-    let console = Console::start(client.mesh(), context, files, options.label)?;
+    let console = Console::start(client.mesh(), context, files.clone(), options.label)?;
 
     let sends = match options.sends {
         Sends::Confirmed => SendMode::Confirmed,
@@ -127,7 +127,11 @@ async fn run(
     };
     let signals = supervise::Signals::catch()?;
     let job = create(client, spec, seats, options.name.is_none()).await?;
-    tokio::spawn(crate::resize::advice::watch(client.mesh().clone(), client.watch(job.clone())));
+    tokio::spawn(crate::resize::advice::watch(
+        client.mesh().clone(),
+        client.watch(job.clone()),
+        files,
+    ));
     let status = match supervise::until_closed(client, job, &console, signals).await? {
         0 if write_failed.load(Ordering::Relaxed) => 1,
         status => status,

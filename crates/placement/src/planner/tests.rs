@@ -13,6 +13,7 @@ struct Actor {
     profiler: Profiler,
     now: Duration,
     processor: Duration,
+    idle: Duration,
     crowding: u32,
 }
 
@@ -39,11 +40,15 @@ impl Actor {
 /// Watches eight steps, after two that are not watched.
 fn watch(case: &Case, crowding: u32, step: impl Fn(usize, &mut Actor)) -> Workload {
     let observe = |rank| {
-        let (now, processor) = Default::default();
-        let mut actor = Actor { profiler: Profiler::default(), now, processor, crowding };
+        let (now, processor, idle) = Default::default();
+        let mut actor = Actor { profiler: Profiler::default(), now, processor, idle, crowding };
         let [before, after] = [2, 8].map(|steps| {
             (0..steps).for_each(|_| step(rank, &mut actor));
-            actor.profiler.profile(actor.now, actor.processor, actor.now - actor.processor)
+            actor.profiler.profile(
+                actor.now,
+                actor.processor,
+                actor.now - actor.processor - actor.idle,
+            )
         });
         Observation { before, after }
     };
@@ -191,6 +196,71 @@ fn blocking_sends_in_one_direction_tie_a_pair() {
     };
     let grown = |blocking| case.resize(&watch(&case, 2, stream(blocking)), "east", "").unwrap();
     assert_eq!((grown(true).1, grown(false).1), (1.0, 2.0));
+}
+
+#[test]
+fn a_rank_that_polls_is_waiting_unless_it_works_between_polls() {
+    let case = Case::new(&[4, 4], "home", 4);
+    let work = |between_ns: u64| {
+        let step = |_, actor: &mut Actor| {
+            actor.compute(10);
+            for _ in 0..30_000_000 / between_ns {
+                actor.now += Duration::from_nanos(between_ns);
+                actor.processor += Duration::from_nanos(between_ns);
+                actor.profiler.poll_missed(|| actor.now);
+            }
+        };
+        (watch(&case, 1, step).work[0].core_seconds * 100.0).round()
+    };
+    assert_eq!((work(500), work(10_000)), (25.0, 100.0));
+}
+
+#[test]
+fn a_watch_that_falls_between_two_solves_is_not_trusted() {
+    let case = Case::new(&[2, 4], "home", 8);
+    let misses = |reductions: usize| {
+        let step = |_, actor: &mut Actor| {
+            if actor.now.is_zero() {
+                actor.reduce(0, reductions);
+            }
+            actor.compute(1000);
+        };
+        watch(&case, 4, step).misses_a_phase()
+    };
+    assert_eq!((misses(400), misses(3)), (true, false));
+}
+
+/// The example model, with a quarter of the nodes at home. Home's nodes differ in speed, as a cloud's
+/// do, though every rank has the same work.
+#[test]
+fn two_thousand_ranks_spread_evenly_though_their_nodes_differ_in_speed() {
+    for (nodes, most_wanted) in [([25, 37, 38], 22), ([60, 90, 90], 9), ([250, 375, 375], 3)] {
+        let case = Case::new(&nodes, "home", 2000);
+        let crowding = 2000_u32.div_ceil(nodes[0]);
+        let model = |rank: usize, actor: &mut Actor| {
+            let beside = |distance: usize| rank / 1000 * 1000 + (rank + distance) % 1000;
+            actor.send((rank + 1000) % 2000);
+            for _ in 0..if rank < 1000 { 11 } else { 8 } {
+                [1, 999, 25, 975].into_iter().for_each(|to| actor.send(beside(to)));
+                [1, 999, 25, 975].into_iter().for_each(|to| actor.finish(beside(to), beside(to)));
+            }
+            actor.reduce(rank / 1000, if rank < 1000 { 24 } else { 1 });
+            let ms = 320 + rank as u64 / u64::from(crowding) * 37 % 160;
+            actor.compute(ms);
+            // All wait for the slowest node.
+            actor.profiler.wait_began(actor.now);
+            let waited = Duration::from_millis(480 - ms) * crowding;
+            (actor.now, actor.idle) = (actor.now + waited, actor.idle + waited);
+            actor.profiler.wait_ended(actor.now);
+            actor.finish((rank + 1000) % 2000, (rank + 1000) % 2000);
+        };
+        let (map, gain) = case.resize(&watch(&case, crowding, model), "east west", "").unwrap();
+        let most = crate::pool::loads(map.seats().iter().map(|seat| seat.node)).into_values().max();
+        assert!(most <= Some(most_wanted) && gain > 2.6, "{nodes:?}: {most:?} a node, gain {gain}");
+        // With few ranks a node, a step is too short to hide the solver's round trips.
+        let ocean = &domains(&map)[..1000];
+        assert!(most_wanted > 3 || ocean == "e".repeat(1000), "{ocean}");
+    }
 }
 
 #[test]
