@@ -254,7 +254,7 @@ impl Link {
     pub fn statistics(&self, now: Duration) -> Statistics {
         Statistics {
             round_trip: self.congestion.round_trip(),
-            loss: self.congestion.loss(),
+            loss: self.congestion.measured_loss(),
             rate: self.congestion.rate(now),
             rebuilt: self.receivers.iter().map(|receiver| receiver.rebuilt).sum(),
             repaired: self.senders.iter().map(|sender| sender.repaired).sum(),

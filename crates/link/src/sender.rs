@@ -23,8 +23,8 @@ pub const REORDERING: Duration = Duration::from_millis(1);
 const RISK: f64 = 1e-5;
 const RISK_WHEN_FULL: f64 = 1e-3;
 const BACKLOG_AGE: Duration = Duration::from_millis(100);
-/// Small messages go first, so a bulk block is given longer to fill.
-const BULK_AGE_FACTOR: u32 = 2;
+/// A backlog of bulk data is in no such hurry, and on a slow link short blocks would be a tenth parity.
+const BULK_BLOCK_AGE_MAX: Duration = Duration::from_millis(80);
 
 struct Piece {
     shard: Bytes,
@@ -99,6 +99,10 @@ impl Sender {
         (self.pieces.len() as u64) < WINDOW_PIECES
     }
 
+    fn is_backlogged(&self, now: Duration) -> bool {
+        now >= self.idle_at + BACKLOG_AGE
+    }
+
     pub fn is_settled(&self) -> bool {
         self.pieces.is_empty()
     }
@@ -121,7 +125,7 @@ impl Sender {
         if self.closed.is_none() && !self.block.is_empty() && is_due {
             let shards = std::mem::take(&mut self.block);
             let first = self.next_number() - shards.len() as u64;
-            let risk = if now < self.idle_at + BACKLOG_AGE { RISK } else { RISK_WHEN_FULL };
+            let risk = if self.is_backlogged(now) { RISK_WHEN_FULL } else { RISK };
             let rows = parity::rows_needed(shards.len(), loss, risk) as u8;
             self.closed = Some(Closed { first, shards, rows, next_row: 0 });
             self.finish_block(now);
@@ -192,9 +196,10 @@ impl Sender {
                 let datagram = out.split().freeze();
                 let shard = datagram.slice(HEADER_BYTES..);
                 if self.block.is_empty() {
-                    let factor = if channel == Channel::Bulk { BULK_AGE_FACTOR } else { 1 };
+                    let may_wait = channel == Channel::Bulk && self.is_backlogged(now);
                     self.is_burst = now > self.block_due_at + BLOCK_AGE_MAX;
-                    self.block_old_at = now + BLOCK_AGE_MAX * factor;
+                    self.block_old_at =
+                        now + if may_wait { BULK_BLOCK_AGE_MAX } else { BLOCK_AGE_MAX };
                 }
                 self.is_burst |= shard.len() == LENGTH_BYTES + piece_bytes;
                 let quiet_at = if self.is_burst { now + BURST_GAP } else { Duration::MAX };

@@ -1,5 +1,5 @@
 //! Loads the relays with no MPI above them: small datagrams at a fixed rate, bulk streams, or both.
-//! Each copy is an agent that sends to one other and checks what it receives. Latency runs from the
+//! Each copy is an agent that sends to the copies in another domain and checks what it receives. Latency runs from the
 //! time at which a message was due, so all copies must share a clock. `bench/relays` drives it.
 
 use std::path::PathBuf;
@@ -26,11 +26,14 @@ struct Arguments {
     cluster: PathBuf,
     #[arg(long)]
     domain: String,
-    /// It sends to the copy of this name in the domain `--to`
     #[arg(long)]
     name: String,
+    /// The domain to send to. Streams go to the copy there that has this name
     #[arg(long)]
     to: Option<String>,
+    /// The copies there that take turns at the messages [default: the one that has this name]
+    #[arg(long, value_delimiter = ',')]
+    receivers: Vec<String>,
     /// Messages a second
     #[arg(long, default_value_t = 0)]
     rate: u64,
@@ -83,12 +86,13 @@ impl Receiver for Counter {
 }
 
 /// Returns how many it sent. It falls behind while the mesh pushes back.
-fn send_messages(mesh: &Mesh, to: HostId, rate: u64, start: f64, end: f64) -> u64 {
+fn send_messages(mesh: &Mesh, receivers: &[HostId], rate: u64, start: f64, end: f64) -> u64 {
     let mut sent = 0;
     while now() < end {
         let due_count = ((now() - start) * rate as f64) as u64;
         while sent < due_count {
             let due = (start + sent as f64 / rate as f64).to_le_bytes();
+            let to = receivers[sent as usize % receivers.len()];
             if mesh.try_send(to, Lane::Small, &[&due, &[due[0]; MESSAGE_BYTES - 8]]).is_err() {
                 break;
             }
@@ -126,8 +130,18 @@ async fn receive_blocks(mut stream: Stream, tally: Arc<Tally>) {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    let Arguments { cluster, domain, name, to, rate, streams, start, seconds, warm_up } =
-        Arguments::parse();
+    let Arguments {
+        cluster,
+        domain,
+        name,
+        to,
+        mut receivers,
+        rate,
+        streams,
+        start,
+        seconds,
+        warm_up,
+    } = Arguments::parse();
     let filter = tracing_subscriber::EnvFilter::from_env("CAUSEWAY_LOG");
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     let cluster = Cluster::load(&cluster)?;
@@ -151,11 +165,14 @@ async fn main() -> anyhow::Result<()> {
     ensure!(mesh.reach().borrow().unreachable.is_empty(), "{name} was not connected in time");
     let mut sent = 0;
     if let Some(to) = to {
-        let to = HostId::new(cluster.domain_named(&to)?.id, Role::Agent, &name);
+        let domain = cluster.domain_named(&to)?.id;
+        let id = |name: &String| HostId::new(domain, Role::Agent, name);
+        receivers.extend(receivers.is_empty().then(|| name.clone()));
+        let (to, receivers) = (id(&name), Vec::from_iter(receivers.iter().map(id)));
         let open = |_| tokio::spawn(send_blocks(mesh.connect(to, "load", Lane::Bulk)));
         let (writers, mesh): (Vec<_>, _) = ((0..streams).map(open).collect(), mesh.clone());
         let sender =
-            tokio::task::spawn_blocking(move || send_messages(&mesh, to, rate, start, end));
+            tokio::task::spawn_blocking(move || send_messages(&mesh, &receivers, rate, start, end));
         sent = sender.await.context("the sender failed")?;
         writers.iter().for_each(tokio::task::JoinHandle::abort);
     }

@@ -19,14 +19,18 @@ const RATE_MIN: f64 = 250e3;
 const RATE_MAX: f64 = 2.5e9;
 /// In seconds: a queue that is congestion, and one that stops growth.
 const QUEUE_MAX: f64 = 0.002_5;
-const QUEUE_GROWTH_MAX: f64 = 0.001_5;
+const QUEUE_GROWTH_MAX: f64 = 0.001;
 /// A queue that overflows below this many seconds gives no warning by its delay.
 const SHALLOW_QUEUE: f64 = 0.004;
 /// Loss this far above the usual is congestion even with no queue: a policer.
 const POLICED_LOSS: f64 = 0.04;
-const LOSS_BACKOFF: f64 = 0.85;
-/// A loss while this link rests is another flow asking for room.
-const RESTING_BACKOFF: f64 = 0.75;
+const LOSS_BACKOFF: f64 = 0.93;
+/// A queue of fewer seconds overflows with the links' own bursts, so they must stay further from it.
+const BURST_QUEUE: f64 = 0.001;
+const BURST_BACKOFF: f64 = 0.85;
+/// A loss while this link rests is another flow asking for room. That is remembered for a while.
+const SHARED_BACKOFF: f64 = 0.75;
+const SHARED_MEMORY: Duration = Duration::from_secs(60);
 /// The shortest wait, in seconds, that is a stall; and about what a socket holds by Linux's default.
 const STALL_MIN: f64 = 0.001;
 const SOCKET_BYTES_MIN: f64 = 150e3;
@@ -37,7 +41,9 @@ const REST_LONG: Duration = Duration::from_millis(700);
 /// Delay that outlasts this many cuts is a longer route, or another flow's queue.
 const CUTS_MAX: u32 = 3;
 /// Rounds of growth before it speeds up.
-const CAUTIOUS_ROUNDS: f64 = 6.0;
+const CAUTIOUS_ROUNDS: f64 = 8.0;
+/// What judging a report adds to the round trip, in seconds, before a queue is acted on.
+const JUDGING_LAG: f64 = 0.015;
 /// A round in which the pacer held data back for this long shows a use for a higher rate.
 const LIMITED_MIN: Duration = Duration::from_micros(1500);
 const DRAIN_SECONDS_MAX: f64 = 0.4;
@@ -55,6 +61,7 @@ pub struct Congestion {
     judge_from: Duration,
     rest_until: Duration,
     rest: Duration,
+    shared_until: Duration,
     /// The rate after the last loss.
     rested_rate: f64,
     /// Rounds of growth since the last sign of the limit. Infinite until the first.
@@ -84,6 +91,7 @@ impl Congestion {
             judge_from: now,
             rest_until: now,
             rest: Duration::ZERO,
+            shared_until: now,
             rested_rate: 0.0,
             rounds_grown: f64::INFINITY,
             grown_at: now,
@@ -124,6 +132,11 @@ impl Congestion {
         self.path.loss()
     }
 
+    /// As [`Self::loss`], without the guess from which that starts.
+    pub fn measured_loss(&self) -> f64 {
+        self.path.measured_loss()
+    }
+
     /// `limited_for` is the pacer's count of the time for which it has held data back.
     pub fn report(
         &mut self,
@@ -141,7 +154,7 @@ impl Congestion {
             self.round = (now, limited_for);
         }
         let elapsed = (now - std::mem::replace(&mut self.grown_at, now)).min(round);
-        if sent_at < self.judge_from {
+        if self.path.last_report_reaches_before(self.judge_from) {
             self.path.forget_losses();
         }
         let noise = self.path.noise();
@@ -193,8 +206,14 @@ impl Congestion {
             return self.cut(self.rate * kept, recent.queue_min, now);
         }
         (self.proven_rate, self.losses_unwarned) = (0.0, self.losses_unwarned + 1);
-        let resting = now < self.rest_until && self.rest >= REST_LONG;
-        let backoff = if resting { RESTING_BACKOFF } else { LOSS_BACKOFF };
+        if now < self.rest_until && self.rest >= REST_LONG {
+            self.shared_until = now + SHARED_MEMORY;
+        }
+        let backoff = match (now < self.shared_until, longer.queue_max < BURST_QUEUE) {
+            (true, _) => SHARED_BACKOFF,
+            (false, true) => BURST_BACKOFF,
+            (false, false) => LOSS_BACKOFF,
+        };
         let mut rate = self.capacity(longer) * backoff;
         // Room that a probe found may be only the trough of another flow, so little of it is kept.
         if self.rest >= REST_LONG && rate < self.rested_rate * 1.25 {
@@ -224,7 +243,8 @@ impl Congestion {
         let uses_rate = stretch.delivery_rate > self.rate / 2.0 || stretch.keeping_up < 0.7;
         if self.cuts > CUTS_MAX {
             self.path.rebase();
-            self.rate = self.rate.max(self.first_cut_rate);
+            // The other flow has grown meanwhile, and would take a little more at each such turn.
+            self.rate = self.rate.max(self.first_cut_rate * 1.15);
             (self.cuts, self.drain.1, self.rounds_grown) = (0, now, CAUTIOUS_ROUNDS + 2.0);
         } else if uses_rate || self.cuts > 1 {
             (self.rest, self.losses_unwarned) = (self.rest / 2, 0);
@@ -232,7 +252,8 @@ impl Congestion {
             // A sender that stalled, and so sent below its rate, has learnt little about the path.
             let stalled = sent_rate < self.rate * 0.8;
             self.proven_rate = if stalled { self.rate * stretch.keeping_up.min(1.0) } else { 0.0 };
-            self.cut(self.capacity(stretch) * 0.98, stretch.queue_min, now);
+            let unseen = stretch.queue_rise.max(0.0) * self.round().as_secs_f64();
+            self.cut(self.capacity(stretch) * 0.98, stretch.queue_min + unseen, now);
         } else {
             // A light flow is seldom the cause, so it first waits to see whether the queue lasts.
             self.judge_from = now;
@@ -244,7 +265,7 @@ impl Congestion {
 
     fn cut(&mut self, rate: f64, queue: f64, now: Duration) {
         self.rate = rate.max(RATE_MIN);
-        // The queue has gone on growing since it was measured.
+        // Draining a little too much costs less than the second cut that too little would bring.
         let round = self.round().as_secs_f64();
         let slowing = (1.5 * queue / round).min(0.5);
         let draining = Duration::from_secs_f64(round.max(2.0 * queue).min(DRAIN_SECONDS_MAX));
@@ -256,8 +277,9 @@ impl Congestion {
     fn grow(&mut self, rounds: f64) {
         // Near the limit a round's growth adds about 1 ms of queue. Slower links take larger
         // steps, which brings links that share a bottleneck toward equal rates.
-        let cautious = (0.000_7 + self.path.noise() / 4.0) / self.round().as_secs_f64()
-            * (100e6 / self.rate).cbrt().clamp(0.7, 3.0);
+        let cautious = (0.000_7 + self.path.noise() / 4.0)
+            / (self.round().as_secs_f64() + JUDGING_LAG)
+            * (100e6 / self.rate).cbrt().clamp(0.7, 2.0);
         let one_packet = 1500.0 / (self.rate * self.round().as_secs_f64());
         let patience = if self.rest >= REST_LONG { 8.0 } else { 1.0 };
         let boldness = (self.rounds_grown / patience - CAUTIOUS_ROUNDS).clamp(0.0, 16.0).exp2();

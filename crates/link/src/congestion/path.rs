@@ -37,6 +37,8 @@ pub struct Stretch {
     /// The least and the greatest queue, in seconds.
     pub queue_min: f64,
     pub queue_max: f64,
+    /// How fast it grew, in seconds a second.
+    pub queue_rise: f64,
     /// The longest wait in the receiving host, in seconds.
     pub waited_max: f64,
 }
@@ -48,6 +50,8 @@ pub struct Path {
     base_renewed_at: Duration,
     /// Decayed counts of datagrams lost for reasons other than congestion, and of those sent.
     background: (f64, f64),
+    /// How much of [`LOSS_PRIOR`] is still in them.
+    prior_weight: f64,
     /// Those counts since `learnt_at`, for the times with no queue.
     unqueued: (f64, f64),
     learnt_at: Duration,
@@ -62,6 +66,7 @@ impl Path {
             bases: [(i32::MAX, round_trip); 2],
             base_renewed_at: now,
             background: LOSS_PRIOR,
+            prior_weight: 1.0,
             unqueued: (0.0, 0.0),
             learnt_at: now,
             excess_losses: 0.0,
@@ -88,6 +93,12 @@ impl Path {
         ((self.background.0 + 0.5) / self.background.1).min(LOSS_MAX)
     }
 
+    pub fn measured_loss(&self) -> f64 {
+        let lost = self.background.0 - LOSS_PRIOR.0 * self.prior_weight;
+        let sent = self.background.1 - LOSS_PRIOR.1 * self.prior_weight;
+        if lost < 0.01 { 0.0 } else { lost / sent.max(lost) }
+    }
+
     /// Whether more has been lost than chance explains. It is a cumulative-sum test, which catches
     /// a slight excess over seconds as well as a large one at once.
     pub fn take_excess_loss(&mut self) -> bool {
@@ -97,6 +108,11 @@ impl Path {
             self.forget_losses();
         }
         excess
+    }
+
+    /// Whether the latest report may count datagrams that were sent before `time`.
+    pub fn last_report_reaches_before(&self, time: Duration) -> bool {
+        self.samples.iter().nth_back(1).is_none_or(|before| before.sent_at < time)
     }
 
     pub fn forget_losses(&mut self) {
@@ -159,6 +175,7 @@ impl Path {
             let lost = lost.clamp(0.0, 2.0 + 1.5 * expected + 3.0 * expected.sqrt());
             let kept = (-sent / LOSS_MEMORY).exp();
             self.background = (self.background.0 * kept + lost, self.background.1 * kept + sent);
+            self.prior_weight *= kept;
             self.learnt_at = latest.sent_at;
         }
     }
@@ -187,6 +204,7 @@ impl Path {
                     keeping_up,
                     queue_min,
                     queue_max,
+                    queue_rise: (last.queue - first.queue) / arriving,
                     waited_max,
                 });
             }

@@ -45,12 +45,7 @@ fn bulk_data_finds_the_rate_of_a_deep_queue_and_keeps_it_short() {
             settings.push(Setting { mbit, links, round_trip_ms, queue_ms, loss, ..rest });
         }
     }
-    check(settings, |setting, outcome| {
-        // The longest path and the slowest build more queue than the 10 ms aimed at.
-        let queue_ms =
-            if setting.round_trip_ms > 100 || setting.mbit < 100.0 { 15.0 } else { 10.0 };
-        outcome.p99 < queue_ms && outcome.goodput > if setting.mbit < 100.0 { 0.6 } else { 0.8 }
-    });
+    check(settings, |_, outcome| outcome.p99 < 10.0 && outcome.goodput > 0.8);
 }
 
 #[test]
@@ -61,7 +56,11 @@ fn bulk_data_finds_the_rate_of_a_shallow_queue() {
             settings.push(Setting { bulk: true, queue_ms, links, loss, seconds: 15, ..QUIET });
         }
     }
-    check(settings, |_, outcome| outcome.goodput > 0.7 && outcome.cost < 1.25);
+    check(settings, |setting, outcome| {
+        // Three links' own bursts overflow the shortest queue, so there they must leave more unused.
+        let goodput_min = if setting.queue_ms < 1.0 { 0.7 } else { 0.8 };
+        outcome.goodput > goodput_min && outcome.cost < 1.25 && outcome.p99 < 10.0
+    });
 }
 
 #[test]
@@ -100,9 +99,17 @@ fn a_path_that_stalls_is_not_taken_for_a_full_one() {
 }
 
 #[test]
+fn the_loss_that_is_reported_is_what_was_measured() {
+    let light = Setting { messages_a_second: 100.0, seconds: 30, ..QUIET };
+    check([0.0, 0.02].map(|loss| Setting { loss, ..light }), |setting, outcome| {
+        (setting.loss * 0.7..=setting.loss * 1.3).contains(&outcome.reported_loss)
+    });
+}
+
+#[test]
 fn twice_the_load_that_fits_keeps_the_link_full_of_data() {
     let overload = Setting { messages_a_second: 780_000.0, ..QUIET };
     check([0.0, 0.001].map(|loss| Setting { loss, ..overload }), |_, outcome| {
-        outcome.goodput > 0.86
+        outcome.goodput > 0.9
     });
 }

@@ -60,6 +60,7 @@ pub struct Outcome {
     /// Milliseconds above the one-way delay.
     pub p99: f64,
     pub p999: f64,
+    pub reported_loss: f64,
 }
 
 enum Packet {
@@ -220,6 +221,7 @@ pub fn run(setting: Setting) -> Outcome {
         cost: wire_bytes as f64 / delivered as f64,
         p99: quantile(0.99),
         p999: quantile(0.999),
+        reported_loss: flows[0].ends[0].statistics(now).loss,
     };
     let Setting { mbit, round_trip_ms, queue_ms, loss, links, messages_a_second, tcp_from, .. } =
         setting;
