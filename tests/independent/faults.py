@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from lab import DOMAINS, NODES, REGISTRARS, Lab, relays
+from lab import DOMAINS, REGISTRARS, Lab, relays
 
 # Well inside the node time-out, even on a loaded machine, and well past it.
 BRIEF_SECONDS = 2.5
@@ -17,15 +17,17 @@ LETHAL_SECONDS = 14
 class Faults:
     def __init__(self, lab: Lab, round_trip_seconds: float, is_deadly: bool) -> None:
         self.lab, self.round_trip_seconds, self.is_deadly = lab, round_trip_seconds, is_deadly
+        # Each has hosts of its own, so that one never repairs what another broke.
+        self.strikes = [self.strike_links, self.strike_control, self.strike_a_node]
         self.events: list[dict[str, Any]] = []
         self.resize_began = threading.Condition()
-        self.involved = NODES
+        self.involved = lab.nodes
         # Whoever holds a node's lock may break the node, and repairs it before letting go.
-        self.locks = {node: threading.Lock() for node in NODES}
+        self.locks = {node: threading.Lock() for node in lab.nodes}
 
     def announce_resize(self, nodes: list[str]) -> None:
         with self.resize_began:
-            self.involved = nodes or NODES
+            self.involved = nodes or self.lab.nodes
             self.resize_began.notify_all()
 
     def repeat(self, strike: Callable[[random.Random], None], draws: random.Random, end: threading.Event) -> None:
@@ -45,7 +47,7 @@ class Faults:
 
     def _interrupt(self, kind: str, hosts: list[str], seconds: float, lethal: bool = False) -> None:
         control, signal = self.lab.control, self.lab.signal_clients
-        strike, repair = {
+        ways: dict[str, tuple[Callable[[str], object], Callable[[str], object]]] = {
             "kill daemon": (lambda host: control("kill", host, "--daemon"), lambda host: control("start", host)),
             "kill": (lambda host: control("kill", host), lambda host: control("start", host)),
             "wipe": (lambda host: control("kill", host), lambda host: control("start", host, "--wipe")),
@@ -54,7 +56,8 @@ class Faults:
             "unplug": (self.lab.unplug, self.lab.plug),
             "pause a rank": (lambda host: signal(host, "STOP", 1), lambda host: signal(host, "CONT", 999)),
             "kill a rank": (lambda host: signal(host, "KILL", 1), lambda host: None),
-        }[kind]
+        }
+        strike, repair = ways[kind]
         with self._noted(kind, hosts, lethal=lethal):
             for host in hosts:
                 strike(host)

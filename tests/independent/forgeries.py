@@ -2,7 +2,6 @@
 
 import copy
 from collections.abc import Callable
-from dataclasses import replace
 from typing import Any
 
 from job import Plan
@@ -62,7 +61,7 @@ def swap_two_messages(record: Record) -> None:
     seen: dict[tuple[int, int], int] = {}
     for at, entry in enumerate(record.entries):
         if entry.kind == "received" and entry.words[1] == "0":
-            earlier_at = seen.setdefault((entry.client, entry.values[0] >> 20), at)
+            earlier_at = seen.setdefault((entry.client, entry.values[0] >> 19), at)
             if earlier_at != at:
                 earlier = record.entries[earlier_at]
                 record.entries[at] = entry._replace(words=earlier.words[:2] + entry.words[2:])
@@ -75,7 +74,8 @@ def return_a_delivered_message(is_synchronous: bool) -> Forgery:
         ledger = messages.ledger(Facts(record)).items()
         for tag, sent in ledger:
             if sent.deliveries and sent.completion and sent.is_synchronous == is_synchronous:
-                return invent(f"returned {tag} {sent.size} {sent.digest}")(record)
+                invent(f"returned {tag} {sent.size} {sent.digest}")(record)
+                return
 
     return forge
 
@@ -160,8 +160,8 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
 def overlooked(clean: Record) -> list[str]:
     missed = [f"{rule.__name__} has no forgery" for rule in set(RULES) - {rule for rule, _ in FORGERIES}]
     for number, (rule, forge) in enumerate(FORGERIES):
-        parts = {"entries": [*clean.entries], "stdout": [*clean.stdout], "files": {**clean.files}}
-        record = replace(clean, account=copy.deepcopy(clean.account), **parts)
+        account = copy.deepcopy(clean.account)
+        record = Record(account, [*clean.entries], clean.stdin, [*clean.stdout], clean.stderr, {**clean.files})
         forge(record)
         if not any(rule(Facts(record))):
             missed.append(f"forgery {number}, for {rule.__name__}")

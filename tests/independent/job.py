@@ -14,9 +14,11 @@ from pathlib import Path
 from typing import Any
 
 from faults import Faults
-from lab import DOMAINS, NODES, Lab, eventually
+from lab import DOMAINS, DONE, REFUSED, Lab, eventually
 
 INPUT = "".join(f"{number}," for number in range(10_000))
+# Each domain's ranks, for every two of its nodes.
+SHAPES = [(2, 2, 1), (6,), (4, 4, 4), (1, 6, 1)]
 
 
 @dataclass
@@ -30,15 +32,16 @@ class Plan:
     features: list[str]
     # An order that the client knows, "cancel", or "lose a node".
     ending: str
+    has_two_operators: bool = False
 
     @staticmethod
-    def draw(draws: random.Random) -> "Plan":
+    def draw(draws: random.Random, nodes_each: int) -> "Plan":
         is_elastic, has_send_timeout = draws.random() < 0.65, draws.random() < 0.2
         possible = ["collect", "baton"] + (["hand-over"] if is_elastic else ["window", "spawn"])
         features = [feature for feature in possible if draws.random() < 0.5]
         others = ["abort", "crash", "kill", "exit", "vanish", "cancel", "lose a node"]
         plan = Plan(
-            places=dict(zip(DOMAINS, draws.choice([(2, 2, 1), (6,), (4, 4, 4), (1, 6, 1)]))),
+            places={domain: max(1, count * nodes_each // 2) for domain, count in zip(DOMAINS, draws.choice(SHAPES))},
             is_elastic=is_elastic,
             is_deadly=draws.random() < (0.5 if is_elastic else 0.1),
             sends=draws.choice(["confirmed", "buffered"]),
@@ -50,6 +53,9 @@ class Plan:
         )
         if not (plan.is_deadly or has_send_timeout) and plan.ending == "finish":
             plan.features.append("halo")
+        if not (is_elastic or has_send_timeout) and draws.random() < 0.5:
+            plan.features.append("thread")
+        plan.has_two_operators = draws.random() < 0.2
         return plan
 
 
@@ -89,11 +95,11 @@ class Job:
         status, epochs, _ = self.lab.ask("epochs", self.name)
         return [seat for seat in epochs[-1]["ranks"] if seat["world"] == 0] if status == 0 else []
 
-    def resize(self, *words: str, must_be_done: bool = False, kill_after: float | None = None) -> dict[str, Any]:
+    def resize(self, *words: str, expected: int | None = None, kill_after: float | None = None) -> dict[str, Any]:
         began = time.time()
         status, answer, errors = self.lab.ask(words[0], self.name, *words[1:], kill_after=kill_after)
         resize = {"words": words, "began": began, "ended": time.time(), "status": status, "answer": answer}
-        self.resizes.append(resize | {"errors": errors, "must_be_done": must_be_done})
+        self.resizes.append(resize | {"errors": errors, "expected": expected})
         return resize
 
     def resize_at_random(self, draws: random.Random) -> None:
@@ -103,12 +109,12 @@ class Job:
         first, domain, cloud = draws.randrange(len(seats)), draws.choice(DOMAINS), draws.choice(DOMAINS[1:])
         some = seats[first : first + 1 + draws.randrange(1 + len(seats) // 3)]
         ranks, nodes = f"{first}-{first + len(some) - 1}", [seat["node"] for seat in some]
-        targets = [node for node in NODES if node.startswith(domain)]
+        targets = [node for node in self.lab.nodes if node.startswith(domain)]
         choices = [
             (["move", f"{ranks}:{domain}"], nodes + targets),
             (["move", f"{ranks}:{targets[0]}"], nodes + targets[:1]),
-            (["grow", "east", "west", "--spread"], NODES),
-            (["shrink", cloud], [node for node in NODES if node.startswith(cloud)]),
+            (["grow", "east", "west", "--spread"], self.lab.nodes),
+            (["shrink", cloud], [node for node in self.lab.nodes if node.startswith(cloud)]),
         ]
         if self.plan.is_elastic:
             usual = sum(self.plan.places.values())
@@ -117,10 +123,14 @@ class Job:
         words, involved = draws.choice(choices)
         self.faults.announce_resize(involved)
         deadline = ["--deadline", f"{draws.uniform(0.3, 3):.2f}"] if draws.random() < 0.15 else []
+        if draws.random() < 0.05:
+            # It is in no account, so an epoch that came of it would be nobody's.
+            self.lab.ask(words[0], self.name, *words[1:], "--dry-run")
         kill_after = draws.uniform(0.01, 0.4) if draws.random() < 0.1 else None
         resize = self.resize(*words, *deadline, kill_after=kill_after)
-        # A spawn may use a node again at any time.
-        if resize["status"] == 0 and "spawn" not in self.plan.features and draws.random() < 0.6:
+        # A spawn, or another operator, may use a node again at any time.
+        is_alone = "spawn" not in self.plan.features and not self.plan.has_two_operators
+        if resize["status"] == DONE and is_alone and draws.random() < 0.6:
             self.faults.switch_off(resize["answer"]["plan"]["released_nodes"])
 
     def disturb(self, draws: random.Random, seconds: float) -> None:
@@ -130,10 +140,11 @@ class Job:
             while not end.wait(draws.uniform(0, 0.8)):
                 self.resize_at_random(draws)
 
-        strikes = [self.faults.strike_links, self.faults.strike_control, self.faults.strike_a_node]
+        strikes = self.faults.strikes
         with ThreadPoolExecutor() as pool:
             actors = [pool.submit(self.faults.repeat, strike, random.Random(draws.random()), end) for strike in strikes]
-            actors.append(pool.submit(keep_resizing, random.Random(draws.random())))
+            for _ in range(1 + self.plan.has_two_operators):
+                actors.append(pool.submit(keep_resizing, random.Random(draws.random())))
             try:
                 self.run.wait(seconds)
             except subprocess.TimeoutExpired:
@@ -156,14 +167,18 @@ class Job:
         self.settle()
         if seats := self.seats() if not self.has_ended() else []:
             target = "west" if seats[0]["domain"] != "west" else "east"
-            self.resize("move", f"0:{target}", must_be_done="spawn" not in self.plan.features)
+            self.resize("move", f"0:{target}", expected=None if "spawn" in self.plan.features else DONE)
             self.wait_for_steps()
-            self.faults.cut(target, [], lambda: self.resize("move", "0:home"))
+            self.faults.cut(
+                target,
+                [],
+                lambda: self.resize("move", "0:home", expected=None if "spawn" in self.plan.features else REFUSED),
+            )
             self.settle()
         if self.plan.is_elastic and not self.has_ended():
-            self.resize("join", "east:2", must_be_done=True)
+            self.resize("join", "east:2", expected=DONE)
             self.wait_for_steps()
-            self.resize("leave", "0-1", must_be_done=True)
+            self.resize("leave", "0-1", expected=DONE)
         if not self.has_ended():
             self.run.send_signal(signal.SIGUSR1)
             self.signals += 1
@@ -182,16 +197,22 @@ class Job:
 
         if self.has_ended():
             return
-        if ending == "cancel":
-            self.lab.ask("cancel", self.name)
-        elif ending == "lose a node":
+        if ending == "lose a node":
             self.faults.lose(draws.choice(self.seats())["node"], is_mourned)
-        elif ending != "finish":
-            self.order(ending)
-            is_mourned()
-        self.order("finish")
-        if draws.random() < 0.3:
-            self.faults.strike_links(draws)
+        with ThreadPoolExecutor() as pool:
+            # A last message that timed out would leave its receiver waiting.
+            if draws.random() < 0.5 and not (self.plan.has_send_timeout or self.plan.is_deadly):
+                fault = pool.submit(draws.choice(self.faults.strikes), random.Random(draws.random()))
+                time.sleep(draws.uniform(0, 0.1))
+            else:
+                fault = pool.submit(time.sleep, 0)
+            if ending == "cancel":
+                eventually("it is cancelled", lambda: self.lab.ask("cancel", self.name)[0] == DONE or self.has_ended())
+            elif ending not in ("finish", "lose a node"):
+                self.order(ending)
+                is_mourned()
+            self.order("finish")
+            fault.result()
         eventually("run exits", self.has_ended)
 
     def save(self, hang: str | None) -> None:

@@ -9,8 +9,10 @@ from pathlib import Path
 from typing import Any
 
 DOMAINS = ["home", "east", "west"]
-NODES = [f"{domain}-{number}" for domain in DOMAINS for number in range(2)]
 REGISTRARS = [f"home-registrar-{number}" for number in range(3)]
+
+# Exit statuses of a resize command. One that was killed has none.
+DONE, ERROR, REFUSED, PENDING, KILLED = 0, 1, 3, 4, None
 
 # How long any wait may take before it counts as a hang. It is no claim about speed.
 PATIENCE_SECONDS = 120
@@ -33,11 +35,12 @@ def relays(domain: str) -> list[str]:
 
 
 class Lab:
-    def __init__(self, causeway: Path, root: Path, options: list[str]) -> None:
+    def __init__(self, causeway: Path, root: Path, nodes_each: int, options: list[str]) -> None:
         self.causeway, self.folder, self.work = causeway, root / "lab", root / "work"
         self.work.mkdir()
         self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
-        domains = [word for domain in DOMAINS for word in ("--domain", f"{domain}:2")]
+        domains = [word for domain in DOMAINS for word in ("--domain", f"{domain}:{nodes_each}")]
+        self.nodes = [f"{domain}-{number}" for domain in DOMAINS for number in range(nodes_each)]
         self.control("up", *domains, "--owner", str(os.getpid()), *options)
 
     def _line(self, action: str, *words: str) -> list[str]:
@@ -75,7 +78,7 @@ class Lab:
             raise Hang(str(error)) from None
 
     def _hosts(self) -> list[dict[str, Any]]:
-        return json.loads(self.control("status", "--json"))["hosts"]
+        return list(json.loads(self.control("status", "--json"))["hosts"])
 
     def crashed(self) -> list[str]:
         """The daemons that do not run, or have panicked."""
@@ -85,7 +88,7 @@ class Lab:
     def threads(self) -> dict[str, str]:
         """What each node's threads are doing, for whoever looks into a hang."""
         listing = ["ps", "-eLo", "pid,ppid,stat,wchan:24,comm,cputime"]
-        return {node: self.control("exec", node, "--", *listing) for node in NODES}
+        return {node: self.control("exec", node, "--", *listing) for node in self.nodes}
 
     def signal_clients(self, node: str, signal: str, count: int) -> None:
         """A host's `/proc` shows only its own processes, and its shell can reach no others."""
@@ -94,7 +97,7 @@ class Lab:
 
     def processes(self) -> dict[str, int]:
         """What each node runs besides its agent."""
-        return {host["name"]: host["processes"] - 1 for host in self._hosts() if host["name"] in NODES}
+        return {host["name"]: host["processes"] - 1 for host in self._hosts() if host["name"] in self.nodes}
 
     def unplug(self, host: str) -> None:
         chains = " ".join(

@@ -23,5 +23,5 @@ fn a_fixed_size_job_with_remote_files_and_large_messages_keeps_the_promises() {
 
 #[test]
 fn an_elastic_job_that_loses_nodes_where_udp_is_blocked_keeps_the_promises() {
-    check("--seed 2");
+    check("--seed 11");
 }

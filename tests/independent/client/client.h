@@ -37,6 +37,8 @@ void start_messages(int bytes_max, int collects_returns);
 void exchange_until(MPI_Request *request, int *code);
 int play_ping_pong(void);
 void exchange_halos(void);
+void start_second_thread(void);
+void join_second_thread(void);
 void finish_messages(void);
 void record_open_receives(void);
 

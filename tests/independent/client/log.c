@@ -1,6 +1,7 @@
 /* Each record is one write, so that a client that is killed loses none. The lab's hosts share a wall clock. */
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -31,7 +32,9 @@ double now(void) {
 
 /* The time is read before the host, so a record never shows a host that the client had left by then. */
 void record(const char *format, ...) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
     static long number;
+    pthread_mutex_lock(&lock);
     char line[8192], host[64];
     double time = now();
     gethostname(host, sizeof host);
@@ -42,6 +45,7 @@ void record(const char *format, ...) {
     va_end(arguments);
     line[length++] = '\n';
     if (write(descriptor, line, length) != length) perror("the log"), _exit(70);
+    pthread_mutex_unlock(&lock);
 }
 
 int class_of(int code) {
@@ -62,7 +66,7 @@ uint64_t mix(uint64_t value) {
 }
 
 unsigned draw(unsigned bound) {
-    static uint64_t draws;
+    static _Atomic uint64_t draws;
     return mix((uint64_t)me << 40 | draws++) % bound;
 }
 

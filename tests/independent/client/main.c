@@ -1,4 +1,4 @@
-/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [window] [spawn] [baton]
+/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [thread] [window] [spawn] [baton]
  *
  * Logs to FOLDER, and steps until the file FOLDER/order says how to end. A step that meets an error is given up,
  * and the next barrier begins a new one. */
@@ -91,6 +91,7 @@ static int meet(int *finishes) {
 static void step(void) {
     MPI_Request request;
     int passes_baton = has("baton") && world.step % 5 == 0, code;
+    if (has("thread") && world.step == 1) start_second_thread();
     write_streams();
     read_input();
     if (passes_baton) write_baton();
@@ -110,7 +111,8 @@ int main(int count, char **arguments) {
     words = arguments;
     signal(SIGUSR1, count_signal);
     open_log(words[1]);
-    MPI_Init(&count, &arguments);
+    int level;
+    MPI_Init_thread(&count, &arguments, has("thread") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);
     atexit(record_exit);
     MPI_Comm_get_parent(&parent);
     if (parent != MPI_COMM_NULL) {
@@ -124,6 +126,7 @@ int main(int count, char **arguments) {
         while (!finishes)
             if (meet(&finishes) && !finishes) step();
         finish_messages();
+        if (has("thread") && world.step > 1) join_second_thread();
         if (has("window")) close_window();
     }
     record("finalised %d", MPI_Finalize());

@@ -1,7 +1,8 @@
 /* Point-to-point traffic. Sends and receives stay open from step to step, and so through every resize.
  *
- * A message's tag names it: its sender, and a serial number. Lane 0 is the world; any other lane is the
- * duplicate of the world that was made in that step. */
+ * A message's tag names it: its sender, and a serial number. Lane 0 is the world, and lane -1 the second
+ * thread's. Any other lane is the duplicate of the world that was made in that step. */
+#include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -9,7 +10,7 @@
 #include "causeway.h"
 #include "client.h"
 
-#define SERIAL_BITS 20
+#define SERIAL_BITS 19
 #define SENDS 96
 #define RECEIVES 4
 #define BYTES_MIN 8
@@ -65,9 +66,9 @@ static int draw_size(void) {
 }
 
 static struct head *compose(int lane, int rank, int bytes, int synchronous, int is_last) {
-    static int serial;
+    static _Atomic int serials;
     struct head *payload = malloc(bytes);
-    int tag = me << SERIAL_BITS | ++serial;
+    int serial = ++serials, tag = me << SERIAL_BITS | serial;
     if (serial >> SERIAL_BITS || me >> (28 - SERIAL_BITS)) exit(70);
     fill(payload, bytes, tag);
     *payload = (struct head){tag, bytes, is_last};
@@ -115,7 +116,7 @@ static void record_receipt(int lane, long order, int step, const MPI_Status *sta
     MPI_Get_count(status, MPI_BYTE, &bytes);
     record("received %d %d %ld %d %d %d %u", status->MPI_TAG, lane, order, step, status->MPI_SOURCE, bytes,
            digest(payload, bytes));
-    lasts_received += payload->is_last;
+    if (payload->is_last) lasts_received++;
 }
 
 /* The first receive names a source, and the others take any. */
@@ -270,6 +271,39 @@ void exchange_halos(void) {
     MPI_Comm_free(&lane);
     free(out);
     free(in);
+}
+
+static pthread_t second_thread;
+static MPI_Comm second_lane;
+static _Atomic int second_thread_ends;
+
+/* Only for a world that never changes. */
+static void *pass_round_the_ring(void *unused) {
+    int rank = world.rank, size = world.size, ends = 0, code = MPI_SUCCESS;
+    struct head *in = malloc(bytes_max);
+    for (long round = 0; !ends && code == MPI_SUCCESS; round++, usleep(2000)) {
+        MPI_Status status;
+        int bytes = draw_size(), next = (rank + 1) % size;
+        struct head *out = compose(-1, next, bytes, 0, 0);
+        code = MPI_Sendrecv(out, bytes, MPI_BYTE, next, out->tag, in, bytes_max, MPI_BYTE, MPI_ANY_SOURCE, MPI_ANY_TAG,
+                            second_lane, &status);
+        if (succeeded("Sendrecv", code)) record_receipt(-1, round, 1, &status, in);
+        free(out);
+        if (round % 16 || code != MPI_SUCCESS) continue;
+        ends = second_thread_ends;
+        code = MPI_Allreduce(MPI_IN_PLACE, &ends, 1, MPI_INT, MPI_LAND, second_lane);
+    }
+    return unused;
+}
+
+void start_second_thread(void) {
+    MPI_Comm_dup(MPI_COMM_WORLD, &second_lane);
+    pthread_create(&second_thread, NULL, pass_round_the_ring, NULL);
+}
+
+void join_second_thread(void) {
+    second_thread_ends = 1;
+    pthread_join(second_thread, NULL);
 }
 
 /* Each client sends all a last message, and receives until it has everybody's. */

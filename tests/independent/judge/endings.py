@@ -4,8 +4,6 @@ from collections.abc import Iterator
 
 from record import Facts
 
-from .epochs import DONE
-
 DEATH_KNOWN_SECONDS = 20
 STATUSES = {"abort": 7, "crash": 139, "kill": 137, "exit": 9, "vanish": 1}
 
@@ -14,8 +12,8 @@ def nothing_hangs(facts: Facts) -> Iterator[str]:
     if facts.account["hang"]:
         yield facts.account["hang"]
     for resize in facts.resizes:
-        if resize["must_be_done"] and resize["status"] != DONE and facts.account["status"] == 0:
-            yield f"with every fault repaired: {resize}"
+        if resize["expected"] not in (None, resize["status"]) and facts.account["status"] == 0:
+            yield f"with all else calm: {resize}"
 
 
 def no_daemon_crashes(facts: Facts) -> Iterator[str]:

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
+from lab import DONE, ERROR, KILLED, PENDING, REFUSED
 from record import Facts
 
-DONE, ERROR, REFUSED, PENDING, KILLED = 0, 1, 3, 4, None
 CHANGES = {"move": "move", "grow": "move", "shrink": "move", "join": "join", "leave": "leave"}
 
 

@@ -10,7 +10,8 @@ from functools import lru_cache
 from record import Entry, Facts
 
 UNDEFINED, PROC_ABORTED, PROC_FAILED, RETURNED, TIMED_OUT = -32766, 76, 101, 110, 112
-RETURN = re.compile(r"member (m\d+) (left the job without receiving|never collected) .* of (\d+) bytes with tag (\d+)")
+RETURN = re.compile(r"message of (\d+) bytes with tag (\d+)")
+LEAVER = re.compile(r"(m\d+) (?:left the job|both left)")
 
 
 @dataclass
@@ -35,9 +36,9 @@ def ledger(facts: Facts) -> dict[int, Message]:
         tag, lane, receiver, size, digest, is_synchronous = post.values
         messages[tag] = Message(post, lane, receiver, size, digest, bool(is_synchronous))
     for entry in facts.of["sent"]:
-        message = messages[entry.values[0]]
-        message.completion, message.error = entry, entry.values[1]
-        message.returns += [str(entry)] * (message.error == RETURNED)
+        sent = messages[entry.values[0]]
+        sent.completion, sent.error = entry, entry.values[1]
+        sent.returns += [str(entry)] * (sent.error == RETURNED)
     for entry in facts.of["received"] + facts.of["held"]:
         # A leaver's open receive has taken a message only if all of it is there.
         if (message := messages.get(entry.values[0])) and (entry.kind != "held" or entry.values[2] == message.digest):
@@ -55,7 +56,8 @@ def told_returns(facts: Facts) -> Iterator[tuple[str, str | None, int, int]]:
     """The text of each, the leaver if it is named, the size and the tag."""
     for text in [" ".join(entry.words) for entry in facts.of["handled"]] + facts.record.stderr:
         if found := RETURN.search(text):
-            yield text, found[1] if found[2].startswith("left") else None, int(found[3]), int(found[4])
+            leaver = LEAVER.search(text)
+            yield text, leaver[1] if leaver else None, int(found[1]), int(found[2])
 
 
 def what_arrives_was_sent(facts: Facts) -> Iterator[str]:
