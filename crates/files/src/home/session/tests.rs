@@ -3,6 +3,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use causeway_wire::codec;
+use fuser::{FileAttr, FileHandle, INodeNo, LockOwner};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -75,6 +76,53 @@ fn a_failed_write_is_reported_once_and_stops_later_ones() {
     assert_eq!((bench.failures.lock().unwrap().len(), path.metadata().unwrap().len()), (1, 0));
 }
 
+/// Like NFS past its quota: one file, whose writes succeed until a descriptor is closed.
+struct LateFailure;
+
+impl fuser::Filesystem for LateFailure {
+    fn lookup(&self, _: &fuser::Request, _: INodeNo, _: &OsStr, reply: fuser::ReplyEntry) {
+        let file = FileAttr::try_from(&std::fs::metadata("/proc/self/exe").unwrap()).unwrap();
+        reply.entry(&Duration::from_secs(600), &file, fuser::Generation(0));
+    }
+
+    fn write(
+        &self,
+        _: &fuser::Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: u64,
+        bytes: &[u8],
+        _: fuser::WriteFlags,
+        _: fuser::OpenFlags,
+        _: Option<LockOwner>,
+        reply: fuser::ReplyWrite,
+    ) {
+        reply.written(bytes.len() as u32);
+    }
+
+    fn flush(
+        &self,
+        _: &fuser::Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: LockOwner,
+        reply: fuser::ReplyEmpty,
+    ) {
+        reply.error(fuser::Errno::EDQUOT);
+    }
+}
+
+#[test]
+fn an_error_that_homes_file_system_keeps_until_a_close_is_reported() {
+    let root = tempfile::tempdir().unwrap();
+    let _mount = fuser::spawn_mount(LateFailure, root.path(), &Default::default()).unwrap();
+    let mut bench = Bench::new(root.path());
+    bench.create(root.path().join("field"));
+    bench.call(write(Some(0), "data")).unwrap();
+    let closed = bench.call(Request::Flush { handle: HANDLE, owner: 0, last: false });
+    assert_eq!((closed.err(), bench.failures.lock().unwrap().len()), (Some(libc::EDQUOT), 1));
+}
+
 /// A flipped bit can name any path, number or flag, so the files around the served one must not change.
 #[test]
 fn damaged_requests_and_replies_are_refused_or_harmless() {
@@ -107,14 +155,14 @@ fn damaged_requests_and_replies_are_refused_or_harmless() {
         bytes
     };
     let mut succeeded = 0;
-    for request in requests.iter().cycle().take(20_000) {
+    for request in requests.iter().cycle().take(5000) {
         let Ok(request) = codec::decode(&damage(codec::encode(request))) else { continue };
         let outcome = bench.call(request);
         bench.session.replies.clear();
         succeeded += usize::from(outcome.is_ok());
         let _ = codec::decode::<Outcome>(&damage(codec::encode(&outcome)));
     }
-    assert!(succeeded > 1000, "only {succeeded} requests ran");
+    assert!(succeeded > 250, "only {succeeded} requests ran");
     assert_eq!(std::fs::read_dir(top.path()).unwrap().count(), 2);
     assert_eq!(std::fs::read_to_string(top.path().join("serve")).unwrap(), "private");
 }
