@@ -21,6 +21,8 @@ class Job:
     parts: list[tuple[int, list[str]]]
     environment: dict[str, str] = field(default_factory=dict)
     sends: str = "confirmed"
+    # Over all three domains, or else over the nodes at home.
+    spread: bool = True
 
     def ranks(self) -> int:
         return sum(count for count, _ in self.parts)
@@ -85,7 +87,7 @@ class Lab(Launcher):
 
     def run(self, job: Job, folder: Path) -> str:
         name = f"test-{next(self.serials)}"
-        shares = [(job.ranks() + 2 - at) // 3 for at in range(3)]
+        shares = [(job.ranks() + 2 - at) // 3 for at in range(3)] if job.spread else [job.ranks()]
         on = ",".join(f"{domain}:{share}" for domain, share in zip(DOMAINS, shares) if share)
         options = ["--name", name, "--on", on, "--sends", job.sends]
         process = self.start([*self.causeway, "run", *options], job, folder)

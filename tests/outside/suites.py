@@ -15,9 +15,9 @@ HERE = Path(__file__).resolve().parent
 # Each makes over 100,000 blocking sends across domains in a row, a round trip each if confirmed.
 LOOPS_OF_BLOCKING_SENDS = {"pt2pt/sendflood", "threads/pt2pt/threads"}
 
-# These fail and then wait for ever. The first opens a socket between two ranks, which the firewalls
-# forbid. The second orders two collective calls differently on different ranks, which MPI forbids.
-MPI4PY_LEFT_OUT = ["testJoin", "testIAgree"]
+# The first two open a socket between two ranks, which the firewalls between domains forbid. The third
+# makes 600,000 dependent round trips.
+IN_ONE_DOMAIN = {"spawn/join", "mpi4py/test_dynproc/testJoin", "rma/atomic_rmw_gacc"}
 
 
 @dataclass
@@ -52,7 +52,7 @@ def run_mpich(program: Path, job: Job, using: Launcher, folder: Path) -> None:
 
 
 def mpich_test(tree: Path, name: str, ranks: str, arguments: list[str]) -> Test:
-    job = Job([(int(ranks), [str(tree / name), *arguments])])
+    job = Job([(int(ranks), [str(tree / name), *arguments])], spread=name not in IN_ONE_DOMAIN)
     if name in LOOPS_OF_BLOCKING_SENDS:
         job.sends = "buffered"
     return Test(name, partial(run_mpich, tree / name, job))
@@ -74,15 +74,12 @@ def mpich_group(group: str, root: Path) -> Iterator[Test]:
         elif len(words) > 1 and words[0] not in seen and not re.search("resultTest=|xfail=", line):
             seen.add(words[0])
             arguments = [word.removeprefix("arg=") for word in words if word.startswith("arg=")]
-            if (tree / group / words[0]).exists():
-                yield mpich_test(tree, f"{group}/{words[0]}", words[1], arguments)
+            yield mpich_test(tree, f"{group}/{words[0]}", words[1], arguments)
 
 
-def run_mpi4py(home: Path, module: str, using: Launcher, folder: Path) -> str:
-    command = [str(home / "environment/bin/python"), str(home / "test/main.py"), "-v", module]
-    command += [word for name in MPI4PY_LEFT_OUT for word in ["-x", name]]
+def run_mpi4py(job: Job, using: Launcher, folder: Path) -> str:
     try:
-        using.run(Job([(3, command)]), folder)
+        using.run(job, folder)
     except Failed as failure:
         raise Failed(f"{failure}, {unittest_counts(folder)}") from None
     return unittest_counts(folder)
@@ -97,8 +94,14 @@ def unittest_counts(folder: Path) -> str:
 
 
 def mpi4py(root: Path) -> Iterator[Test]:
-    for file in sorted((root / "mpi4py/test").glob("test_*.py")):
-        yield Test(f"mpi4py/{file.stem}", partial(run_mpi4py, root / "mpi4py", file.stem))
+    home = root / "mpi4py"
+    python = str(home / "environment/bin/python")
+    for file in sorted((home / "test").glob("test_*.py")):
+        name, command = f"mpi4py/{file.stem}", [python, str(home / "test/main.py"), "-v", file.stem]
+        apart = [test.removeprefix(f"{name}/") for test in IN_ONE_DOMAIN if test.startswith(f"{name}/")]
+        for test in apart:
+            yield Test(f"{name}/{test}", partial(run_mpi4py, Job([(3, [*command, "-k", test])], spread=False)))
+        yield Test(name, partial(run_mpi4py, Job([(3, [*command, *(f"-x{test}" for test in apart)])])))
 
 
 def scalapack_job(root: Path, program: str, folder: Path) -> Job:

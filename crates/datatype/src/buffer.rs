@@ -107,6 +107,13 @@ impl Buffer {
         view
     }
 
+    /// Whether the first `length` bytes end within a basic element. A contiguous view does not know.
+    pub fn splits_an_element(&self, length: usize) -> bool {
+        self.scattered
+            .as_ref()
+            .is_some_and(|(datatype, start)| datatype.element_count(start + length).is_none())
+    }
+
     /// Whether both are the very same stretch of memory.
     pub fn is_same_memory(&self, other: &Buffer) -> bool {
         let contiguous = self.scattered.is_none() && other.scattered.is_none();

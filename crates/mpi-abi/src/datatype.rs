@@ -160,16 +160,15 @@ macro_rules! measures {
             extent.set(bounds.end - bounds.start)
         }
 
-        fn $get$($large)?(status: In<Status>, datatype: Type, count: Out<$count>) {
-            let elements = datatype.committed()?.element_count(given(status)?.bytes());
+        fn $get$($large)?(status: Out<Status>, datatype: Type, count: Out<$count>) {
+            let elements = datatype.committed()?.element_count(status.status()?.bytes());
             count.set_number(elements.map_or(UNDEFINED.into(), |elements| elements as i64))
         }
 
         fn $set$($large)?(status: Out<Status>, datatype: Type, count: $count) {
             let bytes = datatype.committed()?.element_bytes(length(count)?);
             let bytes = bytes.ok_or_else(|| error!(Count, "the datatype cannot hold {count} elements"))?;
-            ensure!(status.address() != 1, Arg, "the status is MPI_STATUS_IGNORE");
-            let mut changed = status.get()?;
+            let mut changed = status.status()?;
             changed.set_bytes(bytes);
             status.set(changed)
         }
@@ -177,11 +176,6 @@ macro_rules! measures {
 }
 measures!(Type_size Type_get_extent Type_get_true_extent Get_elements Status_set_elements: Count, [c]);
 measures!(Type_size_x Type_get_extent_x Type_get_true_extent_x Get_elements_x Status_set_elements_x: i64);
-
-fn given(status: In<Status>) -> Result<Status> {
-    ensure!(status.address() != 1, Arg, "the status is MPI_STATUS_IGNORE");
-    status.get()
-}
 
 /// The number of a type's integers, addresses, large counts and types, and its combiner.
 fn envelope(handle: i32, large: bool) -> Result<([usize; 4], i32)> {
@@ -227,8 +221,8 @@ fn packed_size(form: Representation, count: i64, datatype: Type) -> Result<i64> 
 }
 
 calls! {
-    fn Get_count[c](status: In<Status>, handle: i32, count: Out<Count>) {
-        match (given(status)?.bytes(), datatype::get(handle)?.size()) {
+    fn Get_count[c](status: Out<Status>, handle: i32, count: Out<Count>) {
+        match (status.status()?.bytes(), datatype::get(handle)?.size()) {
             (0, _) => count.set(0),
             (bytes, size) if bytes.checked_rem(size) == Some(0) => count.set_number(bytes / size),
             _ => count.set_number(UNDEFINED),

@@ -5,6 +5,7 @@ use std::sync::Once;
 
 use causeway_mpi::handler::Scope;
 use causeway_mpi::{Error, Result, info, lifecycle, returned, runtime};
+use causeway_wire::local::TICKET_VARIABLE;
 
 use crate::argument::{Out, items};
 
@@ -21,28 +22,31 @@ fn set_version([major, minor]: [i32; 2], version: Out<i32>, subversion: Out<i32>
     subversion.set(minor)
 }
 
-/// What the first call that starts MPI does to the process as a whole.
-pub fn prepare_process() {
+/// Runs a call that starts MPI. The first to succeed prepares the process as a whole.
+pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
     extern "C" fn in_forked_child() {
         runtime::disown();
     }
     static DONE: Once = Once::new();
+    let started = call()?;
     DONE.call_once(|| {
         crate::conversion::publish_markers();
         // SAFETY: the handler only stores to an atomic, and the library is never unloaded.
         unsafe { libc::pthread_atfork(None, None, Some(in_forked_child)) };
+        // An MPI program that this rank starts is then a job of its own, and does not claim this rank's place.
+        // SAFETY: the C library frees nothing here, so a thread that reads the environment meets no dangling pointer.
+        unsafe { std::env::remove_var(TICKET_VARIABLE) };
     });
+    Ok(started)
 }
 
 calls! {
     fn Init(_count: usize, _arguments: usize) {
-        prepare_process();
-        lifecycle::initialise(lifecycle::THREAD_SINGLE).map(drop)
+        start(|| lifecycle::initialise(lifecycle::THREAD_SINGLE)).map(drop)
     }
 
     fn Init_thread(_count: usize, _arguments: usize, required: i32, provided: Out<i32>) {
-        prepare_process();
-        let level = lifecycle::initialise(required)?;
+        let level = start(|| lifecycle::initialise(required))?;
         provided.checked().map_or(Ok(()), |provided| provided.set(level))
     }
 

@@ -9,6 +9,7 @@ use causeway_mpi::lifecycle::{self, PROCESS_SETS};
 use causeway_mpi::{Result, buffered, group};
 
 use crate::argument::{Out, Text, items};
+use crate::environment;
 use crate::handler::HasHandler;
 use crate::info::store;
 use crate::table::Handled;
@@ -45,8 +46,7 @@ extern "C" fn at_exit() {
 calls! {
     fn Session_init(hints: i32, handler: i32, session: Out<Session>) {
         static REGISTERED: Once = Once::new();
-        crate::environment::prepare_process();
-        session.checked()?.set(Session(lifecycle::open_session(hints, handler)?))?;
+        session.checked()?.set(Session(environment::start(|| lifecycle::open_session(hints, handler))?))?;
         // SAFETY: the library is never unloaded, so the function outlives the process's exit.
         REGISTERED.call_once(|| unsafe { libc::atexit(at_exit); });
         Ok(())

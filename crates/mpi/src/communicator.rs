@@ -30,7 +30,8 @@ pub enum Channel {
     /// The making of other communicators.
     Library = 1,
     Partitioned = 2,
-    /// This one and the three after it.
+    Window = 3,
+    /// This one and the two after it.
     Collective = 4,
 }
 

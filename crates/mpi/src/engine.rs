@@ -452,7 +452,7 @@ impl Engine<'_> {
                     request.traffic = Some(Traffic::From(message.peer));
                     record_receipt(*operation, *pattern, message, &buffer);
                 }
-                (received(self.endpoint, communicator, buffer.len(), outcome), communicator)
+                (received(self.endpoint, communicator, &buffer, outcome), communicator)
             }
             Work::Task(running) => {
                 running.complete(token as u32, buffer, outcome);
@@ -493,17 +493,25 @@ pub(crate) fn status_of(
 fn received(
     endpoint: &Endpoint,
     communicator: &Communicator,
-    room: usize,
+    buffer: &Buffer,
     outcome: Result<Envelope, Failure>,
 ) -> Outcome {
     match outcome {
         Ok(message) => {
             let mut status = status_of(endpoint, communicator, message);
-            let (length, source) = (message.length, status.source);
-            let error = (length > room).then(|| {
+            let (length, room, source) = (message.length, buffer.len(), status.source);
+            let error = if length > room {
                 status.set_bytes(room);
-                error!(Truncate, "rank {source} sent {length} bytes, and the buffer holds {room}")
-            });
+                Some(error!(
+                    Truncate,
+                    "rank {source} sent {length} bytes, and the buffer holds {room}"
+                ))
+            } else {
+                // Types do not travel, so this is the one mismatch that shows. MPICH reports it too.
+                let mismatched = length < room && buffer.splits_an_element(length);
+                mismatched
+                    .then(|| error!(Type, "rank {source}'s {length} bytes end within an element"))
+            };
             Outcome { status, error }
         }
         Err(Failure::Cancelled) => Outcome::cancelled(),

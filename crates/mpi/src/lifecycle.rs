@@ -23,10 +23,16 @@ thread_local!(static MAIN_THREAD: Cell<bool> = const { Cell::new(false) });
 pub const THREAD_SINGLE: i32 = 0;
 const THREAD_MULTIPLE: i32 = 3;
 
+/// After this, nothing reads the ticket from the environment.
+fn join_job() -> Result<()> {
+    LazyLock::force(&dynamic::JOB);
+    runtime::start()
+}
+
 /// Gives the thread level that is provided, which is whichever was asked for.
 pub fn initialise(level: i32) -> Result<i32> {
     ensure!(!INITIALISED.load(SeqCst), Other, "MPI_Init has been called already");
-    runtime::start()?;
+    join_job()?;
     THREAD_LEVEL.store(level.clamp(THREAD_SINGLE, THREAD_MULTIPLE), SeqCst);
     MAIN_THREAD.set(true);
     INITIALISED.store(true, SeqCst);
@@ -120,7 +126,7 @@ pub fn open_session(hints: i32, handler: i32) -> Result<i32> {
     for key in ["thread_level", "mpi_thread_support_level"] {
         session.hints.set(key, "MPI_THREAD_MULTIPLE")?;
     }
-    let started = crate::info::hints(hints).and_then(|_| runtime::start());
+    let started = crate::info::hints(hints).and_then(|_| join_job());
     started.map_err(|error| error.on(session.handler.scope(SESSION_NULL as isize)))?;
     USED_SESSIONS.store(true, SeqCst);
     OPEN_SESSIONS.fetch_add(1, SeqCst);

@@ -197,6 +197,25 @@ static void absolute_addresses(void) {
     MPI_Op_free(&add), MPI_Type_free(&there), MPI_Type_free(&from_zero);
 }
 
+/* MPI forbids both, and MPICH takes the first and reports the second. */
+static void mistakes_end_as_in_mpich(void) {
+    int sum, pair[3];
+    MPI_Request request;
+    if (rank == 0) MPI_Barrier(WORLD);
+    MPI_Iallreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, WORLD, &request);
+    if (rank != 0) MPI_Barrier(WORLD);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(sum == 3);
+
+    MPI_Comm alone;
+    MPI_Datatype apart;
+    MPI_Comm_dup(MPI_COMM_SELF, &alone), MPI_Comm_set_errhandler(alone, MPI_ERRORS_RETURN);
+    MPI_Type_vector(2, 1, 2, MPI_INT, &apart), MPI_Type_commit(&apart);
+    CHECK(MPI_Sendrecv("abc", 3, MPI_CHAR, 0, 0, pair, 1, apart, 0, 0, alone, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+    CHECK(MPI_Sendrecv(&rank, 1, MPI_INT, 0, 0, pair, 1, apart, 0, 0, alone, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+    MPI_Type_free(&apart), MPI_Comm_free(&alone);
+}
+
 static void backward_extents(void) {
     int all[3] = {0}, mine = rank + 1;
     MPI_Datatype backward;
@@ -208,14 +227,22 @@ static void backward_extents(void) {
     MPI_Type_free(&backward);
 }
 
+static char *program;
+
+static void a_program_that_a_rank_starts_runs_alone(void) {
+    if (size == 1) return;
+    char line[4200];
+    snprintf(line, sizeof line, "'%s' %s > /dev/null", program, __func__);
+    CHECK(system(line) == 0 && sum_over(WORLD, 1) == 3);
+}
+
 static void a_group_may_span_worlds(void) {
     MPI_Comm inter, merged, made;
     MPI_Group group;
-    char path[4096] = "", *arguments[] = {"a_group_may_span_worlds", NULL};
+    char *arguments[] = {"a_group_may_span_worlds", NULL};
     MPI_Comm_get_parent(&inter);
-    CHECK(readlink("/proc/self/exe", path, sizeof path - 1) > 0);
     int child = inter != MPI_COMM_NULL;
-    if (!child) MPI_Comm_spawn(path, arguments, 1, MPI_INFO_NULL, 0, WORLD, &inter, MPI_ERRCODES_IGNORE);
+    if (!child) MPI_Comm_spawn(program, arguments, 1, MPI_INFO_NULL, 0, WORLD, &inter, MPI_ERRCODES_IGNORE);
     MPI_Intercomm_merge(inter, child, &merged);
     MPI_Comm_group(merged, &group);
     MPI_Comm_create_from_group(group, "both", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &made);
@@ -277,11 +304,14 @@ int main(int count, char **words) {
         CASE(characters_can_be_swapped),
         CASE(empty_types_and_counts),
         CASE(absolute_addresses),
+        CASE(mistakes_end_as_in_mpich),
         CASE(backward_extents),
+        CASE(a_program_that_a_rank_starts_runs_alone),
         CASE(a_group_may_span_worlds),
         CASE(threads_share_a_port),
         CASE(a_closed_port_refuses_callers),
         CASE(errors_go_to_the_handler_that_the_call_names),
         {0}};
+    program = words[0];
     return run_cases(count, words, cases);
 }

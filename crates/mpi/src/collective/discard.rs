@@ -18,7 +18,7 @@ struct Discard {
 /// It lasts as long as the process, since other members may be any distance behind.
 pub(crate) fn discard_messages(engine: &mut Engine, communicator: &Communicator) {
     let first = communicator.context.channel(Channel::Collective);
-    for context in [first, first + 1] {
+    for context in first..first + 3 {
         let id = engine.start(Discard { context, listening: false });
         engine.requests.abandon(id);
     }

@@ -117,8 +117,9 @@ impl Prepared {
         if balloted && manner == Manner::Blocking {
             agreed.calls_without_ballot = 0;
         }
-        // A persistent request keeps its tag for ever, so others must not wrap around to it.
-        let channel = usize::from(manner == Manner::Persistent);
+        // Each manner counts apart. A persistent request keeps its tag for ever, so others must not wrap
+        // around to it. And MPICH lets ranks differ on whether a non-blocking call comes before a barrier.
+        let channel = manner as usize;
         let sequence = &mut agreed.sequences[channel];
         *sequence = sequence.wrapping_add(1);
         let label = Label {

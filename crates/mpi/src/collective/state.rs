@@ -22,8 +22,8 @@ pub struct State(Mutex<Agreed>);
 
 pub(super) struct Agreed {
     pub map: Arc<RankMap>,
-    /// The calls made so far, and apart from them the persistent requests.
-    pub sequences: [u32; 2],
+    /// The calls made so far in each manner.
+    pub sequences: [u32; 3],
     pub calls_without_ballot: u32,
     /// For an intercommunicator, both its sides as one intracommunicator.
     pub joined: Option<Arc<Communicator>>,
@@ -54,7 +54,7 @@ impl State {
         let plans = FxHashMap::default();
         Self(Mutex::new(Agreed {
             map,
-            sequences: [0; 2],
+            sequences: [0; 3],
             calls_without_ballot: 0,
             joined: None,
             hierarchy: None,

@@ -6,13 +6,13 @@ mod port;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering};
-use std::sync::{Arc, LazyLock};
 
 use causeway_wire::local::{Origin, SpawnPart};
 use causeway_wire::{MemberId, Program, codec};
 
-pub(crate) use self::port::random;
+pub(crate) use self::port::{JOB, random};
 pub use self::port::{accept, close_port, connect, join, open_port};
 use crate::communicator::{self, Context};
 use crate::construct::link;
@@ -83,8 +83,6 @@ pub fn spawn(
 
 /// In a spawned world, makes the intercommunicator to its parents.
 pub(crate) fn meet_parents() -> Result<()> {
-    // The program may change its environment later.
-    LazyLock::force(&port::JOB);
     let origin = runtime::lock()?.endpoint().welcome().origin.clone();
     let Origin::Spawned { greeting } = origin else { return Ok(()) };
     let world = communicator::get(communicator::WORLD)?;

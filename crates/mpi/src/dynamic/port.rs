@@ -32,7 +32,7 @@ const ANOTHER_JOB: &str = "the port is in another job, and Causeway cannot conne
 static OPEN: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
 /// A process that `run` did not start is a job of its own.
-pub(super) static JOB: LazyLock<u64> = LazyLock::new(|| {
+pub(crate) static JOB: LazyLock<u64> = LazyLock::new(|| {
     let ticket = std::env::var(TICKET_VARIABLE).ok().and_then(|text| Ticket::from_text(&text));
     ticket.map_or_else(random, |ticket| ticket.job.0.into())
 });

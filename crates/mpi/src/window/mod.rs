@@ -192,7 +192,7 @@ impl Window {
 }
 
 fn context(communicator: &Communicator) -> u64 {
-    communicator.context.channel(Channel::Collective) + 2
+    communicator.context.channel(Channel::Window)
 }
 
 pub fn register(window: Window) -> i32 {
