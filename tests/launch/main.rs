@@ -144,3 +144,12 @@ fn commands_that_a_rank_leaves_in_the_background_do_not_pile_up() {
     let finished = lab.run("-n 1 sh leave").wait().succeeded();
     assert_eq!(finished.stdout, "SigBlk:\t0000000000000000\n");
 }
+
+#[test]
+fn a_second_mpi_program_in_a_rank_is_refused_with_the_cause() {
+    let lab = Lab::up(LAB);
+    let program = compile("tests/launch/programs/ending.c");
+    lab.write("twice", &format!("{program} well; {program} well || echo refused"));
+    let finished = lab.run("-n 1 sh twice").wait().succeeded().said("is or was this rank");
+    assert_eq!(finished.stdout, "rank 0 of 1 runs program 0\nrefused\n");
+}

@@ -354,6 +354,7 @@ impl Target for Arriving {
         }
         let tag = Tag {
             secret,
+            holder: None,
             state: None,
             stopped_for: Some(passage.attempt),
             restored: true,

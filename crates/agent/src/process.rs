@@ -21,6 +21,8 @@ use crate::state::Kept;
 pub struct Tag {
     /// The number in the copy's ticket.
     pub secret: u64,
+    /// The process that first said hello with it. Its children may inherit the ticket, and are not the rank.
+    pub holder: Option<i32>,
     pub state: Option<RankState>,
     pub stopped_for: Option<AttemptId>,
     /// Whether it arrived by a move, so that its keeper's child is the restorer.

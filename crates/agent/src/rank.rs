@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use causeway_membership::{CopyId, Job};
 use causeway_mesh::{MessageReader, Reach};
 use causeway_wire::local::{Notice, Question, RankState, ToAgent, ToRank, Welcome};
@@ -130,7 +130,13 @@ impl LocalJob {
     }
 
     /// Finds the process that holds a ticket, once the job's log and its keepers are known.
-    async fn identify(&self, member: MemberId, secret: u64) -> anyhow::Result<(Arc<Job>, CopyId)> {
+    /// Gives nothing if that is not the `caller`.
+    async fn identify(
+        &self,
+        member: MemberId,
+        secret: u64,
+        caller: Option<i32>,
+    ) -> anyhow::Result<Option<CopyId>> {
         self.replica().await;
         let look = || {
             let processes = self.processes.borrow();
@@ -138,13 +144,20 @@ impl LocalJob {
                 .iter()
                 .find(|(copy, process)| copy.member == member && process.tag().secret == secret);
             match holder {
+                Some((_, process))
+                    if process.tag().holder.is_some_and(|pid| Some(pid) != caller) =>
+                {
+                    Some(Ok(None))
+                }
                 // A rank closes one connection before it opens the next, but they can be seen in either order.
-                Some((&copy, process)) => process.link.is_none().then_some(Some(copy)),
-                None => processes.values().all(|process| !process.unknown).then_some(None),
+                Some((&copy, process)) => process.link.is_none().then_some(Ok(Some(copy))),
+                None => processes
+                    .values()
+                    .all(|process| !process.unknown)
+                    .then(|| Err(anyhow!("no process here has its ticket"))),
             }
         };
-        let copy = self.until(look).await.context("no process here has its ticket")?;
-        Ok((self.replica().await, copy))
+        self.until(look).await
     }
 
     fn welcome(
@@ -207,15 +220,21 @@ impl LocalJob {
 
 /// Serves one connection from a rank.
 pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
-    let (reader, writer) = stream.into_split();
+    let caller = stream.peer_cred()?.pid();
+    let (reader, mut writer) = stream.into_split();
     let mut reader = MessageReader::new(reader);
     let ToAgent::Hello { ticket, state } = reader.expect().await? else {
         bail!("a rank did not say hello")
     };
     let refused = || format!("refused member {} of job {}", ticket.member, ticket.job);
     let local = node.find(ticket.job).context("the job is not here").with_context(refused)?;
-    let (job, copy) = local.identify(ticket.member, ticket.copy).await.with_context(refused)?;
-    local.welcome(&job, copy, state, writer).with_context(refused)?;
+    let Some(copy) =
+        local.identify(ticket.member, ticket.copy, caller).await.with_context(refused)?
+    else {
+        return Ok(writer.write_all(&codec::frame(&ToRank::Taken)).await?);
+    };
+    local.with_process(copy, |process| process.retag(|tag| tag.holder = caller));
+    local.welcome(&local.replica().await, copy, state, writer).with_context(refused)?;
     local.converse(copy, reader).await;
     Ok(())
 }

@@ -17,6 +17,9 @@ use crate::{Endpoint, Layer, Locked, clock, direct, moving, now};
 const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(60);
 const RECONNECT_GAP: Duration = Duration::from_millis(50);
 
+const TAKEN: &str = "another process is or was this rank; run one MPI program in each rank, or unset \
+    CAUSEWAY_TICKET to run this one alone";
+
 pub struct Conversation {
     pub ticket: Ticket,
     pub connection: Option<Connection>,
@@ -49,8 +52,10 @@ impl Conversation {
 
     fn try_begin<B: Buffer>(ticket: Ticket) -> io::Result<(Self, Endpoint<B>)> {
         let mut connection = hello(&ticket, RankState::default())?;
-        let ToRank::Welcome(welcome) = wait(&mut connection)? else {
-            return Err(io::Error::other("the agent spoke before its welcome"));
+        let welcome = match wait(&mut connection)? {
+            ToRank::Welcome(welcome) => welcome,
+            ToRank::Taken => return Err(io::Error::other(TAKEN)),
+            _ => return Err(io::Error::other("the agent spoke before its welcome")),
         };
         let joiner = matches!(welcome.origin, Origin::Joiner { .. });
         let mut endpoint = Endpoint::new(ticket.member, welcome.clone());
@@ -176,6 +181,7 @@ fn obey<B: Buffer>(
         }
         ToRank::Disrupted => endpoint.delivery.on_new_path(now(), None),
         ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),
+        ToRank::Taken => return Err(io::Error::other(TAKEN)),
         ToRank::Ask(question) => return Ok(Some(Request::Ask(question))),
         ToRank::Freeze(attempt) => {
             return Ok(Some(Request::Freeze(attempt, connection.descriptor()?)));

@@ -136,6 +136,8 @@ pub enum ToRank {
     Ask(Question),
     /// Stop, and write an image to the descriptor that comes with this message.
     Freeze(AttemptId),
+    /// In place of a welcome: another process has used this ticket.
+    Taken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
