@@ -22,9 +22,10 @@ impl Platform {
     pub(crate) fn detect(restorer: &Path) -> io::Result<Platform> {
         let mut cpu = Cpu::detect();
         if let Ok(text) = std::env::var(CPU_VARIABLE) {
-            let limit =
-                text.parse().map_err(|error| io::Error::other(format!("{CPU_VARIABLE}: {error}")));
-            cpu = cpu.common(limit?);
+            let limit = text
+                .parse::<Cpu>()
+                .map_err(|error| io::Error::other(format!("{CPU_VARIABLE}: {error}")));
+            cpu = cpu.common(limit?.or_any_maker());
         }
         let probe = Command::new(restorer).arg(carrier::PROBE_ARGUMENT).output();
         let keeps_ids = probe.is_ok_and(|end| end.status.success());
@@ -40,7 +41,12 @@ impl Platform {
 
     /// Says why a rank would not run on here as it did where it was.
     pub fn admit(self, needs: Needs) -> Result<(), Refusal> {
-        if let Some(missing) = self.cpu.lacks(needs.cpu) {
+        if self.cpu.lacks(needs.cpu.common(Cpu::makers())).is_some() {
+            Err(Refusal::new(
+                "the target's CPU is of another maker, on which some arithmetic gives other bits; \
+                 to allow that, start the job with --cpu-baseline x86-64-v3,intel,amd or the like",
+            ))
+        } else if let Some(missing) = self.cpu.lacks(needs.cpu) {
             Err(Refusal::new(format_args!(
                 "the target's CPU lacks {missing}; start the job with a --cpu-baseline that all \
                  its nodes have"

@@ -84,7 +84,7 @@ pub fn needs() -> Needs {
 pub fn cpu() -> Cpu {
     let here = Cpu::detect();
     if let Some(baseline) = *BASELINE.lock().unwrap() {
-        let allowed = Cpu(baseline.0 | Cpu::cryptography().0).common(here);
+        let allowed = here.held_to(baseline);
         return RELIANCE.lock().unwrap().get_or_insert_with(|| Reliance::on(allowed)).cpu;
     }
     RELIANCE.lock().unwrap().get_or_insert_with(|| Reliance::on(here)).review(here)

@@ -143,9 +143,22 @@ impl Cpu {
         Self::select(|feature| feature.level <= level.min(4))
     }
 
-    /// What ciphers use wherever they find it, ours included, whatever the job's baseline.
-    pub(crate) fn cryptography() -> Self {
-        Self::select(|feature| matches!(feature.name, "aes" | "pclmulqdq"))
+    pub fn makers() -> Self {
+        Self::select(|feature| matches!(feature.word, Word::Maker))
+    }
+
+    /// The same, with every maker if it names none.
+    pub fn or_any_maker(self) -> Self {
+        if self.0 & Self::makers().0 == 0 { Cpu(self.0 | Self::makers().0) } else { self }
+    }
+
+    /// What a process may rely on that starts on this processor with a baseline.
+    pub(crate) fn held_to(self, baseline: Cpu) -> Self {
+        // Ciphers use these wherever they find them, ours included.
+        let ciphers = Self::select(|feature| matches!(feature.name, "aes" | "pclmulqdq"));
+        let allowed = baseline.0 | ciphers.0 | Self::makers().0;
+        let takes_any_maker = baseline.lacks(Self::makers()).is_none();
+        self.common(Cpu(if takes_any_maker { allowed & !Self::makers().0 } else { allowed }))
     }
 
     /// The features that both have.
@@ -221,6 +234,14 @@ mod tests {
         let listed = std::fs::read_to_string("/proc/cpuinfo").unwrap();
         assert_eq!(has("amd"), listed.contains("AuthenticAMD"));
         assert_eq!(has("intel"), listed.contains("GenuineIntel"));
+    }
+
+    #[test]
+    fn a_baseline_keeps_the_maker_unless_it_names_both() {
+        let cpu = |text: &str| text.parse::<Cpu>().unwrap();
+        let first = cpu("x86-64-v4,aes,sha,amd");
+        assert_eq!(first.held_to(cpu("x86-64-v3")), cpu("x86-64-v3,aes,amd"));
+        assert_eq!(first.held_to(cpu("x86-64-v3,intel,amd")), cpu("x86-64-v3,aes"));
     }
 
     #[test]

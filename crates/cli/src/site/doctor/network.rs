@@ -229,7 +229,8 @@ async fn nodes(client: &Client, findings: &mut Findings) {
         findings.add(Verdict::Ok, "baseline", "all nodes have the same processor features");
     } else {
         let text = format!(
-            "processors differ; ranks can move among all of them with `run --cpu-baseline {common}`"
+            "processors differ; ranks can move among all of them with `run --cpu-baseline {}`",
+            common.or_any_maker()
         );
         findings.add(Verdict::Warning, "baseline", text);
     }
