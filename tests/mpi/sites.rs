@@ -38,9 +38,13 @@ fn the_world_changes_only_at_the_joiners_call_site_in_fortran() {
 
 #[test]
 fn the_world_changes_only_at_the_joiners_call_site_in_python() {
-    let lab = three_domains();
-    std::fs::copy(repository().join("tests/mpi/programs/sites.py"), lab.path("sites.py")).unwrap();
-    grows_and_shrinks(&lab, "/usr/bin/python3 sites.py");
+    // Debian's interpreter is one file. Those that pyenv or a source build put on the path may be two.
+    for python in ["/usr/bin/python3", "python3"] {
+        let lab = three_domains();
+        std::fs::copy(repository().join("tests/mpi/programs/sites.py"), lab.path("sites.py"))
+            .unwrap();
+        grows_and_shrinks(&lab, format!("{python} sites.py"));
+    }
 }
 
 #[test]

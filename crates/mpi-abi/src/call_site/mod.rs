@@ -41,7 +41,7 @@ struct Place {
     /// What the loader added to the file's addresses, which tells files apart.
     bias: usize,
     is_system: bool,
-    is_interpreter: bool,
+    interpreter: Option<&'static str>,
 }
 
 /// `None` for code that was generated at run time.
@@ -72,8 +72,8 @@ fn ask_the_loader(address: usize) -> Option<Place> {
         let rest = file.strip_prefix(name.as_bytes());
         rest.is_some_and(|rest| !rest.first().is_some_and(u8::is_ascii_alphabetic))
     };
-    let is_interpreter = INTERPRETERS.iter().any(is_named);
-    Some(Place { bias, is_system: SYSTEM_FILES.iter().any(is_named), is_interpreter })
+    let interpreter = INTERPRETERS.into_iter().find(is_named);
+    Some(Place { bias, is_system: SYSTEM_FILES.iter().any(is_named), interpreter })
 }
 
 fn return_addresses() -> Vec<usize> {
@@ -101,7 +101,9 @@ pub fn current() -> Stack {
     for address in return_addresses() {
         match locate(address) {
             Some(place) if place.is_system || left_out.contains(&Some(place.bias)) => {}
-            Some(place) if !place.is_interpreter => {
+            // The program that starts a shared `libpython`.
+            Some(Place { interpreter: Some("python"), .. }) if script.is_some() => {}
+            Some(place) if place.interpreter.is_none() => {
                 stack.frames.push(Frame { address, offset: address - place.bias });
             }
             _ => stack.is_opaque = true,
