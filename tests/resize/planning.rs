@@ -33,6 +33,17 @@ fn grow_refuses_to_split_one_tight_group() {
 }
 
 #[test]
+fn grow_sees_ties_that_are_one_sided() {
+    let lab = Lab::up(&TWO_NODES.replace("60", "400"));
+    let job =
+        lab.run(&format!("--name pair -n 2 {}", compile("tests/resize/programs/one_sided.c")));
+    job.wait_for("started");
+    lab.resize("grow pair east").refused().said("wait for each other too often");
+    lab.write("stop", "");
+    job.wait().succeeded();
+}
+
+#[test]
 fn shrink_keeps_a_group_whole_when_other_domains_remain() {
     let lab = Lab::up("--domain home:1 --domain east:1 --domain west:1 --rtt-ms 100");
     let ensemble = format!("-n 6 {} --groups 3 --work 5", example("patterns"));

@@ -52,6 +52,7 @@ pub enum Command {
         moves: Vec<Relocation>,
     },
     /// Add ranks to an elastic job
+    #[command(mut_args(hide_if_for_moves))]
     Join {
         #[command(flatten)]
         options: Options,
@@ -59,6 +60,7 @@ pub enum Command {
         ranks: Vec<Share>,
     },
     /// Remove ranks from an elastic job
+    #[command(mut_args(hide_if_for_moves))]
     Leave {
         #[command(flatten)]
         options: Options,
@@ -71,11 +73,11 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Options {
     job: String,
-    /// Show the plan, its stall and its gain, and change nothing
+    /// Show the plan, with the stall and gain of any moves, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Give up if the resize is not decided this long after the command began [default: scales with
-    /// the bytes to move]
+    /// Give up if the resize is not decided this long after the command began [default: 30, and
+    /// more if there is memory to move]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     deadline: Option<Duration>,
     /// Watch the job for this long before planning [default: until it repeats itself; at most 8, or 60
@@ -107,6 +109,12 @@ impl Command {
             Self::Shrink { .. } | Self::Leave { .. } => Vec::new(),
         }
     }
+}
+
+/// Nothing is watched or copied for a join or a leave.
+fn hide_if_for_moves(option: clap::Arg) -> clap::Arg {
+    let for_moves = ["watch", "link_mbit"].contains(&option.get_id().as_str());
+    option.hide(for_moves)
 }
 
 fn seconds(text: &str) -> Result<Duration, String> {

@@ -53,6 +53,8 @@ pub struct Peer {
     pub receive_turns: u64,
     /// The same for completed sends.
     pub send_turns: u64,
+    /// Runs of one-sided accesses to this peer. Each ends in a call that waits a round trip for them.
+    pub access_turns: u64,
 }
 
 /// The collective calls on one communicator.
@@ -73,7 +75,7 @@ pub struct Profile {
     pub processor: Duration,
     /// The time for which its main thread was ready to run and had no core.
     pub queued: Duration,
-    /// Its collective calls and turns of receiving, since it started.
+    /// Its collective calls and turns of receiving and accessing, since it started.
     pub meetings: u64,
     pub peers: Vec<(MemberId, Peer)>,
     /// By a key that is the same on all members of the communicator, and on no other.
@@ -90,6 +92,7 @@ pub struct Profiler {
     /// The work clock at the last poll that found nothing.
     polled: Duration,
     sends: u64,
+    settlings: u64,
     meetings: u64,
     peers: FxHashMap<MemberId, (Peer, Turns)>,
     groups: FxHashMap<u64, Group>,
@@ -100,6 +103,8 @@ pub struct Profiler {
 struct Turns {
     receive: Option<u64>,
     send: Option<u64>,
+    /// How often it had settled its accesses.
+    access: Option<u64>,
 }
 
 impl Profiler {
@@ -156,6 +161,20 @@ impl Profiler {
         self.meetings += turn;
     }
 
+    /// The rank sends a one-sided request.
+    pub fn accessed(&mut self, target: MemberId, bytes: usize) {
+        let (peer, turns) = self.peers.entry(target).or_default();
+        let turn = u64::from(turns.access.replace(self.settlings) != Some(self.settlings));
+        peer.access_turns += turn;
+        peer.bytes_sent += bytes as u64;
+        self.meetings += turn;
+    }
+
+    /// The rank waits for its one-sided requests to complete.
+    pub fn accesses_settled(&mut self) {
+        self.settlings += 1;
+    }
+
     /// The rank enters a collective call, to which it gives `bytes`. The call's own messages are not
     /// counted as sends and receives, since their pattern changes with the placement.
     pub fn collective(&mut self, communicator: u64, bytes: usize, now: impl FnOnce() -> Duration) {
@@ -186,7 +205,9 @@ impl Profiler {
             processor,
             queued,
             meetings: self.meetings,
-            peers: busiest(peers, PEERS_MAX, |peer| peer.sent.count + peer.received.count),
+            peers: busiest(peers, PEERS_MAX, |peer| {
+                peer.sent.count + peer.received.count + peer.access_turns
+            }),
             groups: busiest(groups, GROUPS_MAX, |group| group.calls),
         }
     }

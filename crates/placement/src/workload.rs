@@ -84,6 +84,7 @@ struct Side {
     received: Flow,
     receive_turns: f64,
     send_turns: f64,
+    access_turns: f64,
     bytes: f64,
     seconds: f64,
 }
@@ -158,6 +159,7 @@ impl Observation {
             received: self.flow(before.received, after.received),
             receive_turns: after.receive_turns.saturating_sub(before.receive_turns) as f64,
             send_turns: after.send_turns.saturating_sub(before.send_turns) as f64,
+            access_turns: after.access_turns.saturating_sub(before.access_turns) as f64,
             bytes: after.bytes_sent.saturating_sub(before.bytes_sent) as f64,
             seconds: self.seconds(),
         })
@@ -220,7 +222,7 @@ impl Workload {
                 let other = map.seats().binary_search_by_key(member, |seat| seat.member);
                 if let (Ok(other), Some(side)) = (other, observation.side(*member, peer))
                     && other != rank
-                    && side.sent.count + side.received.count > 0.0
+                    && side.sent.count + side.received.count + side.access_turns > 0.0
                 {
                     sides.push(((rank.min(other), rank.max(other)), side));
                 }
@@ -234,8 +236,16 @@ impl Workload {
             if confirmed {
                 waits.extend(sides.iter().filter_map(|(_, side)| confirmation_waits(side)));
             }
+            let accessing =
+                sides.iter().map(|(_, side)| side).filter(|side| side.access_turns > 0.0);
+            waits.extend(
+                accessing.map(|side| Waits {
+                    round_trips: side.access_turns / side.seconds,
+                    overlap: 0.0,
+                }),
+            );
             let bytes = sides.iter().map(|(_, side)| side.bytes / side.seconds).sum();
-            self.saw(a.sent.count.max(a.received.count));
+            self.saw(a.sent.count.max(a.received.count).max(a.access_turns));
             self.bonds.push(Bond { ranks: vec![low, high], collective: false, bytes, waits });
         }
     }

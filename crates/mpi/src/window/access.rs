@@ -147,6 +147,7 @@ impl Window {
         *shared.open.entry(target).or_default() += 1;
         shared.open_bytes += cost(&message, reply.as_ref());
         drop(shared);
+        library.endpoint().profiler().accessed(target, message.len());
         let (context, shared) = (context(&self.communicator), self.shared.clone());
         library.engine().start(Exchange {
             context,

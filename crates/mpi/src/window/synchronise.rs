@@ -109,6 +109,7 @@ impl Window {
                 self.signal(library, target, Request::Flush);
             }
         }
+        library.endpoint().profiler().accesses_settled();
         library.wait_until(|_| {
             let mut shared = locked(&self.shared);
             let open =
