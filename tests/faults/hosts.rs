@@ -3,12 +3,14 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use causeway_harness::{Process, Signal, Witness, compile_with, eventually};
+use causeway_harness::{Lab, Process, Signal, Witness, compile_with, eventually};
 
 use crate::cluster::{self, BRIEFLY, DOMAINS, PAST_EVERY_TIME_OUT, SPREAD};
 
 /// What docs/promises.md states for a node that goes silent.
 const DEATH_NOTICED_WITHIN: Duration = Duration::from_secs(20);
+/// And for a rank that dies on a live node.
+const KILL_NOTICED_WITHIN: Duration = Duration::from_secs(5);
 
 fn all_relays_die_and_return(domain: &str, outage: Duration) {
     let lab = cluster::lab();
@@ -211,6 +213,32 @@ fn a_dead_node_ends_a_fixed_size_job_within_the_stated_time() {
     witness.job.wait().failed().said("east-1");
     assert!(killed.elapsed() < DEATH_NOTICED_WITHIN, "it took {:?}", killed.elapsed());
     witness.end();
+}
+
+fn survivors_go_on_within(limit: Duration, kill: fn(&Lab)) {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    kill(&lab);
+    let killed = Instant::now();
+    witness.has_ranks(4);
+    assert!(killed.elapsed() < limit, "it took {:?}", killed.elapsed());
+    let (ending, testimony) = witness.end();
+    ending.succeeded();
+    assert_eq!((testimony.finalised, testimony.died), (4, 1));
+}
+
+#[test]
+#[ignore = "times the node time-out, which needs a quiet machine"]
+fn every_survivor_knows_of_a_dead_node_within_the_stated_time() {
+    survivors_go_on_within(DEATH_NOTICED_WITHIN, |lab| lab.kill("east-1"));
+}
+
+#[test]
+#[ignore = "times a death, which needs a quiet machine"]
+fn every_survivor_knows_of_a_dead_rank_within_the_stated_time() {
+    survivors_go_on_within(KILL_NOTICED_WITHIN, |lab| {
+        assert!(lab.signal_named("east-1", "witness", "KILL"));
+    });
 }
 
 #[test]

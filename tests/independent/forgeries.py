@@ -100,6 +100,12 @@ def call_a_leave_a_death(record: Record) -> None:
     record.account["epochs"][last_done(record, "leave")["answer"]["epoch"]]["change"] = "failure"
 
 
+def hear_from_the_dead(record: Record) -> None:
+    """The last leavers are said to have died, and a survivor to have known that from the start."""
+    call_a_leave_a_death(record)
+    invent(f"barrier {len(record.account['epochs']) - 1} 0 0")(record)
+
+
 def lose_a_node_unnoticed(record: Record) -> None:
     began = first(record, "barrier").time - endings.DEATH_KNOWN_SECONDS
     record.account["faults"].append({"hosts": ["west-0"], "began": began, "lethal": False, "is_timed": True})
@@ -154,6 +160,7 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (endings.the_exit_status_is_true, drop("finalised")),
     (endings.the_exit_status_is_true, invent("obeying crash")),
     (endings.a_death_is_known_in_time, lose_a_node_unnoticed),
+    (endings.the_dead_are_fenced, hear_from_the_dead),
 ]
 
 

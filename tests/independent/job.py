@@ -162,18 +162,19 @@ class Job:
         eventually("no resize is pending", is_settled)
         self.wait_for_steps()
 
-    def prove_recovery(self) -> None:
+    def prove_recovery(self, draws: random.Random) -> None:
         """The same steps for every seed, so that each record holds the evidence for each promise."""
         self.settle()
         if seats := self.seats() if not self.has_ended() else []:
             target = "west" if seats[0]["domain"] != "west" else "east"
             self.resize("move", f"0:{target}", expected=None if "spawn" in self.plan.features else DONE)
             self.wait_for_steps()
-            self.faults.cut(
-                target,
-                [],
-                lambda: self.resize("move", "0:home", expected=None if "spawn" in self.plan.features else REFUSED),
-            )
+            (self.logs / "linger").touch()
+            time.sleep(1)
+            outcome = None if "spawn" in self.plan.features else REFUSED
+            way = draws.choice([[], ["--one-way"]])
+            self.faults.cut(target, way, lambda: self.resize("move", "0:home", expected=outcome))
+            (self.logs / "linger").unlink()
             self.settle()
         if self.plan.is_elastic and not self.has_ended():
             self.resize("join", "east:2", expected=DONE)
@@ -223,6 +224,7 @@ class Job:
             "hang": hang,
             "crashed": self.lab.crashed(),
             "threads": hang and self.lab.threads(),
+            "has_private_files": self.lab.has_private_files,
             "signals": self.signals,
             "faults": self.faults.events,
             "resizes": self.resizes,

@@ -37,6 +37,7 @@ def relays(domain: str) -> list[str]:
 class Lab:
     def __init__(self, causeway: Path, root: Path, nodes_each: int, options: list[str]) -> None:
         self.causeway, self.folder, self.work = causeway, root / "lab", root / "work"
+        self.has_private_files = "--private-files" in options
         self.work.mkdir()
         self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
         domains = [word for domain in DOMAINS for word in ("--domain", f"{domain}:{nodes_each}")]

@@ -35,6 +35,7 @@ uint32_t digest(const void *bytes, size_t length);
 /* messages.c */
 void start_messages(int bytes_max, int collects_returns);
 void exchange_until(MPI_Request *request, int *code);
+void exchange_once(void);
 int play_ping_pong(void);
 void exchange_halos(void);
 void start_second_thread(void);

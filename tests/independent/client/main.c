@@ -88,6 +88,13 @@ static int meet(int *finishes) {
     return 1;
 }
 
+/* While FOLDER/linger exists no collective call begins, and so none can keep sends out of a cut. */
+static void linger(void) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/linger", words[1]);
+    while (!access(path, F_OK)) exchange_once();
+}
+
 static void step(void) {
     MPI_Request request;
     int passes_baton = has("baton") && world.step % 5 == 0, code;
@@ -95,6 +102,7 @@ static void step(void) {
     write_streams();
     read_input();
     if (passes_baton) write_baton();
+    linger();
     if (!succeeded("Ibarrier", MPI_Ibarrier(MPI_COMM_WORLD, &request))) return;
     exchange_until(&request, &code);
     if (!succeeded("Ibarrier", code)) return;

@@ -203,6 +203,15 @@ void exchange_until(MPI_Request *request, int *code) {
     }
 }
 
+/* Slowly, so that there is always room for another send. */
+void exchange_once(void) {
+    post_send(draw(world.size), 0);
+    test_sends();
+    test_receives();
+    while (take_arrival()) continue;
+    usleep(40000);
+}
+
 /* Blocking calls between pairs. A receive from any source fails once a member has died, so nobody
  * waits for a partner that has given the step up. */
 int play_ping_pong(void) {

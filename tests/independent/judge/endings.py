@@ -4,6 +4,8 @@ from collections.abc import Iterator
 
 from record import Facts
 
+from .messages import ledger
+
 DEATH_KNOWN_SECONDS = 20
 STATUSES = {"abort": 7, "crash": 139, "kill": 137, "exit": 9, "vanish": 1}
 
@@ -63,8 +65,33 @@ def a_death_is_known_in_time(facts: Facts) -> Iterator[str]:
                 yield f"client {client} knew nothing {DEATH_KNOWN_SECONDS} s after {fault}"
 
 
+def the_dead_are_fenced(facts: Facts) -> Iterator[str]:
+    """A node that was given up may still run. What its ranks then do must reach no survivor or served file."""
+    messages, lines = ledger(facts).values(), facts.record.files.get("common", "").splitlines()
+    appended = {tuple(line.split(" ", 2)[:2]) for line in lines}
+    for client, member in facts.members.items():
+        if facts.departure(member) != "failure":
+            continue
+        knowing = [entry for entry in facts.of["barrier"] if int(entry.words[0]) >= facts.departures[member]]
+        known = min((entry.time for entry in knowing), default=float("inf"))
+        for message in messages:
+            if message.post.client == client and message.post.time > known and message.receiver in facts.intact:
+                yield from (f"{message.post}, when it was dead; {entry}" for entry in message.deliveries)
+        for entry in facts.logs[client]:
+            is_served = facts.account["has_private_files"] and not entry.node.startswith("home")
+            if is_served and entry.kind == "line" and entry.time > known and (str(client), entry.words[0]) in appended:
+                yield f"{entry}, when it was dead, reached the common file"
+
+
 def is_without(facts: Facts, epoch: str, fault: dict[str, list[str]]) -> bool:
     return all(seat["node"] not in fault["hosts"] for seat in facts.seats[int(epoch)])
 
 
-RULES = [nothing_hangs, no_daemon_crashes, nobody_dies_without_cause, the_exit_status_is_true, a_death_is_known_in_time]
+RULES = [
+    nothing_hangs,
+    no_daemon_crashes,
+    nobody_dies_without_cause,
+    the_exit_status_is_true,
+    a_death_is_known_in_time,
+    the_dead_are_fenced,
+]
