@@ -66,3 +66,24 @@ fn a_window_is_shared_on_one_node_and_refused_across_two() {
     lab.run(&format!("-n 3 {neighbours}")).wait().succeeded().said("shared");
     lab.run(&format!("--on home:2,east:1 -n 3 {neighbours}")).wait().succeeded().said("refused");
 }
+
+#[test]
+fn non_blocking_and_persistent_calls_cross_once_again_after_a_move() {
+    const BATCH_BYTES: u64 = 2 * 48 * 4096 * 8;
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 4");
+    let job = lab.run(&format!("--name job --history history -n 8 {}", program("unblocking")));
+    job.wait_for("ready");
+    lab.resize("move job 1-7:east").done();
+    let batch = |number: u32| {
+        let before = lab.wide_area_bytes();
+        lab.write(&number.to_string(), "");
+        job.wait_for_lines(&format!("batch {number}"), 8);
+        lab.wide_area_bytes() - before
+    };
+    // The plan for one node has the root send to each of the seven others.
+    let bytes = [0, 1, 2].map(batch);
+    assert!(bytes[2] < 3 * BATCH_BYTES, "the batches took {bytes:?} bytes");
+    lab.write("3", "");
+    job.wait().succeeded();
+    lab.check("history");
+}

@@ -64,6 +64,7 @@ pub struct Io<'a> {
     transfers: &'a mut Transfers,
     background: bool,
     deferred: bool,
+    wakes_others: bool,
 }
 
 impl Io<'_> {
@@ -87,6 +88,11 @@ impl Io<'_> {
     pub fn on_program_thread(&mut self) -> bool {
         self.deferred |= self.background;
         !self.background
+    }
+
+    /// Has all tasks advanced, since this one has changed something that they may wait for.
+    pub(crate) fn wake_others(&mut self) {
+        self.wakes_others = true;
     }
 
     fn posted(&mut self, step: u32, completion: Option<Completion<Payload>>) {
@@ -140,27 +146,29 @@ impl Engine<'_> {
     pub(crate) fn run_task(&mut self, id: RequestId) {
         let Work::Task(running) = &mut self.requests.table[id.0].work else { return };
         running.queued = false;
+        let mut wakes_others = false;
         if running.result.is_none() {
             let (transfers, background) = (&mut running.transfers, self.background);
-            let scratch = &mut self.requests.scratch;
+            let (endpoint, scratch) = (&mut *self.endpoint, &mut self.requests.scratch);
             let mut io =
-                Io { endpoint: self.endpoint, scratch, id, transfers, background, deferred: false };
+                Io { endpoint, scratch, id, transfers, background, deferred: false, wakes_others };
             RUNNING.set(true);
             running.result = running.task.advance(&mut io);
             RUNNING.set(false);
+            wakes_others = io.wakes_others;
             if io.deferred && !self.requests.deferred.contains(&id) {
                 self.requests.deferred.push(id);
             }
-            if running.result.is_none() {
-                return;
-            }
-            if running.transfers.open > 0 {
+            if running.result.is_some() && running.transfers.open > 0 {
                 self.endpoint
                     .fail_receives(Failure::Cancelled, |token, _| RequestId::of(token) == id);
             }
         }
         if let Some(result) = running.result.take_if(|_| running.transfers.open == 0) {
             self.requests.finish(id, result.into());
+        }
+        if wakes_others {
+            self.wake_all();
         }
     }
 }

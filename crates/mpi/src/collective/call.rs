@@ -45,6 +45,7 @@ pub enum Reach {
 }
 
 /// An `input` of `None` is `MPI_IN_PLACE`. A buffer that this rank does not use is empty.
+#[derive(Clone)]
 pub enum Call {
     Barrier,
     Broadcast {
@@ -86,6 +87,26 @@ pub(super) struct Summary {
 }
 
 impl Call {
+    /// Refuses a call before it counts among the communicator's.
+    #[inline]
+    pub(super) fn check(&self, communicator: &Communicator) -> Result<()> {
+        communicator.check_whole()?;
+        let in_place =
+            matches!(self, Call::Allgather { input: None, .. } | Call::Reduce { input: None, .. });
+        ensure!(
+            !in_place || communicator.remote.is_none(),
+            Buffer,
+            "an intercommunicator takes no MPI_IN_PLACE"
+        );
+        Ok(())
+    }
+
+    /// Whether any member's plan depends on where the ranks are. Those beside the root of a reduction
+    /// on an intercommunicator have an empty exchange.
+    pub(super) fn follows_placement(&self) -> bool {
+        !matches!(self, Call::Exchange { name, .. } if *name != "reduce")
+    }
+
     /// The buffers are kept only if `recording`.
     pub(super) fn summary(&self, recording: bool) -> Summary {
         let (name, bytes) = match self {

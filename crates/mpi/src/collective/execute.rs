@@ -45,19 +45,24 @@ struct Ballot {
 
 impl Execution {
     #[inline]
-    pub fn new(engine: &mut Engine, communicator: Arc<Communicator>, prepared: Prepared) -> Self {
+    pub fn new(
+        endpoint: &mut Endpoint,
+        spare: &mut Buffer,
+        communicator: Arc<Communicator>,
+        prepared: Prepared,
+    ) -> Self {
         let Prepared { plan, buffers, reducer, balloted, manner, label, epoch, summary } = prepared;
-        engine.endpoint.profiler().collective(label.context, summary.bytes, causeway_endpoint::now);
-        // Members may start persistent requests in different orders, so each has its own history.
-        let series = if manner == Manner::Persistent { (label.tag as u64) << 3 } else { 0 };
+        endpoint.profiler().collective(label.context, summary.bytes, causeway_endpoint::now);
+        // Only blocking calls begin in the same order on all members. Each other has its own history.
+        let series = if manner == Manner::Blocking { 0 } else { (label.tag as u64) << 3 };
         let members = std::iter::once_with(|| everyone(&communicator)).flatten();
         let recorded =
             history::collective(summary.name, label.context ^ series, epoch, members, || {
                 summary.input()
             });
-        let run = Run::new(plan, buffers, std::mem::take(&mut engine.requests.scratch));
+        let run = Run::new(plan, buffers, std::mem::take(spare));
         let ballot = balloted.then(|| {
-            let newest = engine.endpoint.map().filter(|_| manner == Manner::Blocking);
+            let newest = endpoint.map().filter(|_| manner == Manner::Blocking);
             let vote = newest.map_or(DIVIDED, |map| map.epoch().0.into());
             let (input, scratch) = (run.area(Area::Given(INPUT as u32)), run.area(Area::Scratch));
             scratch.copy_from(input);

@@ -6,6 +6,7 @@
 mod call;
 mod discard;
 mod execute;
+mod lookout;
 mod prepare;
 mod state;
 
@@ -16,7 +17,8 @@ use causeway_datatype::Reduction;
 pub use self::call::{Call, Reach, Root};
 pub(crate) use self::discard::discard_messages;
 use self::execute::Execution;
-use self::prepare::{Manner, Prepared};
+use self::lookout::Lookout;
+use self::prepare::{Manner, Prepared, Turn};
 pub use self::state::State;
 use crate::communicator::Context;
 use crate::engine::{Engine, RequestId};
@@ -25,13 +27,15 @@ use crate::{Buffer, Class, Communicator, Error, Group, Result, request, runtime}
 
 /// Makes a blocking call.
 pub fn run(communicator: &Arc<Communicator>, call: Call) -> Result<()> {
+    call.check(communicator)?;
     if communicator.collective.is_due_to_agree(&call) {
         barrier(communicator)?;
     }
-    let prepared = Prepared::new(communicator, call, Manner::Blocking)?;
+    let prepared = Prepared::new(communicator, call, Turn::next(communicator, Manner::Blocking))?;
     let mut library = runtime::lock()?;
     let mut engine = library.engine();
-    let mut execution = Execution::new(&mut engine, communicator.clone(), prepared);
+    let scratch = &mut engine.requests.scratch;
+    let mut execution = Execution::new(engine.endpoint, scratch, communicator.clone(), prepared);
     if let Some(outcome) = execution.hurry(&mut engine) {
         return outcome;
     }
@@ -45,19 +49,40 @@ pub fn start(
     communicator: &Arc<Communicator>,
     call: Call,
 ) -> Result<RequestId> {
-    let prepared = Prepared::new(communicator, call, Manner::Immediate)?;
+    call.check(communicator)?;
+    let turn = Turn::next(communicator, Manner::Immediate);
+    let mut outlook = communicator.collective.pass(&call);
+    outlook.open_poll(engine, communicator, turn)?;
+    let Some(map) = outlook.map() else {
+        return Ok(outlook.defer(engine, communicator.clone(), call, turn));
+    };
+    let prepared = Prepared::new(communicator, call, Turn { map: Some(map), ..turn })?;
     Ok(launch(engine, communicator, prepared))
-}
-
-fn launch(engine: &mut Engine, communicator: &Arc<Communicator>, prepared: Prepared) -> RequestId {
-    let execution = Execution::new(engine, communicator.clone(), prepared);
-    engine.start(execution)
 }
 
 /// Makes a persistent request, and gives its handle.
 pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
-    let prepared = Prepared::new(&communicator, call, Manner::Persistent)?;
-    request::persistent(move |engine| Ok(launch(engine, &communicator, prepared.clone())))
+    call.check(&communicator)?;
+    let turn = Turn::next(&communicator, Manner::Persistent);
+    let mut prepared = Prepared::new(&communicator, call.clone(), turn)?;
+    let mut lookout = Lookout::new(communicator.collective.map());
+    request::persistent(move |engine| {
+        let mut outlook = lookout.pass(&call);
+        outlook.open_poll(engine, &communicator, turn)?;
+        let Some(map) = outlook.map() else {
+            return Ok(outlook.defer(engine, communicator.clone(), call.clone(), turn));
+        };
+        if map.epoch() != prepared.epoch {
+            prepared = Prepared::new(&communicator, call.clone(), Turn { map: Some(map), ..turn })?;
+        }
+        Ok(launch(engine, &communicator, prepared.clone()))
+    })
+}
+
+fn launch(engine: &mut Engine, communicator: &Arc<Communicator>, prepared: Prepared) -> RequestId {
+    let scratch = &mut engine.requests.scratch;
+    let execution = Execution::new(engine.endpoint, scratch, communicator.clone(), prepared);
+    engine.start(execution)
 }
 
 pub fn barrier(communicator: &Arc<Communicator>) -> Result<()> {
@@ -160,7 +185,9 @@ pub fn start_maximum(
     communicator: &Arc<Communicator>,
     words: Buffer,
 ) -> Result<RequestId> {
-    let prepared = Prepared::new(communicator, maximum_call(words), Manner::Blocking)?;
+    communicator.check_whole()?;
+    let turn = Turn::next(communicator, Manner::Blocking);
+    let prepared = Prepared::new(communicator, maximum_call(words), turn)?;
     Ok(launch(engine, communicator, prepared))
 }
 

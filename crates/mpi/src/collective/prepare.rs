@@ -7,11 +7,11 @@ use std::sync::Arc;
 use causeway_collective::{Operands, Order, Plan, STRAND_BITS, Span, UNSLICED_BYTES_MAX};
 use causeway_endpoint::Label;
 use causeway_history::rank as history;
-use causeway_wire::{Epoch, MemberId};
+use causeway_wire::{Epoch, MemberId, RankMap};
 use smallvec::{SmallVec, smallvec};
 
 use super::call::{Call, Reach, Root, Summary};
-use super::state::{Agreed, Shape, hierarchy_of, node_of};
+use super::state::{Planner, Shape, hierarchy_of, node_of};
 use crate::communicator::Channel;
 use crate::op::Reducer;
 use crate::{Buffer, Communicator, PROC_NULL, Result};
@@ -33,6 +33,33 @@ pub(super) enum Manner {
     Blocking,
     Immediate,
     Persistent,
+    /// The library's own call, in the background.
+    Poll,
+}
+
+/// A call's place among those of its communicator.
+#[derive(Clone, Copy)]
+pub(super) struct Turn<'a> {
+    pub manner: Manner,
+    pub label: Label,
+    /// What to plan from, if not the epoch that the communicator has agreed on.
+    pub map: Option<&'a Arc<RankMap>>,
+}
+
+impl Turn<'static> {
+    #[inline]
+    pub fn next(communicator: &Communicator, manner: Manner) -> Self {
+        // Each manner counts apart. A persistent request keeps its tag for ever, so others must not wrap
+        // around to it. And MPICH lets ranks differ on whether a non-blocking call comes before a barrier.
+        let channel = manner as usize;
+        let sequence = &mut communicator.collective.lock().sequences[channel];
+        *sequence = sequence.wrapping_add(1);
+        let label = Label {
+            context: communicator.context.channel(Channel::Collective) + channel as u64,
+            tag: (*sequence << STRAND_BITS) as i32 & i32::MAX,
+        };
+        Turn { manner, label, map: None }
+    }
 }
 
 /// A call that is ready to run, as often as wanted.
@@ -52,34 +79,31 @@ pub(super) struct Prepared {
 
 impl Prepared {
     #[inline]
-    pub fn new(communicator: &Communicator, call: Call, manner: Manner) -> Result<Prepared> {
-        communicator.check_whole()?;
+    pub fn new(communicator: &Communicator, call: Call, turn: Turn) -> Result<Prepared> {
+        let Turn { manner, label, map } = turn;
         let inter = communicator.remote.is_some();
         let summary = call.summary(history::recording() && !inter);
         let mut agreed = communicator.collective.lock();
+        let planner = agreed.planner(map);
+        let epoch = planner.map.epoch();
         let (mut balloted, mut combining) = (false, None);
         let (plan, buffers) = match call {
             Call::Barrier => {
                 balloted = true;
                 (
-                    shaped(&mut agreed, communicator, Shape::Barrier),
+                    shaped(planner, communicator, Shape::Barrier),
                     smallvec![Buffer::default(), Buffer::default()],
                 )
             }
             Call::Broadcast { root, data } => (
-                shaped(&mut agreed, communicator, Shape::Broadcast { root, bytes: data.len() }),
+                shaped(planner, communicator, Shape::Broadcast { root, bytes: data.len() }),
                 smallvec![data],
             ),
             Call::Allgather { input, all, blocks } => {
-                let plan = allgather(&mut agreed, communicator, input.as_ref(), &all, &blocks)?;
+                let plan = allgather(planner, communicator, input.as_ref(), &all, &blocks);
                 (Arc::new(plan), smallvec![input.unwrap_or_default(), all])
             }
             Call::Reduce { reach, input, output, reducer } => {
-                ensure!(
-                    !inter || input.is_some(),
-                    Buffer,
-                    "an intercommunicator takes no MPI_IN_PLACE"
-                );
                 let (mut in_place, mut item_bytes) = (input.is_none(), reducer.item_bytes);
                 let input = input.unwrap_or_else(|| output.clone());
                 let mut bytes = if inter && reach == Reach::One(Root::Here) {
@@ -104,7 +128,7 @@ impl Prepared {
                     balloted,
                 };
                 combining = Some(reducer);
-                (shaped(&mut agreed, communicator, shape), smallvec![input, output])
+                (shaped(planner, communicator, shape), smallvec![input, output])
             }
             Call::Exchange { sends, receives, in_place, .. } => {
                 let plan = exchange(communicator, &sends, &receives, in_place)?;
@@ -117,33 +141,23 @@ impl Prepared {
         if balloted && manner == Manner::Blocking {
             agreed.calls_without_ballot = 0;
         }
-        // Each manner counts apart. A persistent request keeps its tag for ever, so others must not wrap
-        // around to it. And MPICH lets ranks differ on whether a non-blocking call comes before a barrier.
-        let channel = manner as usize;
-        let sequence = &mut agreed.sequences[channel];
-        *sequence = sequence.wrapping_add(1);
-        let label = Label {
-            context: communicator.context.channel(Channel::Collective) + channel as u64,
-            tag: (*sequence << STRAND_BITS) as i32 & i32::MAX,
-        };
-        let epoch = agreed.map.epoch();
         Ok(Prepared { plan, buffers, reducer: combining, balloted, manner, label, epoch, summary })
     }
 }
 
-fn shaped(agreed: &mut Agreed, communicator: &Communicator, shape: Shape) -> Arc<Plan> {
-    agreed.plan(&shape, |agreed| {
+fn shaped(planner: &mut Planner, communicator: &Communicator, shape: Shape) -> Arc<Plan> {
+    planner.plan(&shape, |planner| {
         let mut plan = Plan::default();
         let (me, local) = (communicator.member(), &communicator.local);
         match (&shape, &communicator.remote) {
             (Shape::Barrier, _) => {
                 let [input, output] = ballot_spans(&mut plan, BALLOT_BYTES);
                 let operands = Operands { input, item_bytes: BALLOT_BYTES, order: Order::Any };
-                plan.allreduce(agreed.hierarchy(communicator), operands, output);
+                plan.allreduce(planner.hierarchy(communicator), operands, output);
             }
             (&Shape::Broadcast { root, bytes }, None) => {
                 plan.broadcast(
-                    agreed.hierarchy(communicator),
+                    planner.hierarchy(communicator),
                     rank_of(root, communicator),
                     Span::given(0, bytes),
                 );
@@ -151,7 +165,7 @@ fn shaped(agreed: &mut Agreed, communicator: &Communicator, shape: Shape) -> Arc
             (&Shape::Broadcast { root, bytes }, Some(_)) => {
                 if let Some((others, root)) = rooted(communicator, root) {
                     let hierarchy =
-                        hierarchy_of(&agreed.map, others.iter().copied().chain([root]), me);
+                        hierarchy_of(&planner.map, others.iter().copied().chain([root]), me);
                     plan.broadcast(&hierarchy, others.len(), Span::given(0, bytes));
                 }
             }
@@ -167,11 +181,11 @@ fn shaped(agreed: &mut Agreed, communicator: &Communicator, shape: Shape) -> Arc
                 let operands = Operands { input, item_bytes, order };
                 match (reach, remote) {
                     (Reach::All, None) => {
-                        plan.allreduce(agreed.hierarchy(communicator), operands, output)
+                        plan.allreduce(planner.hierarchy(communicator), operands, output)
                     }
                     (&Reach::One(root), None) => {
                         plan.reduce(
-                            agreed.hierarchy(communicator),
+                            planner.hierarchy(communicator),
                             rank_of(root, communicator),
                             operands,
                             output,
@@ -180,19 +194,22 @@ fn shaped(agreed: &mut Agreed, communicator: &Communicator, shape: Shape) -> Arc
                     (Reach::Scatter(lengths), None) => {
                         let output = output.part(0..lengths[communicator.rank]);
                         plan.reduce_scatter(
-                            agreed.hierarchy(communicator),
+                            planner.hierarchy(communicator),
                             operands,
                             lengths,
                             output,
                         );
                     }
                     (&Reach::Scan { inclusive }, _) => {
-                        plan.scan(agreed.hierarchy(communicator), operands, inclusive, output);
+                        plan.scan(planner.hierarchy(communicator), operands, inclusive, output);
                     }
                     (&Reach::One(root), Some(_)) => {
                         if let Some((others, root)) = rooted(communicator, root) {
-                            let hierarchy =
-                                hierarchy_of(&agreed.map, others.iter().copied().chain([root]), me);
+                            let hierarchy = hierarchy_of(
+                                &planner.map,
+                                others.iter().copied().chain([root]),
+                                me,
+                            );
                             plan.reduce(
                                 &hierarchy.with_contributors(others.len()),
                                 others.len(),
@@ -214,7 +231,7 @@ fn shaped(agreed: &mut Agreed, communicator: &Communicator, shape: Shape) -> Arc
                         turns.sort_by_key(|(givers, ..)| givers.members()[0]);
                         for (givers, takers, kept) in turns {
                             let hierarchy =
-                                hierarchy_of(&agreed.map, givers.iter().chain(takers.iter()), me);
+                                hierarchy_of(&planner.map, givers.iter().chain(takers.iter()), me);
                             plan.allreduce_part(
                                 &hierarchy.with_contributors(givers.size()),
                                 operands,
@@ -246,30 +263,28 @@ fn rooted(communicator: &Communicator, root: Root) -> Option<(&[MemberId], Membe
 }
 
 fn allgather(
-    agreed: &mut Agreed,
+    planner: &mut Planner,
     communicator: &Communicator,
     input: Option<&Buffer>,
     all: &Buffer,
     blocks: &[Range<usize>],
-) -> Result<Plan> {
+) -> Plan {
     let mut plan = Plan::default();
     let blocks: Vec<Span> =
         blocks.iter().map(|block| Span::given(OUTPUT, all.len()).part(block.clone())).collect();
     let input = input.map(|input| Span::given(INPUT, input.len()));
-    let Some(remote) = &communicator.remote else {
+    let (Some(remote), Some(input)) = (&communicator.remote, input) else {
         let input = input.unwrap_or(blocks[communicator.rank]);
-        plan.allgather(agreed.hierarchy(communicator), input, &blocks);
-        return Ok(plan);
+        plan.allgather(planner.hierarchy(communicator), input, &blocks);
+        return plan;
     };
-    let input =
-        input.ok_or_else(|| error!(Buffer, "an intercommunicator takes no MPI_IN_PLACE"))?;
-    let (me, domain) = (communicator.member(), |member| node_of(&agreed.map, member).domain());
+    let (me, domain) = (communicator.member(), |member| node_of(&planner.map, member).domain());
     let neighbours = communicator.local.iter().filter(|&member| domain(member) == domain(me));
     let mut domains = BTreeSet::new();
     let leaders: Vec<_> = remote.iter().filter(|&member| domains.insert(domain(member))).collect();
     let blocks: Vec<_> = remote.iter().zip(blocks).collect();
-    plan.allgather_across(&hierarchy_of(&agreed.map, neighbours, me), &leaders, input, &blocks);
-    Ok(plan)
+    plan.allgather_across(&hierarchy_of(&planner.map, neighbours, me), &leaders, input, &blocks);
+    plan
 }
 
 fn exchange(

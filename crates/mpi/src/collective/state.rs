@@ -8,6 +8,7 @@ use causeway_collective::{Hierarchy, Order, Plan};
 use causeway_wire::{Epoch, HostId, MemberId, NodeId, RankMap};
 use rustc_hash::FxHashMap;
 
+use super::lookout::{Lookout, Outlook};
 use super::{Call, Reach, Root};
 use crate::Communicator;
 use crate::handle::locked;
@@ -21,12 +22,21 @@ const PLANS_MAX: usize = 128;
 pub struct State(Mutex<Agreed>);
 
 pub(super) struct Agreed {
-    pub map: Arc<RankMap>,
+    /// For the epoch that the last unanimous ballot named.
+    planner: Planner,
+    /// For the last other epoch that a non-blocking or persistent call has planned from.
+    other: Option<Box<Planner>>,
+    lookout: Lookout,
     /// The calls made so far in each manner.
     pub sequences: [u32; 3],
     pub calls_without_ballot: u32,
     /// For an intercommunicator, both its sides as one intracommunicator.
     pub joined: Option<Arc<Communicator>>,
+}
+
+/// What has been worked out from one epoch.
+pub(super) struct Planner {
+    pub map: Arc<RankMap>,
     hierarchy: Option<Hierarchy>,
     plans: FxHashMap<Shape, Arc<Plan>>,
 }
@@ -51,33 +61,39 @@ pub(super) enum Shape {
 
 impl State {
     pub fn new(map: Arc<RankMap>) -> Self {
-        let plans = FxHashMap::default();
         Self(Mutex::new(Agreed {
-            map,
+            planner: Planner::new(map.clone()),
+            other: None,
+            lookout: Lookout::new(map),
             sequences: [0; 3],
             calls_without_ballot: 0,
             joined: None,
-            hierarchy: None,
-            plans,
         }))
     }
 
     pub fn inherit(parent: &State) -> Self {
-        Self::new(parent.lock().map.clone())
+        Self::new(parent.map())
+    }
+
+    pub(super) fn map(&self) -> Arc<RankMap> {
+        self.lock().planner.map.clone()
     }
 
     pub fn epoch(&self) -> Epoch {
-        self.lock().map.epoch()
+        self.map().epoch()
     }
 
     /// Plans from `map` from now on. Every member must do so at the same call.
     pub(super) fn adopt(&self, map: &Arc<RankMap>) {
         let mut agreed = self.lock();
-        if map.epoch() > agreed.map.epoch() {
-            agreed.map = map.clone();
-            agreed.hierarchy = None;
-            agreed.plans.clear();
+        if map.epoch() > agreed.planner.map.epoch() {
+            (agreed.planner, agreed.other) = (Planner::new(map.clone()), None);
         }
+    }
+
+    /// Counts a non-blocking call.
+    pub(super) fn pass(&self, call: &Call) -> Outlook {
+        self.lock().lookout.pass(call)
     }
 
     /// Counts a blocking call, and says whether a barrier must come before it.
@@ -97,6 +113,22 @@ impl State {
 }
 
 impl Agreed {
+    /// The planner for `map`, or else for the agreed epoch.
+    #[inline]
+    pub fn planner(&mut self, map: Option<&Arc<RankMap>>) -> &mut Planner {
+        let Some(map) = map.filter(|map| map.epoch() != self.planner.map.epoch()) else {
+            return &mut self.planner;
+        };
+        self.other.take_if(|other| other.map.epoch() != map.epoch());
+        self.other.get_or_insert_with(|| Box::new(Planner::new(map.clone())))
+    }
+}
+
+impl Planner {
+    fn new(map: Arc<RankMap>) -> Self {
+        Self { map, hierarchy: None, plans: FxHashMap::default() }
+    }
+
     pub fn plan(&mut self, shape: &Shape, build: impl FnOnce(&mut Self) -> Plan) -> Arc<Plan> {
         if let Some(plan) = self.plans.get(shape) {
             return plan.clone();
