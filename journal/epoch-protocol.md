@@ -33,8 +33,7 @@ wide-area messages a relay and 3 round trips for a join, leave or move, of 8 ran
 
 **Every agent follows all its relays at once**, and takes each record from whichever brings it first. That
 triples control traffic: 59 kB a node for a join of 500. In return a relay's death needs no detection at all.
-A relay's bytes are its nodes times the size of the change, not their sum: 10 MB for a move of 500 among 313
-nodes. Sending a node only its own part would need a second kind of replica, and a rank needs the whole map anyway.
+A relay's bytes were at first its nodes times the size of the change; [large records now pass from node to node](records-from-node-to-node.md).
 
 **Liveness is an echoed stamp.** A relay's heartbeats prove one direction, and after a cut a stream delivers
 old ones in a burst. So the leader sends its own time and judges a domain by the newest stamp that came back.

@@ -1,5 +1,9 @@
 //! What an operator sees of a cluster. The scripts beside this file test how it is installed.
 
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+
 use causeway_harness::{Lab, Process, compile, eventually};
 
 /// Quotes and braces mean something in a metric's labels, and a dollar in a shell.
@@ -52,4 +56,38 @@ fn the_leading_registrar_counts_nodes_and_ranks_for_prometheus() {
         let metrics = lab.exec("home-registrar-0", line).stdout;
         lines.iter().all(|line| metrics.contains(line))
     });
+}
+
+#[test]
+fn any_bytes_reach_a_remote_rank_unchanged_and_no_secret_reaches_a_log() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --relays 1 --registrars 1 --rtt-ms 4");
+    let daemons = ["home-registrar-0", "home-relay-0", "east-relay-0", "east-0"];
+    for host in daemons {
+        lab.kill(host);
+        let mut start = lab.lab_command("start");
+        start.arg(host).env("CAUSEWAY_LOG", "trace");
+        Process::start(start).wait().succeeded();
+    }
+    lab.wait_until_ready();
+
+    let odd = OsStr::from_bytes(b"\n\r\x1b[0m\xff `x` $(y) '\"\\");
+    lab.write("show", r#"printf %s "$1$ODD" >shown"#);
+    let mut run = lab.command("home-login", "causeway run --on east:1 -n 1 sh show");
+    run.arg(odd).env("ODD", odd).env("PASSWORD", "correct-horse");
+    Process::start(run).wait().succeeded();
+    assert_eq!(fs::read(lab.path("shown")).unwrap(), odd.as_bytes().repeat(2));
+    lab.causeway("run --name 'two\nlines' -n 1 true").failed().said("control character");
+
+    let root = lab.directory().path();
+    let mut secrets = vec!["correct-horse".to_owned()];
+    for file in ["home/registrar", "home/relay", "home/operator", "east/relay", "east/agent"] {
+        let text =
+            fs::read_to_string(root.join(format!("cluster/credentials/{file}.pem"))).unwrap();
+        let mut lines = text.lines().skip_while(|line| !line.contains("BEGIN PRIVATE KEY"));
+        secrets.push(lines.nth(1).unwrap().to_owned());
+    }
+    let stored = fs::read(root.join("hosts/home-registrar-0/state/log")).unwrap();
+    let logs = daemons.map(|host| lab.log(host)).concat() + &String::from_utf8_lossy(&stored);
+    assert!(logs.contains("TRACE") || logs.contains("DEBUG"), "the daemons log little");
+    assert!(secrets.iter().all(|secret| !logs.contains(secret)));
 }
