@@ -110,6 +110,17 @@ fn a_mapped_file_that_the_target_lacks_travels() {
 }
 
 #[test]
+fn more_nodes_than_send_at_once_all_get_their_turn() {
+    let lab = Lab::up("--domain home:18 --domain east:1 --rtt-ms 10");
+    let patterns = example("patterns");
+    let job =
+        lab.run(&format!("--name j -n 18 {patterns} --groups 1 --work 0.01 --stop-file stop"));
+    job.wait_for("step ");
+    lab.resize("move j 0-17:east").done();
+    finish(&lab, &job);
+}
+
+#[test]
 fn pages_that_ranks_have_in_common_cross_once() {
     let lab = Lab::up("--domain home:2 --domain east:1 --domain west:1 --rtt-ms 10");
     let job = lab.run(&format!("--name j -n 6 {} {}", program("holder"), "table ".repeat(6)));

@@ -18,6 +18,7 @@ mod setting;
 mod state;
 mod switch;
 mod terminal;
+mod turns;
 
 pub use node::{Options, run};
 pub use state::default_library_directory;

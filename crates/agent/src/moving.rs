@@ -24,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::job::LocalJob;
 use crate::node::Node;
 use crate::process::{Process, Tag};
+use crate::turns::Turn;
 
 /// How long a target waits to hear of an attempt from the log, once a source has spoken of it.
 const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
@@ -45,6 +46,7 @@ struct Ledger {
     arrivals: Arc<Arrivals>,
     /// An image can arrive before this node has heard that the attempt is being prepared.
     arrived: watch::Sender<BTreeSet<MemberId>>,
+    turn: Turn,
 }
 
 impl Drop for Ledger {
@@ -69,8 +71,12 @@ struct Note {
 impl LocalJob {
     pub fn stage_move(self: &Rc<Self>, transfer: Transfer) {
         let arrivals = Arc::new(Arrivals::new(transfer.incoming.len()));
-        let ledger =
-            Rc::new(Ledger { staged: RefCell::default(), arrivals, arrived: Default::default() });
+        let ledger = Rc::new(Ledger {
+            staged: RefCell::default(),
+            arrivals,
+            arrived: Default::default(),
+            turn: Turn::new(transfer.outgoing.len()),
+        });
         let job = self.clone();
         self.work_on(
             transfer.attempt,
@@ -112,7 +118,15 @@ impl LocalJob {
                         arrived.wait_for(|arrived| arrived.len() >= transfer.incoming.len()).await;
                     all.map(drop).map_err(|_| "the move has ended".to_owned())
                 };
-                try_join(send, receive).await.map(drop)
+                let queue = async {
+                    let (replica, own) = (job.replica().await, job.node.follower.node());
+                    ledger.turn.queue(&job.node.mesh, job.id, &replica, own).await;
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    done = try_join(send, receive) => done.map(drop),
+                    never = queue => never,
+                }
             },
         );
     }
@@ -142,6 +156,10 @@ impl LocalJob {
             .as_ref()
             .filter(|moving| moving.attempt == attempt)
             .map(|moving| moving.ledger.clone())
+    }
+
+    pub fn end_of_turn(&self, attempt: AttemptId) -> Option<impl Future<Output = ()> + use<>> {
+        Some(self.ledger(attempt)?.turn.end())
     }
 
     /// Runs one phase for all outgoing ranks at once, each on a stream of its own.
@@ -281,6 +299,16 @@ impl Source for Departing<'_> {
             })
         };
         codec::encode(&note.await)
+    }
+
+    async fn turn(&self) {
+        if let Some(ledger) = self.job.ledger(self.attempt) {
+            ledger.turn.wait().await;
+        }
+    }
+
+    fn end_turn(&self) {
+        self.job.ledger(self.attempt).inspect(|ledger| ledger.turn.count_sent());
     }
 
     fn serves(&self, path: &Path) -> bool {

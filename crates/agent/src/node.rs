@@ -93,6 +93,7 @@ impl Node {
         let ranks = state::listen(&self.state.rank_socket())?;
         let mounts = state::listen(&self.state.mount_socket())?;
         let mut moves = self.mesh.listen(causeway_mover::SERVICE);
+        let mut turns = self.mesh.listen(crate::turns::SERVICE);
         let mut inquiries = self.mesh.listen(causeway_wire::inquiry::SERVICE);
         let (mut jobs, mut reach) = (self.follower.jobs(), self.mesh.reach());
         jobs.mark_changed();
@@ -103,6 +104,7 @@ impl Node {
                 stream = accept(&ranks) => attend(rank::serve(self.clone(), stream)),
                 stream = accept(&mounts) => attend(mount::serve(self.clone(), stream)),
                 stream = moves.accept() => attend(moving::serve(self.clone(), stream)),
+                stream = turns.accept() => attend(crate::turns::serve(self.clone(), stream)),
                 stream = inquiries.accept() => attend(inquiry::serve(self.clone(), stream)),
             }
         }

@@ -43,6 +43,12 @@ pub trait Source {
     /// A few bytes for the target's agent. This is asked once the rank has stopped.
     async fn note(&self) -> Vec<u8>;
 
+    /// Waits until the bulk of the image may be sent. A small image does not ask.
+    async fn turn(&self) {}
+
+    /// The whole image is on its way.
+    fn end_turn(&self) {}
+
     /// Whether the job's own file service supplies `path`, so that only the rank can see it.
     fn serves(&self, _path: &Path) -> bool {
         false

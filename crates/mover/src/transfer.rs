@@ -16,6 +16,9 @@ const QUEUED_CHUNKS_MAX: usize = 4;
 /// An idle link takes about this much at once, so until then an empty queue says nothing of its rate.
 const FIRST_BYTES: u64 = 8 << 20;
 
+/// With this much of an image a restorer can start and open its files.
+const EARLY_BYTES: usize = 128 << 10;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sent {
     pub plain_bytes: u64,
@@ -39,10 +42,12 @@ pub async fn joined<T>(task: JoinHandle<T>) -> T {
     }
 }
 
-/// Sends all that `input` gives. The receiver does not learn that this was all until `at_end` has passed.
+/// Sends all that `input` gives, but only the start before `turn` has come. The receiver does not
+/// learn that this was all until `at_end` has passed.
 pub async fn send<R: Read + Send + 'static>(
     mut input: R,
     known: Arc<Known>,
+    turn: impl Future<Output = ()>,
     at_end: impl FnOnce(R) -> io::Result<()> + Send + 'static,
     stream: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<Sent> {
@@ -67,8 +72,13 @@ pub async fn send<R: Read + Send + 'static>(
             enqueue(chunk)?;
         }
     });
+    let (mut turn, mut written) = (Some(turn), 0);
     while let Some(chunk) = chunks.recv().await {
+        if let Some(turn) = turn.take_if(|_| written >= EARLY_BYTES) {
+            turn.await;
+        }
         stream.write_all(&chunk).await?;
+        written += chunk.len();
     }
     stream.flush().await?;
     joined(packing).await
@@ -79,7 +89,7 @@ pub async fn send_whole(
     input: impl Read + Send + 'static,
     stream: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<Sent> {
-    send(input, Arc::default(), |_| Ok(()), stream).await
+    send(input, Arc::default(), async {}, |_| Ok(()), stream).await
 }
 
 /// Writes one transfer of at most `bytes_max` to `output`, and returns that once all has been checked.
@@ -144,7 +154,9 @@ mod tests {
             known.keys.insert(known.seed.key(page));
             pool.insert(known.seed.key(page), page);
         }
-        send(io::Cursor::new(bytes.to_vec()), known.into(), |_| Ok(()), &mut wire).await.unwrap();
+        send(io::Cursor::new(bytes.to_vec()), known.into(), async {}, |_| Ok(()), &mut wire)
+            .await
+            .unwrap();
         (wire, Arc::new(pool.into()))
     }
 
@@ -177,7 +189,7 @@ mod tests {
         let key = known.seed.key(&[1; 4096]);
         known.keys.insert(key);
         pool.insert(key, &[2; 4096]);
-        send(&[1; 4096][..], known.into(), |_| Ok(()), &mut wire).await.unwrap();
+        send(&[1; 4096][..], known.into(), async {}, |_| Ok(()), &mut wire).await.unwrap();
         assert!(
             receive(&mut &wire[..], Arc::new(pool.into()), Vec::new(), u64::MAX).await.is_err()
         );
@@ -187,7 +199,7 @@ mod tests {
     async fn a_transfer_whose_end_is_withheld_is_incomplete() {
         let mut wire = Vec::new();
         let refuse = |_| Err(io::ErrorKind::BrokenPipe.into());
-        assert!(send(&b"image"[..], Arc::default(), refuse, &mut wire).await.is_err());
+        assert!(send(&b"image"[..], Arc::default(), async {}, refuse, &mut wire).await.is_err());
         assert!(receive(&mut &wire[..], Arc::default(), Vec::new(), u64::MAX).await.is_err());
     }
 
