@@ -42,6 +42,8 @@ class Scenarios:
         self.ranks: int = settings.ranks
         self.rates: list[int] = settings.rates
         self.history: bool = settings.history
+        # On one machine, all the first connections between nodes share its cores.
+        self.warm_up = 3 + self.ranks // 130 * isinstance(site, Lab)
         self.jobs = 0
         self.name = ""
 
@@ -120,12 +122,12 @@ class Scenarios:
         domains = ",".join(map(str, self.thirds(self.ranks)))
         # Ranks that share one machine cannot all wake twice a millisecond.
         tick_ms = max(0.5, self.ranks / 200) if isinstance(self.site, Lab) else 0.5
-        return f"./traffic --rate {rate} --domains {domains} --warm-up 3 --tick-ms {tick_ms}".split()
+        return f"./traffic --rate {rate} --domains {domains} --warm-up {self.warm_up} --tick-ms {tick_ms}".split()
 
     def traffic(self) -> None:
         """Raises the rate until the latency shows that it is not held."""
         for rate in self.rates:
-            job = self.run(self.thirds(self.ranks), *self.traffic_words(rate), "--seconds", 8)
+            job = self.run(self.thirds(self.ranks), *self.traffic_words(rate), "--seconds", self.warm_up + 5)
             if report_traffic(rate, job, self.finish(job)) > 500:
                 break
 
@@ -133,7 +135,7 @@ class Scenarios:
         """A move under the highest rate of traffic, with a relay killed in the middle."""
         rate, moved = self.rates[-1], f"0-{self.ranks // 16}"
         job = self.run_until_stopped(self.thirds(self.ranks), *self.traffic_words(rate))
-        job.next_line("second 3 ", seen=0)
+        job.next_line(f"second {self.warm_up} ", seen=0)
         out = self.resize("move", f"{moved}:east")
         back = self.resize("move", f"{moved}:home", struck_after=out["seconds"] / 2)
         print(f"move ranks {moved} under traffic: {describe(out)}")

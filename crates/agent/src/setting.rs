@@ -11,6 +11,7 @@ use causeway_wire::{DomainId, Lane};
 
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext};
 use crate::job::LocalJob;
+use crate::state::private_directory;
 
 /// How a job's ranks start on this node.
 pub struct Setting {
@@ -41,7 +42,8 @@ impl LocalJob {
         let (mut reader, mut writer) =
             self.node.mesh.connect(console, CONTEXT_SERVICE, Lane::Control).messages();
         writer.send(&()).await?;
-        let library = causeway_bundle::install(&self.node.library_directory)?;
+        // A cleaner of /var/tmp may have removed it since the last job, and another user made it anew.
+        let library = causeway_bundle::install(&private_directory(&self.node.library_directory)?)?;
         let context: Context =
             reader.expect().await.context("the job's `run` command does not answer")?;
         let in_home_domain = self.node.follower.node().domain() == DomainId::HOME;

@@ -75,6 +75,7 @@ pub fn main() -> ExitCode {
     let Arguments { globals, command } =
         Arguments::parse_from(run::as_mpiexec(std::env::args_os().collect()));
     start_logging();
+    keep_freed_memory();
     let result = match command {
         Command::Run(command) => run::execute(command, &globals),
         Command::Resize(command) => resize::execute(command, &globals),
@@ -103,6 +104,17 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
 fn raise_descriptor_limit() -> rustix::io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+}
+
+/// Bulk data passes through in pieces of some 60 kB. By default glibc gives the heap's end back after
+/// every few, and faulting it in again takes a quarter of a daemon's time.
+#[allow(unsafe_code)]
+fn keep_freed_memory() {
+    // SAFETY: these only set two of the allocator's numbers, and no other thread exists yet.
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 16 << 20);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+    }
 }
 
 fn start_logging() {

@@ -40,7 +40,8 @@ pub fn read(file: &Path) -> anyhow::Result<Vec<Host>> {
 }
 
 fn parse(text: &str) -> anyhow::Result<Vec<Host>> {
-    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+    let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+    let lines = (1..).zip(lines);
     let entries =
         lines.map(|(number, line)| (number, line.split('#').next().unwrap_or_default().trim()));
     let hosts = entries.filter(|(_, entry)| !entry.is_empty());
@@ -106,6 +107,7 @@ mod tests {
             parse("\u{feff}# nodes\r\n a : 2 \r\n\r\nb # spare\r\nc slots=4").unwrap(),
             clean
         );
+        assert_eq!(parse("a:2 # first\rb\rc:4\r").unwrap(), clean);
         assert_eq!(clean[0], Host { name: "a".into(), slots: Some(2) });
     }
 
