@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use causeway_bundle::install;
-use causeway_harness::{Lab, Process};
+use causeway_harness::{Lab, Process, eventually};
 
 use crate::{program, three_domains};
 
@@ -49,6 +49,18 @@ fn an_error_on_the_world_is_fatal_whatever_the_handler_of_self() {
     let lab = three_domains();
     let job = lab.run(&format!("{SPREAD} {} the_world_keeps_its_own_handler", program("fatal.c")));
     job.wait().exited(6).said("there is no rank 17");
+}
+
+#[test]
+fn the_status_of_a_waiting_rank_leaves_out_the_librarys_own_services() {
+    let lab = three_domains();
+    let _job = lab.run(&format!("--name j -n 1 {} wait_for_a_message", program("fatal.c")));
+    let mut status = String::new();
+    eventually("rank 0 waits", || {
+        status = lab.causeway("status j").stdout;
+        status.contains("tag 999")
+    });
+    assert!(!status.contains("any member"), "{status}");
 }
 
 #[test]

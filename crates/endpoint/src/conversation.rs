@@ -118,7 +118,7 @@ impl Conversation {
                 clock::queued(),
             )),
             Question::Waits => {
-                let operations = endpoint.describe_waits().join(", ");
+                let operations = endpoint.describe_waits(L::is_standing).join(", ");
                 let text = match (layer.waits(), operations) {
                     (None, _) if !threads.is_waiting() => "nothing: it is computing".to_owned(),
                     (None, operations) if operations.is_empty() => "other ranks".to_owned(),

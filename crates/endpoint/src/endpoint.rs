@@ -222,14 +222,15 @@ impl<B: Buffer> Endpoint<B> {
     }
 
     /// The operations that have not completed, in a few words.
-    pub(crate) fn describe_waits(&self) -> Vec<String> {
+    pub(crate) fn describe_waits(&self, is_standing: fn(&Pattern) -> bool) -> Vec<String> {
         const NAMED_MAX: usize = 3;
-        let receives = self.delivery.posted().map(|pattern| {
-            let source =
-                pattern.source.map_or("any member".to_owned(), |member| member.to_string());
-            let tag = pattern.tag.map_or("any tag".to_owned(), |tag| format!("tag {tag}"));
-            format!("a message from {source} with {tag}")
-        });
+        let receives =
+            self.delivery.posted().filter(|pattern| !is_standing(pattern)).map(|pattern| {
+                let source =
+                    pattern.source.map_or("any member".to_owned(), |member| member.to_string());
+                let tag = pattern.tag.map_or("any tag".to_owned(), |tag| format!("tag {tag}"));
+                format!("a message from {source} with {tag}")
+            });
         let sends = self.delivery.open_sends().map(|(Envelope { peer, label, length }, cut)| {
             let cut = if cut { ", whose domain is cut off" } else { "" };
             format!("a send of {length} bytes with tag {} to {peer}{cut}", label.tag)

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use causeway_delivery::Buffer;
+use causeway_delivery::{Buffer, Pattern};
 use causeway_segment::Bell;
 use causeway_wire::local::{Origin, TICKET_VARIABLE, Ticket, Welcome};
 use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings, Seat, WorldId};
@@ -25,6 +25,11 @@ pub trait Layer: Send + 'static {
     /// The call that the program is blocked in, for `causeway status`.
     fn waits(&self) -> Option<String> {
         None
+    }
+
+    /// Whether a receive belongs to a service that always listens, and so holds nobody up.
+    fn is_standing(_: &Pattern) -> bool {
+        false
     }
 }
 

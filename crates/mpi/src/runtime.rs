@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use causeway_endpoint::{Guard, Layer, Locked, Runtime};
+use causeway_endpoint::{Guard, Layer, Locked, Pattern, Runtime};
 use causeway_history::rank as history;
 use causeway_wire::MemberId;
 use causeway_wire::local::Stage;
 
+use crate::communicator::Context;
 use crate::elastic::Membership;
 use crate::engine::{Endpoint, Engine, Payload, Requests};
 use crate::handle::locked;
@@ -46,6 +47,10 @@ impl Layer for State {
 
     fn waits(&self) -> Option<String> {
         self.membership.describe().or_else(|| self.requests.describe())
+    }
+
+    fn is_standing(pattern: &Pattern) -> bool {
+        pattern.source.is_none() && Context::of_point_channel(pattern.context).is_none()
     }
 }
 

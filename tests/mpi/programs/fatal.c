@@ -1,4 +1,4 @@
-/* Each case must end the job with the status 42, or with an error's class. */
+/* No case comes to a good end. */
 #include <sys/mman.h>
 
 #include "cases.h"
@@ -32,8 +32,11 @@ static void the_world_keeps_its_own_handler(void) {
     MPI_Send(&rank, 1, MPI_INT, 17, 0, WORLD);
 }
 
+static void wait_for_a_message(void) { MPI_Recv(NULL, 0, MPI_INT, 0, 999, WORLD, MPI_STATUS_IGNORE); }
+
 int main(int count, char **words) {
     const Case cases[] = {
-        CASE(abort_from_a_signal_handler), CASE(abort_from_an_operation), CASE(the_world_keeps_its_own_handler), {0}};
+        CASE(abort_from_a_signal_handler), CASE(abort_from_an_operation), CASE(the_world_keeps_its_own_handler),
+        CASE(wait_for_a_message), {0}};
     return run_cases(count, words, cases);
 }

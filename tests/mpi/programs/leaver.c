@@ -34,6 +34,9 @@ int main(int count, char **words) {
     MPI_Comm old;
     MPI_Comm_dup(WORLD, &old);
     MPI_Comm_set_errhandler(old, MPI_ERRORS_RETURN);
+    MPI_Win window;
+    MPI_Win_create_dynamic(MPI_INFO_NULL, WORLD, &window);
+    MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
     MPI_Errhandler handler = strcmp(words[1], "code") ? MPI_ERRORS_ARE_FATAL : MPI_ERRORS_RETURN;
     if (!strcmp(words[1], "handler")) MPI_Comm_create_errhandler(count_returned, &handler);
     if (!strcmp(words[1], "collect")) causeway_returned(&flag, NULL, NULL, NULL, NULL, 0);
@@ -65,6 +68,7 @@ int main(int count, char **words) {
     }
     CHECK(class_of(MPI_Bcast(&value, 1, MPI_INT, 0, old)) == MPI_ERR_PROC_ABORTED);
     CHECK(class_of(MPI_Send(&value, 1, MPI_INT, LEAVER, 0, old)) == CAUSEWAY_ERR_RETURNED);
+    CHECK(class_of(MPI_Win_free(&window)) == MPI_ERR_PROC_ABORTED && window == MPI_WIN_NULL);
     if (sum_over(WORLD, 1) == 3 && rank == 0) puts("leaver: ok");
     return MPI_Finalize();
 }
