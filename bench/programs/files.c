@@ -1,5 +1,5 @@
 /* Times a rank's use of files: "log" lines, "write" or "read" a file of MEGABYTES, or "open" small ones.
- * What is read is checked against what "write" writes. */
+ * With a third word, each rank has a file of its own. What is read is checked against what "write" writes. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdint.h>
@@ -10,6 +10,7 @@
 
 enum { MEGABYTE = 1 << 20, WORDS = MEGABYTE / 8, LINES = 10000, OPENS = 20 };
 static uint64_t block[WORDS];
+static char field[32] = "field";
 
 static void require(int holds, const char *what) {
     if (holds) return;
@@ -35,7 +36,7 @@ static double log_lines(void) {
 }
 
 static void write_field(uint64_t megabytes) {
-    int file = open("field", O_WRONLY | O_CREAT | O_TRUNC, 0644);
+    int file = open(field, O_WRONLY | O_CREAT | O_TRUNC, 0644);
     for (uint64_t megabyte = 0; megabyte < megabytes; megabyte++) {
         for (int at = 0; at < WORDS; at++) block[at] = word(megabyte * WORDS + at);
         require(write(file, block, MEGABYTE) == MEGABYTE, "write");
@@ -44,7 +45,7 @@ static void write_field(uint64_t megabytes) {
 }
 
 static void read_field(uint64_t megabytes) {
-    int file = open("field", O_RDONLY), wrong = 0;
+    int file = open(field, O_RDONLY), wrong = 0;
     for (uint64_t megabyte = 0; megabyte < megabytes; megabyte++) {
         require(read(file, block, MEGABYTE) == MEGABYTE, "read");
         for (int at = 0; at < WORDS; at++) wrong |= block[at] != word(megabyte * WORDS + at);
@@ -65,6 +66,7 @@ int main(int argc, char **argv) {
     int rank;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (argc > 3) sprintf(field, "field-%d", rank);
     MPI_Barrier(MPI_COMM_WORLD);
     double start = MPI_Wtime(), seconds = 0;
     if (!strcmp(argv[1], "log")) seconds = log_lines();

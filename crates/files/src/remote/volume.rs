@@ -168,8 +168,11 @@ impl Volume {
             }
             if wanted.end <= stat.size || !is_old {
                 let range = offset.min(stat.size)..wanted.end.min(stat.size);
-                let ahead = (self.state().files.get_mut(&handle))
-                    .map_or(0..0, |file| file.read_ahead.after(blob, &range, stat.size));
+                let ahead = (self.state().files.get_mut(&handle)).map_or(0..0, |file| {
+                    file.read_ahead.after(blob, &range, stat.size, |at| {
+                        self.reader.allowance(handle, at, Instant::now())
+                    })
+                });
                 if let Some(bytes) = self.reader.read(blob, range, ahead).await {
                     return Ok(Answer::Bytes(bytes));
                 }
