@@ -74,9 +74,9 @@ pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32, hints: &Info) ->
     let first =
         agree(parent, (parent.rank == 0).then(|| Descriptor::open(path, mode)).transpose())?;
     let descriptor = first.map_or_else(|| Descriptor::open(path, mode & !(CREATE | EXCLUSIVE)), Ok);
-    let start =
-        descriptor.and_then(|file| Ok((if mode & APPEND != 0 { file.size()? } else { 0 }, file)));
-    let (position, descriptor) = agree(parent, start)?;
+    // A served file answers its first `fstat` from the open. Later, that answer could miss a change.
+    let (size, descriptor) = agree(parent, descriptor.and_then(|file| Ok((file.size()?, file))))?;
+    let position = if mode & APPEND != 0 { size } else { 0 };
 
     let memory = Memory::given(Flavour::Allocated, Segment { address: 0, size: 8, unit: 1 });
     let state = State {
