@@ -152,7 +152,7 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (streams.files_hold_every_write_once, lambda record: record.files.update(common=record.files["common"] * 2)),
     (streams.files_hold_every_write_once, lambda record: record.files.pop("own-0")),
     (streams.input_goes_on_at_the_same_byte, repeat("input")),
-    (streams.a_signal_reaches_each_rank_once, lambda record: record.account.update(signals=2)),
+    (streams.a_signal_reaches_each_rank_once, lambda record: record.account.update(signalled=0)),
     (endings.nothing_hangs, lambda record: last_done(record, "leave").update(status=4)),
     (endings.no_daemon_crashes, lambda record: record.account["crashed"].append("home-0")),
     (endings.nobody_dies_without_cause, call_a_leave_a_death),

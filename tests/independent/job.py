@@ -65,7 +65,7 @@ class Job:
         self.logs, self.work = folder / "logs", lab.work / folder.name
         self.faults = Faults(lab, round_trip_seconds, plan.is_deadly)
         self.resizes: list[dict[str, Any]] = []
-        self.signals = 0
+        self.signalled = float("inf")
         self.logs.mkdir(parents=True)
         self.work.mkdir()
         shutil.copy(client, self.work)
@@ -104,7 +104,7 @@ class Job:
 
     def resize_at_random(self, draws: random.Random) -> None:
         seats = self.seats()
-        if not seats:
+        if not seats or self.has_ended():
             return
         first, domain, cloud = draws.randrange(len(seats)), draws.choice(DOMAINS), draws.choice(DOMAINS[1:])
         some = seats[first : first + 1 + draws.randrange(1 + len(seats) // 3)]
@@ -167,6 +167,9 @@ class Job:
         self.settle()
         if seats := self.seats() if not self.has_ended() else []:
             target = "west" if seats[0]["domain"] != "west" else "east"
+            # The signal falls on the move, or near it.
+            self.signalled = time.time()
+            threading.Timer(draws.uniform(0, 0.4), self.run.send_signal, [signal.SIGUSR1]).start()
             self.resize("move", f"0:{target}", expected=None if "spawn" in self.plan.features else DONE)
             self.wait_for_steps()
             (self.logs / "linger").touch()
@@ -180,20 +183,20 @@ class Job:
             self.resize("join", "east:2", expected=DONE)
             self.wait_for_steps()
             self.resize("leave", "0-1", expected=DONE)
-        if not self.has_ended():
-            self.run.send_signal(signal.SIGUSR1)
-            self.signals += 1
-            self.settle()
+        self.settle()
 
     def order(self, order: str) -> None:
         (self.logs / "next").write_text(order)
         os.rename(self.logs / "next", self.logs / "order")
 
     def end(self, draws: random.Random) -> None:
-        ending, size = self.plan.ending, len(self.seats())
+        def failures() -> int:
+            return sum(epoch["change"] == "failure" for epoch in self.lab.ask("epochs", self.name)[1] or [])
+
+        ending, earlier = self.plan.ending, failures()
 
         def is_mourned() -> None:
-            eventually("the death is known", lambda: self.has_ended() or 0 < len(self.seats()) < size)
+            eventually("the death is known", lambda: self.has_ended() or failures() > earlier)
             self.wait_for_steps()
 
         if self.has_ended():
@@ -201,19 +204,19 @@ class Job:
         if ending == "lose a node":
             self.faults.lose(draws.choice(self.seats())["node"], is_mourned)
         with ThreadPoolExecutor() as pool:
-            # A last message that timed out would leave its receiver waiting.
-            if draws.random() < 0.5 and not (self.plan.has_send_timeout or self.plan.is_deadly):
-                fault = pool.submit(draws.choice(self.faults.strikes), random.Random(draws.random()))
-                time.sleep(draws.uniform(0, 0.1))
-            else:
-                fault = pool.submit(time.sleep, 0)
+            # A last message that timed out would leave its receiver waiting, and so would a late death.
+            may_strike = not (self.plan.has_send_timeout or self.plan.is_deadly)
+            troubles = [draws.choice(self.faults.strikes)] * may_strike + [self.resize_at_random]
+            last = [pool.submit(trouble, random.Random(draws.random())) for trouble in troubles if draws.random() < 0.5]
+            time.sleep(draws.uniform(0, 0.3))
             if ending == "cancel":
                 eventually("it is cancelled", lambda: self.lab.ask("cancel", self.name)[0] == DONE or self.has_ended())
             elif ending not in ("finish", "lose a node"):
                 self.order(ending)
                 is_mourned()
             self.order("finish")
-            fault.result()
+        for trouble in last:
+            trouble.result()
         eventually("run exits", self.has_ended)
 
     def save(self, hang: str | None) -> None:
@@ -225,7 +228,7 @@ class Job:
             "crashed": self.lab.crashed(),
             "threads": hang and self.lab.threads(),
             "has_private_files": self.lab.has_private_files,
-            "signals": self.signals,
+            "signalled": self.signalled,
             "faults": self.faults.events,
             "resizes": self.resizes,
             "epochs": self.lab.ask("epochs", self.name)[1],

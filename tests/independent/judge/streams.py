@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from math import inf
 
 from record import Facts
 
@@ -52,8 +53,10 @@ def input_goes_on_at_the_same_byte(facts: Facts) -> Iterator[str]:
 def a_signal_reaches_each_rank_once(facts: Facts) -> Iterator[str]:
     for entry in facts.of["exit"]:
         is_in_the_last_world = entry.client in facts.finalised and entry.client in facts.members
-        if is_in_the_last_world and entry.values[0] != facts.account["signals"]:
-            yield f"{entry}, of {facts.account['signals']} signals"
+        if is_in_the_last_world and entry.values[0] != (
+            facts.logs[entry.client][0].time < facts.account["signalled"] < inf
+        ):
+            yield f"{entry}, and one signal was sent at {facts.account['signalled']}"
 
 
 RULES = [
