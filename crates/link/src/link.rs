@@ -19,7 +19,7 @@ const GAP_STATUS_INTERVAL: Duration = Duration::from_millis(1);
 const BULK_TURN: u64 = 8;
 /// A host that is briefly busy is not a full path, so this much of a datagram's wait in it is left
 /// out of the delay. One that stays further behind does need the sender to slow down.
-const WAIT_FORGIVEN: Duration = Duration::from_millis(10);
+const WAIT_FORGIVEN: Duration = Duration::from_millis(3);
 const BUFFER_BYTES: usize = 96 << 10;
 /// What the layers below add to a datagram: IP, UDP and QUIC.
 const OVERHEAD_BYTES: usize = 56;

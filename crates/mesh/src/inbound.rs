@@ -65,29 +65,14 @@ impl Inbound {
         Self { host: host.clone(), hop: hop.clone(), staged, settled, follows: None }
     }
 
-    /// Whether it takes nothing until another carrier has caught up.
-    pub fn is_held(&self) -> bool {
-        self.follows.is_some_and(|(lane, bytes)| !self.hop.handled.has(lane, bytes))
-    }
-
-    /// Returns when it is not held. Safe to cancel.
-    pub async fn turn(&self) {
-        if let Some((lane, bytes)) = self.follows {
-            self.hop.handled.reach(lane, bytes).await;
-        }
-    }
-
-    /// Handles the whole packets at the start of `bytes`, and returns their size. It stops early if
-    /// it comes to be held. An error means that the other host broke the rules, and ends the hop.
+    /// Handles the whole packets at the start of `bytes`, and returns their size. It stops early at a
+    /// change of carrier. An error means that the other host broke the rules, and ends the hop.
     pub fn feed(&mut self, bytes: &[u8]) -> anyhow::Result<usize> {
         let (host, now) = (self.host.clone(), self.host.now());
         let routes = host.routes();
         self.hop.hear(now);
         let (mut rest, mut delivered, mut handled) = (bytes, false, [0; 3]);
-        self.follows = self.follows.filter(|_| self.is_held());
-        while self.follows.is_none()
-            && let Some((mut header, payload)) = packet::take(&mut rest)?
-        {
+        while let Some((mut header, payload)) = packet::take(&mut rest)? {
             let signal =
                 (header.kind == Kind::Signal).then(|| codec::decode(payload)).transpose()?;
             if let Some(Signal::Follows(lane, bytes)) = signal {
@@ -132,22 +117,21 @@ impl Inbound {
         Ok(bytes.len() - rest.len())
     }
 
-    /// As [`Self::feed`], and removes what it has handled. Unless it is held, `buffer` is left with
-    /// only the start of an unfinished packet. Returns whether it is held.
-    pub fn drain(&mut self, buffer: &mut Vec<u8>) -> anyhow::Result<bool> {
-        loop {
-            let used = self.feed(buffer)?;
-            buffer.drain(..used);
-            if self.follows.is_none() || self.is_held() {
-                return Ok(self.follows.is_some());
-            }
+    /// As [`Self::feed`], but it takes every whole packet, and waits for other carriers if it must.
+    pub async fn feed_in_turn(&mut self, bytes: &[u8]) -> anyhow::Result<usize> {
+        let mut used = self.feed(bytes)?;
+        while let Some((lane, handled)) = self.follows.take() {
+            self.hop.handled.reach(lane, handled).await;
+            used += self.feed(&bytes[used..])?;
         }
+        Ok(used)
     }
 
-    /// As [`Self::drain`], and waits while it is held.
+    /// As [`Self::feed_in_turn`], and leaves in `buffer` only the start of an unfinished packet.
     pub async fn drain_in_turn(&mut self, buffer: &mut Vec<u8>) -> anyhow::Result<()> {
-        while self.drain(buffer)? {
-            self.turn().await;
+        if !buffer.is_empty() {
+            let used = self.feed_in_turn(buffer).await?;
+            buffer.drain(..used);
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use causeway_wire::{DomainId, HostId, Lane, Role};
 use rustc_hash::FxHashMap;
@@ -86,7 +87,14 @@ impl Routes {
         }
         // The highest hash wins, so that losing a relay moves only the pairs that used it.
         let pair = header.source.0.rotate_left(17) ^ to.0;
-        path.partner.as_ref().or_else(|| path.hops.iter().max_by_key(|hop| mix(pair ^ hop.id.0)))
+        // An idle TCP connection needs several round trips to take over a failed one's load, so
+        // small messages keep them all in use.
+        let suits =
+            |hop: &&Arc<Hop>| header.lane != Lane::Small || !hop.gauges.needs_stripes.load(Relaxed);
+        path.partner
+            .as_ref()
+            .filter(suits)
+            .or_else(|| path.hops.iter().max_by_key(|hop| mix(pair ^ hop.id.0)))
     }
 }
 

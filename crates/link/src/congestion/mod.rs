@@ -203,6 +203,7 @@ impl Congestion {
             // The other host stalled for long enough to overflow its socket, which says nothing of
             // the path. Only a share of the loss is given up, and no rest follows.
             let kept = 1.0 - (longer.lost / longer.sent / 2.0).clamp(0.0, 0.3);
+            self.proven_rate = self.rate * (1.0 + kept) / 2.0;
             return self.cut(self.rate * kept, recent.queue_min, now);
         }
         (self.proven_rate, self.losses_unwarned) = (0.0, self.losses_unwarned + 1);
@@ -238,6 +239,8 @@ impl Congestion {
         tracing::trace!(self.rate, ?self.limited, self.cuts, ?stretch, "queue");
         // Only a queue that takes no notice of the cuts counts toward giving up on it.
         let responds = stretch.queue_min < self.queue_at_cut * 0.9 || stretch.keeping_up < 0.85;
+        // A host that stood still for a moment looks like a path that delivered nothing.
+        let may_pass = self.cuts == 0 && stretch.waited_max > stretch.queue_min;
         self.cuts = if responds { 1 } else { self.cuts + 1 };
         self.queue_at_cut = stretch.queue_min;
         let uses_rate = stretch.delivery_rate > self.rate / 2.0 || stretch.keeping_up < 0.7;
@@ -246,7 +249,7 @@ impl Congestion {
             // The other flow has grown meanwhile, and would take a little more at each such turn.
             self.rate = self.rate.max(self.first_cut_rate * 1.15);
             (self.cuts, self.drain.1, self.rounds_grown) = (0, now, CAUTIOUS_ROUNDS + 2.0);
-        } else if uses_rate || self.cuts > 1 {
+        } else if uses_rate && !may_pass || self.cuts > 1 {
             (self.rest, self.losses_unwarned) = (self.rest / 2, 0);
             let sent_rate = stretch.delivery_rate / stretch.keeping_up;
             // A sender that stalled, and so sent below its rate, has learnt little about the path.
@@ -255,7 +258,7 @@ impl Congestion {
             let unseen = stretch.queue_rise.max(0.0) * self.round().as_secs_f64();
             self.cut(self.capacity(stretch) * 0.98, stretch.queue_min + unseen, now);
         } else {
-            // A light flow is seldom the cause, so it first waits to see whether the queue lasts.
+            // A light flow is seldom the cause either, so it first waits to see whether the queue lasts.
             self.judge_from = now;
         }
         if self.cuts == 1 {

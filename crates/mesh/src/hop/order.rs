@@ -64,15 +64,10 @@ impl Handled {
         self.grown.notify_waiters();
     }
 
-    pub fn has(&self, lane: Lane, bytes: u64) -> bool {
-        self.bytes[lane as usize].load(SeqCst) >= bytes
-    }
-
-    /// Safe to cancel.
     pub async fn reach(&self, lane: Lane, bytes: u64) {
         loop {
             let grown = self.grown.notified();
-            if self.has(lane, bytes) {
+            if self.bytes[lane as usize].load(SeqCst) >= bytes {
                 return;
             }
             grown.await;

@@ -6,6 +6,7 @@
 
 mod connection;
 mod halves;
+mod outlet;
 mod socket;
 mod timer;
 
@@ -22,8 +23,10 @@ use causeway_wire::Lane;
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
+use self::outlet::Outlet;
 pub use self::socket::{bind, receive_buffer_bytes};
 use self::timer::Timer;
 use crate::handshake::Peer;
@@ -31,7 +34,6 @@ use crate::hop::liveness::Health;
 use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
-use crate::inbound::Inbound;
 use crate::thread;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -108,11 +110,24 @@ pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallibl
     let stop = hop.stop.child_token();
     let runtime = thread::start("link", stop.clone(), &host.tasks)?;
     let _stop = stop.drop_guard();
+    let outlets = Channel::ALL.map(Outlet::new);
+    let [urgent, bulk] = outlets.clone().map(|outlet| {
+        AbortOnDropHandle::new(host.tasks.spawn(outlet.route(host.clone(), hop.clone())))
+    });
     let (host, hop) = (host.clone(), hop.clone());
-    runtime.spawn(async move { upgrade(&host, &hop).await }).await.context("the link stopped")?
+    let link = runtime.spawn(async move {
+        let connection = upgrade(&host, &hop).await?;
+        forward(&host, &hop, connection, &outlets).await
+    });
+    let ended = tokio::select! {
+        ended = link => ended,
+        ended = urgent => ended,
+        ended = bulk => ended,
+    };
+    ended.context("the link stopped")?
 }
 
-async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
+async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Connection> {
     let peer = hop
         .peer
         .get()
@@ -135,7 +150,7 @@ async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible>
     hop.gauges.needs_stripes.store(false, Relaxed);
     Lane::ALL.into_iter().for_each(|lane| hop.hand_over(lane, Bearer::Quic));
     hop.ready.notify_waiters();
-    forward(host, hop, connection).await
+    Ok(connection)
 }
 
 async fn establish(host: &Host, hop: &Hop, peer: &Peer) -> anyhow::Result<Connection> {
@@ -156,41 +171,13 @@ async fn establish(host: &Host, hop: &Hop, peer: &Peer) -> anyhow::Result<Connec
     Ok(connection)
 }
 
-/// Passes what arrives on one channel to the host.
-struct Outlet {
-    channel: Channel,
-    inbound: Inbound,
-    bytes: Vec<u8>,
-    /// It waits for TCP to catch up. Arrivals then stay in the link, whose window bounds them.
-    is_held: bool,
-}
-
-impl Outlet {
-    fn new(channel: Channel, inbound: Inbound) -> Outlet {
-        Outlet { channel, inbound, bytes: Vec::new(), is_held: false }
-    }
-
-    fn pass_on(&mut self, link: &mut Link) -> anyhow::Result<()> {
-        if self.inbound.is_held() {
-            return Ok(());
-        }
-        let before = self.bytes.len();
-        link.deliver(self.channel, |bytes| self.bytes.extend_from_slice(bytes))?;
-        if self.is_held || self.bytes.len() > before {
-            self.is_held = self.inbound.drain(&mut self.bytes)?;
-            self.bytes.shrink_to(1 << 20);
-        }
-        Ok(())
-    }
-}
-
 async fn forward(
     host: &Arc<Host>,
     hop: &Arc<Hop>,
     mut connection: Connection,
+    outlets: &[Arc<Outlet>; 2],
 ) -> anyhow::Result<Infallible> {
     let mut link = Link::new(connection.round_trip(), host.now());
-    let mut outlets = Channel::ALL.map(|channel| Outlet::new(channel, Inbound::new(host, hop)));
     let mut timer = Timer::new()?;
     loop {
         let mut busy = false;
@@ -199,9 +186,11 @@ async fn forward(
             while let Some(datagram) = connection.next_datagram() {
                 link.receive(datagram, waited, now)?;
             }
+            for outlet in outlets {
+                outlet.fill(&mut link).await?;
+            }
             busy = true;
         }
-        outlets.iter_mut().try_for_each(|outlet| outlet.pass_on(&mut link))?;
         let (now, datagram_bytes) = (host.now(), connection.datagram_bytes()?);
         let mut source = |lane| hop.take(lane, Bearer::Quic);
         let mut sent = 0;
@@ -224,8 +213,6 @@ async fn forward(
             biased;
             result = connection.readable() => result?,
             () = hop.ready.notified() => {}
-            () = outlets[0].inbound.turn(), if outlets[0].is_held => {}
-            () = outlets[1].inbound.turn(), if outlets[1].is_held => {}
             result = timer.until(deadline) => result?,
         }
     }
