@@ -1,6 +1,7 @@
 //! The one executor of all plans.
 
 use std::borrow::Cow;
+use std::mem::discriminant;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +10,9 @@ use causeway_wire::MemberId;
 use smallvec::{SmallVec, smallvec};
 
 use crate::plan::{Area, Plan, Span, Step};
+
+/// A core keeps only so many cache misses in flight.
+const FORESEEN_MAX: usize = 8;
 
 /// Names a send or receive that finishes later, through [`Run::finish`].
 pub type StepId = u32;
@@ -20,6 +24,12 @@ pub trait Immediate {
 
     /// Gives the length of the message.
     fn try_receive(&mut self, from: MemberId, strand: u32, into: &mut [u8]) -> Option<usize>;
+
+    /// Names each of several sends in a row before the first is tried, so that they can overlap.
+    fn foresee_send(&self, _to: MemberId, _length: usize) {}
+
+    /// The same for several receives in a row.
+    fn foresee_receive(&self, _from: MemberId, _length: usize) {}
 
     /// Sets `right = left op right`. If it declines, it is asked again at the next [`Run::advance`].
     fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool;
@@ -100,7 +110,11 @@ impl<E> Run<E> {
     #[inline]
     pub fn hurry(&mut self, means: &mut impl Immediate) -> Option<Result<(), Fault<E>>> {
         let [strand] = self.strands.as_slice() else { return None };
+        let mut foreseen = 0;
         for step in strand.clone() {
+            if step >= foreseen {
+                foreseen = step + foresee(&self.plan.steps[step..], means);
+            }
             if !self.take_at_once(step, 0, means) {
                 self.strands[0].start = step;
                 return None;
@@ -237,4 +251,23 @@ impl<E> Run<E> {
         }
         true
     }
+}
+
+/// Tells `means` of the first steps if they are several sends or several receives, and counts them.
+#[inline]
+fn foresee(steps: &[Step], means: &impl Immediate) -> usize {
+    let kind = steps.first().map(discriminant);
+    let alike = steps
+        .iter()
+        .take_while(|&step| Some(discriminant(step)) == kind)
+        .take(FORESEEN_MAX)
+        .count();
+    for step in steps[..alike].iter().filter(|_| alike > 1) {
+        match *step {
+            Step::Send { to, from } => means.foresee_send(to, from.length),
+            Step::Receive { from, into, .. } => means.foresee_receive(from, into.length),
+            Step::Copy { .. } | Step::Combine { .. } => {}
+        }
+    }
+    alike
 }

@@ -13,6 +13,8 @@ use crate::message::{Label, Loan};
 pub const HEAD_BYTES: usize = 12;
 /// The kind and the label before the payload of a [`Record::Whole`].
 pub const WHOLE_PREFIX_BYTES: usize = 13;
+/// What a frame adds to a small payload.
+pub const WHOLE_OVERHEAD_BYTES: usize = HEAD_BYTES + WHOLE_PREFIX_BYTES;
 pub const CHUNK_PREFIX_BYTES: usize = 26;
 
 /// A flag in the kind: the sender waits for this frame's confirmation.

@@ -24,6 +24,7 @@ mod sending;
 
 pub use common::Counters;
 pub use delivery::Delivery;
+pub use frame::WHOLE_OVERHEAD_BYTES;
 pub use limits::{Limits, TICK, WHOLE_BYTES_MAX};
 pub use message::{
     Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Loan, Mode, Overrun, Pattern,

@@ -23,6 +23,10 @@ use crate::random;
 /// A pair is busy once it sends and then waits this many times in one tick. A stream that nobody waits
 /// for is cheaper through the agents, which batch it.
 const BUSY_TURNS: u32 = 4;
+/// A rank's first few sessions also go to pairs that take this many ticks over it, as the neighbours in
+/// a slow step do. Without the bound, an all-to-all in each step would try a path to every rank.
+const SLOW_TICKS: u64 = 16;
+const SLOW_SESSIONS_MAX: usize = 32;
 /// More small frames than this with no wait between them are a burst, which the agents batch.
 const BURST_FRAMES: u32 = 24;
 /// How many senders may share a rank's socket.
@@ -111,6 +115,7 @@ pub struct Direct {
     inbound: FxHashMap<MemberId, (u64, Opener)>,
     /// Peers that were sent something urgent, and have not been heard since.
     unheard: Vec<MemberId>,
+    peers_offered: usize,
     ticks: u64,
     turns: u64,
     sealer: Sealer,
@@ -170,6 +175,7 @@ impl Direct {
     ) {
         self.outbound.retain(|&peer, _| sends_to(peer));
         self.inbound.retain(|&peer, _| hears(peer));
+        self.peers_offered = self.outbound.values().filter(|own| own.retry_ticks > 0).count();
     }
 
     pub fn takes_chunks(&self, to: MemberId) -> bool {
@@ -187,6 +193,7 @@ impl Direct {
             return false;
         }
         let outbound = self.outbound.entry(route.to).or_default();
+        let streams = outbound.in_turn.frames > BURST_FRAMES;
         let in_turn = outbound.in_turn.add(self.turns);
         if let Some(session) = outbound.session.as_ref().filter(|session| session.works) {
             let takes =
@@ -196,10 +203,13 @@ impl Direct {
             }
             return takes;
         }
+        let period =
+            if self.peers_offered < SLOW_SESSIONS_MAX && !streams { SLOW_TICKS } else { 1 };
         if in_turn == 1
-            && outbound.in_tick.add(self.ticks) == BUSY_TURNS
+            && outbound.in_tick.add(self.ticks - self.ticks % period) >= BUSY_TURNS
             && self.ticks >= outbound.offered_in + outbound.retry_ticks
         {
+            self.peers_offered += usize::from(outbound.retry_ticks == 0);
             outbound.offered_in = self.ticks;
             outbound.retry_ticks =
                 (2 * outbound.retry_ticks).clamp(RETRY_TICKS_MIN, RETRY_TICKS_MAX);

@@ -2,7 +2,7 @@
 
 use causeway_delivery::{
     Awaited, Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Mode, Pattern,
-    Returned, Token,
+    Returned, Token, WHOLE_OVERHEAD_BYTES,
 };
 use causeway_placement::Profiler;
 use causeway_wire::MemberId;
@@ -77,6 +77,22 @@ impl<B: Buffer> Endpoint<B> {
     #[inline]
     pub fn flush(&mut self) {
         self.paths.flush();
+    }
+
+    /// Says that several small messages are about to be sent, so that their cache misses overlap.
+    #[inline]
+    pub fn foresee_send(&self, to: MemberId, length: usize) {
+        if let Some((port, slot)) = self.paths.neighbour(to) {
+            port.foresee_send(slot, WHOLE_OVERHEAD_BYTES + length);
+        }
+    }
+
+    /// As `foresee_send`, for messages that are about to be received.
+    #[inline]
+    pub fn foresee_receive(&self, from: MemberId, length: usize) {
+        if let Some((port, slot)) = self.paths.neighbour(from) {
+            port.foresee_receive(slot, WHOLE_OVERHEAD_BYTES + length);
+        }
     }
 
     /// Receives a small message that has come, or that a neighbour sends within microseconds. On `None`

@@ -82,6 +82,11 @@ impl Paths {
         parcels
     }
 
+    #[inline]
+    pub fn neighbour(&self, member: MemberId) -> Option<(&Port, u32)> {
+        Some((self.port.as_ref()?, *self.neighbours.get(&member)?))
+    }
+
     /// Passes on the next frame of a neighbour, unless `looks` run out first.
     #[inline]
     pub fn receive_from(
@@ -173,8 +178,9 @@ impl Network for Paths {
         if from == self.member {
             return loan::collect(std::process::id() as i32, loan, into);
         }
-        let slot = self.neighbours.get(&from).filter(|_| !self.shares_cores);
-        if self.port.as_ref().zip(slot).is_some_and(|(port, &slot)| port.would_stream(slot)) {
+        if !self.shares_cores
+            && self.neighbour(from).is_some_and(|(port, slot)| port.would_stream(slot))
+        {
             return false;
         }
         let holder = || self.port.as_ref()?.holder(*self.neighbours.get(&from)?);

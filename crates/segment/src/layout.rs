@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code)]
 
+use std::arch::asm;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -216,6 +217,22 @@ impl Memory for RingMemory {
     #[inline]
     fn fence(&self) {
         fence(Ordering::SeqCst);
+    }
+
+    #[inline]
+    fn prefetch(&self, line: usize, to_write: bool) {
+        let at = self.body(line, 0);
+        // SAFETY: a prefetch reads and changes nothing, and a processor that lacks one ignores it.
+        unsafe {
+            match to_write {
+                true => {
+                    asm!("prefetchw [{}]", in(reg) at, options(nostack, readonly, preserves_flags))
+                }
+                false => {
+                    asm!("prefetcht0 [{}]", in(reg) at, options(nostack, readonly, preserves_flags))
+                }
+            }
+        }
     }
 
     #[inline]

@@ -85,6 +85,13 @@ impl Inlets {
         parcels
     }
 
+    #[inline]
+    pub fn foresee(&self, number: usize, length: usize) {
+        if let Some(Some(inlet)) = self.rings.get(number) {
+            inlet.reader.foresee(length);
+        }
+    }
+
     /// Looks at one ring up to `looks` times, counting them down, and passes on its first parcel.
     #[inline]
     pub fn take_one(
@@ -193,6 +200,14 @@ impl Outlets {
         self.rings.iter().flatten().map(|outlet| outlet.writer.memory().range())
     }
 
+    #[inline]
+    pub fn foresee(&self, key: usize, length: usize) {
+        if let Some(Some(outlet)) = self.rings.get(key) {
+            // Of a streamed record, only the first line passes through the cache.
+            outlet.writer.foresee(if self.streamer.takes(length) { 0 } else { length });
+        }
+    }
+
     pub fn streams(&self) -> bool {
         self.streamer.is_on()
     }
@@ -210,7 +225,8 @@ impl Outlets {
             self.open(file, key, ring);
         }
         let Some(outlet) = &mut self.rings[key] else { return false };
-        let pushed = outlet.writer.push(length, |record| self.streamer.fill(record, write));
+        let room = self.streamer.room_for(length);
+        let pushed = outlet.writer.push(room, |record| self.streamer.fill(record, length, write));
         for (list, belongs) in [(WRITTEN, pushed), (URGENT, urgent || !pushed), (FULL, !pushed)] {
             if belongs && !outlet.listed[list] {
                 outlet.listed[list] = true;

@@ -91,6 +91,18 @@ impl Port {
         self.outlets.push(&self.file, outlet, urgent, HEADER_BYTES + length, fill)
     }
 
+    /// Starts to fetch the lines that a frame for the neighbour in `slot` is about to take.
+    #[inline]
+    pub fn foresee_send(&self, slot: u32, length: usize) {
+        self.outlets.foresee(OUTBOXES + slot as usize, HEADER_BYTES + length);
+    }
+
+    /// As [`Port::foresee_send`], for a frame that has probably come.
+    #[inline]
+    pub fn foresee_receive(&self, slot: u32, length: usize) {
+        self.inlets.foresee(slot as usize, HEADER_BYTES + length);
+    }
+
     #[inline]
     pub fn flush(&mut self) {
         self.outlets.flush(&mut self.desks);

@@ -18,6 +18,7 @@ const SKIP: usize = (1 << LENGTH_BITS) - 1;
 /// small messages touches four pages and not the whole ring.
 const EARLY_LAP_LINES: u64 = 256;
 const PAGE_LINES: u64 = 64;
+const PREFETCHED_LINES_MAX: u64 = 8;
 
 /// The words that a ring shares.
 #[derive(Clone, Copy)]
@@ -38,6 +39,8 @@ pub trait Memory {
     fn store(&self, word: Word, value: u64, order: Ordering);
     /// A sequentially consistent fence.
     fn fence(&self);
+    /// Starts to fetch a line, which changes nothing but speed.
+    fn prefetch(&self, _line: usize, _to_write: bool) {}
     /// Lends the bytes after a line's stamp to the writer, which owns them until it stores the stamp.
     fn fill(&mut self, line: usize, length: usize, write: impl FnOnce(&mut [u8]));
     /// Lends the bytes after a line's stamp to the reader, which owns them until it moves the head.
@@ -67,6 +70,14 @@ fn committed(memory: &impl Memory, position: u64) -> Option<(usize, u64)> {
     let lines = if length == SKIP { left } else { lines_for(length) };
     (word == stamp(position, length) && lines <= left)
         .then(|| (length, position.wrapping_add(lines)))
+}
+
+/// Fetches the start of a record that would lie at `position`.
+#[inline]
+fn prefetch(memory: &impl Memory, position: u64, length: usize, to_write: bool) {
+    for line in 0..lines_for(length).min(PREFETCHED_LINES_MAX) {
+        memory.prefetch(line_of(memory, position.wrapping_add(line)), to_write);
+    }
 }
 
 pub struct Writer<M> {
@@ -110,6 +121,12 @@ impl<M: Memory> Writer<M> {
         self.memory.fill(line_of(&self.memory, self.tail), length, write);
         self.commit(length, lines);
         true
+    }
+
+    #[inline]
+    pub fn foresee(&self, length: usize) {
+        prefetch(&self.memory, self.tail, length, true);
+        prefetch(&self.memory, self.tail.wrapping_add(lines_for(length)), 0, false);
     }
 
     /// Whether the reader has taken all that was written.
@@ -188,6 +205,11 @@ impl<M: Memory> Reader<M> {
     #[inline]
     pub fn is_empty(&self) -> bool {
         committed(&self.memory, self.head).is_none()
+    }
+
+    #[inline]
+    pub fn foresee(&self, length: usize) {
+        prefetch(&self.memory, self.head, length, false);
     }
 
     /// Offers records to `take` until it refuses one, or has had about `bytes_max`.

@@ -7,7 +7,7 @@
 
 use std::arch::x86_64::{__cpuid, __m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 
-use crate::ring::LINE_BYTES;
+use crate::ring::{LINE_BYTES, STAMP_BYTES};
 
 /// A shorter record arrives sooner from cache to cache.
 const STREAMED_BYTES_MIN: usize = 1024;
@@ -30,28 +30,38 @@ impl Streamer {
         self.staging.is_some()
     }
 
-    /// Has `write` give the bytes of `record`. They are ordered before any later store.
     #[inline]
-    pub fn fill(&mut self, record: &mut [u8], write: impl FnOnce(&mut [u8])) {
+    pub fn takes(&self, length: usize) -> bool {
+        self.is_on() && length >= STREAMED_BYTES_MIN
+    }
+
+    /// The length of a record that holds `length` bytes. One that is streamed fills its last line.
+    #[inline]
+    pub fn room_for(&self, length: usize) -> usize {
+        let padded = (STAMP_BYTES + length).next_multiple_of(LINE_BYTES) - STAMP_BYTES;
+        if self.takes(length) { padded } else { length }
+    }
+
+    /// Has `write` give the first `length` bytes of `record`. They are ordered before any later store.
+    #[inline]
+    pub fn fill(&mut self, record: &mut [u8], length: usize, write: impl FnOnce(&mut [u8])) {
         match &mut self.staging {
-            Some(staging) if record.len() >= STREAMED_BYTES_MIN => {
+            Some(staging) if length >= STREAMED_BYTES_MIN => {
                 staging.resize(staging.len().max(record.len()), 0);
-                let staged = &mut staging[..record.len()];
-                write(staged);
-                stream(staged, record);
+                write(&mut staging[..length]);
+                stream(&staging[..record.len()], record);
             }
             _ => write(record),
         }
     }
 }
 
-/// The lines at either end are shared with other bytes, and take ordinary stores.
+/// Parts of lines take ordinary stores. The first is the one that the reader polls, so it comes last.
 fn stream(from: &[u8], into: &mut [u8]) {
     let start = into.as_ptr().align_offset(LINE_BYTES).min(into.len());
-    let end = into.len() - (into.len() - start) % LINE_BYTES;
-    into[end..].copy_from_slice(&from[end..]);
-    let lines = from[start..end].as_chunks::<LINE_BYTES>().0.iter();
-    for (from, into) in lines.zip(into[start..end].as_chunks_mut::<LINE_BYTES>().0) {
+    let (lines, rest) = from[start..].as_chunks::<LINE_BYTES>();
+    let (rooms, rest_room) = into[start..].as_chunks_mut::<LINE_BYTES>();
+    for (from, into) in lines.iter().zip(rooms) {
         let (from, into) = (from.as_ptr().cast::<__m128i>(), into.as_mut_ptr().cast::<__m128i>());
         for word in 0..LINE_BYTES / size_of::<__m128i>() {
             // SAFETY: both words lie in their lines, and the line that is written is aligned.
@@ -60,6 +70,7 @@ fn stream(from: &[u8], into: &mut [u8]) {
     }
     // SAFETY: every x86-64 processor has this instruction.
     unsafe { _mm_sfence() };
+    rest_room.copy_from_slice(rest);
     into[..start].copy_from_slice(&from[..start]);
 }
 
@@ -75,7 +86,9 @@ mod tests {
         {
             let bytes: Vec<u8> = (0..length).map(|at| (at % 251 + 1) as u8).collect();
             let mut ring = vec![0; 1200];
-            streamer.fill(&mut ring[start..][..length], |record| record.copy_from_slice(&bytes));
+            streamer.fill(&mut ring[start..][..length], length, |record| {
+                record.copy_from_slice(&bytes)
+            });
             assert_eq!(ring, [vec![0; start], bytes, vec![0; 1200 - start - length]].concat());
         }
     }

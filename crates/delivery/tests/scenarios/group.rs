@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_delivery::{
-    Completion, Delivery, Label, Limits, Loan, Mode, Network, Overrun, Pattern, Returned, Route,
-    TICK, Token,
+    Awaited, Completion, Delivery, Envelope, Label, Limits, Loan, Mode, Network, Overrun, Pattern,
+    Returned, Route, TICK, Token,
 };
 use causeway_wire::{
     Change, DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings, Seat, WorldId,
@@ -32,6 +32,8 @@ pub struct Wire {
     pub frames: u64,
     pub bytes: usize,
     pub from: MemberId,
+    /// Whether chunks inside a domain have a faster way while they are few.
+    pub short_cuts: bool,
     /// If ranks of one domain lend, all that they have lent.
     pub lent: Option<RefCell<Vec<Vec<u8>>>>,
     /// By the time of arrival, then by the order of sending.
@@ -56,6 +58,10 @@ impl Network for Wire {
             }
         }
         true
+    }
+
+    fn has_short_cut(&self, _: MemberId) -> bool {
+        self.short_cuts
     }
 
     fn lend(&self, _: MemberId, payload: &[u8]) -> Option<Loan> {
@@ -118,6 +124,7 @@ impl Group {
             frames: 0,
             bytes: 0,
             from: member(0),
+            short_cuts: false,
             lent: None,
             flying: BTreeMap::new(),
         };
@@ -165,6 +172,64 @@ impl Group {
         let pattern = Pattern { source: from.map(member), context: 7, tag };
         let completion = self.ranks[at].delivery.receive(pattern, vec![0; room], self.tokens);
         self.ranks[at].completions.extend(completion.map(|completion| (self.tokens, completion)));
+        self.tokens
+    }
+
+    /// As `send`, with no request if that can be.
+    pub fn send_at_once(
+        &mut self,
+        from: usize,
+        to: usize,
+        tag: i32,
+        payload: Vec<u8>,
+        mode: Mode,
+    ) -> Token {
+        self.wire.from = member(from);
+        let (peer, label) = (member(to), label(tag));
+        if !self.ranks[from].delivery.try_send(&mut self.wire, (peer, label), &payload, mode) {
+            return self.send(from, to, tag, payload, mode);
+        }
+        self.note(from, Envelope { peer, label, length: payload.len() }, payload)
+    }
+
+    /// As `receive`, but first takes the sender's frames that are about to arrive, as a rank that spins does.
+    pub fn receive_at_once(
+        &mut self,
+        at: usize,
+        from: Option<usize>,
+        tag: Option<i32>,
+        room: usize,
+    ) -> Token {
+        let (pattern, mut buffer) =
+            (Pattern { source: from.map(member), context: 7, tag }, vec![0; room]);
+        let delivery = &mut self.ranks[at].delivery;
+        let received = loop {
+            match delivery.await_message(pattern, &mut buffer) {
+                Awaited::Received(envelope) => break Some(envelope),
+                Awaited::Unknown => break None,
+                Awaited::Coming => {}
+            }
+            let theirs = |_: &_, (from, to, _): &mut (MemberId, MemberId, Vec<u8>)| {
+                (Some(*from), *to) == (pattern.source, member(at))
+            };
+            let Some((_, (from, _, frame))) = self.wire.flying.extract_if(.., theirs).next() else {
+                break None;
+            };
+            match delivery.try_receive(&frame, pattern, &mut buffer) {
+                None => self.overruns.extend(delivery.on_frame(from, &frame).err()),
+                received => break received,
+            }
+        };
+        match received {
+            Some(envelope) => self.note(at, envelope, buffer),
+            None => self.receive(at, from, tag, room),
+        }
+    }
+
+    fn note(&mut self, rank: usize, envelope: Envelope, buffer: Vec<u8>) -> Token {
+        self.tokens += 1;
+        let completion = Completion { token: self.tokens, buffer, outcome: Ok(envelope) };
+        self.ranks[rank].completions.insert(self.tokens, completion);
         self.tokens
     }
 

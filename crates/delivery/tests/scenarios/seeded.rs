@@ -41,6 +41,7 @@ struct Run {
     behind: Vec<usize>,
     drained: Vec<usize>,
     dead: Option<usize>,
+    at_once: bool,
 }
 
 impl Run {
@@ -76,6 +77,7 @@ impl Run {
             behind: vec![],
             drained: vec![],
             dead,
+            at_once: false,
         }
     }
 
@@ -91,12 +93,15 @@ impl Run {
             let length = random.random_range(4..=length);
             let modes = [Mode::Standard, Mode::Standard, Mode::Collective, Mode::Synchronous];
             let mode = modes[random.random_range(0..4)];
-            let token = self.group.send(at, peer, tag, payload(self.sent.len(), length), mode);
+            let send = if self.at_once { Group::send_at_once } else { Group::send };
+            let token =
+                send(&mut self.group, at, peer, tag, payload(self.sent.len(), length), mode);
             self.sent.push(Sent { from: at, to: peer, tag, length, token, cancelled: false });
         } else {
             let (source, tag) =
                 (random.random_bool(0.7).then_some(peer), random.random_bool(0.7).then_some(tag));
-            self.receives.push((at, self.group.receive(at, source, tag, LENGTH_MAX)));
+            let receive = if self.at_once { Group::receive_at_once } else { Group::receive };
+            self.receives.push((at, receive(&mut self.group, at, source, tag, LENGTH_MAX)));
         }
     }
 
@@ -248,6 +253,11 @@ fn each_message_has_exactly_one_fate() {
 #[test]
 fn a_cancelled_message_is_received_only_if_its_send_says_so() {
     run_seeds(Run::cancel);
+}
+
+#[test]
+fn calls_with_no_request_and_paths_that_come_and_go_change_no_fate() {
+    run_seeds(|run| (run.at_once, run.group.wire.short_cuts) = run.random.random());
 }
 
 fn run_seeds(meddle: fn(&mut Run)) {

@@ -263,6 +263,24 @@ mod tests {
     }
 
     #[test]
+    fn random_datagrams_give_no_frame_and_take_bounded_room() {
+        let (mut random, mut opener) = (StdRng::seed_from_u64(1), Opener::new(KEY));
+        for turn in 0..200_000u32 {
+            let mut datagram =
+                vec![0; random.random_range(0..=[20, 2 * PIECE_BYTES][turn as usize % 2])];
+            random.fill(&mut datagram[..]);
+            if let Some(mut piece) = Piece::read(&mut datagram) {
+                // Most of them continue the bundle before, as no random header would.
+                if random.random_bool(0.99) {
+                    (piece.count, piece.index) = opener.expected;
+                }
+                opener.open(piece, &mut Vec::new(), |_| panic!("a forged frame was taken"));
+            }
+            assert!(opener.partial.len() <= SEALED_BYTES_MAX);
+        }
+    }
+
+    #[test]
     fn an_old_frame_is_dropped() {
         let mut opener = Opener::new(KEY);
         let found = [2000, 1500, 900].map(|count| opened(&mut opener, sealed(count, 1)).is_some());

@@ -90,3 +90,16 @@ fn a_pair_that_seldom_waits_opens_no_socket() {
     }
     assert!(direct.socket().is_none());
 }
+
+#[test]
+fn only_so_many_pairs_that_talk_slowly_are_offered_a_session() {
+    let mut sender = direct(SENDER);
+    for _ in 0..100 {
+        (0..3).for_each(|_| sender.tick());
+        sender.turn();
+        (1..1000).for_each(|peer| _ = sender.takes(Route { to: MemberId(peer), ..LIGHT }));
+    }
+    let offered: std::collections::BTreeSet<_> =
+        sender.handshakes.iter().map(|(to, _)| to).collect();
+    assert_eq!(offered.len(), SLOW_SESSIONS_MAX);
+}

@@ -260,6 +260,16 @@ impl Immediate for Hurry<'_> {
         Some(self.endpoint.try_receive(pattern, into)?.length)
     }
 
+    #[inline]
+    fn foresee_send(&self, to: MemberId, length: usize) {
+        self.endpoint.foresee_send(to, length);
+    }
+
+    #[inline]
+    fn foresee_receive(&self, from: MemberId, length: usize) {
+        self.endpoint.foresee_receive(from, length);
+    }
+
     /// Only a task may call the program, since it refuses the program's own MPI calls meanwhile.
     #[inline]
     fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool {
