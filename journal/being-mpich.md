@@ -40,6 +40,36 @@ library that was written from the standard:
 We depart on purpose for buffered sends. Stock MPICH frees a small message's room at once, so programs attach tiny buffers.
 Here it is held for a round trip, so the copies go on the heap, with 64 MiB beyond what was attached.
 
+## Reading the library against the standard
+
+The outside suites passed, so we read both crates beside MPI 4.1 and wrote a case for each suspicion (`corners.c`, `files.c`, `fatal.c` and `large.c` in
+`tests/mpi/programs`). Each ran on commit 97e528d and, but for `large.c`, on stock MPICH 4.0.2.
+
+| Case | Before | Stock MPICH |
+|---|---|---|
+| A rank reads its own collective write, with the visibility hint | Old bytes | Right |
+| An error on the world, with `MPI_ERRORS_RETURN` on `MPI_COMM_SELF` only | Returned unseen, and the job succeeded | Fatal |
+| `MPI_Abort` in a signal handler, under the library's lock | Hung | Fails an assertion |
+| Threads accept at one port | Hung | No ports in Debian's build |
+| A connect to a closed port | Waited for its time-out | No ports |
+| Detaching one buffer while another's message waits | Hung | No such call |
+| A rank runs another MPI program | Hung, and then failed the job | Hangs |
+| An operation on a type with absolute addresses and a lower bound of 0 | Asked for 140 TB | Right |
+| `MPI_PROC_NULL` in a distributed graph | Error | Accepted |
+| `MPI_Comm_create_from_group` across worlds | Error | No spawn |
+| A window's attributes, deleted while others still write | Too early | Too early |
+| A short read in `external32`; trailing spaces in names; attributes of a failed duplicate | Wrong | Fails the case too |
+
+Suspicions that came to nothing: counts past 2^31 in messages, collectives, windows and files; empty types; negative extents; a rank whose view of a file is empty.
+
+Four of mpi4py's tests had been left out as the tests' own fault. `testIAgree` does start a non-blocking collective before a barrier on one rank
+and after it on the others, which MPI forbids. But it passes on MPICH, so real programs may do the same, and numbering the two kinds apart cost nothing. `testJoin` and MPICH's `join` only needed
+their two ranks in one domain. Of two `f08` tests that "did not compile", one has a slip in its C helper and the other is not in the default
+target. The runner had been skipping any program that was missing; now that is a failure.
+
+We did not build connections between two jobs. Member numbers, segments, routes and the fencing of the dead are all a job's own, and a
+move in one job would have to reach the other's ranks. One `run` with both programs gives the same communicators.
+
 ## The cost of the layer
 
 One `MPI_Irecv`, `MPI_Isend` and `MPI_Waitall` to self, plus an `MPI_Comm_rank`, under callgrind, with start-up spread over 100,000 rounds:

@@ -29,3 +29,16 @@ know of use explicit offsets.
 **A served file is synced at each access.** Files that are served from home are consistent only across a
 sync. MPI allows that, but libraries written for POSIX file systems put just a barrier between a write and
 a read. A stale read is a wrong answer, so the default pays a round trip, and a hint turns it off.
+
+**NFS is used without its cache.** We had taken every directory that a node sees directly for coherent. Linux's NFS client is not:
+a sync drops no stale page, and `nfs_can_extend_write` widens a small write to the whole of a cached page unless the file has
+range locks or is synchronous. Two nodes that write neighbouring bytes can so undo each other, which is what MPICH's locks prevent. Locks would pin the rank, and
+dropping the cache before each write races with the node's other ranks, so we set `O_DIRECT` for the length of each access. This comes from reading the kernel's source. Our
+test machine's kernel has no NFS client, so neither the fault nor the cure has been observed.
+
+**A collective write ignores the visibility hint.** Other ranks carry out a rank's write, so under `causeway_visibility=sync` the rank then read its own old
+bytes from its node's cache, which MPI does not allow. The exchange now flushes before and after, and the next read syncs.
+
+**Shared memory is passed over a socket.** At first the other ranks opened rank 0's descriptor under `/proc`. A rank that has moved
+has process ids of its own, so that path was missing or, worse, some other process's file, which would then have been truncated. A file in `/dev/shm` would be
+left behind by a crash, and containers keep that directory small.

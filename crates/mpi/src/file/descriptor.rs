@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use causeway_wire::Epoch;
-use rustix::fs::{AtFlags, StatxFlags};
+use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 
 use super::{CREATE, EXCLUSIVE, READ_ONLY, WRITE_ONLY};
 use crate::handle::locked;
@@ -24,15 +24,28 @@ pub type Run = (u64, usize);
 /// An epoch, and the numbers of the device that the file is on.
 type Whereabouts = (Epoch, [u32; 2]);
 
+/// What stands between a rank and a file's bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Storage {
+    /// A disk, or a parallel file system: all ranks see the same.
+    Coherent,
+    /// The job's mount, whose cache other nodes do not share.
+    Served,
+    /// Its client keeps stale pages through a sync, and widens a write to the whole of such a page.
+    Nfs,
+}
+
 pub struct Descriptor {
     file: fs::File,
     path: PathBuf,
     written: AtomicBool,
     /// Other ranks have written for this one, behind its node's cache.
     stale: AtomicBool,
-    /// Whether the file was served from afar, when last asked. A moved rank may run before it hears of
-    /// the epoch, so the device counts too.
-    remote: Mutex<Option<(Whereabouts, bool)>>,
+    writable: bool,
+    /// As last asked. A moved rank may run before it hears of the epoch, so the device counts too.
+    storage: Mutex<Option<(Whereabouts, Storage)>>,
+    /// Held while the descriptor bypasses the cache.
+    bypass: Mutex<()>,
 }
 
 pub fn failure(action: &str, path: &Path, cause: &io::Error) -> Error {
@@ -66,7 +79,9 @@ impl Descriptor {
             path: path.into(),
             written: AtomicBool::new(false),
             stale: AtomicBool::new(false),
-            remote: Mutex::default(),
+            writable: mode & READ_ONLY == 0,
+            storage: Mutex::default(),
+            bypass: Mutex::default(),
         })
     }
 
@@ -74,8 +89,11 @@ impl Descriptor {
         result.map_err(|cause| failure(action, &self.path, &cause))
     }
 
+    /// Asks the server, if there is one. An NFS client then also drops pages that have changed.
     pub fn size(&self) -> Result<u64> {
-        Ok(self.check("measure", self.file.metadata())?.len())
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+        let found = rustix::fs::statx(&self.file, "", flags, StatxFlags::SIZE | StatxFlags::CTIME);
+        Ok(self.check("measure", found.map_err(Into::into))?.stx_size)
     }
 
     pub fn resize(&self, size: u64, grow: bool) -> Result<()> {
@@ -94,6 +112,9 @@ impl Descriptor {
     /// Makes this rank's writes durable, and others' synced writes visible.
     pub fn sync(&self) -> Result<()> {
         self.written.store(false, Ordering::Relaxed);
+        if self.storage()? == Storage::Nfs {
+            self.size()?;
+        }
         match self.file.sync_data() {
             // A device such as /dev/null has nothing to make durable.
             Err(cause) if cause.kind() == ErrorKind::InvalidInput => Ok(()),
@@ -118,8 +139,11 @@ impl Descriptor {
         self.stale.swap(false, Ordering::Relaxed)
     }
 
-    /// Whether the file is behind a FUSE mount, whose caches other nodes do not share.
     pub fn is_remote(&self) -> Result<bool> {
+        Ok(self.storage()? == Storage::Served)
+    }
+
+    fn storage(&self) -> Result<Storage> {
         const FUSE: rustix::fs::FsWord = 0x6573_5546;
         let epoch = runtime::lock()?.endpoint().map().map(|map| map.epoch()).unwrap_or_default();
         // Unlike `fstatfs`, this asks no server.
@@ -127,24 +151,43 @@ impl Descriptor {
         let found = rustix::fs::statx(&self.file, "", flags, StatxFlags::empty());
         let place =
             (epoch, found.map_or([0; 2], |found| [found.stx_dev_major, found.stx_dev_minor]));
-        let mut known = locked(&self.remote);
+        let mut known = locked(&self.storage);
         known.take_if(|(then, _)| *then != place);
-        let ask =
-            || (place, rustix::fs::fstatfs(&self.file).is_ok_and(|system| system.f_type == FUSE));
+        let ask = || match rustix::fs::fstatfs(&self.file).map(|system| system.f_type) {
+            Ok(FUSE) => (place, Storage::Served),
+            Ok(rustix::fs::NFS_SUPER_MAGIC) => (place, Storage::Nfs),
+            _ => (place, Storage::Coherent),
+        };
         Ok(known.get_or_insert_with(ask).1)
     }
 
-    pub fn write(&self, runs: &[Run], mut bytes: &[u8]) -> Result<()> {
+    /// Runs an access that may be repeated. Where MPICH takes locks to make NFS safe, this bypasses its cache.
+    fn access<T>(&self, action: &str, mut access: impl FnMut() -> io::Result<T>) -> Result<T> {
+        if !self.writable || self.storage()? != Storage::Nfs {
+            return self.check(action, access());
+        }
+        let _alone = locked(&self.bypass);
+        self.check(action, uncached(&self.file, access))
+    }
+
+    pub fn write(&self, runs: &[Run], bytes: &[u8]) -> Result<()> {
         self.written.store(true, Ordering::Relaxed);
-        runs.iter().try_for_each(|&(offset, length)| {
-            let piece;
-            (piece, bytes) = bytes.split_at(length);
-            self.check("write", self.file.write_all_at(piece, offset))
+        self.access("write", || {
+            let mut rest = bytes;
+            runs.iter().try_for_each(|&(offset, length)| {
+                let piece;
+                (piece, rest) = rest.split_at(length);
+                self.file.write_all_at(piece, offset)
+            })
         })
     }
 
     /// Gives the number of bytes read, which is short only at the end of the file.
-    pub fn read(&self, mut runs: &[Run], into: &mut [u8]) -> Result<usize> {
+    pub fn read(&self, runs: &[Run], into: &mut [u8]) -> Result<usize> {
+        self.access("read", || self.read_runs(runs, into))
+    }
+
+    fn read_runs(&self, mut runs: &[Run], into: &mut [u8]) -> io::Result<usize> {
         let (mut done, mut sieve) = (0, Vec::new());
         while let Some(&(start, length)) = runs.first() {
             let end = |&(offset, length): &Run| offset + length as u64;
@@ -175,15 +218,42 @@ impl Descriptor {
         Ok(done)
     }
 
-    fn read_fully(&self, offset: u64, into: &mut [u8]) -> Result<usize> {
+    fn read_fully(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         let mut done = 0;
         while done < into.len() {
             match self.file.read_at(&mut into[done..], offset + done as u64) {
                 Ok(0) => break,
                 Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
-                result => done += self.check("read", result)?,
+                result => done += result?,
             }
         }
         Ok(done)
+    }
+}
+
+/// NFS takes direct access at any alignment. A disk does not, and a move in mid-call may put one there.
+fn uncached<T>(file: &fs::File, mut access: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let flags = fcntl_getfl(file)?;
+    let result =
+        fcntl_setfl(file, flags | OFlags::DIRECT).map_err(Into::into).and_then(|()| access());
+    fcntl_setfl(file, flags)?;
+    match result {
+        Err(cause) if cause.kind() == ErrorKind::InvalidInput => access(),
+        result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_uncached_write_lands_at_any_alignment_and_leaves_the_descriptor_as_it_was() {
+        let file = tempfile::tempfile().unwrap();
+        uncached(&file, || file.write_all_at(b"abc", 5)).unwrap();
+        assert!(!fcntl_getfl(&file).unwrap().contains(OFlags::DIRECT));
+        let mut back = [0; 3];
+        file.read_exact_at(&mut back, 5).unwrap();
+        assert_eq!(&back, b"abc");
     }
 }
