@@ -33,6 +33,38 @@ The same sum for sends that are posted and not yet collected says how much work 
   idle, and the forecast gain falls from 4 to 1.6. Ranks now also report how long they were ready to run, and
   work is scaled by that.
 
+- A loop of `MPI_Test` looked like work. Time between two empty polls now counts as waiting if it is under 2 µs, so a program that
+  does real work between polls still looks busy. The clock is read only while a planner watches.
+- One-sided accesses were not counted, so a program that exchanged halos through windows looked free to split. They have a counter of
+  their own: adding them to the sends would have upset the lag, which needs every send matched by a receive.
+- A watch of 8 s can fall wholly inside the compute phase of a long step. It then shows no ties, and the planner would part the very
+  ranks that must stay together. Ranks now count their meetings from the start, and if those that usually meet have not, the watch goes on.
+
+## Nodes that differ in speed
+
+Playing the example model with 2,000 ranks of equal work, on home nodes whose speeds differ by up to 20% either way, showed that the
+packer believed its measurements too well. Ranks from fast nodes looked light, and were crowded together.
+
+| Nodes at home, east, west | Most ranks on a node, as measured | With light ranks raised | Even |
+|---|---|---|---|
+| 25, 37, 38 | 26 | 22 | 20 |
+| 60, 90, 90 | 11 | 9 | 9 |
+| 250, 375, 375 (home left idle) | 4 | 3 | 3 |
+
+A rank's speed and its node's cannot be told apart, since neighbours in rank order share a node. Giving all alike ranks their mean would
+ignore a real imbalance. So only the light ones are raised, to the median of those within 30%, which is right under either reading.
+
+## What is not known beforehand
+
+**A link's rate.** The relays' highest rate is only a lower bound, so 1 Gbit/s was assumed if that was more. On a slower link a hopeless
+deadline was accepted, and on a faster one a good deadline was refused. A probe would settle it, but would put up to a gigabyte on a metered
+link for a dry run. The relays now say whether a link has ever had a backlog for a second, in which case the peak is its capacity. Until then
+the forecast still assumes 1 Gbit/s, and a deadline is refused only if 10 Gbit/s would not do.
+
+**Waits for files.** A rank at home opens files for nothing, and a round trip each afterwards. The kernel keeps no count of a process's opens,
+inotify names no process and misses `stat`, and wrapping the C library's calls would touch every program for the sake of a forecast. So the forecast
+leaves them out, and `run`, which serves the calls, says afterwards if a rank waits for them more than 30% of its time.
+
 ## The search
 
 A general graph partitioner balances a cut, but here one tight edge that is cut costs more than all loose ones

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use causeway_mesh::MessageWriter;
 use tokio::io::AsyncWrite;
@@ -32,7 +33,8 @@ pub struct Session {
 struct Calls {
     /// The number of the first unanswered call.
     answered: u64,
-    unanswered: VecDeque<(Request, Then)>,
+    unanswered: VecDeque<(Request, Then, Instant)>,
+    quickest: Option<Duration>,
     bytes: usize,
     waiting_for_room: VecDeque<Box<dyn FnOnce() + Send>>,
 }
@@ -59,7 +61,7 @@ impl Session {
     pub fn call(&self, request: Request, then: impl FnOnce(Outcome) + Send + 'static) {
         let mut calls = self.calls.lock().unwrap();
         calls.bytes += cost(&request);
-        calls.unanswered.push_back((request, Box::new(then)));
+        calls.unanswered.push_back((request, Box::new(then), Instant::now()));
         self.called.notify_one();
     }
 
@@ -68,6 +70,11 @@ impl Session {
         let (sender, receiver) = oneshot::channel();
         self.call(request, |outcome| drop(sender.send(outcome)));
         async { receiver.await.unwrap_or(Err(libc::EIO)) }
+    }
+
+    /// The time that the quickest call so far has taken.
+    pub fn round_trip(&self) -> Duration {
+        self.calls.lock().unwrap().quickest.unwrap_or_default()
     }
 
     /// Runs `then` as soon as there is room to write ahead, which is usually at once.
@@ -118,15 +125,18 @@ impl Session {
     fn call_from(&self, number: u64) -> Option<Call> {
         let calls = self.calls.lock().unwrap();
         let number = number.max(calls.answered);
-        let (request, _) = calls.unanswered.get((number - calls.answered) as usize)?;
+        let (request, ..) = calls.unanswered.get((number - calls.answered) as usize)?;
         Some(Call { number, answered: calls.answered, request: request.clone() })
     }
 
     fn accept(&self, reply: Reply) {
         let mut calls = self.calls.lock().unwrap();
         let is_next = reply.number == calls.answered;
-        let Some((request, then)) = calls.unanswered.pop_front_if(|_| is_next) else { return };
+        let Some((request, then, made)) = calls.unanswered.pop_front_if(|_| is_next) else {
+            return;
+        };
         calls.answered += 1;
+        calls.quickest = Some(made.elapsed().min(calls.quickest.unwrap_or(Duration::MAX)));
         calls.bytes -= cost(&request);
         let has_room = calls.bytes <= UNANSWERED_BYTES_MAX;
         let waiting =

@@ -18,7 +18,8 @@ use super::reader::{ReadAhead, Reader};
 use super::session::Session;
 use crate::protocol::{Answer, Handle, Outcome, Request, Stat, Target};
 
-/// How long the `stat` that follows a lookup or open may use its answer.
+/// How long the `stat` that follows a lookup or open may use its answer. That is also less than
+/// a round trip, so that the rank cannot have asked another for a change and heard that it was made.
 const FRESH_TIME: Duration = Duration::from_millis(10);
 
 /// How long a snapshot is taken on trust. Later, a read at its end asks home, and any read renews it.
@@ -110,7 +111,7 @@ impl Volume {
 
     pub fn take_fresh(&self, inode: INodeNo) -> Option<Stat> {
         let (stat, learnt) = self.state().inodes.get(inode).fresh.take()?;
-        (learnt.elapsed() < FRESH_TIME).then_some(stat)
+        (learnt.elapsed() < FRESH_TIME.min(self.session.round_trip() / 2)).then_some(stat)
     }
 
     pub fn close(&self, inode: INodeNo, handle: Handle) {
