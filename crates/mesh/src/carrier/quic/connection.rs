@@ -18,6 +18,7 @@ use quinn_proto::{
 };
 use rustls::pki_types::CertificateDer;
 
+use super::courier::Batch;
 use super::halves::Halves;
 use super::socket::Socket;
 use super::timer::Timer;
@@ -255,7 +256,11 @@ impl Connection {
             while let Some(transmit) =
                 self.quic.poll_transmit(now, self.socket.batch_max(), &mut self.buffer)
             {
-                self.socket.send(&self.buffer[..transmit.size], transmit.segment_size).await?;
+                let contents = std::mem::take(&mut self.buffer);
+                let mut batch = Batch { contents, segment_size: transmit.segment_size };
+                batch.contents.truncate(transmit.size);
+                self.socket.send(&mut batch).await?;
+                self.buffer = batch.contents;
                 self.buffer.clear();
             }
             if self.unsent.is_empty() {

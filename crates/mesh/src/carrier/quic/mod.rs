@@ -5,6 +5,7 @@
 //! socket of its own, on the relay's one port, so that hops share no buffer and no thread.
 
 mod connection;
+mod courier;
 mod halves;
 mod outlet;
 mod socket;

@@ -2,8 +2,8 @@
 
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::BytesMut;
@@ -12,6 +12,7 @@ use socket2::{Domain, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
+use super::courier::{Batch, Courier};
 use crate::statistics::Gauges;
 
 /// The kernel grants at most `net.core.rmem_max` and `wmem_max`.
@@ -20,6 +21,11 @@ const RECEIVE_BATCH: usize = 8;
 const COALESCED_BYTES_MAX: usize = 1 << 16;
 /// What IPv4 and UDP add to each packet.
 const HEADER_BYTES: usize = 28;
+/// As many full packets as fit in the 64 KiB of one call.
+const SEGMENTS_MAX: usize = 44;
+
+static HAS_SPARE_CORES: LazyLock<bool> =
+    LazyLock::new(|| std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 4));
 
 /// A socket at a relay's port, which the sockets of its hops share. The kernel gives a packet to
 /// the connected socket that matches it, and otherwise to the unconnected one.
@@ -49,9 +55,25 @@ pub fn receive_buffer_bytes() -> usize {
     measure().unwrap_or(0) / 2
 }
 
+/// Any failure but a full buffer is a lost packet: the hop's pings decide when to give up.
+fn try_send(
+    state: &UdpSocketState,
+    socket: &socket2::Socket,
+    destination: SocketAddr,
+    batch: &Batch,
+) -> io::Result<()> {
+    let (contents, segment_size) = (&batch.contents[..], batch.segment_size);
+    let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+    match state.try_send(socket.into(), &transmit) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Err(error),
+        _ => Ok(()),
+    }
+}
+
 pub struct Socket {
     socket: UdpSocket,
-    state: UdpSocketState,
+    state: Arc<UdpSocketState>,
+    courier: Option<Courier>,
     pub peer: SocketAddr,
     buffer: Vec<u8>,
     gauges: Arc<Gauges>,
@@ -63,28 +85,37 @@ impl Socket {
         let options = socket2::SockRef::from(&socket);
         options.connect(&peer.into())?;
         enlarge_buffers(&options)?;
-        let state = UdpSocketState::new((&socket).into())?;
+        let state = Arc::new(UdpSocketState::new((&socket).into())?);
         let buffer = vec![0; RECEIVE_BATCH * COALESCED_BYTES_MAX];
-        Ok(Socket { socket, state, peer, buffer, gauges: gauges.clone() })
+        Ok(Socket { socket, state, courier: None, peer, buffer, gauges: gauges.clone() })
     }
 
     /// The most packets for one `send`.
     pub fn batch_max(&self) -> usize {
-        self.state.max_gso_segments().min(44)
+        self.state.max_gso_segments().min(SEGMENTS_MAX)
     }
 
-    /// Any failure but a full buffer is a lost packet: the hop's pings decide when to give up.
-    pub async fn send(&self, contents: &[u8], segment_size: Option<usize>) -> io::Result<()> {
-        let transmit =
-            Transmit { destination: self.peer, ecn: None, contents, segment_size, src_ip: None };
-        let send = || match self.state.try_send((&self.socket).into(), &transmit) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(error),
-            _ => Ok(()),
-        };
-        self.socket.async_io(Interest::WRITABLE, send).await?;
-        let packets = segment_size.map_or(1, |size| contents.len().div_ceil(size));
-        self.gauges.sent_bytes.fetch_add((contents.len() + packets * HEADER_BYTES) as u64, Relaxed);
-        Ok(())
+    /// Leaves any bytes in the batch's place.
+    pub async fn send(&mut self, batch: &mut Batch) -> io::Result<()> {
+        let bytes = batch.contents.len();
+        let packets = batch.segment_size.map_or(1, |size| bytes.div_ceil(size));
+        self.gauges.sent_bytes.fetch_add((bytes + packets * HEADER_BYTES) as u64, Relaxed);
+        let is_heavy = packets >= SEGMENTS_MAX && *HAS_SPARE_CORES;
+        let (options, peer) = (socket2::SockRef::from(&self.socket), self.peer);
+        if is_heavy && self.courier.is_none() {
+            let state = self.state.clone();
+            let send = move |socket: &socket2::Socket, batch: &Batch| {
+                try_send(&state, socket, peer, batch)
+            };
+            self.courier = options.try_clone().and_then(|socket| Courier::start(socket, send)).ok();
+        }
+        match self.courier.as_mut().filter(|courier| is_heavy || courier.is_busy()) {
+            Some(courier) => courier.send(batch).await,
+            None => {
+                let send = || try_send(&self.state, &options, peer, batch);
+                self.socket.async_io(Interest::WRITABLE, send).await
+            }
+        }
     }
 
     pub async fn readable(&self) -> io::Result<()> {
