@@ -11,6 +11,14 @@ Rule = Callable[[Facts], Iterator[str]]
 RULES: list[Rule] = [*messages.RULES, *epochs.RULES, *collectives.RULES, *streams.RULES, *endings.RULES]
 
 
+def apply(rule: Rule, facts: Facts) -> Iterator[str]:
+    """One breach can leave another rule without its footing, such as a step with two worlds."""
+    try:
+        yield from rule(facts)
+    except (LookupError, ValueError) as error:
+        yield f"the record contradicts itself: {error!r}"
+
+
 def judge(record: Record) -> dict[str, list[str]]:
     facts = Facts(record)
-    return {rule.__name__: breaches for rule in RULES if (breaches := list(rule(facts)))}
+    return {rule.__name__: breaches for rule in RULES if (breaches := list(apply(rule, facts)))}
