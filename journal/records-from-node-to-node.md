@@ -27,6 +27,7 @@ already happens after a reconnection. The price is a whole job for each node bel
 of the job anyway.
 
 A new leader used to make every relay send every node the whole job. Now that happens only if the relay has missed a record.
+A restarted relay did the same; it now sends the jobs' hashes, and the whole only to a node that answers that it lacks one.
 
 ## Measured
 

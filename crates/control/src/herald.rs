@@ -29,7 +29,7 @@ pub async fn run_herald(mesh: Mesh) {
                 let rest = std::iter::from_fn(|| agents.try_next()).take(BATCH_MAX);
                 for (agent, link) in std::iter::once(first).chain(rest) {
                     if matches!(link, Link::Message(FromAgent::Reopen)) {
-                        tracing::info!(?agent, "a node got no parcel from the others");
+                        tracing::info!(?agent, "a node lacks a record, and is sent its jobs whole");
                     }
                     herald.handle_agent(NodeId(agent), link, clock.now());
                 }

@@ -45,6 +45,13 @@ struct Backlog {
     is_broken: bool,
 }
 
+impl Backlog {
+    fn give_up(&mut self, herald: HostId) -> Post<FromAgent> {
+        *self = Self { is_broken: true, ..Self::default() };
+        Post::Send(herald, FromAgent::Reopen)
+    }
+}
+
 impl Follower {
     pub fn new(node: NodeInfo, bookmark: Bookmark) -> Self {
         Self {
@@ -117,8 +124,7 @@ impl Follower {
         self.shelf.tick(now);
         for (&herald, backlog) in self.heralds.iter_mut().filter(|(_, at)| !at.records.is_empty()) {
             if now >= *backlog.since.get_or_insert(now) + PARCEL_WAIT {
-                *backlog = Backlog { is_broken: true, ..Backlog::default() };
-                self.output.to_heralds.push(Post::Send(herald, FromAgent::Reopen));
+                self.output.to_heralds.push(backlog.give_up(herald));
             }
         }
     }
@@ -136,7 +142,7 @@ impl Follower {
             Feed::Named(position, digest, Some(source)) if !self.replica.has(position) => {
                 self.shelf.ask(source, digest);
             }
-            Feed::Named(..) | Feed::Next(..) => {}
+            Feed::Marks(..) | Feed::Named(..) | Feed::Next(..) => {}
         }
         backlog.records.push_back(record);
     }
@@ -161,7 +167,7 @@ impl Follower {
 
     /// Takes one record, and gives its relay and whether it was news.
     fn read_record(&mut self) -> Option<(HostId, Result<bool, Rejection>)> {
-        let Self { heralds, replica, shelf, .. } = self;
+        let Self { heralds, replica, shelf, output, .. } = self;
         heralds.iter_mut().find_map(|(&herald, backlog)| {
             let taken = match backlog.records.front()? {
                 Feed::All(position, jobs) => match replica.replace(*position, jobs.clone()) {
@@ -169,6 +175,12 @@ impl Follower {
                     Err(Rejection::Behind) if replica.jobs().is_some() => Ok(false),
                     result => result.map(|()| true),
                 },
+                Feed::Marks(position, marks) => {
+                    if !replica.confirm(*position, marks) {
+                        output.to_heralds.push(backlog.give_up(herald));
+                    }
+                    Ok(false)
+                }
                 Feed::Next(position, item) => replica.advance(*position, Some(item)),
                 Feed::Named(position, ..) if replica.has(*position) => Ok(false),
                 Feed::Named(position, digest, _) => {

@@ -259,8 +259,13 @@ impl Herald {
             if seen.is_some_and(|at| at.lineage == position.lineage && at.index > position.index) {
                 return true;
             }
-            let own = jobs.values().filter(|job| job.hosts().contains(node)).cloned().collect();
-            self.output.to_agents.push(Post::Send(node.0, ToAgent::Feed(Feed::All(position, own))));
+            let own = jobs.values().filter(|job| job.hosts().contains(node));
+            // After a relay's restart, its nodes have all that it has from the other relays.
+            let opening = match seen {
+                Some(_) => Feed::Marks(position, own.map(|job| (job.id(), job.mark())).collect()),
+                None => Feed::All(position, own.cloned().collect()),
+            };
+            self.output.to_agents.push(Post::Send(node.0, ToAgent::Feed(opening)));
             self.agents.entry(*node).or_default().is_fed = true;
             false
         });

@@ -44,7 +44,7 @@ pub enum FromAgent {
     Report(JobId, Report),
     /// The node holds this job no longer.
     Withdraw(JobId),
-    /// A parcel has not come. The node ignores this feed until it opens again.
+    /// The node lacks something that the feed named. It ignores the feed until that opens again, whole.
     Reopen,
 }
 

@@ -15,6 +15,8 @@ pub type Jobs = BTreeMap<JobId, Arc<Job>>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Feed {
     All(Position, Vec<Arc<Job>>),
+    /// As `All`, for a reader that may have just these versions already.
+    Marks(Position, Vec<(JobId, Mark)>),
     Next(Position, Item),
     /// As `Next`, for an item that comes as a parcel: from this node, or else from the relay.
     Named(Position, Digest, Option<NodeId>),
@@ -132,6 +134,14 @@ impl Replica {
     pub fn has(&self, position: Position) -> bool {
         self.position
             .is_some_and(|own| own.lineage == position.lineage && own.index >= position.index)
+    }
+
+    /// Takes the opening of a feed that only names its jobs. False if it lacks one of them, or has others.
+    pub fn confirm(&mut self, position: Position, marks: &[(JobId, Mark)]) -> bool {
+        let is_same = self.marks() == marks;
+        self.jobs.is_some()
+            && (is_same || self.has(position))
+            && self.advance(position, None).is_ok()
     }
 
     /// Takes the opening of a feed.

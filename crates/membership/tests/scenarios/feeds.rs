@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use causeway_membership::messages::{Link, ToAgent};
+use causeway_membership::messages::{FromAgent, Link, Post, ToAgent};
 use causeway_membership::{
     Bookmark, Event, Feed, Follower, Job, NodeEntry, Position, Rejection, Token,
 };
@@ -40,4 +40,22 @@ fn an_agent_rejects_a_log_that_lacks_what_it_saw_also_after_a_restart() {
         assert_eq!(read(&mut follower, feed(1, &[10, 12])), Ok(true));
         assert_eq!(follower.jobs().unwrap()[&JOB].version(), 3);
     }
+}
+
+#[test]
+fn a_feed_that_only_names_its_jobs_is_reopened_unless_the_agent_has_them() {
+    let mut follower = Follower::new(node(0), Bookmark::default());
+    read(&mut follower, feed(1, &[10])).unwrap();
+    let held = (JOB, follower.jobs().unwrap()[&JOB].mark());
+    let mut restarted = Follower::new(node(0), follower.bookmark());
+    let asks_again = |follower: &mut Follower, index, marks| {
+        let named = Feed::Marks(Position { lineage: 1, index }, marks);
+        for message in [ToAgent::Welcome, ToAgent::Feed(named)] {
+            follower.handle_herald(host(0, Role::Relay), Link::Message(message));
+        }
+        matches!(follower.poll().to_heralds[..], [Post::Send(_, FromAgent::Reopen)])
+    };
+    assert!(!asks_again(&mut follower, 5, vec![held]));
+    assert!(asks_again(&mut follower, 6, vec![]));
+    assert!(asks_again(&mut restarted, 5, vec![held]));
 }
