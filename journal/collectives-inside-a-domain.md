@@ -40,12 +40,8 @@ That was wrong above 16 KB. The gap had been in the transport of 8 KB messages, 
 
 ## What bounds it
 
-On one node the 8 B allreduce is still two to four times the best peer's. A profile shows no hot spot:
-each of the three rounds is an ordinary message, numbered, kept and matched so that it survives a move, and
-a plain round trip is slower than the best peer's by a like factor. Setting a call up and
-ending it takes 0.6 µs with no messages at all, in a development build on a loaded machine. Slots in shared memory for each
-communicator would avoid that, but they would be state outside the rank's heap, which a move or an agent's
-restart would have to account for. We did not build them.
+On one node the 8 B allreduce was still two to four times the best peer's, until its rounds stopped being requests:
+see [calls-without-requests.md](calls-without-requests.md).
 
 Over 2,000 ranks on one machine an allreduce takes 55 to 61 ms, against a target of 45, where 24 ranks take
 32. Every rank sleeps through the crossing and has to be woken. On a loaded machine, 384 ranks used 57 ms of

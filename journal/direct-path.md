@@ -42,13 +42,22 @@ its own handshake.
 - It sent the first 96 messages of a burst one by one, which doubled the burst's time. The limit is now 24 between two waits.
 - It counted a pair as busy by its messages alone, so a stream that nobody waited for paid a system call for each. It now counts waits.
 
+## Long payloads
+
+Payloads of more than 256 KiB first stayed with the agents, whose one thread copies and encrypts them: 11.4 ms for a round trip of 4 MB, against the
+peers' 5.3. We had assumed that datagrams would need real congestion control. But a window of eight chunks, clocked by confirmations, puts no more
+on the wire than a 256 KiB message already did, and the first loss still hands the pair back to the agents. A background
+thread that has been nudged listens to the socket for as long as datagrams keep coming, so a payload also flows while both programs compute.
+
+A 64 KB message was four system calls: its announcement, two chunks and a tail of 256 bytes. Frames for one peer now share a seal and a call.
+Medians of three on a shared machine, microseconds:
+
+| | Long payloads through the agents | As datagrams | And bundled | Open MPI, tuned |
+|---|---|---|---|---|
+| Halo, 1 MB | 6,119 | 2,542 | 2,500 | 1,985 |
+| Halo, 64 KB | | 242 | 221 | 122 |
+
 ## What still loses
 
-Payloads of more than 256 KiB stay with the agents, whose one thread copies and encrypts them, at about 0.8 GB/s. Sending them as datagrams
-would need real congestion control, and a background thread that wakes for each. A 64 KB message is four datagram calls
-where TCP makes one, and in the table its sender also waited for the confirmation; it now completes from a copy.
-
-## On one node
-
-Two copies through a ring took 92 µs for 512 KB between two ranks, against 54 to 65 for the peers. The receiver now reads large
-payloads from the sender's memory, and takes 68. With four such pairs at once it takes 146 against their 65, so that gap remains.
+In a profile of the 64 KB halo, the kernel took 68% of the ranks' time. Clearing fresh pages for the datagrams alone took 19%, the cipher 7% and
+our own copies 7%. The peers encrypt nothing, and make one system call where we make two and a confirmation.

@@ -17,8 +17,15 @@ the others. With unanimity each rank adopts a map that it is holding. It costs o
 plan when an epoch arrives in the middle of a ballot. Plans address members, so an old plan is slow but
 right. This was reasoned; we did not build both.
 
-Non-blocking calls hold no ballot, because they end between different calls on different ranks. A
-communicator that makes only those, or a persistent request, therefore keeps its old plan after a move.
+Non-blocking calls hold no ballot, because they end between different calls on different ranks. At first a
+communicator that made only those, or a persistent request, kept its old plan for good: after seven of eight
+ranks had moved, a broadcast would send seven copies across.
+
+Now every sixteenth such call starts a poll in the background, whose result applies from the call that starts the
+next poll. All members count the same calls, so all switch at the same one. A rank that is so far ahead that the poll has
+not ended cannot wait for it inside `MPI_Ibcast`, which must return whatever the others do, so that call is planned
+later, by its own task. These calls no longer use the blocking ballots at all. MPICH lets ranks differ on whether a
+non-blocking call comes before a barrier, and they would then have planned from different epochs.
 
 ## Failing everywhere
 

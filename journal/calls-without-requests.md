@@ -1,0 +1,68 @@
+# Small messages on one node
+
+## The problem
+
+An 8 B round trip took 1.40 µs against Open MPI's 0.51, and an allreduce 5.4 against MPICH's 1.4. A profile had no hot spot.
+Each message passed through a request, a posted receive, a poll of every ring and a queue of completions, and each collective
+added two boxed tasks and four allocations.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Skip numbers, kept copies and confirmations between neighbours, until a detach needs them | Reasoned. The ring would hold the only copy, so a move, a new agent and a leave would each need a second protocol. And these costs can be paid after the frame has left |
+| Slots in shared memory for each communicator | Reasoned. One cache miss for three, but again state outside the rank's heap |
+| **The same records, with no request** (chosen) | Nothing new can be lost, since either call may decline and has then changed nothing |
+
+A send writes its frame first and its kept copy second. A blocking receive is not posted: if no posted receive could take
+its message, it watches the sender's ring alone and copies from there. A blocking collective takes its plan's steps on
+the caller's stack for as long as each ends at once, and becomes a task at the first that does not. There is still one
+executor. Watching one ring also leaves the early messages of later rounds in their rings, where they used to be copied out.
+
+Two runs of each on a shared machine, 8 ranks, microseconds:
+
+| | Before | After | Open MPI | MPICH |
+|---|---|---|---|---|
+| Round trip, 8 B | 0.98, 0.92 | 0.71, 0.72 | 0.72, 0.90 | 2.13, 2.94 |
+| Allreduce, 8 B | 4.67, 2.31 | 1.43, 1.36 | 1.64, 1.98 | 1.37, 1.61 |
+
+## The machine matters more than the library
+
+A bare C program that passes 64 B back and forth took 0.17 µs on some pairs of cores and 0.65 on others: those that share a
+last-level cache, and those that do not. The virtual machine hides which is which. So one run against one run says little,
+and part of the first gap was that.
+
+The same program showed where 8 KB lost its time. Round trips in microseconds, medians of 15, far cores / near cores:
+
+| | 1 KB | 8 KB | 16 KB |
+|---|---|---|---|
+| Copy in, copy out | 1.80 / 0.48 | 9.0 / 2.3 | 17.5 / 4.7 |
+| The writer prefetches its next lines | 1.77 / 0.50 | 8.6 / 2.4 | 17.9 / 4.9 |
+| In pieces of 2 KB, so that the copies overlap | 1.81 / 0.50 | 9.5 / 2.5 | 18.3 / 4.8 |
+| Read from the sender's memory, which has not changed | 4.1 / 3.0 | 4.9 / 3.8 | 6.1 / 4.9 |
+| The same, after the sender has rewritten it | 4.3 / 3.0 | 11.6 / 5.4 | 23.1 / 8.9 |
+| **Non-temporal stores** (chosen) | 1.11 / 1.00 | 2.4 / 2.2 | 3.9 / 3.7 |
+
+We expected prefetching and overlap to help, and neither did: changed lines pass between far cores at about 2 GB/s, however they are
+asked for. Through memory they go four times as fast. So records of 1 KB and more are streamed, on AMD processors only, since
+no other was measured. Bounds of 200, 500 and 2,000 B were tried in the library, and each won some cases and lost others.
+
+The fourth row is a trap. The benchmark changed one word a page, so a receiver that reads the sender's memory found most of
+it in its own cache. The cases named `fresh-` rewrite every line. With streaming, two copies then beat one
+(medians of three, shared machine):
+
+| Round trip, µs | Read from the sender | Streamed through the ring | Open MPI |
+|---|---|---|---|
+| 128 KB, unchanged | 31 | 26 | 29 |
+| 128 KB, rewritten | 106 | 28 | 104 |
+| 4 MB, rewritten | 1,186 | 792 | 2,558 |
+
+The ring needs the sender's processor, so the receiver chooses it only while the sender polls on a core of its own.
+
+## What still loses
+
+- A halo of a few bytes. Each `MPI_Isend` ends in a fence, to see whether its receiver sleeps, and in the release of the
+  lock. Both wait for the line that was just written, so two sends cannot overlap their misses. The peers neither sleep nor have
+  a second thread. A collective does overlap them: it prefetches the lines of consecutive sends and receives, which took an 8 B
+  all-to-all from 5.5 to 4.1 µs, against Open MPI's 3.1.
+- A long halo of unchanged memory, for the reason above.
