@@ -205,10 +205,19 @@ pub fn has_bbr() -> bool {
 /// Pings the other end, and returns when it has been silent for too long.
 pub async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
     loop {
-        if !hop.used.swap(false, Relaxed) {
+        if !hop.used.load(Relaxed) {
             let _ = timeout(hop.relation.idle_ping(), hop.activity.notified()).await;
-            hop.used.store(false, Relaxed);
         }
+        // A relay that is sending is not paused, and has hundreds of members to answer.
+        let until = host.now() + hop.relation.idle_ping();
+        while hop.used.load(Relaxed)
+            && hop.relation == Relation::Uplink
+            && hop.silence() < TICK
+            && host.now() < until
+        {
+            sleep(TICK).await;
+        }
+        hop.used.store(false, Relaxed);
         if hop.liveness.lock().ask(host.now()) {
             hop.signal(&Signal::Ping);
         }
@@ -222,7 +231,8 @@ pub async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
             }
             liveness.look(host.now());
             if hop.silence() < TICK * ticks {
-                liveness.heard();
+                // On one TCP connection, bytes keep coming only while acknowledgements go back.
+                if hop.relation == Relation::Wide { liveness.heard() } else { liveness.excuse() }
             }
             let waited = liveness.waited();
             drop(liveness);

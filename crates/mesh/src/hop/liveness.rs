@@ -90,6 +90,11 @@ impl Liveness {
         self.waited = self.waited.min(SUSPECT_AFTER + self.round_trip + TICK);
     }
 
+    /// Something has arrived that shows both directions to work: the answer is only in a queue.
+    pub fn excuse(&mut self) {
+        self.waited = Duration::ZERO;
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.asked_at.is_some()
     }
