@@ -1,6 +1,6 @@
 # Changing the world inside a barrier
 
-Where no observation is given, a choice was only reasoned. `tests/mpi/elastic.rs` runs each outcome on a lab, and kills 14 of 18 ranks at
+Where no observation is given, a choice was only reasoned. `tests/mpi/elastic.rs` and `sites.rs` run each outcome on a lab, and kill 14 of 18 ranks at
 seeded moments in a loop of barriers. It cannot force a given interleaving.
 
 ## Agreeing on an offer
@@ -22,6 +22,9 @@ plain barrier does, and an offer that some have not heard of costs one more step
 Python's frames are read through its C interface, found with `dlsym`. Running a line of Python would have been shorter, but
 would also have run pending signal handlers inside our call. Since 3.11 the interpreter may make a call from one of two instructions, depending on how far it has specialised
 the code, so a frame counts by its line and column.
+
+Our first test used Debian's Python, which is one file. A run of mpi4py on a Python with a shared `libpython` was refused every join, because the
+launcher's own frame counted as an unknown interpreter.
 
 Other interpreters give us nothing to go on. We recognise them by their library's name, or by a frame that is in no file,
 and refuse their joiners unless the user vouches for the program. One that is linked into the program, or that is not on the list, goes unnoticed.

@@ -7,15 +7,11 @@ use std::ffi::{CStr, c_char};
 use std::fmt::Display;
 use std::sync::Arc;
 
+pub use causeway_mpi::datatype::count as length;
 use causeway_mpi::handler::Scope;
 use causeway_mpi::{Buffer, Communicator, Datatype, Result, Status, communicator, datatype};
 
 use crate::table::{Handled, Subject};
-
-/// A count or a size, which must not be negative.
-pub fn length(count: impl TryInto<usize> + Display + Copy) -> Result<usize> {
-    count.try_into().map_err(|_| error!(Count, "{count} is negative"))
-}
 
 /// As [`length`], for the number of items in a list.
 pub fn items(count: impl TryInto<usize> + Display + Copy) -> Result<usize> {

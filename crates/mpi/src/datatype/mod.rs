@@ -147,10 +147,10 @@ impl Drop for Held {
     }
 }
 
-/// A count from the program, which must not be negative.
+/// A count or a size from the program, which must not be negative.
 #[inline]
-pub fn count(count: i64) -> Result<usize> {
-    usize::try_from(count).map_err(|_| error!(Count, "{count} is negative"))
+pub fn count(count: impl TryInto<usize> + std::fmt::Display + Copy) -> Result<usize> {
+    count.try_into().map_err(|_| error!(Count, "{count} is negative"))
 }
 
 impl From<DatatypeError> for Error {
