@@ -139,6 +139,7 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (epochs.outcomes_are_true, refuse_what_was_done),
     (epochs.outcomes_are_true, lambda record: last_done(record, "join").update(words=["join", "west:2"])),
     (epochs.done_means_adopted, lambda record: last_done(record, "leave").update(ended=0)),
+    (epochs.a_released_node_is_empty, lambda record: last_done(record, "leave").update(occupied=["home-0"])),
     (epochs.no_resize_succeeds_across_a_cut, cut_during_the_last_join),
     (collectives.sums_follow_the_documented_tree, change("sum", 2, "0x1p0")),
     (collectives.what_is_got_was_offered, change("got", 3, "1")),

@@ -99,7 +99,8 @@ class Job:
         began = time.time()
         status, answer, errors = self.lab.ask(words[0], self.name, *words[1:], kill_after=kill_after)
         resize = {"words": words, "began": began, "ended": time.time(), "status": status, "answer": answer}
-        self.resizes.append(resize | {"errors": errors, "expected": expected})
+        resize |= {"errors": errors, "expected": expected, "occupied": []}
+        self.resizes.append(resize)
         return resize
 
     def resize_at_random(self, draws: random.Random) -> None:
@@ -130,8 +131,12 @@ class Job:
         resize = self.resize(*words, *deadline, kill_after=kill_after)
         # A spawn, or another operator, may use a node again at any time.
         is_alone = "spawn" not in self.plan.features and not self.plan.has_two_operators
-        if resize["status"] == DONE and is_alone and draws.random() < 0.6:
-            self.faults.switch_off(resize["answer"]["plan"]["released_nodes"])
+        if resize["status"] == DONE and is_alone:
+            released = resize["answer"]["plan"]["released_nodes"]
+            if draws.random() < 0.6:
+                self.faults.switch_off(released)
+            else:
+                resize["occupied"] = [node for node in released if self.lab.has_clients(node)]
 
     def disturb(self, draws: random.Random, seconds: float) -> None:
         end = threading.Event()

@@ -96,6 +96,11 @@ class Lab:
         found = f"$(grep -lsx client /proc/[0-9]*/comm | shuf -n {count} | cut -d/ -f3)"
         self.control("exec", node, "--", "sh", "-c", f"kill -{signal} {found} 2>/dev/null; true")
 
+    def has_clients(self, node: str) -> bool:
+        """If the node is killed meanwhile, so is the question, and then it has none."""
+        line = self._line("exec", node, "--", "sh", "-c", "grep -qsx client /proc/[0-9]*/comm")
+        return subprocess.run(line, capture_output=True).returncode == 0
+
     def processes(self) -> dict[str, int]:
         """What each node runs besides its agent."""
         return {host["name"]: host["processes"] - 1 for host in self._hosts() if host["name"] in self.nodes}

@@ -127,6 +127,10 @@ def done_means_adopted(facts: Facts) -> Iterator[str]:
                 yield f"{later}, after {resize['words']} was done at {told:.3f}"
 
 
+def a_released_node_is_empty(facts: Facts) -> Iterator[str]:
+    yield from (str(resize) for resize in facts.resizes if resize["occupied"])
+
+
 def no_resize_succeeds_across_a_cut(facts: Facts) -> Iterator[str]:
     for cut in (fault for fault in facts.faults if "certain_until" in fault):
         for resize in facts.resizes:
@@ -144,5 +148,6 @@ RULES = [
     one_copy_of_a_rank_runs,
     outcomes_are_true,
     done_means_adopted,
+    a_released_node_is_empty,
     no_resize_succeeds_across_a_cut,
 ]
