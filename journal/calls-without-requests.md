@@ -61,8 +61,10 @@ The ring needs the sender's processor, so the receiver chooses it only while the
 
 ## What still loses
 
-- A halo of a few bytes. Each `MPI_Isend` ends in a fence, to see whether its receiver sleeps, and in the release of the
-  lock. Both wait for the line that was just written, so two sends cannot overlap their misses. The peers neither sleep nor have
-  a second thread. A collective does overlap them: it prefetches the lines of consecutive sends and receives, which took an 8 B
-  all-to-all from 5.5 to 4.1 µs, against Open MPI's 3.1.
+- A halo of a few bytes, which still has requests: 1.3 to 1.8 µs against Open MPI's 0.7 to 0.9. We blamed the fence after each
+  send, which checks whether the receiver sleeps. But a bare exchange of two lines takes 0.34 µs without it and 0.40 with it, and
+  prefetching the line at `MPI_Irecv` changed nothing that we could measure. In a profile a quarter of the samples lie in posting and
+  ending the four requests, in no function above 2.5%, and each rank waits for its neighbours to do the same.
+- A short all-to-all, which builds its plan anew in each call. Prefetching the lines of consecutive sends and receives took
+  one of 8 B from 5.5 to 4.1 µs, against Open MPI's 3.1.
 - A long halo of unchanged memory, for the reason above.
