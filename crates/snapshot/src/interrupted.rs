@@ -26,19 +26,26 @@ const WAITS: [i64; 11] = [
     libc::SYS_epoll_wait,
 ];
 
-/// The call that a thread is blocked in and the address after it, packed to fit in a signal.
-pub fn hint(thread: i32) -> u64 {
-    let mut hint = 0;
-    // Without /proc/*/syscall there is no hint, and the handler reads the code instead.
-    let _ = each_line(format_args!("/proc/self/task/{thread}/syscall"), |line| {
+/// The call that a thread is blocked in, its stack pointer, and the address after the call.
+fn blocked(thread: i32) -> Option<[u64; 3]> {
+    let mut found = None;
+    let read = each_line(format_args!("/proc/self/task/{thread}/syscall"), |line| {
         let call = words(line).next().and_then(|word| number(word, 10));
-        let address = words(line).last().and_then(|word| number(word.strip_prefix(b"0x")?, 16));
-        if let (Some(call), Some(address)) = (call, address) {
-            hint = address << 16 | call & 0xffff;
-        }
+        let register = |at| number(words(line).nth(at)?.strip_prefix(b"0x")?, 16);
+        found = call.and_then(|call| Some([call, register(7)?, register(8)?]));
         Ok(())
     });
-    hint
+    read.ok().and(found)
+}
+
+pub fn stack_pointer(thread: i32) -> Option<usize> {
+    blocked(thread).map(|[_, pointer, _]| pointer as usize)
+}
+
+/// The call that a thread is blocked in and the address after it, packed to fit in a signal.
+/// Without /proc/*/syscall there is no hint, and the handler reads the code instead.
+pub fn hint(thread: i32) -> u64 {
+    blocked(thread).map_or(0, |[call, _, address]| address << 16 | call & 0xffff)
 }
 
 /// Rewinds a context that has just seen EINTR to the start of its call, and says whether it did.

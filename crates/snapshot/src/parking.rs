@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use rustix::thread::futex;
 
+use crate::list::List;
 use crate::shared::image::{Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, SignalInfo, syscall};
 use crate::shared::text::{Failure, failure};
 use crate::signals::{self, Action, Pending};
 use crate::thread::{self, Rseq, Stopped, Thread};
 use crate::vectors::{self, Area, Layout};
-use crate::{clock, context, interrupted, procfs};
+use crate::{clock, context, interrupted, mappings, procfs};
 
 /// glibc's own signal for `setuid`. No program can block, await or catch it through the C library,
 /// so it reaches the threads that block "every" signal too.
@@ -23,6 +24,9 @@ pub const STOP_SIGNAL: i32 = 33;
 
 /// A thread may be deep in a slow file operation.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// What the handler uses, beside the kernel's signal frame.
+const HANDLER_STACK_BYTES: usize = 8 << 10;
 
 const OPEN: u32 = 0;
 const CLOSED: u32 = 1;
@@ -77,6 +81,7 @@ impl Parking {
         let (rseq, source) = (Rseq::find(), Layout::detect());
         let pid = std::process::id() as i32;
         *FACTS.lock().unwrap() = Facts { vdso, rseq, pid, source, target: source, handoff: None };
+        check_stacks()?;
         install_handler()?;
         GATE.store(CLOSED, SeqCst);
         let parking = Parking(());
@@ -151,6 +156,24 @@ fn threads<'a>() -> impl Iterator<Item = &'a Thread> {
     let follow = |link: &AtomicPtr<Link>| unsafe { link.load(SeqCst).as_ref::<'a>() };
     std::iter::successors(follow(&LAST), move |link| follow(&link.previous))
         .map(|link| &link.thread)
+}
+
+/// Refuses if the stop signal would overflow the stack of a thread that is waiting. The kernel does
+/// not say where a running thread's stack has got to.
+pub fn check_stacks() -> Result<(), Failure> {
+    // SAFETY: the call only reads the auxiliary vector.
+    let needed = HANDLER_STACK_BYTES + unsafe { libc::getauxval(libc::AT_MINSIGSTKSZ) } as usize;
+    let mut pointers = List::new();
+    for &id in procfs::threads()?.iter() {
+        interrupted::stack_pointer(id).map_or(Ok(()), |pointer| pointers.push(pointer))?;
+    }
+    mappings::each(|region| {
+        let bottom = region.span.start..region.span.end.min(region.span.start + needed);
+        if region.name != b"[stack]" && pointers.iter().any(|pointer| bottom.contains(pointer)) {
+            return Err(failure!("a thread has less than {} KiB of stack left", needed / 1024));
+        }
+        Ok(())
+    })
 }
 
 /// The handler stays for good, because a signal may still be on its way when a stop is given up.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shared::text::{Failure, failure};
 use crate::timers::Timers;
-use crate::{Needs, birth, descriptors, mappings, procfs};
+use crate::{Needs, birth, descriptors, mappings, parking, procfs};
 
 /// More would not help the user.
 const OBSTACLES_MAX: usize = 8;
@@ -65,6 +65,7 @@ pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey 
     };
     let outcomes = [
         check_process(),
+        parking::check_stacks(),
         Timers::save().map(drop),
         survey.add_descriptors(our_descriptors),
         survey.add_mappings(our_ranges),

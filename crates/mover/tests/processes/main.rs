@@ -175,6 +175,24 @@ async fn what_only_a_stop_can_find_is_named_and_runs_on() {
 }
 
 #[tokio::test]
+async fn a_thread_with_too_little_stack_for_a_stop_is_not_signalled() {
+    let mut subject = Subject::running("obstacles.c", &["stack"]);
+    subject.wait_until_in(libc::SYS_pause);
+    let refusal = subject.stage().await.unwrap_err().0;
+    assert!(refusal.contains("of stack left"), "{refusal}");
+    subject.finish();
+}
+
+#[tokio::test]
+async fn a_file_that_is_replaced_during_the_stop_is_not_taken_for_the_old_one() {
+    let mut subject = Subject::running("files.c", &[]);
+    subject.conditions.rotates = Some("log");
+    subject.stage().await.unwrap();
+    let refusal = subject.prepare().await.unwrap_err().0;
+    assert!(refusal.contains("renamed or replaced"), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_stack_limit_that_the_target_cannot_give_is_refused() {
     let mut subject = Subject::running("counter.c", &[]);
     subject.conditions.small_stacks = true;

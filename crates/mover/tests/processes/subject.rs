@@ -35,6 +35,8 @@ pub struct Conditions {
     pub leaves_home: bool,
     /// Its hard limit on stacks is 1 MiB.
     pub small_stacks: bool,
+    /// This file is moved aside and made anew, just before the restorer starts.
+    pub rotates: Option<&'static str>,
 }
 
 pub struct Subject {
@@ -166,8 +168,9 @@ impl Subject {
     }
 
     pub fn wait_until_in(&self, number: i64) {
-        let call = || std::fs::read_to_string(format!("/proc/{}/syscall", self.pid())).unwrap();
-        while !call().starts_with(&format!("{number} ")) {
+        let threads = || std::fs::read_dir(format!("/proc/{}/task", self.pid())).unwrap();
+        let call = |thread: PathBuf| std::fs::read_to_string(thread.join("syscall")).unwrap();
+        while !threads().any(|each| call(each.unwrap().path()).starts_with(&format!("{number} "))) {
             std::thread::sleep(Duration::from_millis(1));
         }
     }
@@ -334,6 +337,10 @@ impl Target for Subject {
         assert_eq!(note, b"note");
         if self.conditions.other_kernel {
             restorer.image = with_other_vdso_layout(restorer.image.into())?.into();
+        }
+        if let Some(path) = self.conditions.rotates.map(|name| self.directory.path().join(name)) {
+            std::fs::rename(&path, path.with_extension("old"))?;
+            std::fs::write(path, "")?;
         }
         if self.conditions.small_stacks {
             restorer.arguments.splice(..0, ["--stack=1048576".into(), restorer.program.into()]);

@@ -50,12 +50,9 @@ impl Lock {
         };
         // A running process may have closed it since.
         let _ = each_line(format_args!("/proc/self/fdinfo/{number}"), &mut note);
-        let mut served = [0u8; PAGE];
-        // SAFETY: the request names the size of `served`.
-        match unsafe { syscall!(libc::SYS_ioctl, number, LIST_LOCKS, served.as_mut_ptr()) } {
-            Ok(length) => {
-                served[..length.min(PAGE)].split(|&byte| byte == b'\n').try_for_each(note)?
-            }
+        let mut lines = [0; PAGE];
+        match served_locks(number, &mut lines) {
+            Ok(length) => lines[..length].split(|&byte| byte == b'\n').try_for_each(note)?,
             Err(Errno(libc::EOVERFLOW)) => found = Some(Err(())),
             Err(_) => {}
         }
@@ -71,6 +68,17 @@ impl Lock {
     fn operation(self) -> usize {
         (if self == Lock::Shared { libc::LOCK_SH } else { libc::LOCK_EX }) as usize
     }
+}
+
+fn served_locks(number: RawFd, lines: &mut [u8; PAGE]) -> Result<usize, Errno> {
+    // SAFETY: the request names the size of `lines`.
+    let length = unsafe { syscall!(libc::SYS_ioctl, number, LIST_LOCKS, lines.as_mut_ptr()) };
+    length.map(|length| length.min(PAGE))
+}
+
+/// Whether this node has a file from the job's file service.
+pub fn is_served(number: RawFd) -> bool {
+    served_locks(number, &mut [0; PAGE]).is_ok()
 }
 
 /// The signature comes first, or after a user block of 512 bytes times a power of two.

@@ -9,7 +9,7 @@ use rustix::fs::{self, FileType, MemfdFlags, Mode, OFlags, SeekFrom};
 use rustix::io::{self, FdFlags};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
-use super::locks::{Lock, Locks};
+use super::locks::{Lock, Locks, is_served};
 use super::probing::{are_duplicates, examine_event, is_open_elsewhere, lists_more};
 use super::{Descriptor, Kind, borrow};
 use crate::birth;
@@ -45,6 +45,8 @@ enum Recipe {
     Sibling(RawFd),
     Named {
         path: Stored,
+        /// No copy of the file will do.
+        is_unique: bool,
     },
     Deleted {
         path: Stored,
@@ -129,10 +131,7 @@ impl Descriptors {
                 let Some((path, found)) = found else { continue };
                 let inode = found.ok().and_then(|file| birth::identify(file.as_fd()));
                 if inode.is_none_or(|(inode, _)| inode != saved.inode) {
-                    return Err(failure!(
-                        "its open file {} has been renamed or replaced",
-                        Lossy(path)
-                    ));
+                    return Err(replaced(path));
                 }
             }
         }
@@ -178,7 +177,9 @@ impl Descriptors {
                 if descriptor.writes() {
                     flush(number).or_cannot(format_args!("write {path}"))?;
                 }
-                Recipe::Named { path: self.store(path.bytes())? }
+                let is_unique = descriptor.file_type == FileType::RegularFile
+                    && (descriptor.writes() || is_served(number));
+                Recipe::Named { path: self.store(path.bytes())?, is_unique }
             }
         })
     }
@@ -218,9 +219,22 @@ impl Descriptors {
             });
             for (saved, named) in batch.iter().zip(named) {
                 saved.install(named.unwrap_or_else(|| self.rebuild(saved, &streams))?)?;
+                self.check_identity(saved)?;
             }
         }
         self.locks.claim()
+    }
+
+    /// The name may have gone to another file since the stop. Devices differ between nodes, and the
+    /// file service keeps only the low half of an inode's number.
+    fn check_identity(&self, saved: &Saved) -> Result<(), Failure> {
+        let Recipe::Named { path, is_unique } = saved.recipe else { return Ok(()) };
+        let found = birth::identify(borrow(saved.number));
+        let is_same = found.is_some_and(|((_, inode), _)| inode as u32 == saved.inode.1 as u32);
+        if !is_same && (is_unique || is_served(saved.number)) {
+            return Err(replaced(self.path(path).to_bytes()));
+        }
+        Ok(())
     }
 
     /// Opens those of a batch that go by their paths.
@@ -230,7 +244,7 @@ impl Descriptors {
         flags: impl Fn(&Saved) -> OFlags,
     ) -> [Option<Found<'_>>; OPENINGS_MAX] {
         let path = |at: usize| match batch.get(at)?.recipe {
-            Recipe::Named { path } => Some(self.path(path)),
+            Recipe::Named { path, .. } => Some(self.path(path)),
             _ => None,
         };
         let openings: [Errand; OPENINGS_MAX] = Default::default();
@@ -317,6 +331,10 @@ impl Saved {
         }
         io::fcntl_setfd(borrow(number), self.on_exec).or_cannot("set a descriptor's flags")
     }
+}
+
+fn replaced(path: &[u8]) -> Failure {
+    failure!("its open file {} has been renamed or replaced", Lossy(path))
 }
 
 /// Network file systems send their buffered writes when any copy of a descriptor is closed.

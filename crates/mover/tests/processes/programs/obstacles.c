@@ -8,6 +8,14 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
+static pthread_barrier_t started;
+
+static void *fill_stack(void *unused) {
+    volatile char used[7000];
+    used[0] = 1;
+    for (pthread_barrier_wait(&started);;) pause();
+}
+
 int main(int count, char **arguments) {
     const char *obstacle = arguments[1];
     int ends[2];
@@ -21,6 +29,13 @@ int main(int count, char **arguments) {
     if (!strcmp(obstacle, "seccomp")) {
         struct sock_fprog filter = {1, &(struct sock_filter)BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
         CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+    }
+    if (!strcmp(obstacle, "stack")) {
+        pthread_attr_t least;
+        pthread_barrier_init(&started, NULL, 2);
+        CHECK(!pthread_attr_init(&least) && !pthread_attr_setstacksize(&least, 16384));
+        CHECK(!pthread_create(&(pthread_t){0}, &least, fill_stack, NULL));
+        pthread_barrier_wait(&started);
     }
     if (!strcmp(obstacle, "listing")) CHECK(getdents64(dup2(open(".", O_RDONLY), 100), (char[64]){0}, 64) > 0);
     if (!strcmp(obstacle, "scratch")) CHECK(dup2(fileno(tmpfile()), 100) == 100);
