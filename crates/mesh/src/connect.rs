@@ -20,6 +20,7 @@ use crate::host::Host;
 use crate::inbound::Inbound;
 use crate::meeting::{self, Meeting};
 use crate::packet::Signal;
+use crate::patience::within;
 use crate::{carrier, roster};
 
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -79,14 +80,14 @@ pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
         drop(sources);
         let (host, handshakes) = (host.clone(), handshakes.clone());
         host.clone().spawn(async move {
-            let accepted = timeout(HANDSHAKE_TIMEOUT, accept(&host, socket)).await;
+            let accepted = within(HANDSHAKE_TIMEOUT, accept(&host, socket)).await;
             {
                 let mut sources = handshakes.lock();
                 if let Some(place) = sources.iter().position(|source| *source == from.ip()) {
                     sources.swap_remove(place);
                 }
             }
-            match accepted.unwrap_or_else(|_| Err(anyhow!("it did not finish its handshake"))) {
+            match accepted.unwrap_or_else(|| Err(anyhow!("it did not finish its handshake"))) {
                 Ok((connection, peer, meeting)) => serve(&host, connection, peer, meeting).await,
                 Err(error) => tracing::info!("refused a connection from {from}: {error:#}"),
             }

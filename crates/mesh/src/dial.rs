@@ -16,6 +16,7 @@ use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, run, watch};
 use crate::handshake::{Connection, Greeting, Peer, Purpose};
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
+use crate::patience::within;
 use crate::{Cluster, meeting, thread};
 
 /// Short, so that a fresh SYN follows soon after a cut heals.
@@ -42,9 +43,9 @@ pub async fn dial(
         socket.set_nodelay(true)?;
         let (greeting, cluster) =
             (Greeting { purpose, session, ..host.greeting.clone() }, host.cluster());
-        timeout(HANDSHAKE_TIMEOUT, host.tls.connect(socket, &greeting, id, &cluster, may_greet))
+        within(HANDSHAKE_TIMEOUT, host.tls.connect(socket, &greeting, id, &cluster, may_greet))
             .await
-            .map_err(|_| anyhow!("it took the connection, but did not finish the handshake"))?
+            .context("it took the connection, but did not finish the handshake")?
     };
     connect.await.with_context(|| format!("cannot reach {} at {address}", host.describe(id)))
 }
@@ -184,7 +185,7 @@ async fn dial_in_turn(
 ) -> anyhow::Result<(Connection, Peer)> {
     let turn = host.direct_dials.acquire().await?;
     let mut dialling = std::pin::pin!(dial(host, id, address, (Purpose::Hop, 0), || Ok(())));
-    if let Ok(dialled) = timeout(DIRECT_DIAL_TURN, &mut dialling).await {
+    if let Some(dialled) = within(DIRECT_DIAL_TURN, &mut dialling).await {
         return dialled;
     }
     drop(turn);

@@ -22,6 +22,7 @@ mod mesh;
 mod messages;
 pub mod metrics;
 mod packet;
+mod patience;
 mod roster;
 mod routes;
 mod rules;

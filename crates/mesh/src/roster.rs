@@ -23,14 +23,18 @@ const ADDRESS_INTERVAL: Duration = Duration::from_millis(200);
 const FILE_INTERVAL: Duration = Duration::from_secs(1);
 const ADDRESSES_A_SIGNAL: usize = 1000;
 const ADDRESSES_MAX: usize = 1 << 16;
-/// After a direct connection fails, the relays carry the traffic for this long before another try.
+/// After a direct connection fails, the relays carry the traffic for this long before another try,
+/// and for twice as long after each further failure, this many times.
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
+const REDIAL_DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
 struct Entry {
     address: Option<SocketAddr>,
     dialling: bool,
-    failed_at: Option<Duration>,
+    /// How many dials in a row have failed, and when the next may begin.
+    failures: u32,
+    retry_at: Duration,
 }
 
 /// Where the other agents of the domain listen. An address outlives the relay that gave it.
@@ -51,7 +55,7 @@ impl Directory {
             if entries.len() < ADDRESSES_MAX || entries.contains_key(&id) {
                 let entry = entries.entry(id).or_default();
                 if entry.address.replace(address) != Some(address) {
-                    entry.failed_at = None;
+                    (entry.failures, entry.retry_at) = (0, Duration::ZERO);
                     changed.push((id, address));
                 }
             }
@@ -66,7 +70,7 @@ impl Directory {
         let is_registrar = id.role() == Role::Registrar;
         let entry =
             if is_registrar { entries.entry(id).or_default() } else { entries.get_mut(&id)? };
-        if entry.dialling || entry.failed_at.is_some_and(|at| host.now() < at + REDIAL_AFTER) {
+        if entry.dialling || host.now() < entry.retry_at {
             return None;
         }
         let address = match entry.address {
@@ -81,12 +85,15 @@ impl Directory {
                 .clone(),
         };
         entry.dialling = true;
-        Some((address, entry.failed_at.is_some()))
+        Some((address, entry.failures > 0))
     }
 
     pub fn end_dial(&self, id: HostId, failed_at: Option<Duration>) {
         if let Some(entry) = self.entries.lock().get_mut(&id) {
-            (entry.dialling, entry.failed_at) = (false, failed_at);
+            let wait = REDIAL_AFTER * (1 << entry.failures.min(REDIAL_DOUBLINGS_MAX));
+            entry.retry_at = failed_at.map_or(Duration::ZERO, |at| at + wait);
+            entry.failures = failed_at.map_or(0, |_| entry.failures.saturating_add(1));
+            entry.dialling = false;
         }
     }
 }
