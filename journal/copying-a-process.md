@@ -69,7 +69,48 @@ process was saved on an AMD EPYC with AVX-512 and Linux 7.3, restored in QEMU (`
 
 An MPI rank was not moved this way, and no Intel AVX-512 machine was at hand. That layout has a unit test only.
 
-## Left refused
+## Nodes without namespaces
 
-File locks could be taken again on the target, which would let a rank with an open HDF5 file move. But a process that waits
-for the lock would get it in between, while the rank believes that it holds it. A refusal is better than that.
+There a moved rank gets new thread ids and another monotonic clock. That was a documented caveat, and it was a wrong answer by
+default: a held recursive mutex could not be unlocked. Three repairs were considered and not built.
+
+| Repair | Why not |
+|---|---|
+| Keep the old id in glibc's thread record | Locks work, but `pthread_kill` and affinity calls then reach another thread or none |
+| Search memory for held locks, and refuse only then | It misses an id that is in a register, and does nothing for the clock |
+| Add an offset in the vdso | Absolute sleeps and futex deadlines go straight to the kernel |
+
+So such a node is refused, unless the job asks for it. A home node without namespaces also keeps its ranks, because a burst that
+cannot end is worse than one that does not begin.
+
+## An audit against the manual pages
+
+Reading the code beside the manual pages and the other caveats found these. Those with a test are marked; the others need a
+processor or a kernel that was not at hand.
+
+| What went wrong in silence | Now | Test |
+|---|---|---|
+| A thread inside its own signal handler has a second frame, in the old processor's layout, which may return into the old vdso | Stacks are searched for a live frame. The stop is tried 20 times, and then only a like node is accepted | another vdso |
+| A signal that came during the stop ran its handler, and then the restarted `pause` slept on for good | The wait returns `EINTR` | yes |
+| A file that was replaced between the stop and the reopening was taken for the old one | Refused, by inode number | yes |
+| A deleted file that another process had open became a private copy | Refused, if a write lease shows it | yes |
+| A directory's offset was used on another file system | The end of a listing moves, and the middle is refused | yes |
+| A semaphore eventfd became a counter on kernels before 6.5, which do not show the flag | Found by trying the descriptor | yes |
+| A seccomp filter, or a shared view of a memfd, was dropped | Refused | yes |
+| A lower hard limit on the target, or a nearly full thread stack, meant a later crash | Refused | yes |
+| A library loaded on a better node could choose AVX-512, and the rank was then let back | The rank takes on that node's features if the library holds an `xgetbv` | yes |
+| APX registers and AMX tile shapes were dropped from the frame | Refused | on a made-up frame |
+| The permission to use AMX was not asked for again | It is | |
+| Intel and AMD give other bits for approximate reciprocals and x87 functions | The maker is a feature, and a baseline keeps it unless it names both | of the rule |
+| A vdso's `getrandom` returned `ENOSYS` on a kernel without one | It makes the system call | |
+| Mappings above 47 bits were taken for the kernel's | Refused | |
+
+The first version of the maker rule let any baseline cross makers, with a note in the manual. That was the same mistake as the
+namespaces, and lasted half an hour.
+
+A fault run showed an agent that froze for good while ranks arrived. Reading the arrival path found a blocking write on the agent's
+main thread: the one byte that accepts an image. If the socket was full while the restorer waited for a served file, which needs that
+same thread, neither could go on. The freeze itself was not reproduced, but the blocked thread has a test.
+
+CPU-time clocks still start again at zero. No namespace covers them, and replacing `clock` and `getrusage` from our library would
+miss `clock_gettime`, and programs that load MPI late. They measure the node, as the host name does.

@@ -38,10 +38,20 @@ replicated tables would save more.
 While they run, the ranks that one node will take offer 64-bit hashes of their pages. A page that two offer is fetched once,
 before the stall. A hash that short is safe because the image's checksum is over the real bytes.
 
-Sharing across a whole domain was reasoned through and not built. Nodes would fetch common pages from each other, and without a
-tree the node that holds them is as narrow as the wide-area link. So ranks that go to separate nodes share nothing.
+Sharing across a whole domain would need nodes to fetch pages from each other, down a tree. To see what it could save, the pages of
+three programs were saved with 16 ranks each, and compressed with zlib at level 1. Meep is an electromagnetic stencil code, here on a
+grid of 120 cubed, driven from Python. Sizes are MB over all ranks.
 
-## Copying ahead: built, and removed
+| | Written, not zero | Each rank alone | Once a node of 4 | Once a domain |
+|---|---|---|---|---|
+| OASIS tutorial | 68 | 16.0 | 11.9 | 11.4 |
+| mpi4py with numpy | 327 | 142.6 | 142.0 | 141.8 |
+| Meep | 1,447 | 507.0 | 506.0 | 505.4 |
+
+Beyond sharing on a node it saves 4% at most. With one rank a node it would save 29% on OASIS, which is 0.3 MB a rank, and nothing on
+the two larger programs. So it was not built. A model with large replicated tables would change that.
+
+## Copying ahead, first try: removed
 
 The same machinery can send every page ahead that did not change in half a second. It needs no dirty-page tracking, since pages go
 by content. Commit `41669cb` does that when agents have `CAUSEWAY_COPY_AHEAD` set. All ranks moved from one node to another over
@@ -58,3 +68,25 @@ The stall is the wrong thing to count. While pages go ahead the job runs at its 
 for, so the last column charges that time at two thirds. Then only the program with a static heap gains, by 6%. A model that
 rewrites its fields pays for the link twice. Copying ahead also needs twice the memory on the target, and lengthens a `shrink` that
 has a spot instance's two minutes to finish in.
+
+## Copying ahead, second try: kept
+
+That account had two faults. It counted only `grow`: before a `shrink` the job runs at its best pace, so time taken out of the stall is all
+gain. And half a second is a poor witness, since the coupled example rewrites a sixteenth of its state at each step.
+
+A rank that is about to return has a far better witness, its whole stay. The target notes a hash of each page that arrives, which is 2 MB for
+each GB. At the next move the pages that still have those hashes go ahead. Soft-dirty bits would say the same with no hashing, but the test
+kernel was built without them. A stay under 5 s is not trusted, and that gave the comparison: out and back over 100 Mbit/s and 60 ms, with stays of
+3 s and 6 s in turn, on a shared machine.
+
+| The move home | Stall without, s | Stall with, s | Whole move, s | MB across |
+|---|---|---|---|---|
+| mpi4py, 6 ranks | 4.30, 4.61, 3.82 | 0.60, 0.46, 0.45 | 4.2 to 5.1 → 4.4 to 4.7 | 46 to 63 → 47 to 48 |
+| Meep, 4 ranks | 24.4, 23.9, 24.1 | 17.1, 17.0, 16.9 | 24.6 to 25.0 → 24.4 to 24.7 | 299 to 302 → 296 to 298 |
+| OASIS, 3 of 6 ranks, one run | 0.94 | 0.44 | 1.3 → 2.1 | 21 → 16, with its own traffic |
+
+Almost no page crosses twice, so a deadline is no harder to meet. OASIS sent its pages ahead while its own messages used the link, and ended before it
+could be measured again. The pages take memory on the target until the verdict, up to half of what the arrivals leave free.
+
+A first `grow` has no such witness and copies nothing ahead. The coupled example rewrites all its state within a burst, so it gains nothing, and the
+main benchmark's ratio to stop-and-restart is not changed by this.
