@@ -151,3 +151,12 @@ fn a_killed_rank_ends_a_fixed_size_job_and_leaves_no_process() {
     lab.wait_until_nodes_are_empty();
     witness.end();
 }
+
+/// At one write for each record, this job would take hours.
+#[test]
+fn a_history_is_written_in_batches_however_long_a_write_takes() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 100 --private-files .");
+    let program = compile("tests/cluster/programs/chatter.c");
+    lab.run(&format!("--history history --on east:1 -n 1 {program}")).wait().succeeded();
+    lab.check("history").said("20000 received");
+}

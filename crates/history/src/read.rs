@@ -43,8 +43,9 @@ pub(crate) struct Member {
     pub receives: Vec<Receive>,
     pub calls: Vec<Call>,
     pub returns: Vec<Envelope>,
-    /// The first operation that has no record: a receive that was cancelled or is still open.
-    pub first_unrecorded: Operation,
+    /// The first of each run of operations that have no record: receives that were cancelled, failed
+    /// or are still open. These ascend.
+    pub unrecorded: Vec<Operation>,
 }
 
 pub(crate) struct Adoption {
@@ -216,8 +217,9 @@ impl History {
             .chain(member.calls.iter().map(|call| call.operation))
             .collect();
         operations.sort();
-        let unbroken = (0..).zip(&operations).take_while(|(at, operation)| operation.0 == *at);
-        member.first_unrecorded = Operation(unbroken.count() as u64);
+        let due = operations.iter().map(|operation| Operation(operation.0.saturating_add(1)));
+        let pairs = [Operation(0)].into_iter().chain(due).zip(&operations);
+        member.unrecorded = pairs.filter(|(due, found)| due < found).map(|(due, _)| due).collect();
         // Two live copies of a moved process would number their operations alike, in one file.
         let repeats = operations.windows(2).any(|pair| pair[0] == pair[1]);
         if self.members.insert(id, member).is_some() || repeats {

@@ -22,9 +22,12 @@ pub struct Record {
 
 impl Record {
     pub fn now(event: Event) -> Self {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Self { unix_ns: since_1970.as_nanos() as u64, event }
+        Self { unix_ns: unix_ns(), event }
     }
+}
+
+pub(crate) fn unix_ns() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
 }
 
 /// Numbers a member's sends, receives and collective calls in the order in which they were posted.

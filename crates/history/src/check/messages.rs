@@ -97,9 +97,18 @@ impl<'a> Ends<'a, '_> {
         }
     }
 
-    /// Whether a message may have gone to an earlier receive, which the receiver's death left open.
-    fn may_follow_a_gap(&self, receive: &Receive) -> bool {
-        !self.receiver.finished && receive.operation > self.receiver.first_unrecorded
+    /// Whether a message may have gone to a receive before this one that has no record. The
+    /// receiver's death leaves it open, and the sender's fails it if the payload had yet to come.
+    fn may_follow_a_gap(&self, at: usize) -> bool {
+        let unrecorded_before = |at: usize| {
+            let operation = self.stream.receives[at].operation;
+            self.receiver.unrecorded.partition_point(|&unrecorded| unrecorded < operation)
+        };
+        match (self.sender.finished, self.receiver.finished) {
+            (_, false) => unrecorded_before(at) > 0,
+            (false, true) => unrecorded_before(at) > at.checked_sub(1).map_or(0, unrecorded_before),
+            (true, true) => false,
+        }
     }
 
     fn judge(&self) -> Result<(), (Promise, String)> {
@@ -108,8 +117,8 @@ impl<'a> Ends<'a, '_> {
         // only if a message of unknown outcome has the same payload as another.
         let mut positions = vec![0];
         let mut following = Vec::new();
-        for (at, receive) in receives.iter().enumerate() {
-            positions.iter().for_each(|&position| self.advance(position, receive, &mut following));
+        for at in 0..receives.len() {
+            positions.iter().for_each(|&position| self.advance(position, at, &mut following));
             following.sort_unstable();
             following.dedup();
             if following.is_empty() {
@@ -145,17 +154,18 @@ impl<'a> Ends<'a, '_> {
         }
     }
 
-    /// Adds the positions that `receive` can lead to from `position`.
-    fn advance(&self, position: usize, receive: &Receive, following: &mut Vec<usize>) {
+    /// Adds the positions that the receive with this `number` can lead to from `position`.
+    fn advance(&self, position: usize, number: usize, following: &mut Vec<usize>) {
+        let (receive, may_skip) = (self.stream.receives[number], self.may_follow_a_gap(number));
         let mut found = false;
         for (at, send) in self.stream.sends.iter().enumerate().skip(position) {
-            let binding = self.binding(send) && !self.may_follow_a_gap(receive);
+            let binding = self.binding(send) && !may_skip;
             // Of a row of sends that may be skipped, the first that fits leaves the most choices.
             if fits(send, receive) && (binding || !found) {
                 following.push(at + 1);
                 found = true;
             }
-            if binding || (found && self.may_follow_a_gap(receive)) {
+            if binding || (found && may_skip) {
                 return;
             }
         }
@@ -181,7 +191,8 @@ impl<'a> Ends<'a, '_> {
     /// The start of the stream, as far as it can be lined up in only one way.
     fn certain_matches(&self) -> impl Iterator<Item = Match<'a>> {
         let pairs = self.stream.sends.iter().copied().zip(self.stream.receives.iter().copied());
-        pairs.take_while(|(send, receive)| self.binding(send) && !self.may_follow_a_gap(receive))
+        let is_certain = |at: usize, send| self.binding(send) && !self.may_follow_a_gap(at);
+        pairs.enumerate().map_while(move |(at, pair)| is_certain(at, pair.0).then_some(pair))
     }
 }
 

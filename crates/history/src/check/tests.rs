@@ -218,6 +218,15 @@ fn a_death_excuses_only_what_its_lost_records_could_explain() {
 }
 
 #[test]
+fn a_killed_senders_message_is_skipped_only_by_a_receive_that_failed() {
+    let sent = || Script::new().send(&[1, 2, 3, 4]);
+    let failing = |script: Script| script.receive(&[1]).leave_a_receive_open();
+    failing(sent().kill(0)).receive(&[3, 4]).keeps_all();
+    failing(sent().kill(0)).receive(&[2, 4]).breaks(ExactlyOnceInOrder, "before an earlier");
+    failing(sent()).receive(&[3, 4]).breaks(ExactlyOnceInOrder, "before an earlier");
+}
+
+#[test]
 fn a_message_for_a_leaver_is_delivered_or_returned() {
     let sent = || Script::new().send(&[1, 2]).leave(1);
     sent().receive(&[1]).hand_back().keeps_all();
