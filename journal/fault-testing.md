@@ -45,6 +45,8 @@ is covered by a second mechanism, which is a guess and was not traced. The simul
 | One returned message in 27,046 was reported to nobody | Balancing the ledgers against the job's report | A leaver's open request came back from another leaver, and the program exited before it could ask |
 | The leading registrar grew to 92 MB over 600 resize cycles | Running the leak test by hand for longer; 100 cycles fitted inside its margin | Each finished command's link was kept for ten minutes, with its copy of the job. It is now kept for 30 s: after 400 cycles in two minutes the leader held 30 MB instead of 47, which is bounded but not flat |
 | A healthy node was evicted after its relays had been unplugged for 14.6 s | The soak, seven minutes after its link faults were allowed to last that long. A test with 40 s had passed | Connections inside a domain were left to TCP's back-off, which next tried at about 26 s, while relays redialled each other at once. So the relays heard the leader, and no agent, for 11 s |
+| With `--history`, a job on served files stood still for minutes | The soak, after 31 minutes on a machine so loaded that a write from afar took 100 ms | The recorder timed its 100 ms between writes from the *start* of the last one. Once a write took that long, every record was overdue and was written alone. On a 60 ms link that is every write; the tests' links have 20 ms |
+| `causeway check` called a correct history broken | The soak, on another seed, in the same minute | A sender was killed with two large messages half sent. Their receives failed, rightly, and left no record, so later messages seemed to overtake them |
 | A node that had just returned was listed, and then refused as lost | One run of the test that fences a node | The set of lost nodes was renewed only on a timer |
 
 They missed one that the simulator found: relays that had been unplugged for over 10 s evicted

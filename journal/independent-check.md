@@ -1,0 +1,46 @@
+# Checking the promises from outside
+
+The fault tests have two judges, `causeway check` and the witness. Both grew up beside the code: one reads records that the library
+writes, and the other was shaped by what the library already did. The witness, for one, leaves no receive open. So a third was written from the
+manual alone, by a model that had read none of the library's or the daemons' source until its first finding.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| Who judges? | A separate program, afterwards. The client only writes down | A client that checks itself cannot see a message that was both delivered and returned, and its checks cannot be tried on a forged record |
+| Where do the logs go? | A folder that all hosts really share, one `write` a record | A killed rank then loses nothing, and the served files under test do not carry their own evidence |
+| How is a message known? | Its tag holds its sender and a serial number | Error texts and the job's report name only a tag and a size. With unique tags each of them can be balanced exactly |
+| How are a cut and a send ordered? | By the wall clock, which the lab's hosts share | Only sends that were certainly posted after `lab cut` returned, and completed before `lab heal` began, count |
+
+At first many records had no send inside a cut, because the ranks sat in a collective call. The evidence counts showed that. Clients now
+linger outside collective calls for one cut in each job.
+
+## Can it fail?
+
+Every rule has a forgery of a clean record that it must notice, and a test tries them all.
+
+Then the simulator's 16 planted bugs were switched on in the real daemons, one at a time, for one or two jobs each.
+
+| Planted bug | Broke the rule that |
+|---|---|
+| No duplicate filter | A message has at most one fate |
+| Forgetting unmatched messages; dismissing leavers before they drain | No message is lost |
+| Completing a send before its confirmation | No send succeeds across a cut |
+| Counting old votes | All see the same worlds, and five more |
+| Deciding without one domain; folding without one node | The exit status is true |
+| No reordering; releasing a frozen rank early | Nothing hangs |
+
+That is nine. It missed confirming after the seal, never probing, not asking a domain that is on offer, restarting a founder, calling a move
+done early, evicting on one relay's word, and trusting a registrar's disk. It injects no fault at a job's start and restores no old disk, which
+explains two. A first round had missed three of the nine, because its seed drew only fixed-size jobs.
+
+## What it found
+
+| Finding | Cause |
+|---|---|
+| An agent froze for good, silently, as three ranks moved onto its node. Once, in about 25 jobs; 49 aimed cycles and 18 replays of that job did not repeat it | Found by reading, so this is likely and not proven: the image's last byte was written with a blocking call on the agent's main thread. With the socket full, and the new process waiting for a served file, each waited for the other |
+| A leaver received a message while an earlier one from the same sender came back | The earlier one had matched an open receive, and its payload was still on its way. The program never saw it, so returning it is right. The manual's definition of *delivered* did not say so, and now does |
+
+The judge was itself wrong three times, each time by reporting a breach that was none. It knew one of the three wordings with which the job's report returns
+a message, then two. It took the end of a spawned world for an epoch that nobody had asked for. And it did not expect the first world to finish before a spawned one.
