@@ -29,6 +29,7 @@ def add_options(parser: argparse.ArgumentParser, ranks: int) -> None:
 
     parser.add_argument("--ranks", type=int, default=ranks, help="the job's full size (%(default)s)")
     parser.add_argument("--rates", type=numbers, default="30,100,300,1000,3000,10000", help="messages a second a rank (%(default)s)")
+    parser.add_argument("--work", type=float, default=200, help="the model's compute time, in ms a rank a step (200)")
     parser.add_argument("--history", action="store_true", help="record and check each job's history")
 
 
@@ -41,6 +42,7 @@ class Scenarios:
         self.site, self.strike, self.mend = site, strike, mend
         self.ranks: int = settings.ranks
         self.rates: list[int] = settings.rates
+        self.work: float = settings.work
         self.history: bool = settings.history
         # On one machine, all the first connections between nodes share its cores.
         self.warm_up = 3 + self.ranks // 130 * isinstance(site, Lab)
@@ -121,8 +123,8 @@ class Scenarios:
     def traffic_words(self, rate: int) -> list[str]:
         domains = ",".join(map(str, self.thirds(self.ranks)))
         # Ranks that share one machine cannot all wake twice a millisecond.
-        tick_ms = max(0.5, self.ranks / 200) if isinstance(self.site, Lab) else 0.5
-        return f"./traffic --rate {rate} --domains {domains} --warm-up {self.warm_up} --tick-ms {tick_ms}".split()
+        timing = f"--tick-ms {max(0.5, self.ranks / 200)}" if isinstance(self.site, Lab) else "--clock-probes 12"
+        return f"./traffic --rate {rate} --domains {domains} --warm-up {self.warm_up} {timing}".split()
 
     def traffic(self) -> None:
         """Raises the rate until the latency shows that it is not held."""
@@ -147,13 +149,13 @@ class Scenarios:
         self.finish(job)
         print(f"over {self.ranks} ranks: " + ", ".join(line for _, line in job.lines if "-ms" in line))
 
-    def burst(self, work: float = 200, seconds: float = 15) -> None:
+    def burst(self, seconds: float = 15) -> None:
         """The main job, with a relay killed during the move home."""
-        model = f"./coupled --work {work} --memory 20 --iterations 10".split()
+        model = f"./coupled --work {self.work} --memory 20 --iterations 10".split()
         job = self.run_until_stopped([self.ranks], *model, "--history", "burst")
         print(f"the model's first step ended after {job.first_step() - job.began:.1f} s")
         print(f"at home: {job.pace(seconds):.3f} steps a second")
-        grown = self.resize("grow", "east", "west", "--watch", str(seconds / 2))
+        grown = self.resize("grow", "east", "west")
         held = ", ".join(f"{d['rank_count']} on {d['nodes']} nodes of {d['domain']}" for d in grown["plan"]["domains"])
         print(f"grow: {describe(grown)}; {held}; forecast gain {grown['plan']['gain']:.2f}")
         print(f"in the burst: {statistics.median(job.pace(seconds / 3) for _ in range(3)):.3f} steps a second")

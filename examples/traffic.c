@@ -2,7 +2,7 @@
  * of which a few are far busier than the rest. Every message is checked for content, order and count.
  *
  * Latency runs from when a message was due, not from when it was sent, so a sender that falls behind
- * counts against the result. It is read from the wall clock: on several machines, keep their clocks in step. */
+ * counts against the result. It is read from the wall clock: on several machines, use --clock-probes. */
 #include "common.h"
 
 enum {
@@ -10,7 +10,8 @@ enum {
     SENDS = 4096, RECEIVES = 64,
     HOT_EVERY = 16, HOT_WEIGHT = 8,
     BUCKETS_AN_OCTAVE = 64, BUCKETS = 32 * BUCKETS_AN_OCTAVE,
-    DATA = 0, STOP = 1,
+    DATA = 0, STOP = 1, CLOCK = 2,
+    FAN_OUT = 32,
 };
 typedef uint64_t Message[WORDS_MAX]; /* sequence number, time due, whether it crosses, then filling */
 
@@ -18,10 +19,38 @@ static int rank, size;
 static uint64_t *sent_to, *received_from, received;
 static uint64_t latencies[2][BUCKETS]; /* within a domain and across, in microseconds */
 
+static int64_t clock_offset_us;
+
 static uint64_t wall_us(void) {
     struct timespec time;
     clock_gettime(CLOCK_REALTIME, &time);
-    return time.tv_sec * 1000000ull + time.tv_nsec / 1000;
+    return time.tv_sec * 1000000ull + time.tv_nsec / 1000 + clock_offset_us;
+}
+
+/* Each rank sets its clock by the quickest of some round trips to its parent, and then serves its children. */
+static void align_clocks(int probes) {
+    uint64_t quickest_us = UINT64_MAX, theirs_us;
+    MPI_Request request;
+    for (int probe = 0; rank && probe < probes; probe++) {
+        uint64_t asked_us = wall_us();
+        MPI_Isend(NULL, 0, MPI_BYTE, (rank - 1) / FAN_OUT, CLOCK, MPI_COMM_WORLD, &request);
+        MPI_Recv(&theirs_us, 1, MPI_UINT64_T, (rank - 1) / FAN_OUT, CLOCK, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        uint64_t took_us = wall_us() - asked_us;
+        if (took_us < quickest_us) quickest_us = took_us, clock_offset_us += theirs_us - (asked_us + took_us / 2);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+    }
+    int children = 0;
+    while (children < FAN_OUT && FAN_OUT * rank + 1 + children < size) children++;
+    uint64_t *answers = allocate(children * probes + 1, sizeof *answers);
+    MPI_Request *requests = allocate(children * probes + 1, sizeof *requests);
+    for (int at = 0; at < children * probes; at++) {
+        MPI_Status status;
+        MPI_Recv(NULL, 0, MPI_BYTE, MPI_ANY_SOURCE, CLOCK, MPI_COMM_WORLD, &status);
+        answers[at] = wall_us();
+        MPI_Isend(&answers[at], 1, MPI_UINT64_T, status.MPI_SOURCE, CLOCK, MPI_COMM_WORLD, &requests[at]);
+    }
+    for (int at = 0; at < children * probes; at++) MPI_Wait(&requests[at], MPI_STATUS_IGNORE);
+    free(answers), free(requests);
 }
 
 static uint64_t draw(void) {
@@ -110,10 +139,10 @@ static int told_to_stop(Ending *ending, double seconds) {
     int stop = 0;
     if (!ending->stop_file) return 0;
     if (rank == 0) stop = stop_file_exists(ending, seconds) || (ending->seconds && seconds >= ending->seconds);
-    else MPI_Iprobe((rank - 1) / 32, STOP, MPI_COMM_WORLD, &stop, MPI_STATUS_IGNORE);
+    else MPI_Iprobe((rank - 1) / FAN_OUT, STOP, MPI_COMM_WORLD, &stop, MPI_STATUS_IGNORE);
     if (!stop) return 0;
-    if (rank) MPI_Recv(NULL, 0, MPI_BYTE, (rank - 1) / 32, STOP, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-    for (int child = 32 * rank + 1; child <= 32 * rank + 32 && child < size; child++) {
+    if (rank) MPI_Recv(NULL, 0, MPI_BYTE, (rank - 1) / FAN_OUT, STOP, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    for (int child = FAN_OUT * rank + 1; child <= FAN_OUT * (rank + 1) && child < size; child++) {
         MPI_Request request;
         MPI_Isend(NULL, 0, MPI_BYTE, child, STOP, MPI_COMM_WORLD, &request);
         MPI_Request_free(&request);
@@ -136,7 +165,7 @@ static void report(double seconds) {
 
 int main(int count, char **words) {
     Ending ending = {0};
-    double rate = 10000, crossing = 0.25, peers = 32, tick_ms = 0.5, warm_up = 0;
+    double rate = 10000, crossing = 0.25, peers = 32, tick_ms = 0.5, warm_up = 0, clock_probes = 0;
     const char *domains = "";
     MPI_Init(&count, &words);
     read_options(count, words, (Option[]){
@@ -147,6 +176,7 @@ int main(int count, char **words) {
         {"--peers", "N     peers drawn within the domain, and as many outside (32)", &peers, NULL},
         {"--tick-ms", "MS    sleep when there is nothing to do (0.5)", &tick_ms, NULL},
         {"--warm-up", "S     leave the first S seconds out of the latencies (0)", &warm_up, NULL},
+        {"--clock-probes", "N     align the ranks' clocks by the best of N round trips (0)", &clock_probes, NULL},
         {0}});
     if (!ending.seconds && !ending.stop_file) ending.seconds = 5;
     CHECK(rate > 0 && peers >= 1, "--rate and --peers must be positive");
@@ -165,6 +195,7 @@ int main(int count, char **words) {
     sent_to = allocate(size, sizeof *sent_to), received_from = allocate(size, sizeof *received_from);
     for (int slot = 0; slot < RECEIVES; slot++) post_receive(slot);
 
+    align_clocks(clock_probes);
     MPI_Barrier(MPI_COMM_WORLD);
     uint64_t start_us = wall_us() + 300000;
     MPI_Bcast(&start_us, 1, MPI_UINT64_T, 0, MPI_COMM_WORLD);
