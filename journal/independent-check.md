@@ -2,7 +2,7 @@
 
 The fault tests have two judges, `causeway check` and the witness. Both grew up beside the code: one reads records that the library
 writes, and the other was shaped by what the library already did. The witness, for one, leaves no receive open. So a third was written from the
-manual alone, by a model that had read none of the library's or the daemons' source until its first finding.
+manual, by a model that had read the existing fault tests, but none of the library's or the daemons' source.
 
 ## Choices
 
@@ -39,7 +39,7 @@ explains two. A first round had missed three of the nine, because its seed drew 
 
 | Finding | Cause |
 |---|---|
-| An agent froze for good, silently, as three ranks moved onto its node. Once, in about 25 jobs; 49 aimed cycles and 18 replays of that job did not repeat it | Found by reading, so this is likely and not proven: the image's last byte was written with a blocking call on the agent's main thread. With the socket full, and the new process waiting for a served file, each waited for the other |
+| An agent froze for good, silently, as three ranks moved onto its node. Once, in about 30 jobs; 49 aimed cycles and 18 replays of that job did not repeat it | Found by reading, so this is likely and not proven: the image's last byte was written with a blocking call on the agent's main thread. With the socket full, and the new process waiting for a served file, each waited for the other |
 | A leaver received a message while an earlier one from the same sender came back | The earlier one had matched an open receive, and its payload was still on its way. The program never saw it, so returning it is right. The manual's definition of *delivered* did not say so, and now does |
 
 The judge was itself wrong three times, each time by reporting a breach that was none. It knew one of the three wordings with which the job's report returns

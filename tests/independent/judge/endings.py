@@ -38,15 +38,15 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
     status, is_elastic = facts.account["status"], facts.plan["is_elastic"]
     order = next((entry.words[0] for entry in facts.of["obeying"]), None)
     struck = {host for fault in facts.faults if fault["lethal"] for host in fault["hosts"]}
-    is_named = any(node in line for node in struck for line in facts.record.stderr)
-    # An elastic job outlives a node unless all its ranks were there.
-    last_nodes = {seat["node"] for seats in facts.seats for seat in seats if seat["member"] not in facts.departures}
-    if status != 0 and is_named and (not is_elastic or last_nodes <= struck):
-        allowed = {1, 137}
-    elif order:
+    if order:
         allowed = {0 if is_elastic and order == "kill" else STATUSES[order]}
     else:
         allowed = {143 if facts.plan["ending"] == "cancel" else 0}
+    is_named = any(node in line for node in struck for line in facts.record.stderr if " failed: " in line)
+    # An elastic job outlives a node unless all its ranks were there.
+    last_nodes = {seat["node"] for seats in facts.seats[-1:] for seat in seats}
+    if is_named and (not is_elastic or last_nodes <= struck):
+        allowed |= {1, 137}
     if status not in allowed and not facts.account["hang"]:
         yield f"run exited with {status}, not {allowed}: {facts.record.stderr[-3:]}"
     for client, member in facts.members.items():
