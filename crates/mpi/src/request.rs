@@ -265,6 +265,12 @@ pub fn cancel(handle: i32) -> Result<()> {
         &Work::Send { to, .. } => {
             engine.endpoint.cancel_send(to, id.token(0));
             engine.advance();
+            // Programs take a send to themselves for delivered unless its very next test says cancelled.
+            // One round carries the request, and one the answer.
+            if to == engine.endpoint.member() {
+                library.poll();
+                library.poll();
+            }
         }
         Work::Generalized(generalized) => {
             let (callbacks, complete) = (generalized.callbacks.clone(), generalized.complete);

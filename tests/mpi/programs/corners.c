@@ -216,6 +216,20 @@ static void mistakes_end_as_in_mpich(void) {
     MPI_Type_free(&apart), MPI_Comm_free(&alone);
 }
 
+static void cancelling_a_send_to_oneself_is_settled_at_once(void) {
+    for (int probed = 0; probed < 2; probed++) {
+        int done, cancelled = 0;
+        MPI_Request request;
+        MPI_Status status;
+        MPI_Issend(NULL, 0, MPI_INT, rank, 5, WORLD, &request);
+        if (probed) MPI_Probe(rank, 5, WORLD, &status);
+        MPI_Cancel(&request);
+        MPI_Test(&request, &done, &status);
+        if (done) MPI_Test_cancelled(&status, &cancelled);
+        CHECK(cancelled);
+    }
+}
+
 static void backward_extents(void) {
     int all[3] = {0}, mine = rank + 1;
     MPI_Datatype backward;
@@ -305,6 +319,7 @@ int main(int count, char **words) {
         CASE(empty_types_and_counts),
         CASE(absolute_addresses),
         CASE(mistakes_end_as_in_mpich),
+        CASE(cancelling_a_send_to_oneself_is_settled_at_once),
         CASE(backward_extents),
         CASE(a_program_that_a_rank_starts_runs_alone),
         CASE(a_group_may_span_worlds),
