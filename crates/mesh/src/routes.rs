@@ -36,6 +36,8 @@ struct Path {
 pub struct Routes {
     pub hops: FxHashMap<HostId, Arc<Hop>>,
     paths: FxHashMap<DomainId, Path>,
+    /// For a host that is no relay: each far relay's partner in this domain, if that works.
+    gates: FxHashMap<HostId, Arc<Hop>>,
 }
 
 impl Routes {
@@ -58,6 +60,16 @@ impl Routes {
             Some((domain.id, path))
         });
         self.paths = paths.collect();
+        let far = self
+            .paths
+            .iter()
+            .filter(|(domain, _)| own.role() != Role::Relay && **domain != own.domain());
+        let gates = far.flat_map(|(&domain, path)| {
+            path.hops
+                .iter()
+                .filter_map(move |hop| Some((partner(hop.id, cluster, domain)?, hop.clone())))
+        });
+        self.gates = gates.collect();
     }
 
     pub fn healths(&self) -> BTreeMap<DomainId, Health> {
@@ -80,6 +92,10 @@ impl Routes {
             return path.hops.iter().find(|hop| hop.id > own).or(path.hops.first());
         }
         if path.partner.is_none() && header.kind == Kind::Segment && header.lane == Lane::Bulk {
+            // From any other relay it would cross on a link that competes with the partners'.
+            if let Some(gate) = self.gates.get(&to) {
+                return Some(gate);
+            }
             // A stream restores its own order, so it can use every path at once.
             let start = rand::random_range(0..path.hops.len());
             let hops = path.hops[start..].iter().chain(&path.hops[..start]);
