@@ -14,6 +14,8 @@ use crate::packet::{self, HEADER_BYTES, Header, Kind, Signal};
 
 /// Past this, a relay marks the streams in a queue that it cannot push back on.
 const CONGESTED_BYTES: usize = 4 << 20;
+/// But only if the queue stands. TCP releases megabytes at once when it has repaired a loss.
+const CONGESTED_DELAY: Duration = Duration::from_millis(40);
 /// Past this it drops: one slow host must not hold up a link that all others share.
 pub const LANE_BYTES_MAX: usize = 32 << 20;
 /// A queue below this is not what fills a relay, and is spared when others do.
@@ -154,7 +156,7 @@ impl Inbound {
                 self.host.overflowed.fetch_add(1, Relaxed);
                 return false;
             }
-            header.congested |= queued > CONGESTED_BYTES;
+            header.congested |= queued > LANE_BYTES_MAX * 3 / 4 || queued > CONGESTED_BYTES && next.queue_delay() > CONGESTED_DELAY;
         }
         let key = (next.id, header.destination.domain(), lane);
         let ways = self.staged.len() + 1;
