@@ -39,8 +39,18 @@ pub async fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
     found.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address} has no address"))
 }
 
-pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+/// A socket that starts with Cubic. One that starts with BBR, where that is the system's default,
+/// stays paced whatever it is changed to, and a local burst of 64 KB then takes 10 ms.
+pub fn socket_for(address: SocketAddr) -> std::io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let options = SockRef::from(&socket);
+    // Any user may choose Reno.
+    let _ = options.set_tcp_congestion(b"cubic").or_else(|_| options.set_tcp_congestion(b"reno"));
+    Ok(socket)
+}
+
+pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = socket_for(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(4096)
@@ -173,9 +183,7 @@ pub fn tune(connection: &Connection, relation: Relation) {
     let socket = SockRef::from(connection.get_ref().0.get_ref());
     // Packets wait in the outbox, where lanes can pass each other, and not in the kernel.
     let _ = socket.set_tcp_notsent_lowat(128 << 10);
-    // Cubic collapses under random loss, and BBR's pacing only delays a local burst.
     let wide = relation == Relation::Wide;
-    let _ = socket.set_tcp_congestion(if wide { b"bbr" } else { b"cubic" });
     // The same goes for the receiving kernel, whose buffer would grow to many milliseconds. A size
     // that is set no longer grows, so it is set only where the system allows all of it.
     static MAY_FIX_BUFFER: LazyLock<bool> = LazyLock::new(|| {
@@ -190,6 +198,8 @@ pub fn tune(connection: &Connection, relation: Relation) {
         let _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX));
     }
     if wide {
+        // Cubic collapses under random loss.
+        let _ = socket.set_tcp_congestion(b"bbr");
         // Closing resets, which tells the other relay at once even if only this direction works.
         let _ = socket.set_linger(Some(Duration::ZERO));
         // Keeps an idle connection in the tables of address translators.
@@ -261,4 +271,20 @@ pub fn loop_back(host: &Arc<Host>) {
             }
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn neither_end_of_a_new_connection_starts_with_bbr() {
+        let listener = listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let dialled = socket_for(address).unwrap().connect(address).await.unwrap();
+        for socket in [dialled, listener.accept().await.unwrap().0] {
+            let name = SockRef::from(&socket).tcp_congestion().unwrap();
+            assert!(name.starts_with(b"cubic") || name.starts_with(b"reno"), "{name:?}");
+        }
+    }
 }

@@ -12,7 +12,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
-use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, run, watch};
+use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, run, socket_for, watch};
 use crate::handshake::{Connection, Greeting, Peer, Purpose};
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
@@ -57,7 +57,8 @@ async fn open_socket(address: &str) -> anyhow::Result<TcpStream> {
     found.sort_by_key(SocketAddr::is_ipv6);
     let mut cause = None;
     for address in found {
-        match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+        let connect = async { socket_for(address)?.connect(address).await };
+        match timeout(CONNECT_TIMEOUT, connect).await {
             Ok(Ok(socket)) => return Ok(socket),
             Ok(Err(error)) => cause.get_or_insert(error.into()),
             Err(_) => cause.get_or_insert(anyhow!("no answer; is the port open in the firewall?")),
