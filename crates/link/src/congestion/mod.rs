@@ -16,6 +16,7 @@ use crate::datagram::Arrivals;
 /// Bytes a second.
 const RATE_FIRST: f64 = 50e6;
 const RATE_MIN: f64 = 250e3;
+const IDLE_RATE: f64 = RATE_MIN / 4.0;
 const RATE_MAX: f64 = 2.5e9;
 /// In seconds: a queue that is congestion, and one that stops growth.
 const QUEUE_MAX: f64 = 0.002_5;
@@ -164,10 +165,12 @@ impl Congestion {
         if recent.queue_min < QUEUE_MAX + noise {
             self.cuts = 0;
         }
-        if self.path.take_excess_loss() && self.is_congestive(&longer) {
+        // A link that only stands by is not the cause, and would never win back what it gave up.
+        let is_idle = longer.delivery_rate < IDLE_RATE * longer.keeping_up;
+        if self.path.take_excess_loss() && self.is_congestive(&longer) && !is_idle {
             self.cut_for_loss(&longer, &recent, now);
         } else if recent.queue_min >= QUEUE_MAX + noise && recent.sent >= DATAGRAMS_MIN {
-            self.cut_for_queue(&recent, now);
+            self.cut_for_queue(&recent, is_idle, now);
         } else if recent.queue_min < QUEUE_GROWTH_MAX + noise && now >= self.rest_until {
             let held_back = self.limited[0].max(limited_for - self.round.1) >= LIMITED_MIN;
             // Steady traffic is given headroom, so that its own bursts do not queue.
@@ -235,7 +238,7 @@ impl Congestion {
         self.rest_until = now + self.rest;
     }
 
-    fn cut_for_queue(&mut self, stretch: &Stretch, now: Duration) {
+    fn cut_for_queue(&mut self, stretch: &Stretch, is_idle: bool, now: Duration) {
         tracing::trace!(self.rate, ?self.limited, self.cuts, ?stretch, "queue");
         // Only a queue that takes no notice of the cuts counts toward giving up on it.
         let responds = stretch.queue_min < self.queue_at_cut * 0.9 || stretch.keeping_up < 0.85;
@@ -247,9 +250,9 @@ impl Congestion {
         if self.cuts > CUTS_MAX {
             self.path.rebase();
             // The other flow has grown meanwhile, and would take a little more at each such turn.
-            self.rate = self.rate.max(self.first_cut_rate * 1.15);
+            self.rate = self.rate.max(self.first_cut_rate * if uses_rate { 1.15 } else { 1.0 });
             (self.cuts, self.drain.1, self.rounds_grown) = (0, now, CAUTIOUS_ROUNDS + 2.0);
-        } else if uses_rate && !may_pass || self.cuts > 1 {
+        } else if !is_idle && (uses_rate && !may_pass || self.cuts > 1) {
             (self.rest, self.losses_unwarned) = (self.rest / 2, 0);
             let sent_rate = stretch.delivery_rate / stretch.keeping_up;
             // A sender that stalled, and so sent below its rate, has learnt little about the path.

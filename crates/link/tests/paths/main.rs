@@ -83,6 +83,15 @@ fn a_tcp_flow_keeps_half_its_share_and_the_link_is_not_starved() {
 }
 
 #[test]
+fn a_link_that_stands_by_keeps_its_rate_whatever_others_queue() {
+    let rest =
+        Setting { mbit: 100.0, messages_a_second: 20.0, tcp_from: Some(0), seconds: 120, ..QUIET };
+    check([5.0, 20.0, 100.0].map(|queue_ms| Setting { queue_ms, ..rest }), |_, outcome| {
+        (399.0..401.0).contains(&outcome.allowed_mbit)
+    });
+}
+
+#[test]
 fn a_longer_route_is_not_taken_for_a_queue() {
     let rest = Setting { bulk: true, round_trip_ms: 20, seconds: 12, warm_up: 7, ..QUIET };
     check([5, 40, 200].map(|detour_ms| Setting { detour_ms, ..rest }), |_, outcome| {

@@ -60,7 +60,9 @@ pub struct Outcome {
     /// Milliseconds above the one-way delay.
     pub p99: f64,
     pub p999: f64,
+    /// What the first link says at the end.
     pub reported_loss: f64,
+    pub allowed_mbit: f64,
 }
 
 enum Packet {
@@ -222,6 +224,7 @@ pub fn run(setting: Setting) -> Outcome {
         p99: quantile(0.99),
         p999: quantile(0.999),
         reported_loss: flows[0].ends[0].statistics(now).loss,
+        allowed_mbit: flows[0].ends[0].statistics(now).rate * 8e-6,
     };
     let Setting { mbit, round_trip_ms, queue_ms, loss, links, messages_a_second, tcp_from, .. } =
         setting;
