@@ -46,8 +46,8 @@ default socket buffer of 208 kB would drop the first wide burst.
 
 ## What still costs
 
-With 400 ranks at 100 messages a second, agents took about 70 µs for a message and its confirmation, at both ends together, and some 60% of that was in the kernel. No function of
-ours had over 1% of the profile. Each message is a write, a wake-up and a read on a cold cache, and only batching removes that.
+With 400 ranks at 100 messages a second, the agents and the ranks' background threads took about 70 µs for a message and its confirmation, at both ends together, over half of it in the kernel. No function of
+theirs had over 1.5% of the profile. Each message is a write, a wake-up and a read on a cold cache, and only batching removes that.
 
 ## A socket that stayed paced
 

@@ -319,7 +319,10 @@ async fn listen(domain: &Domain, id: HostId, name: &str) -> anyhow::Result<Vec<T
     let (address, public) = match id.role() {
         Role::Operator => return Ok(Vec::new()),
         Role::Agent => {
-            (connect::any_port(connect::resolve(&domain.relays[0].address).await?), None)
+            // A relay that is gone may have lost its name too.
+            let relays =
+                domain.relays.iter().map(|relay| Box::pin(connect::resolve(&relay.address)));
+            (connect::any_port(futures::future::select_ok(relays).await?.0), None)
         }
         Role::Relay => {
             let relay = domain.relay(id).with_context(unlisted)?;

@@ -175,6 +175,16 @@ async fn a_domain_works_on_with_its_relays_dead() {
 }
 
 #[tokio::test]
+async fn an_agent_starts_although_its_first_relays_name_is_unknown() {
+    let mut cluster = Loopback::new(&["home"], 2, 1);
+    let relay = cluster.join(Role::Relay, "home", "home-relay-1").await;
+    // No label may be this long, so the look-up fails without asking a server.
+    cluster.cluster.domains[0].relays[0].address = format!("{}:7400", "x".repeat(100));
+    let agent = cluster.join(Role::Agent, "home", "a").await;
+    until(&agent, |reach| reach.relays.contains(&relay.id())).await;
+}
+
+#[tokio::test]
 async fn a_stream_fails_when_its_peer_restarts_or_lacks_the_service() {
     let cluster = Loopback::new(&["home", "east"], 1, 1);
     cluster.start_relays().await;
