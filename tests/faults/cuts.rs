@@ -68,6 +68,8 @@ fn a_job_can_be_cancelled_during_a_cut_and_is_cleared_when_that_heals() {
 fn a_rank_that_dies_beyond_a_cut_is_mourned_when_that_heals() {
     let lab = cluster::lab();
     let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    // Only a rank that has recorded a step counts as having died.
+    witness.progresses();
     lab.cut("east");
     for node in ["east-0", "home-1"] {
         assert!(lab.signal_named(node, "witness", "KILL"));

@@ -218,6 +218,8 @@ fn a_dead_node_ends_a_fixed_size_job_within_the_stated_time() {
 fn survivors_go_on_within(limit: Duration, kill: fn(&Lab)) {
     let lab = cluster::lab();
     let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    // Only a rank that has recorded a step counts as having died.
+    witness.progresses();
     kill(&lab);
     let killed = Instant::now();
     witness.has_ranks(4);
