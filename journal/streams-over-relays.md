@@ -37,6 +37,11 @@ Four things were wrong at first:
 - **A full relay dropped packets for everyone.** Five paused hosts could fill its memory limit, and it then refused small messages for
   healthy ones as well. This was found by reading. Short queues are now spared.
 
+Later, pings were cut further. A member does not ping a relay that is sending to it, and takes any bytes from it as an answer: on one TCP connection they
+stop soon after acknowledgements do. Before, a pong that waited in a queue made every rank on the node ask after its messages, which is the last thing that an overloaded relay needs.
+
+One run of the test that replaces a relay once took 63 s. Its cause was never found. Sixty runs at `882eefc` took 1.9 to 4.0 s.
+
 ## Hop credit
 
 A fixed window an agent cannot be right: one agent needs megabytes to fill a link, and 500 agents with that window queue a second
@@ -44,4 +49,6 @@ of traffic. The relay instead watches how long packets wait, and gives all busy 
 windows in a first-in, first-out queue are also fair shares, so there is no scheduler. In a model with 1, 8 and 100 greedy senders the
 wait stays under 20 ms and shares within 20% (`hop/credit.rs`).
 
-Credit stops at the wide area. Carrying it on to the receiving agent would let one stalled node block a link that all share.
+Credit stops at the wide area. Carrying it on to the receiving agent would let one stalled node block a link that all share. The relay marks streams that
+meet a long queue instead. At first that meant 4 MiB, and over TCP it held one stream to 0.4 to 0.8 Gbit/s: after a loss the connections release megabytes at once. With
+the queue also required to be 40 ms old, the same moves ran at 4.1 to 4.7 Gbit/s.

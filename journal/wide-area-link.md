@@ -41,19 +41,64 @@ Most of this was found in `crates/link/tests/paths`, which runs the real link ag
 
 The last is the lesson: the model had no noise, so it could not show the worst fault. It now has a path that stalls.
 
+## Bringing the model up to its aims
+
+Three of the model's limits had been set to what was reached, and not to the aims. Printing every cut showed why they were missed. Figures are from the model, over two to
+eight seeds.
+
+| Seen | Cause | Change | Before | After |
+|---|---|---|---|---|
+| At 160 ms every cut for a queue was followed by a second | The drain was sized for the queue as measured, a round trip earlier. The second cut left the rate so low that growth was bold by the time it met the limit | Drain what the queue's rise predicts, and stay cautious for eight rounds | p99 12.4 to 14.7 ms | 6.1 |
+| At 20 Mbit/s a tenth or more of the bulk data was parity | A block of 6 ms held ten datagrams | A backlog of bulk data gets blocks of up to 80 ms, and slow links smaller steps | 69 to 80%, p99 10.3 to 11.1 ms | 81 to 88%, 7.9 to 8.6 ms |
+| A cut for loss, in a stretch with no loss | The first report after a cut still counted datagrams from before it | That report is ignored | | |
+| A fifth of a link with a 2 ms queue lay unused | Each loss cost 15%, for the sake of a TCP flow that was not there | 7%, and 25% for a minute once another flow has asked for room | 73 to 81% | 81 to 88% |
+| A link that only stood by fell from 400 to 2 Mbit/s in two minutes | Other flows' queues cut it, and with no traffic it never grew | A link that sends almost nothing keeps its rate | | |
+
+The last was found in a lab trace, where idle links logged cuts. It would have struck just when a relay failed.
+
+What failed:
+
+- **A cut of 7% for everyone** gave Cubic only 18 to 31% of a 2 ms queue, and a cut of 4% gave it 14 to 27%.
+- **A cut of 7% on a queue of 0.5 ms** starved two of three links, in half of the seeds at 1% loss. The link whose bursts came first saw little loss and kept growing, and the others
+  kept giving way, until their small messages waited 7 s. A floor under the rate during a rest did not cure it. So such a queue keeps the cut of 15%, and its test now also bounds latency.
+
+## One relay's rate
+
+On an idle machine one relay on four cores forwarded 2.15 to 2.57 M messages a second (`61c7ab2`), and fell half a second behind. The 1.2 to 1.6 M that was first published had measured a
+starved machine. A profile showed the link's thread 85% busy at each end, with no function above a fifth of that.
+
+| Change | p99 at 2.5 M a second, three runs | Most a second |
+|---|---|---|
+| Arrivals are routed by another task (`8afec3d`) | 162, 91, 35 ms | 2.56, 2.90, 2.40 M |
+| Also, a second thread makes a busy link's system calls (`882eefc`, timed at `60be442`) | 33, 33, 33 ms | 2.94, 2.86, 3.01 M |
+
+After the first change the rate did not rise at all on a busy machine, and half of its cores were idle. The controller was the bound: a receiver that stood still for 40 ms looked like a path
+that delivered a fifth as much, and the rate was cut by 70%. A queue that the receiver's own wait explains must now be seen twice.
+
+Several QUIC connections for each link would scale further. That was not built, because more controllers on one bottleneck is what had gone wrong with nine links.
+
+## Order across a change of carrier
+
+A test that datagrams keep their order had been narrowed to begin only once QUIC had taken over, with one relay dialling. It had failed for two real reasons, and both are now mended. When both
+relays dialled, one connection was used and then dropped with its packets; now the relay with the lower id picks one before either is used. And QUIC passed what TCP still held; now a new carrier
+first says how many bytes it follows, and the far end waits for them. Pausing the sender until TCP had drained would have been simpler, and would have stalled traffic for a round trip.
+
+## TCP
+
+- **A longer path.** When the round trip rises from 20 to 400 ms, Linux's BBR keeps its old minimum for 10 s and all but stops. Three fault tests failed that way with UDP blocked.
+  A link whose pings have grown fivefold is now dialled again while the old one still works. All 194 fault tests then passed with UDP blocked.
+- **A paused relay** delayed messages by 557 to 680 ms, against 410 on QUIC. Its partner's other connections were idle, and had to start slowly. Spreading small messages over all of them gave 459 to 479 ms
+  on a busier machine.
+
 ## What is still weak
 
-- Beside Cubic on a deep queue with no loss, the model gives the link 8 to 14%, since Cubic grows too slowly to be told from a shrinking
+- Beside Cubic on a deep queue with no loss, the model gives the link 9 to 15%, since Cubic grows too slowly to be told from a shrinking
   link. Ignoring the queue instead gave about 27% on a 100 ms buffer, and still 11% on a 20 ms one. Competing harder means filling the queue, which is what small messages
   cannot afford.
-- On a shallow queue the rests that leave room for TCP also leave 19 to 28% of the link unused when there is no TCP, headers and parity included.
-- Cubic's share on a shallow queue is close to the limit of 25%, and small changes to the controller moved it between 15 and 45%.
-- At 160 ms and 1% loss, bulk data adds 14 ms to small messages in the model, not 10. Overshoot lasts a round trip.
-- At 20 Mbit/s, bulk data misses both aims in the model: it gets as little as 69% of the link, and adds up to 11.1 ms.
-- So the model's tests guard what was reached, not the aims. They allow 15 ms at 160 ms and at 20 Mbit/s, 60% of the link at 20 Mbit/s, 70% on a shallow queue, and 5% beside Cubic.
+- On a queue of 0.5 ms three links get 72 to 79% of the rate, and the test asks for 70%.
+- Cubic's share beside three links on a shallow queue is close to the limit of 25%. Over eight seeds it was 21 to 37%, and the test's seed gives 32 and 34%.
+- Halving or quartering the allowance for jitter, to lower the latency beside bulk data, made no difference that a busy machine could show.
 - It needs large UDP buffers, which only root can allow. With them held to 208 kB, on a machine with a load average over 100, bulk data got 0.7 Gbit/s
   where it had got 3, and a million messages a second fell to a quarter. Reporting the receiver's stalls, so that their losses start no rest, doubled
   the second figure and left the first. Several sockets for each link might do better.
-- One relay forwarded 1.2 to 1.6 M messages a second, not 2.5 M, on machines that were short of processor time. It was not shown whether the link's
-  one thread or the machine is the bound. The thread of its own was reasoned from a profile, and has no clean comparison.
-- Bursty loss, real policers and real network cards were not tried.
+- Bursty loss and real policers were not tried.
