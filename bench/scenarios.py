@@ -30,6 +30,7 @@ def add_options(parser: argparse.ArgumentParser, ranks: int) -> None:
     parser.add_argument("--ranks", type=int, default=ranks, help="the job's full size (%(default)s)")
     parser.add_argument("--rates", type=numbers, default="30,100,300,1000,3000,10000", help="messages a second a rank (%(default)s)")
     parser.add_argument("--work", type=float, default=200, help="the model's compute time, in ms a rank a step (200)")
+    parser.add_argument("--memory", type=float, default=20, help="the model's memory, in MB a rank (20)")
     parser.add_argument("--history", action="store_true", help="record and check each job's history")
 
 
@@ -43,6 +44,7 @@ class Scenarios:
         self.ranks: int = settings.ranks
         self.rates: list[int] = settings.rates
         self.work: float = settings.work
+        self.memory: float = settings.memory
         self.history: bool = settings.history
         # On one machine, all the first connections between nodes share its cores.
         self.warm_up = 3 + self.ranks // 130 * isinstance(site, Lab)
@@ -151,7 +153,7 @@ class Scenarios:
 
     def burst(self, seconds: float = 15) -> None:
         """The main job, with a relay killed during the move home."""
-        model = f"./coupled --work {self.work} --memory 20 --iterations 10".split()
+        model = f"./coupled --work {self.work} --memory {self.memory} --iterations 10".split()
         job = self.run_until_stopped([self.ranks], *model, "--history", "burst")
         print(f"the model's first step ended after {job.first_step() - job.began:.1f} s")
         print(f"at home: {job.pace(seconds):.3f} steps a second")
