@@ -43,7 +43,15 @@ That was wrong above 16 KB. The gap had been in the transport of 8 KB messages, 
 On one node the 8 B allreduce was still two to four times the best peer's, until its rounds stopped being requests:
 see [calls-without-requests.md](calls-without-requests.md).
 
-Over 2,000 ranks on one machine an allreduce takes 55 to 61 ms, against a target of 45, where 24 ranks take
+Over 2,000 ranks on one machine an allreduce took 52 to 61 ms, against a target of 45, where 24 ranks take
 32. Every rank sleeps through the crossing and has to be woken. On a loaded machine, 384 ranks used 57 ms of
-CPU a call: 26 in agents, 21 in the ranks' own threads and 10 in their background threads. Scaled to 2,000
-ranks that is some 300 ms on 24 cores, so we take the shared cores to be the limit, but have not shown it.
+CPU a call: 26 in agents, 21 in the ranks' own threads and 10 in their background threads. The agents' share was avoidable.
+A pair had to take four turns in 25 ms to get the direct path, and none does when each call also crosses the wide area.
+A rank's first 32 pairs now get 400 ms for that. On an idle machine the call then took 44.5, 45.7 and 42.2 ms, and with
+the direct path switched off 48.8, 50.7 and 50.1.
+
+## A step that was slow only at first
+
+A 64 KB halo and three allreduces across domains took 171 to 177 ms, and 160 to 162 with an 8 KB halo. Timing each step showed the halo
+arriving 10 to 15 ms late for a job's first five seconds, and then on time. We blamed the wide-area link's pacing, wrongly: the kernel was pacing the
+TCP connection between agent and relay, at a rate left over from its default congestion control.

@@ -23,3 +23,19 @@ Four nodes of one core, a development build, on a loaded machine. Three runs eac
 
 The model cannot tell them apart. In an allreduce, the rank that talks to other nodes is the last one awake, so its yields return at once, and it
 saves waking an idle core at each hop.
+
+## What the last few percent are
+
+Eight ranks a core, each with 0.63 ms of compute a step, cost about 21% beyond that compute where the aim is 15%. We suspected the
+doorbell, which takes three system calls, and wake-ups that preempt a rank that computes.
+
+| Tried | Result |
+|---|---|
+| Calls with no request | 23% became 21%, which is within the spread of the runs |
+| A futex for the doorbell, in a bare C program on one core | 3.0 to 3.7 µs a wake-up for 5.9. At an estimated 28 wake-ups a core in each step, that is 1.5 points. Not built: it would be a second way to sleep, since a futex cannot be polled with a socket |
+| The whole lab under `SCHED_BATCH`, so that no wake-up preempts | 18, 21 and 21%, against 21, 23 and 21% in turn with them. Not kept: it changes the program's own scheduling for two points |
+
+A profile shows why neither is enough. Of the cores' time, 8% is the kernel on the ranks' behalf, in no function above 1.1%; 5% is the
+library and its copies; and 4% is idle, while the last rank's value makes its way through the allreduce. A halo and an allreduce with no compute between
+them take 0.4 ms a core together, and the step pays 0.8 to 1.1 ms. We take the rest to be cold caches and the wait for the slowest
+core, but have not separated those.
