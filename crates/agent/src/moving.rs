@@ -241,6 +241,18 @@ fn ended() -> io::Error {
     io::Error::other("it has ended")
 }
 
+impl causeway_mover::Turn for Departing<'_> {
+    async fn wait(&self) {
+        if let Some(ledger) = self.job.ledger(self.attempt) {
+            ledger.turn.wait().await;
+        }
+    }
+
+    fn pass_on(&self) {
+        self.job.ledger(self.attempt).inspect(|ledger| ledger.turn.count_sent());
+    }
+}
+
 impl Source for Departing<'_> {
     fn pid(&self) -> u32 {
         self.job
@@ -299,16 +311,6 @@ impl Source for Departing<'_> {
             })
         };
         codec::encode(&note.await)
-    }
-
-    async fn turn(&self) {
-        if let Some(ledger) = self.job.ledger(self.attempt) {
-            ledger.turn.wait().await;
-        }
-    }
-
-    fn end_turn(&self) {
-        self.job.ledger(self.attempt).inspect(|ledger| ledger.turn.count_sent());
     }
 
     fn serves(&self, path: &Path) -> bool {

@@ -15,7 +15,7 @@ use tokio::sync::{SetOnce, watch};
 
 use crate::node::Node;
 
-/// The asker names an attempt, and the stream ends when this node has sent its images.
+/// The asker names an attempt, and the stream ends when this node has passed its turn on.
 pub const SERVICE: &str = "turn";
 
 /// Enough to fill a link from nodes with a gigabit each.

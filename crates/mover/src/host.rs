@@ -9,7 +9,7 @@ use std::sync::Arc;
 use causeway_wire::{AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrivals, Baggage};
+use crate::{Arrivals, Baggage, Turn};
 
 /// One member's move in one attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct Passage {
 
 /// A running rank, on the node that it would leave.
 #[allow(async_fn_in_trait)]
-pub trait Source {
+pub trait Source: Turn {
     /// The process that the rank's keeper started.
     fn pid(&self) -> u32;
 
@@ -42,12 +42,6 @@ pub trait Source {
 
     /// A few bytes for the target's agent. This is asked once the rank has stopped.
     async fn note(&self) -> Vec<u8>;
-
-    /// Waits until the bulk of the image may be sent. A small image does not ask.
-    async fn turn(&self) {}
-
-    /// The whole image is on its way.
-    fn end_turn(&self) {}
 
     /// Whether the job's own file service supplies `path`, so that only the rank can see it.
     fn serves(&self, _path: &Path) -> bool {

@@ -35,7 +35,7 @@ pub use host::{Passage, Restorer, Source, Target};
 pub use platform::Platform;
 pub use source::Staged;
 pub use target::Served;
-pub use transfer::Sent;
+pub use transfer::{Sent, Turn};
 
 /// The name of the mesh service that [`Mover::serve`] answers.
 pub const SERVICE: &str = "move";

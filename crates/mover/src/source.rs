@@ -148,12 +148,8 @@ impl Mover {
             let accepted = image.into_inner().1.write_all(&[ACCEPTED]);
             accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
         };
-        let sending = async {
-            let sent =
-                transfer::send(image, staged.known, source.turn(), accept, &mut stream).await?;
-            source.end_turn();
-            Ok(sent)
-        };
+        let sending =
+            async { Ok(transfer::send(image, staged.known, source, accept, &mut stream).await?) };
         // A target that gives up answers early, and says why.
         let answer = async { protocol::read::<Outcome>(&mut answers).await? };
         tokio::try_join!(biased; answer, sending).map(|((), sent)| sent)

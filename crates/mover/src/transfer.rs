@@ -2,10 +2,12 @@
 
 use std::io::{self, Read, Write};
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::Instant;
 
 use crate::chunk::{HEAD_BYTES, Head, PLAIN_BYTES_MAX, Packer, Unpacker};
 use crate::pages::{Known, Pool};
@@ -18,6 +20,9 @@ const FIRST_BYTES: u64 = 8 << 20;
 
 /// With this much of an image a restorer can start and open its files.
 const EARLY_BYTES: usize = 128 << 10;
+
+/// A sender that has left its stream idle for this long is not using its share of the link.
+const IDLE_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sent {
@@ -42,12 +47,23 @@ pub async fn joined<T>(task: JoinHandle<T>) -> T {
     }
 }
 
-/// Sends all that `input` gives, but only the start before `turn` has come. The receiver does not
-/// learn that this was all until `at_end` has passed.
+/// A sender's place among those that share a link. `()` waits for nobody.
+#[allow(async_fn_in_trait)]
+pub trait Turn {
+    /// Waits until the bulk may be sent. A small transfer does not ask.
+    async fn wait(&self) {}
+
+    /// Lets the next sender begin. This is called once.
+    fn pass_on(&self) {}
+}
+
+impl Turn for () {}
+
+/// Sends all that `input` gives. The receiver does not learn that this was all until `at_end` has passed.
 pub async fn send<R: Read + Send + 'static>(
     mut input: R,
     known: Arc<Known>,
-    turn: impl Future<Output = ()>,
+    turn: &impl Turn,
     at_end: impl FnOnce(R) -> io::Result<()> + Send + 'static,
     stream: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<Sent> {
@@ -72,14 +88,19 @@ pub async fn send<R: Read + Send + 'static>(
             enqueue(chunk)?;
         }
     });
-    let (mut turn, mut written) = (Some(turn), 0);
+    let (mut awaited, mut held) = (Some(turn), Some(turn));
+    let (mut written, mut idle, mut idle_since) = (0, Duration::ZERO, Instant::now());
     while let Some(chunk) = chunks.recv().await {
-        if let Some(turn) = turn.take_if(|_| written >= EARLY_BYTES) {
-            turn.await;
+        if awaited.is_none() {
+            idle += idle_since.elapsed();
+            held.take_if(|_| idle > IDLE_MAX).inspect(|turn| turn.pass_on());
+        } else if let Some(turn) = awaited.take_if(|_| written >= EARLY_BYTES) {
+            turn.wait().await;
         }
         stream.write_all(&chunk).await?;
-        written += chunk.len();
+        (written, idle_since) = (written + chunk.len(), Instant::now());
     }
+    held.inspect(|turn| turn.pass_on());
     stream.flush().await?;
     joined(packing).await
 }
@@ -89,7 +110,7 @@ pub async fn send_whole(
     input: impl Read + Send + 'static,
     stream: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<Sent> {
-    send(input, Arc::default(), async {}, |_| Ok(()), stream).await
+    send(input, Arc::default(), &(), |_| Ok(()), stream).await
 }
 
 /// Writes one transfer of at most `bytes_max` to `output`, and returns that once all has been checked.
@@ -130,6 +151,8 @@ pub async fn receive<W: Write + Send + 'static>(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
@@ -154,7 +177,7 @@ mod tests {
             known.keys.insert(known.seed.key(page));
             pool.insert(known.seed.key(page), page);
         }
-        send(io::Cursor::new(bytes.to_vec()), known.into(), async {}, |_| Ok(()), &mut wire)
+        send(io::Cursor::new(bytes.to_vec()), known.into(), &(), |_| Ok(()), &mut wire)
             .await
             .unwrap();
         (wire, Arc::new(pool.into()))
@@ -189,7 +212,7 @@ mod tests {
         let key = known.seed.key(&[1; 4096]);
         known.keys.insert(key);
         pool.insert(key, &[2; 4096]);
-        send(&[1; 4096][..], known.into(), async {}, |_| Ok(()), &mut wire).await.unwrap();
+        send(&[1; 4096][..], known.into(), &(), |_| Ok(()), &mut wire).await.unwrap();
         assert!(
             receive(&mut &wire[..], Arc::new(pool.into()), Vec::new(), u64::MAX).await.is_err()
         );
@@ -199,8 +222,33 @@ mod tests {
     async fn a_transfer_whose_end_is_withheld_is_incomplete() {
         let mut wire = Vec::new();
         let refuse = |_| Err(io::ErrorKind::BrokenPipe.into());
-        assert!(send(&b"image"[..], Arc::default(), async {}, refuse, &mut wire).await.is_err());
+        assert!(send(&b"image"[..], Arc::default(), &(), refuse, &mut wire).await.is_err());
         assert!(receive(&mut &wire[..], Arc::default(), Vec::new(), u64::MAX).await.is_err());
+    }
+
+    /// Gives noise slowly, until it has passed its turn on.
+    struct Slow(Arc<AtomicBool>);
+
+    impl Turn for Slow {
+        fn pass_on(&self) {
+            assert!(!self.0.swap(true, Ordering::SeqCst));
+        }
+    }
+
+    impl Read for Slow {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            std::thread::sleep(Duration::from_millis(1));
+            StdRng::seed_from_u64(1).fill(buffer);
+            Ok(if self.0.load(Ordering::SeqCst) { 0 } else { buffer.len() })
+        }
+    }
+
+    #[tokio::test]
+    async fn a_sender_that_cannot_fill_its_stream_passes_its_turn_on_early() {
+        let passed = Arc::new(AtomicBool::new(false));
+        let (input, turn) = (Slow(passed.clone()).take(4 << 30), Slow(passed));
+        let sent = send(input, Arc::default(), &turn, |_| Ok(()), &mut tokio::io::sink()).await;
+        assert!(sent.unwrap().plain_bytes < 4 << 30);
     }
 
     #[tokio::test]

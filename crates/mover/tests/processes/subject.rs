@@ -285,6 +285,8 @@ impl Drop for Subject {
     }
 }
 
+impl causeway_mover::Turn for Subject {}
+
 impl Source for Subject {
     fn pid(&self) -> u32 {
         self.process.as_ref().unwrap().id()
