@@ -47,3 +47,11 @@ sweeps in [the simulator's page](../docs/simulation.md) have registrars return w
 throughout. A lab of 14 hosts is up, with a leader, in 0.85 s (one run, shared machine).
 
 Agents are the second line: each keeps a mark of every job's log on disk, and refuses a log that lacks it.
+
+## Read against raft-rs's documentation
+
+The order in each `Ready` holds: the snapshot, entries and hard state are synced before any message leaves, entries are
+applied only after that, and the log is compacted only up to what is applied. Two things did not hold, and were changed:
+
+- A new state folder's own name was never synced, so a power loss just after the first start could have lost the whole log.
+- Compaction ran only when a job's record was applied. An idle cluster gains an empty entry at each election, and never dropped them.

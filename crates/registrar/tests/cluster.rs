@@ -168,20 +168,37 @@ async fn only_operators_command_and_only_relays_report() {
     }
 }
 
+/// The first of `registrars`, which compacts at nine entries.
+fn open_in(state: &TempDir, registrars: &[u64]) -> anyhow::Result<Registrar<Directory>> {
+    let config = Config {
+        own: HostId(1),
+        registrars: registrars.iter().copied().map(HostId).collect(),
+        settings: Settings::new([].into()),
+        entries_max: 9,
+        seed: 0,
+    };
+    Registrar::new(config, Directory::open(state.path()).unwrap(), Duration::ZERO)
+}
+
+#[test]
+fn elections_alone_do_not_grow_the_log() {
+    let state = TempDir::new().unwrap();
+    let elect = |_| {
+        let mut registrar = open_in(&state, &[1]).unwrap();
+        while !registrar.leads() {
+            registrar.tick(Duration::ZERO);
+            registrar.poll(Duration::ZERO);
+        }
+        std::fs::metadata(state.path().join("log")).unwrap().len()
+    };
+    let sizes = Vec::from_iter((0..60).map(elect));
+    assert!(sizes[30..].iter().max() <= sizes[..30].iter().max(), "{sizes:?}");
+}
+
 #[test]
 fn a_log_serves_only_the_registrars_that_it_was_written_for() {
     let state = TempDir::new().unwrap();
-    let open = |registrars: &[u64]| {
-        let registrars = registrars.iter().copied().map(HostId).collect();
-        let config = Config {
-            own: HostId(1),
-            registrars,
-            settings: Settings::new([].into()),
-            entries_max: 9,
-            seed: 0,
-        };
-        Registrar::new(config, Directory::open(state.path()).unwrap(), Duration::ZERO)
-    };
+    let open = |registrars: &[u64]| open_in(&state, registrars);
     open(&[1]).unwrap().poll(Duration::ZERO);
     assert!(open(&[1, 2, 3]).is_err_and(|error| error.to_string().contains("other registrars")));
     assert!(open(&[1]).is_ok());
