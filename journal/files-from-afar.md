@@ -59,7 +59,30 @@ three. The price is that a dead relay holds a read up for those 2 s.
 
 One reader got 46, 41 and 43% of a 5 Gbit/s link with 48 MiB of read-ahead (`f13d08c`), which is little more than
 the link holds, so the window was the suspect. With 96 MiB (`cf764fe`) it got 44, 43 and 44%, and the window went back
-to 48. The next suspect is a block's copies on its way through the relay, the agent and the mount.
+to 48. The causes are in the next section.
 
 The carrier mattered more. Timed in turn with `f13d08c` on QUIC, `baseline` on TCP wrote at 24 to 26% of the link
 against 69 to 83%, and read at 18 to 28%.
+
+## What did bound a reader
+
+Each row is three runs of `bench/files --mbit 5000` on an idle machine, as shares of the link. The first three were timed in turn, on a
+host that withheld some processor time. Other changes, to the relays' connections, lie between the rows too.
+
+| Commit | Write | Read | 10 readers on a node | Their files crossed |
+|---|---|---|---|---|
+| `97e528d` | 43, 60, 78 | 33, 38, 44 | 18, 18, 17 | 2.04 to 2.08 times |
+| `aa9a5cb` | 73, 75, 78 | 54, 52, 54 | 53, 49, 55 | 1.14 |
+| The same, 96 MiB ahead | 57, 76, 71 | 52, 52, 54 | 52, 49, 54 | 1.11 |
+| `f6dee98` | 42, 77, 80 | 64, 67, 60 | 51, 73, 68 | 1.10 to 1.14 |
+
+- **Copies.** On a shared machine the agent's one thread spent 2.5 s on each 1,000 MiB, where the link allows 1.7, and took a page fault for
+  every 4 KiB. A block was decoded and encoded at each host. Sent bare, it cost 1.8 s, and 1.4 s once the C library stopped giving its heap back
+  after every block.
+- **Order.** A reader's 48 blocks were 48 streams that shared the way, so the one that it needed should arrive with the last. Each host now
+  answers another's requests two at a time. This went in with the copies and was not timed by itself.
+- **Too much read-ahead.** Ten readers of ten files each fetched 48 MiB into a cache of 128, and half of the blocks were pushed out unread.
+  A node's readers now share 96 MiB.
+- **The route.** After those, one reader and ten got the same 54% with either window, and no thread was busy enough to explain it. Bulk data
+  for a node crosses between paired relays, on three links. A block is addressed to a relay, and went straight to it from any of home's: nine links that
+  competed, under one credit window. It now goes through that relay's partner (`9ac41c8`).
