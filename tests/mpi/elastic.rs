@@ -1,6 +1,6 @@
 //! Joins, leaves and deaths, from inside the program.
 
-use causeway_harness::{Finished, Lab, Process, example};
+use causeway_harness::{Finished, Lab, Process, eventually, example};
 
 use crate::{program, three_domains};
 
@@ -42,6 +42,22 @@ fn a_message_between_two_leavers_is_in_the_jobs_report() {
     for tag in ["4 bytes with tag 1", "4 bytes with tag 2"] {
         assert_eq!(finished.stderr.matches(tag).count(), 1, "{finished}");
     }
+}
+
+#[test]
+fn a_leavers_open_send_that_timed_out_is_in_the_jobs_report() {
+    let lab = three_domains();
+    let options = "--name j --elastic --history h --send-timeout 0.5 --on home:2,east:1 -n 3";
+    let job = lab.run(&format!("{options} {}", program("timed_out.c")));
+    job.wait_for("ready");
+    lab.cut("east");
+    lab.write("cut", "");
+    eventually("the send times out", || lab.path("ended").exists());
+    lab.heal();
+    // A resize is refused until the heal has been noticed.
+    eventually("rank 2 leaves", || lab.causeway("leave j 2").code == 0);
+    let finished = stop(&lab, job);
+    assert_eq!(finished.stderr.matches("member m2: Send timed out").count(), 1, "{finished}");
 }
 
 #[test]

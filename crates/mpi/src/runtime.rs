@@ -183,7 +183,7 @@ pub(crate) fn leave(mut library: Library) -> ! {
 fn await_dismissal(mut library: Library) {
     library.wait_on_membership(|_, engine| engine.endpoint.notice().dismissed.then_some(()));
     let engine = library.engine();
-    for error in engine.requests.uncollected_returns() {
+    for error in engine.requests.uncollected_failures() {
         report(&format!("member {}: {error}", engine.endpoint.member()));
     }
     ENDED.store(true, Ordering::Relaxed);

@@ -179,12 +179,13 @@ impl Requests {
         request.partner.map_or(0, |partner| self.stamp(partner)).max(request.stamp)
     }
 
-    /// The errors of sends that were returned, and that the program has not waited for.
-    pub(crate) fn uncollected_returns(&self) -> impl Iterator<Item = &Error> {
+    /// The errors of sends that were returned or timed out, and that the program has not waited for.
+    pub(crate) fn uncollected_failures(&self) -> impl Iterator<Item = &Error> {
         self.table.iter().filter_map(|(_, request)| match &request.work {
-            Work::Done(outcome) => {
-                outcome.error.as_ref().filter(|error| error.class() == Class::Returned)
-            }
+            Work::Done(outcome) => outcome
+                .error
+                .as_ref()
+                .filter(|error| matches!(error.class(), Class::Returned | Class::TimedOut)),
             _ => None,
         })
     }
