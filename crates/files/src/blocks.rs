@@ -106,7 +106,10 @@ async fn ask(
 }
 
 /// Sends a block, or says that there is none. It goes bare, since encoding would copy it at every host.
-pub async fn write_block(mut stream: impl AsyncWrite + Unpin, block: Option<Bytes>) -> io::Result<()> {
+pub async fn write_block(
+    mut stream: impl AsyncWrite + Unpin,
+    block: Option<Bytes>,
+) -> io::Result<()> {
     let length = block.as_ref().map_or(NO_BLOCK, |block| block.len() as u32).to_be_bytes();
     stream.write_all_buf(&mut Buf::chain(length.as_slice(), block.unwrap_or_default())).await
 }
@@ -134,7 +137,11 @@ pub async fn read_block(mut stream: impl AsyncRead + Unpin) -> io::Result<Option
 pub struct Counter(Arc<Mutex<HashMap<HostId, Weak<Semaphore>>>>);
 
 impl Counter {
-    pub async fn answer<F>(self, stream: Stream, find: impl FnOnce(HostId, BlockKey) -> F) -> io::Result<()>
+    pub async fn answer<F>(
+        self,
+        stream: Stream,
+        find: impl FnOnce(HostId, BlockKey) -> F,
+    ) -> io::Result<()>
     where
         F: Future<Output = Option<Bytes>>,
     {

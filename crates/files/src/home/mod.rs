@@ -145,7 +145,10 @@ impl Server {
                 if !admitted() {
                     return Err(io::ErrorKind::PermissionDenied.into());
                 }
-                if !matches!(call.request, Request::Write { .. } | Request::Close(_) | Request::Look(_)) {
+                if !matches!(
+                    call.request,
+                    Request::Write { .. } | Request::Close(_) | Request::Look(_)
+                ) {
                     *self.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
                 }
                 let (session, home) = (session.clone(), self.home.clone());
