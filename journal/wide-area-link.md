@@ -83,6 +83,9 @@ A test that datagrams keep their order had been narrowed to begin only once QUIC
 relays dialled, one connection was used and then dropped with its packets; now the relay with the lower id picks one before either is used. And QUIC passed what TCP still held; now a new carrier
 first says how many bytes it follows, and the far end waits for them. Pausing the sender until TCP had drained would have been simpler, and would have stalled traffic for a round trip.
 
+A harder test, which sends from the link's first moment, then failed about once in 400 runs on crowded cores. On TCP a further connection could arrive between a relay's answer to the first and its
+taking that one into use. It was dropped, which ended the link. It now waits, and 1,900 runs passed.
+
 ## TCP
 
 - **A longer path.** When the round trip rises from 20 to 400 ms, Linux's BBR keeps its old minimum for 10 s and all but stops. Three fault tests failed that way with UDP blocked.

@@ -134,7 +134,16 @@ async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer, meeting: Op
             hop.relation == Relation::Wide
                 && hop.peer.get().is_some_and(|own| own.greeting.session == peer.greeting.session)
         };
-        if let Some(hop) = host.hop(peer.id).filter(same) {
+        // The other relay dials as soon as it is answered, which is just before its hop is here.
+        let find = async {
+            loop {
+                match host.hop(peer.id).filter(same) {
+                    Some(hop) => return hop,
+                    None => sleep(TICK).await,
+                }
+            }
+        };
+        if let Some(hop) = within(HANDSHAKE_TIMEOUT, find).await {
             carrier::stripes::carry(host.clone(), hop, lane, connection).await;
         }
     } else if let Some(hop) = admit(host, peer, false) {

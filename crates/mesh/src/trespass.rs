@@ -45,7 +45,11 @@ async fn socket(cluster: &Cluster) -> TcpStream {
 
 /// Greets home's first relay.
 async fn call(cluster: &Cluster, tls: &Tls, name: &str) -> Result<Connection, String> {
-    let (relay, greeting) = (cluster.home().relay_ids()[0], greeting(name));
+    call_with(cluster, tls, greeting(name)).await
+}
+
+async fn call_with(cluster: &Cluster, tls: &Tls, greeting: Greeting) -> Result<Connection, String> {
+    let relay = cluster.home().relay_ids()[0];
     let connected =
         soon(tls.connect(socket(cluster).await, &greeting, relay, cluster, || Ok(()))).await;
     connected.map(|(connection, _)| connection).map_err(|error| format!("{error:#}"))
@@ -181,6 +185,23 @@ async fn a_host_that_speaks_as_another_is_cut_off_unheard() {
             assert_eq!((heard.try_recv(), heard.try_recv().ok()), (Ok(honest), None));
         }
     }
+}
+
+#[tokio::test]
+async fn a_stripe_that_comes_before_its_hop_waits_for_it() {
+    let loopback = Loopback::new(&["home", "east"], 1, 1);
+    let (relay, cluster) = (home_relay(&loopback).await, &loopback.cluster);
+    let (sender, mut heard) = mpsc::unbounded_channel();
+    relay.set_receiver(Sources(sender));
+    let (east, source) =
+        (tls(cluster, "east", Role::Relay), HostId::new(DomainId(1), Role::Relay, "x"));
+    let early = Greeting { purpose: Purpose::Stripe(Lane::Small), ..greeting("x") };
+    let mut stripe = call_with(cluster, &east, early).await.unwrap();
+    let _hop = call(cluster, &east, "x").await.unwrap();
+    let mut packet = Vec::new();
+    Header::new(Kind::Datagram, Lane::Small, source, relay.id()).write(&[], &mut packet);
+    stripe.write_all(&packet).await.unwrap();
+    assert_eq!(soon(heard.recv()).await, Some(source));
 }
 
 #[tokio::test]
