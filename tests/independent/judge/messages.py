@@ -2,7 +2,7 @@
 
 import re
 from bisect import bisect_left, bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -11,6 +11,7 @@ from record import Entry, Facts
 
 UNDEFINED, PROC_ABORTED, PROC_FAILED, RETURNED, TIMED_OUT = -32766, 76, 101, 110, 112
 RETURN = re.compile(r"message of (\d+) bytes with tag (\d+)")
+UNSEEN_TIME_OUT = re.compile(r"member (m\d+): .*the send to member (m\d+) timed out")
 LEAVER = re.compile(r"(m\d+) (?:left the job|both left)")
 
 
@@ -86,6 +87,8 @@ def a_message_has_at_most_one_fate(facts: Facts) -> Iterator[str]:
 
 def no_message_is_lost(facts: Facts) -> Iterator[str]:
     given_up = {(entry.client, int(entry.words[2])) for entry in facts.of["failed"]}
+    # A leaver cannot test its open sends, so the job's report has a line for each that timed out.
+    reported = Counter(found.groups() for line in facts.record.stderr if (found := UNSEEN_TIME_OUT.search(line)))
     for message in ledger(facts).values():
         is_excused = (
             not {message.post.client, message.receiver} <= facts.intact
@@ -94,7 +97,11 @@ def no_message_is_lost(facts: Facts) -> Iterator[str]:
                 message.lane != 0 and {(message.receiver, message.lane), (message.post.client, message.lane)} & given_up
             )
         )
-        if not (message.deliveries or message.returns or is_excused):
+        if message.deliveries or message.returns or is_excused:
+            continue
+        pair = (facts.members[message.post.client], facts.members[message.receiver])
+        reported[pair] -= 1
+        if message.completion or reported[pair] < 0:
             yield f"{message.post}; {message.completion}"
 
 
