@@ -42,11 +42,12 @@ That still misses 12 s.
 
 ## UDP blocked: a burst taken for a queue
 
-On a shared machine 1 GB took 10 to 24 s. The relays' queues were empty and every TCP connection was waiting for data, so the stream's own window was
+On a shared machine 1 GB took 10 to 24 s. The relays' queues were empty and nearly every TCP connection was waiting for data, so the stream's own window was
 the bound. When TCP repairs a loss, the relay releases megabytes in order at once. Its queue to the target passed 4 MB for an instant, which
 told the stream to slow down, again and again. Marking only a queue that has stood for 40 ms gave 2.1 to 2.6 s on the same cores.
 
 ## Not explained
 
 In the final runs 4 × 1 GB took 4.5 to 7.1 s, where it had taken about 4.1. Between the two lie changes to the link's rate control, the later marking above, and a
-hash of each arriving page. One rank alone became faster, which speaks against the hash.
+hash of each arriving page. One rank alone became faster, which speaks against the hash, and on a shared machine the relays dropped nothing, which speaks
+against the marking.
