@@ -67,6 +67,9 @@ and after it on the others, which MPI forbids. But it passes on MPICH, so real p
 their two ranks in one domain. Of two `f08` tests that "did not compile", one has a slip in its C helper and the other is not in the default
 target. The runner had been skipping any program that was missing; now that is a failure.
 
+Calling most `MPI_` functions with random handles, counts and null pointers, on one rank, before, during and after MPI, gave no panic. Rerunning the outside suites after
+sends became cancellable showed two of mpi4py's tests hanging: they cancel a send to themselves, test it once, and take "not done" for "delivered". That is now settled inside `MPI_Cancel`.
+
 We did not build connections between two jobs. Member numbers, segments, routes and the fencing of the dead are all a job's own, and a
 move in one job would have to reach the other's ranks. One `run` with both programs gives the same communicators.
 
