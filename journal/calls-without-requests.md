@@ -59,6 +59,27 @@ it in its own cache. The cases named `fresh-` rewrite every line. With streaming
 
 The ring needs the sender's processor, so the receiver chooses it only while the sender polls on a core of its own.
 
+## Old against new
+
+In turn on a machine that ran only the benchmark, microseconds, three runs each:
+
+| 8 ranks on one node | 97e528d | 8476aeb |
+|---|---|---|
+| Allreduce, 8 B | 4.01, 5.83, 3.72 | 2.31, 2.22, 2.16 |
+| Allreduce, 64 KB | 68.8, 79.3, 86.0 | 56.7, 56.2, 60.6 |
+| Allreduce, 4 MB | 4,069; 5,147; 4,689 | 5,998; 6,375; 5,500 |
+| Barrier | 4.32, 4.08, 3.91 | 2.02, 2.08, 1.76 |
+| Broadcast, 1 MB | 647, 685, 649 | 371, 463, 438 |
+| Alltoall, 256 B | 9.23, 9.21, 9.00 | 5.45, 5.61, 5.80 |
+| Ring halo, 8 KB | 9.95, 11.9, 11.6 | 8.34, 8.47, 8.11 |
+| Round trip, 8 B | 1.25, 1.25, 1.25 | 0.47, 0.50, 0.92 |
+| Round trip, 8 KB | 3.88, 3.04, 5.86 | 6.55, 3.97, 4.05 |
+| Round trip, 4 MB | 1,507; 1,475; 1,604 | 778; 894; 1,389 |
+
+The 4 MB allreduce became slower, which the shared machine had not shown (3,493 µs through the ring, against 3,661 before and 5,287 with streaming but no ring for payloads). We suspect
+that eight ranks which all stream at once run short of memory bandwidth, but have not measured that. The 8 KB round trip gained nothing
+here: its old times are those of cores that share a cache.
+
 ## What still loses
 
 - A halo of a few bytes, which still has requests: 1.3 to 1.8 µs against Open MPI's 0.7 to 0.9. We blamed the fence after each

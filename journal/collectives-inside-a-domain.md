@@ -55,3 +55,4 @@ the direct path switched off 48.8, 50.7 and 50.1.
 A 64 KB halo and three allreduces across domains took 171 to 177 ms, and 160 to 162 with an 8 KB halo. Timing each step showed the halo
 arriving 10 to 15 ms late for a job's first five seconds, and then on time. We blamed the wide-area link's pacing, wrongly: the kernel was pacing the
 TCP connection between agent and relay, at a rate left over from its default congestion control.
+With that mended, the step takes 159 to 161 ms.

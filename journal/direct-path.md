@@ -57,6 +57,9 @@ Medians of three on a shared machine, microseconds:
 | Halo, 1 MB | 6,119 | 2,542 | 2,500 | 1,985 |
 | Halo, 64 KB | | 242 | 221 | 122 |
 
+On an idle machine, in turn, a round trip of 4 MB took 11.6, 7.9 and 10.7 ms before (97e528d) and 5.8, 5.7 and 4.1 after (8476aeb).
+Short halos did not change, and were no slower than the peers' in either: the gap that single runs had shown was not there in three.
+
 ## What still loses
 
 In a profile of the 64 KB halo, the kernel took 68% of the ranks' time. Clearing fresh pages for the datagrams alone took 19%, the cipher 7% and
