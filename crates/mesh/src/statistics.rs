@@ -23,6 +23,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const FULL_DELAY: Duration = Duration::from_millis(1);
 const FULL_SAMPLES: u32 = 3;
 
+/// Rates within this ratio of each other are taken for one transfer's.
+const ALIKE_RATIO: u64 = 8;
+
 /// How a relay's link to a relay of another domain is doing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkStatistics {
@@ -36,7 +39,7 @@ pub struct LinkStatistics {
     pub loss: f64,
     /// What it sent over about the last second.
     pub bytes_per_second: u64,
-    /// The highest such rate since the relay started: a lower bound on the link's capacity.
+    /// The highest such rate since the relay started, or the highest that it has held for a while.
     pub bytes_per_second_peak: u64,
     /// Whether it has ever had more to send than it could for a second, so that the peak is its capacity.
     pub has_been_full: bool,
@@ -85,8 +88,29 @@ struct Rate {
     sent_bytes: u64,
     recent: u64,
     peak: u64,
+    latest: [u64; 4],
+    held: u64,
     /// How many samples in a row have found a backlog, until that is enough.
     backlogs: u32,
+}
+
+impl Rate {
+    fn add(&mut self, sample: u64) {
+        (self.recent, self.peak) = (sample, self.peak.max(sample));
+        self.latest.rotate_left(1);
+        self.latest[3] = sample;
+        let mut sorted = self.latest;
+        sorted.sort_unstable();
+        if sorted[0] * ALIKE_RATIO >= sorted[3] {
+            self.held = self.held.max(sorted[2]);
+        }
+    }
+
+    /// A cold link briefly sends more than the path can carry. So the peak counts only if no
+    /// transfer of about that rate has lasted.
+    fn best(&self) -> u64 {
+        if self.held * ALIKE_RATIO >= self.peak { self.held } else { self.peak }
+    }
 }
 
 pub fn links(host: &Host) -> Vec<LinkStatistics> {
@@ -107,7 +131,7 @@ pub fn links(host: &Host) -> Vec<LinkStatistics> {
             round_trip: Duration::ZERO,
             loss: 0.0,
             bytes_per_second: rate.recent,
-            bytes_per_second_peak: rate.peak,
+            bytes_per_second_peak: rate.best(),
             has_been_full: rate.backlogs == FULL_SAMPLES,
             queue_bytes: 0,
             queue_delay: Duration::ZERO,
@@ -143,8 +167,9 @@ pub async fn sample(host: Arc<Host>) {
                     && hop.queue_delay() > FULL_DELAY
             });
             let (mut rate, sent) = (gauges.rate.lock(), gauges.sent_bytes.load(Relaxed));
-            rate.recent = ((sent - rate.sent_bytes) as f64 / (now - before).as_secs_f64()) as u64;
-            (rate.sent_bytes, rate.peak) = (sent, rate.peak.max(rate.recent));
+            let sample = (sent - rate.sent_bytes) as f64 / (now - before).as_secs_f64();
+            rate.sent_bytes = sent;
+            rate.add(sample as u64);
             if rate.backlogs < FULL_SAMPLES {
                 rate.backlogs = if backlog && rate.recent > 0 { rate.backlogs + 1 } else { 0 };
             }
@@ -179,4 +204,20 @@ pub async fn ask(host: &Arc<Host>, relay: HostId, wait: Duration) -> Option<Rela
         report.relay == relay && report.links.iter().all(|link| link.from == relay)
     };
     answer.ok()?.ok().filter(is_own)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cold_links_overshoot_is_not_its_rate_but_a_short_burst_is() {
+        let best = |samples: &[u64]| {
+            let mut rate = Rate::default();
+            samples.iter().for_each(|&sample| rate.add(sample));
+            rate.best()
+        };
+        assert_eq!(best(&[6, 590, 4236, 949, 998, 784, 882, 6]), 998);
+        assert_eq!(best(&[6, 6, 6, 6, 3000, 1000, 6, 6]), 3000);
+    }
 }
