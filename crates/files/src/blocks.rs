@@ -11,7 +11,7 @@ use causeway_mesh::{Mesh, MessageReader, MessageWriter, Reach, Stream};
 use causeway_wire::{HostId, Lane, Role};
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::cache::BlockCache;
 use crate::protocol::{BLOCK_BYTES, BlockKey};
@@ -23,6 +23,13 @@ const NO_BLOCK: u32 = u32::MAX;
 
 /// To one host. The second keeps the way busy as the first ends.
 const BLOCKS_AT_ONCE: usize = 2;
+
+/// On the way from a relay to all its nodes. Hundreds ask for a program at the same moment. Answering
+/// all at once takes a copy for each, and fills the relay's network port so that its links seem cut.
+const RELAY_BYTES_AT_ONCE: usize = 8 << 20;
+
+/// How long a block counts against that, so that a stopped node holds nobody up.
+const SHARE_TIME_MAX: Duration = Duration::from_secs(1);
 
 const RELAY_CACHE_BYTES: usize = 128 << 20;
 
@@ -134,9 +141,17 @@ pub async fn read_block(mut stream: impl AsyncRead + Unpin) -> io::Result<Option
 /// Blocks that shared the way would all arrive together, and last. The reader would then ask for more
 /// only once the link had run empty.
 #[derive(Clone, Default)]
-pub struct Counter(Arc<Mutex<HashMap<HostId, Weak<Semaphore>>>>);
+pub struct Counter {
+    queues: Arc<Mutex<HashMap<HostId, Weak<Semaphore>>>>,
+    /// The bytes that may be unconfirmed, to all hosts together.
+    room: Option<Arc<Semaphore>>,
+}
 
 impl Counter {
+    fn with_room(bytes: usize) -> Self {
+        Self { room: Some(Arc::new(Semaphore::new(bytes))), ..Self::default() }
+    }
+
     pub async fn answer<F>(
         self,
         stream: Stream,
@@ -150,11 +165,21 @@ impl Counter {
         let (console, key) = MessageReader::new(stream.clone()).expect().await?;
         let block = find(console, key).await;
         let _turn = queue.acquire().await;
+        if let Some((room, block)) = self.room.zip(block.as_ref()) {
+            let share = room.acquire_many_owned(block.len() as u32).await;
+            let (sent, written) = oneshot::channel::<()>();
+            let mut ending = stream.clone();
+            tokio::spawn(tokio::time::timeout(SHARE_TIME_MAX, async move {
+                let _ = (written.await, ending.shutdown().await);
+                drop(share);
+            }));
+            return write_block(stream, Some(block.clone())).await.map(|()| drop(sent));
+        }
         write_block(stream, block).await
     }
 
     fn queue(&self, host: HostId) -> Arc<Semaphore> {
-        let mut queues = self.0.lock().unwrap();
+        let mut queues = self.queues.lock().unwrap();
         queues.get(&host).and_then(Weak::upgrade).unwrap_or_else(|| {
             let queue = Arc::new(Semaphore::new(BLOCKS_AT_ONCE));
             queues.retain(|_, queue| queue.strong_count() > 0);
@@ -166,8 +191,8 @@ impl Counter {
 
 /// Runs a relay's share of its domain's read cache.
 pub async fn serve_domain(mesh: Mesh) {
-    let (cache, counter) = (BlockCache::new(RELAY_CACHE_BYTES), Counter::default());
-    let mut listener = mesh.listen(BLOCK_SERVICE);
+    let (cache, counter) = (BlockCache::new(RELAY_CACHE_BYTES), Counter::with_room(RELAY_BYTES_AT_ONCE));
+ let mut listener = mesh.listen(BLOCK_SERVICE);
     loop {
         let stream = listener.accept().await;
         if (stream.peer().role(), stream.peer().domain()) != (Role::Agent, mesh.id().domain()) {
