@@ -156,7 +156,8 @@ impl Inbound {
                 self.host.overflowed.fetch_add(1, Relaxed);
                 return false;
             }
-            header.congested |= queued > LANE_BYTES_MAX * 3 / 4 || queued > CONGESTED_BYTES && next.queue_delay() > CONGESTED_DELAY;
+            header.congested |= queued > LANE_BYTES_MAX * 3 / 4
+                || queued > CONGESTED_BYTES && next.queue_delay() > CONGESTED_DELAY;
         }
         let key = (next.id, header.destination.domain(), lane);
         let ways = self.staged.len() + 1;
@@ -206,6 +207,9 @@ impl Inbound {
                 if hop.relation == Relation::Uplink =>
             {
                 hop.grant(domain, lane, released, window);
+            }
+            Signal::Gap(gap_ms) if hop.relation == Relation::Uplink => {
+                hop.gap_ms.store(gap_ms, Relaxed)
             }
             Signal::Advert(advert) if from_above => host.hear_advert(hop, advert),
             Signal::Addresses(addresses) if hop.relation == Relation::Uplink => {

@@ -10,6 +10,7 @@ mod carrier;
 mod cluster;
 mod connect;
 mod credentials;
+mod crowd;
 mod dial;
 mod handshake;
 mod hop;

@@ -136,6 +136,7 @@ impl Mesh {
         connect::loop_back(&host);
         if host.is_relay() {
             roster::spread(&host);
+            host.spawn(crate::crowd::govern(host.clone()));
             host.spawn(statistics::sample(host.clone()));
             host.spawn(statistics::serve(host.clone(), host.streams.listen(statistics::SERVICE)));
         }

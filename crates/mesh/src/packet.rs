@@ -117,6 +117,8 @@ pub enum Signal {
     Domain(Domain),
     /// Begins a new carrier's part of a lane, which follows this many bytes on other carriers.
     Follows(Lane, u64),
+    /// Relay to member: leave this many milliseconds between small writes.
+    Gap(u8),
 }
 
 #[cfg(test)]

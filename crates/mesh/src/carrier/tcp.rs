@@ -11,6 +11,7 @@ use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 
+use crate::crowd;
 use crate::handshake::Connection;
 use crate::hop::liveness::TICK;
 use crate::hop::order::Bearer;
@@ -87,6 +88,9 @@ pub async fn write(
         write_all(&mut writer, batch.iter().map(|packets| IoSlice::new(packets)).collect()).await?;
         hop.gauges.sent_bytes.fetch_add(bytes as u64, Relaxed);
         batch.clear();
+        if bytes < crowd::WRITE_BYTES {
+            hop.leave_gap().await;
+        }
     }
     // The last wake-up may have been meant for the carrier that has taken over.
     hop.ready.notify_one();

@@ -37,6 +37,7 @@ pub struct Liveness {
     waited: Duration,
     round_trip: Duration,
     round_trip_min: Duration,
+    sample: Duration,
     long_answers: u32,
 }
 
@@ -49,6 +50,7 @@ impl Liveness {
             waited: Duration::ZERO,
             round_trip,
             round_trip_min: Duration::MAX,
+            sample: Duration::ZERO,
             long_answers: 0,
         }
     }
@@ -68,6 +70,7 @@ impl Liveness {
         let Some(asked_at) = self.asked_at.take() else { return false };
         // Quick to fall and slow to rise, so that one pause does not blunt the next suspicion.
         let sample = now.saturating_sub(asked_at);
+        self.sample = sample;
         self.round_trip = sample.min(self.round_trip * 3 / 2 + Duration::from_millis(1));
         self.round_trip_min = self.round_trip_min.min(sample);
         let is_long = sample > (self.round_trip_min * LONG_FACTOR).max(LONG_MIN);
@@ -101,6 +104,11 @@ impl Liveness {
 
     pub fn waited(&self) -> Duration {
         self.waited
+    }
+
+    /// The last round trip, or the wait for the next if that is longer already.
+    pub fn latest(&self) -> Duration {
+        self.sample.max(self.waited)
     }
 
     pub fn round_trip(&self) -> Duration {

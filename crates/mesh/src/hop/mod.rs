@@ -22,6 +22,7 @@ use self::order::{Bearer, Handled, Handover};
 use self::outbox::Outbox;
 pub use self::outbox::{CHUNK_BYTES, Chunk};
 use crate::Full;
+use crate::crowd::{self, Crowd};
 use crate::handshake::Peer;
 use crate::packet::{HEADER_BYTES, Header, Kind, Signal, payload_bytes};
 use crate::routes::Advert;
@@ -90,6 +91,7 @@ pub struct Common {
     pub queued_bytes: AtomicUsize,
     pub datagram_room: Notify,
     pub stream_room: Notify,
+    pub crowd: Crowd,
     shares: Mutex<FxHashMap<(DomainId, Lane), Share>>,
 }
 
@@ -101,6 +103,7 @@ impl Common {
             queued_bytes: AtomicUsize::new(0),
             datagram_room: Notify::new(),
             stream_room: Notify::new(),
+            crowd: Crowd::default(),
             shares: Mutex::default(),
         }
     }
@@ -148,6 +151,8 @@ pub struct Hop {
     pub used: AtomicBool,
     /// Datagrams were dropped here while the other host was late.
     pub dropped: AtomicBool,
+    /// The time between small writes, as the relay has told the member.
+    pub gap_ms: AtomicU8,
     pub liveness: Mutex<Liveness>,
     pub handled: Handled,
     /// Tells whoever dialled this hop to dial another in its place.
@@ -185,6 +190,7 @@ impl Hop {
             activity: Notify::new(),
             used: AtomicBool::new(false),
             dropped: AtomicBool::new(false),
+            gap_ms: AtomicU8::new(0),
             liveness: Mutex::new(Liveness::new(relation.down_after(), round_trip)),
             handled: Handled::default(),
             outgrown: Notify::new(),
@@ -317,8 +323,33 @@ impl Hop {
         }
     }
 
+    /// After a small write, waits for the gap that a crowded relay wants, or for what must not wait.
+    pub async fn leave_gap(&self) {
+        let mut gap_ms = self.gap_ms.load(Relaxed);
+        if self.relation == Relation::Member {
+            self.common.crowd.writes.fetch_add(1, Relaxed);
+            let wanted = self.common.crowd.gap_ms.load(Relaxed);
+            // The member may lag by a little, since telling it costs a write.
+            if wanted.abs_diff(gap_ms) > gap_ms / 2 {
+                self.gap_ms.store(wanted, Relaxed);
+                self.signal(&Signal::Gap(wanted));
+            }
+            gap_ms = wanted;
+        }
+        let urgent = async {
+            while self.queued_bytes(Lane::Control) + self.queued_bytes(Lane::Bulk) == 0
+                && self.queued_bytes(Lane::Small) < crowd::WRITE_BYTES
+            {
+                self.ready.notified().await;
+            }
+        };
+        if gap_ms > 0 {
+            let _ = tokio::time::timeout(Duration::from_millis(gap_ms.into()), urgent).await;
+        }
+    }
+
     /// A relay has no other way to a member, so it gains nothing from watching one closely.
-    fn mark_used(&self) {
+    pub fn mark_used(&self) {
         if self.relation != Relation::Member && !self.used.load(Relaxed) {
             self.used.store(true, Relaxed);
             self.activity.notify_one();
