@@ -127,12 +127,7 @@ impl Host {
     pub fn send(self: &Arc<Self>, mut header: Header, parts: &[&[u8]]) -> Result<(), Full> {
         let to = header.destination;
         let mut routes = self.routes.read();
-        static BY_RELAY: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("CAUSEWAY_BY_RELAY").is_some());
-        let by_relay =
-            *BY_RELAY && header.kind == Kind::Datagram && header.lane == causeway_wire::Lane::Small;
         if !routes.hops.contains_key(&to)
-            && !by_relay
             && Relation::between(self.id, to) == Some(Relation::Direct)
         {
             drop(routes);
