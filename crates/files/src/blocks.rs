@@ -191,8 +191,9 @@ impl Counter {
 
 /// Runs a relay's share of its domain's read cache.
 pub async fn serve_domain(mesh: Mesh) {
-    let (cache, counter) = (BlockCache::new(RELAY_CACHE_BYTES), Counter::with_room(RELAY_BYTES_AT_ONCE));
- let mut listener = mesh.listen(BLOCK_SERVICE);
+    let (cache, counter) =
+        (BlockCache::new(RELAY_CACHE_BYTES), Counter::with_room(RELAY_BYTES_AT_ONCE));
+    let mut listener = mesh.listen(BLOCK_SERVICE);
     loop {
         let stream = listener.accept().await;
         if (stream.peer().role(), stream.peer().domain()) != (Role::Agent, mesh.id().domain()) {
@@ -205,5 +206,45 @@ pub async fn serve_domain(mesh: Mesh) {
             let console = Some(console).filter(|host| host.role() == Role::Operator)?;
             cache.get(key, async { ask(&mesh, console, console, key).await.ok().flatten() }).await
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_mesh::Loopback;
+
+    use super::*;
+    use crate::protocol::BlobId;
+
+    #[tokio::test]
+    async fn a_block_waits_for_room_but_not_for_ever_on_a_stopped_node() {
+        let cluster = Loopback::new(&["home"], 1, 1);
+        let relay = cluster.start_relays().await.remove(0);
+        let stopped = cluster.join(Role::Agent, "home", "stopped").await;
+        let node = cluster.join(Role::Agent, "home", "running").await;
+        let (key, block) =
+            (BlockKey { blob: BlobId([0; 32]), index: 0 }, Bytes::from(vec![7; 1 << 20]));
+        let (counter, mut listener) =
+            (Counter::with_room(block.len()), relay.listen(BLOCK_SERVICE));
+        let mut answer = async |before: Option<Mesh>| {
+            let (stream, block) = (listener.accept().await, block.clone());
+            let (found, is_found) = oneshot::channel();
+            tokio::spawn(counter.clone().answer(stream, |_, _| async move {
+                if let Some(node) = before {
+                    node.crash().await;
+                }
+                found.send(Instant::now()).ok().map(|()| block)
+            }));
+            is_found.await.unwrap()
+        };
+        let id = relay.id();
+
+        let (_, mut asks) = stopped.connect(id, BLOCK_SERVICE, Lane::Bulk).messages::<(), _>();
+        asks.send(&(id, key)).await.unwrap();
+        let began = answer(Some(stopped)).await;
+        let (fetched, _) = tokio::join!(ask(&node, id, id, key), answer(None));
+
+        assert_eq!(fetched.unwrap(), Some(block));
+        assert!(began.elapsed() >= SHARE_TIME_MAX);
     }
 }
