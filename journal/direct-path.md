@@ -60,6 +60,20 @@ Medians of three on a shared machine, microseconds:
 On an idle machine, in turn, a round trip of 4 MB took 11.6, 7.9 and 10.7 ms before (97e528d) and 5.8, 5.7 and 4.1 after (8476aeb).
 Short halos did not change, and were no slower than the peers' in either: the gap that single runs had shown was not there in three.
 
+## The last chunk that never left
+
+The independent check found a job that hung for two minutes, once in about 330, in the receive of a 2 MB message just after its sender had moved into
+the receiver's domain. It looked like a lost wake-up, because it ended at about the time of a `causeway status`. But the driver's own `status`, over two seconds
+earlier, had released nothing, and the payload arrived 44 ms before the job reported that the lab had gone down. A lost connection makes every unsettled pair transmit.
+
+Reading then found a way for a pair to keep its timer and still never transmit. A payload's last chunk is numbered, and a full ring pushes it back. A session starts to work, which
+narrows the window to eight chunks, so the next try finds no room and no longer counts as pushed back. Confirmations woke the pair only if a payload was left to cut, and
+no probe goes while all that was sent is confirmed. A move makes this likely, since the new pair opens its session during its first payloads. Confirmations now
+also wake a pair that has a numbered chunk unsent.
+
+A scenario that pushes back at each chunk in turn hangs without that fix. The seeded scenarios, whose paths come and go, had not found it.
+The record does not hold the pair's state, so that this was the job's hang is inferred.
+
 ## What still loses
 
 In a profile of the 64 KB halo, the kernel took 68% of the ranks' time. Clearing fresh pages for the datagrams alone took 19%, the cipher 7% and

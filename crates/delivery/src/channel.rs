@@ -70,6 +70,10 @@ impl<T> Outgoing<T> {
         number < self.sent
     }
 
+    pub fn has_unsent(&self) -> bool {
+        self.sent < self.unconfirmed().end
+    }
+
     #[inline]
     pub fn push(&mut self, item: T) -> u64 {
         self.kept.push_back(item);

@@ -268,7 +268,8 @@ impl<B: Buffer> Pair<B> {
                 outbound.arrived = true;
                 self.settle(chunk.message, common);
             }
-            if !self.pushing.is_empty() {
+            // The window can narrow, so even a chunk that has been cut may be waiting for this room.
+            if !self.pushing.is_empty() || self.chunks.has_unsent() {
                 self.make_ready(common);
             }
         }

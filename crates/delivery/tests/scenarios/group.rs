@@ -30,6 +30,8 @@ pub struct Wire {
     pub random: StdRng,
     pub now: u64,
     pub frames: u64,
+    /// The network pushes back once it has carried this many frames.
+    pub frames_max: u64,
     pub bytes: usize,
     pub from: MemberId,
     /// Whether chunks inside a domain have a faster way while they are few.
@@ -43,7 +45,7 @@ pub struct Wire {
 impl Network for Wire {
     fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
         assert!(length <= causeway_wire::FRAME_BYTES_MAX);
-        if self.random.random_bool(self.weather.refusals) {
+        if self.random.random_bool(self.weather.refusals) || self.frames >= self.frames_max {
             return false;
         }
         let mut frame = vec![0xee; length];
@@ -122,6 +124,7 @@ impl Group {
             random: StdRng::seed_from_u64(seed),
             now: 0,
             frames: 0,
+            frames_max: u64::MAX,
             bytes: 0,
             from: member(0),
             short_cuts: false,

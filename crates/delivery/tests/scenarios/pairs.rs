@@ -364,3 +364,23 @@ fn a_send_that_a_cut_holds_back_is_cancelled_at_once() {
         assert_eq!(outcome(&group, send), Some(Err(Failure::Cancelled)));
     }
 }
+
+#[test]
+fn a_chunk_that_was_pushed_back_still_goes_after_a_short_cut_narrows_the_window() {
+    const CHUNKS: usize = 20;
+    let length = CHUNKS * Limits::default().chunk_bytes;
+    for carried in 0..=CHUNKS as u64 + 1 {
+        let mut group = Group::plain(NEAR);
+        let send = group.send(0, 1, 0, vec![5; length], Mode::Standard);
+        group.run(1000);
+        let receive = group.receive(1, Some(0), Some(0), length);
+        group.run(1);
+        group.wire.frames_max = group.wire.frames + carried;
+        group.run(40);
+        (group.wire.frames_max, group.wire.short_cuts) = (u64::MAX, true);
+        group.run(5000);
+        assert_eq!(outcome(&group, receive), Some(Ok(length)), "pushed back after {carried}");
+        assert_eq!(outcome(&group, send), Some(Ok(length)));
+        assert!(group.completion(receive).unwrap().buffer.iter().all(|&byte| byte == 5));
+    }
+}
