@@ -57,12 +57,12 @@ Two failures were the tests' own. A relay's descriptors rose in steps of eight, 
 connections opening on first use, so the leak test now bounds those by themselves. And `run` was expected to exit
 when its job was cancelled during a cut, which nothing promises.
 
-Where UDP is blocked, the step in delay still starves the job's own data for those 10 s. Tests with a 12 s deadline
-are then refused, truthfully, before their fault is injected, so they fail with `FAULTS_LAB=--block-udp`.
+Where UDP is blocked, the step in delay also starved the job's own data for those 10 s, and three tests with a 12 s deadline
+were refused before their fault was injected. A TCP link is now redialled when its path grows much longer, and they pass unchanged.
 
 ## Runs
 
-All on one shared 32-core machine, at a load average of 30 to 160, with development builds.
+All on one shared 32-core machine, at a load average of 30 to 160 for the first table and mostly 200 to 500 for the second, with development builds.
 
 | What | Commit | Result |
 |---|---|---|
@@ -81,3 +81,16 @@ test's patience had been hiding the stall. A trace of a stalled `run` showed new
 acknowledged, and none delivered. A stream took the acknowledgement of a *later* piece for progress, so while
 output kept coming, the time-out for a lost piece never fired. With only the oldest piece counting as progress, 40 of
 40 runs took 45 to 47 s.
+
+The second table follows changes to the message path, the mesh and moves. The matrix had by then gained spawns, repeated
+commands and timed deaths.
+
+| What | Commit | Result |
+|---|---|---|
+| Soak, seeds 101 and 102 | 97e528d | Both failed after 31 minutes: the history's writes, and the checker's false alarm |
+| Every cluster and fault test | 0917a6d | 237 of 237 |
+| The same | eb294f4 | 238 of 239: a job on served files all but stopped, as in the soak, before that was mended |
+| The same with UDP blocked | f7649f5 | 239 of 240. A new test killed its victim before that had taken a step, and then did not count it as dead. It now waits for steps |
+| Soak, seeds 105 and 106, 23 minutes each | 631f551 or just before, with its changes | Clean: 82 jobs, 1,018 faults |
+| Every cluster and fault test | 54c5947 | 240 of 240 |
+| The same with UDP blocked | 54c5947 | 240 of 240 |

@@ -41,6 +41,8 @@ explains two. A first round had missed three of the nine, because its seed drew 
 |---|---|
 | An agent froze for good, silently, as three ranks moved onto its node. Once, in about 30 jobs; 49 aimed cycles and 18 replays of that job did not repeat it | Found by reading, so this is likely and not proven: the image's last byte was written with a blocking call on the agent's main thread. With the socket full, and the new process waiting for a served file, each waited for the other |
 | A leaver received a message while an earlier one from the same sender came back | The earlier one had matched an open receive, and its payload was still on its way. The program never saw it, so returning it is right. The manual's definition of *delivered* did not say so, and now does |
+| With `--send-timeout`, 13 messages were neither delivered nor reported to anybody | They were a leaver's open sends, and had timed out in an outage. It exited inside the barrier before it could test them. They now go to the job's report, as its returned ones did |
+| A job stood still for 123 s with no fault active, in the receive of 2 MB from a rank that had just moved. Once, in about 330 jobs | First taken, wrongly, for a lost wake-up. It was very likely [a last chunk that never left](direct-path.md#the-last-chunk-that-never-left) |
 
-The judge was itself wrong three times, each time by reporting a breach that was none. It knew one of the three wordings with which the job's report returns
-a message, then two. It took the end of a spawned world for an epoch that nobody had asked for. And it did not expect the first world to finish before a spawned one.
+The judge was itself wrong four times, each time by reporting a breach that was none. It knew one of the three wordings with which the job's report returns
+a message, then two. It took the end of a spawned world for an epoch that nobody had asked for. And it did not expect the first world to finish before a spawned one. And once any node of an elastic job's last ranks had ever been struck, it required the status of a lost node, even after a later crash or `cancel`.
