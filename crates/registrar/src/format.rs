@@ -58,6 +58,16 @@ pub fn parse(bytes: &[u8]) -> anyhow::Result<(Log, usize)> {
     Ok((log, unread))
 }
 
+/// Whether what [`parse`] passed over ends in a whole frame, which a torn write does not.
+pub fn hides_writes(unread: &[u8]) -> bool {
+    (0..unread.len()).any(|at| {
+        let mut rest = &unread[at..];
+        let body_bytes = rest.len().checked_sub(codec::LENGTH_BYTES + CHECK_BYTES);
+        rest.first_chunk().map(|length| u32::from_le_bytes(*length) as usize) == body_bytes
+            && take::<Amendment>(&mut rest).is_some()
+    })
+}
+
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
@@ -109,6 +119,19 @@ mod tests {
             if let Ok((log, unread)) = parse(&damaged) {
                 assert!(stages[..5].contains(&log) && unread > 0);
             }
+        }
+    }
+
+    #[test]
+    fn damage_before_the_last_write_is_told_from_a_torn_end() {
+        let (file, stages) = history();
+        let hides = |file: &[u8]| hides_writes(&file[file.len() - parse(file).unwrap().1..]);
+        let first = whole(&stages[0]).len();
+        assert!((first..=file.len()).all(|length| !hides(&file[..length])));
+        for at in first..file.len() - (file.len() - first) / 5 {
+            let mut damaged = file.clone();
+            damaged[at] ^= 0x55;
+            assert!(hides(&damaged));
         }
     }
 

@@ -81,7 +81,13 @@ pub struct Registrar<D> {
 impl<D: Disk> Registrar<D> {
     /// Fails if the disk holds something that it cannot read.
     pub fn new(config: Config, mut disk: D, now: Duration) -> anyhow::Result<Self> {
-        let (mut log, unread) = format::parse(&disk.read()?)?;
+        let file = disk.read()?;
+        let (mut log, unread) = format::parse(&file)?;
+        anyhow::ensure!(
+            config.registrars.len() > 1 || !format::hides_writes(&file[file.len() - unread..]),
+            "it is damaged {unread} bytes before its end, and no other registrar has what follows. \
+             Restore it; or, with no job running, empty the state directory"
+        );
         let voters = BTreeSet::from_iter(config.registrars.iter().map(|id| id.0));
         anyhow::ensure!(
             log.voters.is_empty() || log.voters.iter().eq(&voters),

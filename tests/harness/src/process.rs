@@ -21,7 +21,6 @@ pub struct Process {
     child: Mutex<Child>,
     stdout: Collector,
     stderr: Collector,
-    patience: Duration,
 }
 
 /// How a command ended. One that was killed by a signal has the code 128 plus its number.
@@ -68,13 +67,7 @@ impl Process {
             command.spawn().unwrap_or_else(|error| panic!("cannot run {label}: {error}"));
         let stdout = Collector::start(child.stdout.take().unwrap());
         let stderr = Collector::start(child.stderr.take().unwrap());
-        Self { label, child: Mutex::new(child), stdout, stderr, patience: PATIENCE }
-    }
-
-    /// For a command that is meant to take longer than [`PATIENCE`].
-    pub fn with_patience(mut self, patience: Duration) -> Self {
-        self.patience = patience;
-        self
+        Self { label, child: Mutex::new(child), stdout, stderr }
     }
 
     /// All of its standard output so far.
@@ -124,11 +117,7 @@ impl Process {
                 return;
             }
             assert!(!over, "ended before {what}: {}", self.snapshot());
-            assert!(
-                start.elapsed() < self.patience,
-                "gave up waiting for {what}: {}",
-                self.snapshot()
-            );
+            assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}: {}", self.snapshot());
             thread::sleep(
                 (start.elapsed() / 20).clamp(Duration::from_millis(1), Duration::from_millis(50)),
             );
