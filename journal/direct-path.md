@@ -72,7 +72,8 @@ no probe goes while all that was sent is confirmed. A move makes this likely, si
 also wake a pair that has a numbered chunk unsent.
 
 A scenario that pushes back at each chunk in turn hangs without that fix. The seeded scenarios, whose paths come and go, had not found it.
-The record does not hold the pair's state, so that this was the job's hang is inferred.
+A program of 16 ranks on two nodes, whose pairs send long payloads just as their sessions open, hung in 8 jobs of 8 without the fix, in none of 8 with
+`CAUSEWAY_DIRECT=off`, and in none of 128 with the fix. `status` did not release it. The first job's record does not hold the pair's state, so that it hung for the same reason is inferred.
 
 ## What still loses
 

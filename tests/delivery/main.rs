@@ -100,6 +100,14 @@ fn a_busy_pair_talks_directly_and_falls_back_when_its_datagrams_are_dropped() {
 }
 
 #[test]
+fn long_payloads_arrive_while_direct_sessions_open() {
+    let (lab, program) = (Lab::up("--domain home:2"), program("opening"));
+    for seed in 1..=4 {
+        lab.run(&format!("--ppn 8 -n 16 {program} {seed}")).wait().succeeded();
+    }
+}
+
+#[test]
 fn the_background_thread_takes_none_of_the_programs_signals() {
     let lab = Lab::up("--domain home:1");
     lab.run(&format!("-n 2 {}", program("signals"))).wait().succeeded();
