@@ -91,10 +91,14 @@ taking that one into use. It was dropped, which ended the link. It now waits, an
 - **A longer path.** When the round trip rises from 20 to 400 ms, Linux's BBR keeps its old minimum for 10 s and all but stops. Three fault tests failed that way with UDP blocked.
   A link whose pings have grown fivefold is now dialled again while the old one still works. All 194 fault tests then passed with UDP blocked.
 - **A paused relay** delayed messages by 557 to 680 ms, against 410 on QUIC. Its partner's other connections were idle, and had to start slowly. Spreading small messages over all of them gave 459 to 479 ms
-  on a busier machine.
+  on a busier machine. The published runs, at 479 to 606 ms, still miss the aim in two of three.
 
 ## What is still weak
 
+- **A repair of bulk data stalls small messages too**, which is why bulk data still adds more than 10 ms to their p99. The stalls of 40 ms above were first put down to a busy machine, but they came on
+  an idle one as well. A timer around the hand-over showed the link's thread taking 10 to 47 ms to pass on the 11 to 38 MB that one repair releases, and as long again waiting for them to be routed. The model
+  cannot show it, since its hosts take no time. Handing over a bounded amount each turn, without waiting on the bulk channel, should cure it and has not been built.
+- A receiving host that is short of time closes its TCP window, over 1,000 times in 6 s with one stream on 8 cores, and small messages then wait behind bulk data on that connection.
 - Beside Cubic on a deep queue with no loss, the model gives the link 9 to 15%, since Cubic grows too slowly to be told from a shrinking
   link. Ignoring the queue instead gave about 27% on a 100 ms buffer, and still 11% on a 20 ms one. Competing harder means filling the queue, which is what small messages
   cannot afford.
