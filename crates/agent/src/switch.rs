@@ -152,7 +152,15 @@ impl Switch {
 /// The address from which this node reaches its relays, which is the one that they give other agents.
 /// Connecting a datagram socket sends nothing.
 async fn own_address(mesh: &Mesh) -> Option<IpAddr> {
-    let relay = mesh.cluster().domain(mesh.id().domain())?.relays.first()?.address.clone();
+    for relay in &mesh.cluster().domain(mesh.id().domain())?.relays {
+        if let Some(address) = address_toward(&relay.address).await {
+            return Some(address);
+        }
+    }
+    None
+}
+
+async fn address_toward(relay: &str) -> Option<IpAddr> {
     let relay = tokio::net::lookup_host(relay).await.ok()?.next()?;
     let any: IpAddr =
         if relay.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
