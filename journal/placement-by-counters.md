@@ -77,3 +77,12 @@ planning 10,000 ranks with halos on 3,512 nodes took 0.09 s in a development bui
 
 `grow` refuses below a forecast gain of 1.1, because the forecast's error is of that order. A `shrink` that leaves one
 domain does not watch the job at all: no tie can be cut, and a spot instance's warning leaves no time to spare.
+
+## The burst against a restart
+
+Over the 60 s cycle a burst makes 0.97 to 1.01 times the steps of stopping and restarting, and both reach about 92% of what the cores allow. A move's longest
+step is shorter, 1.1 s against 1.6 on the way out, but `grow` first watches four steps at home's speed, and the restart is handed its placement. The watch
+could go only by stamping every event all the time, at ten times the cost of counting. In a burst of an hour it is under a thousandth, so it stays.
+
+The peers' pipeline figures had come from a busy machine, where the best made 7.15 steps a second against our 8.4. With cores to itself Open MPI makes 8.6
+against our 8.2. That lead was the machine's load.
