@@ -86,3 +86,6 @@ could go only by stamping every event all the time, at ten times the cost of cou
 
 The peers' pipeline figures had come from a busy machine, where the best made 7.15 steps a second against our 8.4. With cores to itself Open MPI makes 8.6
 against our 8.2. That lead was the machine's load.
+
+Timed in turn over a cycle of half the length (`bench/burst --burst-only --home-seconds 5 --burst-seconds 20`), `baseline` made 17,040, 16,320 and 18,000 steps
+an hour, and `fcfe81f` 24,360, 24,480 and 21,000. In the last run the machine's host withheld about 5% of its cores' time.
