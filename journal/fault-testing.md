@@ -94,3 +94,11 @@ commands and timed deaths.
 | Soak, seeds 105 and 106, 23 minutes each | 631f551 or just before, with its changes | Clean: 82 jobs, 1,018 faults |
 | Every cluster and fault test | 54c5947 | 240 of 240 |
 | The same with UDP blocked | 54c5947 | 240 of 240 |
+| Soak, seeds 200 to 203 side by side, one hour each | 54c5947 | Clean: 332 jobs, 5,222 faults, 1,983 resizes done, 149 ranks of elastic jobs killed, 167 million witness messages |
+| Every cluster and fault test | 5a9fc73 | 238 of 240; see below |
+
+Those two ran out of their 120 s of patience on ten cores that also carried the four soaks and five other labs. In one, `causeway check` itself was still reading. The
+other was the flood, whose links were moving a few Mbit/s. It failed again on its own, and then on 54c5947 and 12bdcc7 side by side, so no later change
+caused it. With the soaks alone beside them, both passed on d2990bc, in 34 and 31 s. No limit was changed. Why a starved host's links fall that far was not traced.
+
+The clean soak did not find the hang in 54c5947 that [the independent check](independent-check.md) did, and was not repeated after its fix, 87b2cef.

@@ -44,5 +44,8 @@ explains two. A first round had missed three of the nine, because its seed drew 
 | With `--send-timeout`, 13 messages were neither delivered nor reported to anybody | They were a leaver's open sends, and had timed out in an outage. It exited inside the barrier before it could test them. They now go to the job's report, as its returned ones did |
 | A job stood still for 123 s with no fault active, in the receive of 2 MB from a rank that had just moved. Once, in about 330 jobs | First taken, wrongly, for a lost wake-up. It was very likely [a last chunk that never left](direct-path.md#the-last-chunk-that-never-left) |
 
+From 0917a6d to 87b2cef the long runs covered 205 jobs, 2,643 faults, 1,530 resizes done, 137 deaths and 10.5 million messages, of which
+65,591 came back and 42,062 were sent into a cut. The one true breach in them was the 13 messages. The hang came in a short run.
+
 The judge was itself wrong four times, each time by reporting a breach that was none. It knew one of the three wordings with which the job's report returns
 a message, then two. It took the end of a spawned world for an epoch that nobody had asked for. And it did not expect the first world to finish before a spawned one. And once any node of an elastic job's last ranks had ever been struck, it required the status of a lost node, even after a later crash or `cancel`.
