@@ -35,3 +35,8 @@ the unread bytes from those it wrote; the new keeper asks the console from that 
 Reporting an exit only after its output is flushed is right for a clean exit. For a crash it would let
 `causeway run | less` keep survivors waiting. So a crash is reported at once, and the unflushed output
 only keeps the job from closing.
+
+## Orphans, and a second process with the ticket (reasoned)
+
+A keeper adopts its rank's orphans, and reaped none until the rank ended. It now watches `SIGCHLD` through a descriptor, in
+place of the rank alone. And since children inherit the ticket, the agent notes the first process to use it and refuses any other.
