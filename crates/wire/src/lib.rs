@@ -15,7 +15,7 @@ pub use identity::{
 pub use job::{JobSpec, Program, RankSettings, SendMode};
 
 /// The version of every protocol between two Causeway processes. Peers must match exactly.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// The most bytes in one frame from a rank to a rank, its delivery header included.
 pub const FRAME_BYTES_MAX: usize = 32 * 1024;
