@@ -215,6 +215,11 @@ impl Memory for RingMemory {
     }
 
     #[inline]
+    fn swap(&self, word: Word, value: u64) -> u64 {
+        self.word(word).swap(value, Ordering::AcqRel)
+    }
+
+    #[inline]
     fn fence(&self) {
         fence(Ordering::SeqCst);
     }

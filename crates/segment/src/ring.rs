@@ -37,6 +37,8 @@ pub trait Memory {
     fn lines(&self) -> u64;
     fn load(&self, word: Word, order: Ordering) -> u64;
     fn store(&self, word: Word, value: u64, order: Ordering);
+    /// Acquires and releases.
+    fn swap(&self, word: Word, value: u64) -> u64;
     /// A sequentially consistent fence.
     fn fence(&self);
     /// Starts to fetch a line, which changes nothing but speed.
@@ -136,7 +138,7 @@ impl<M: Memory> Writer<M> {
 
     /// After a refused push, asks the reader for a wake-up. Returns `false` if it has made room meanwhile.
     pub fn stall(&mut self) -> bool {
-        self.memory.store(Word::Stalled, 1, Relaxed);
+        self.memory.swap(Word::Stalled, 1);
         self.memory.fence();
         self.memory.load(Word::Head, Acquire) == self.head
     }
@@ -236,10 +238,9 @@ impl<M: Memory> Reader<M> {
         if self.head != start {
             self.memory.store(Word::Head, self.head, Release);
             self.memory.fence();
-            drained.wake_writer = self.memory.load(Word::Stalled, Relaxed) != 0;
-            if drained.wake_writer {
-                self.memory.store(Word::Stalled, 0, Relaxed);
-            }
+            // The swap may take a newer request than the load saw, whose writer must then be found asleep.
+            drained.wake_writer = self.memory.load(Word::Stalled, Relaxed) != 0
+                && self.memory.swap(Word::Stalled, 0) != 0;
         }
         drained
     }

@@ -51,6 +51,10 @@ impl Memory for Model {
         self.word(word).store(value, order);
     }
 
+    fn swap(&self, word: Word, value: u64) -> u64 {
+        self.word(word).swap(value, Ordering::AcqRel)
+    }
+
     fn fence(&self) {
         fence(SeqCst);
     }
@@ -120,6 +124,26 @@ fn a_stalled_writer_sees_room_or_is_woken() {
         });
         let woken = take_all(&mut reader, &mut Vec::new()).wake_writer;
         assert!(!stalling.join().unwrap() || woken);
+    });
+}
+
+#[test]
+fn a_writer_that_stalls_again_while_its_first_request_is_answered_is_not_forgotten() {
+    loom::model(|| {
+        let (memory, asleep) = (Model::new(), Arc::new(AtomicU64::new(0)));
+        let (mut writer, mut reader) = (Writer::resume(memory.clone()), Reader::resume(memory));
+        while writer.push(100, |bytes| bytes.fill(1)) {}
+        assert!(writer.stall());
+        let desk = asleep.clone();
+        let stalling = thread::spawn(move || {
+            let pushed = writer.push(100, |bytes| bytes.fill(2));
+            let refused = !writer.push(100, |bytes| bytes.fill(3));
+            desk.store(1, Release);
+            pushed && refused && writer.stall()
+        });
+        let rung = reader.drain(1, |_| true).wake_writer && asleep.load(SeqCst) == 1;
+        let sleeps = stalling.join().unwrap() && !rung;
+        assert!(!sleeps || take_all(&mut reader, &mut Vec::new()).wake_writer);
     });
 }
 
