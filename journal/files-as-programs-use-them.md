@@ -46,8 +46,9 @@ FUSE reports every `close`, and waits for the answer, but does not say which is 
 and does not wait. So a `flock` outlived `close` by half a round trip, and an MPI message to a rank at home overtook it. HDF5 takes
 its lock without waiting and drops it only by closing, so netCDF-4 files that ranks write in turn would fail to open.
 
-Dropping the lock at any `close` would break `dup` and `fork`. The mount looks in `/proc` instead, and drops it early only if the
-opener's process has no descriptor, mapping or child left. That look runs beside the mount with a time limit, since parts
+Dropping the lock at any `close` would break `dup` and `fork`. The mount looks in `/proc` instead, and drops it early only if no
+process below the opener's keeper has a descriptor or mapping left. The first version gave up if the opener had any child, so a rank with an idle helper
+process still lost the race, and it missed an orphan that did hold the file. That look runs beside the mount with a time limit, since parts
 of `/proc` wait for a process in `exec`, which may be the one that waits for this answer.
 
 ## Locks hid the cache
@@ -62,8 +63,22 @@ A start fetched missing programs through the domain's cache into one store. A mo
 another, once for each target: a 16 MiB library and three targets put 56 MB on the link. Both now use one store, and a target
 fills it through the cache before the mover looks. A library that the program opened by itself, later, still comes from the rank's node.
 
-## Not mended
+## Output outside the job's directories
 
-A link from the job's directory to one that is not served is followed on the node, and output that goes there stays there. Serving the
-target would break the rule that only named directories are served, and refusing the link would break those that lead to software
-which the node has too. `run` warns when a node follows a link to a directory in which the user may write.
+A link from the job's directory to one that is not served is followed on the node. Output that went there stayed there, and was lost at
+release. The first answer was a warning, which loses the data all the same. The link is also only one way in: a path in a namelist does it too.
+
+| Option | Verdict |
+|---|---|
+| Serve the link's target | A node can make links, so it could then reach any of the user's files |
+| Refuse to follow the link | Breaks links to software that the node has too, and misses plain paths |
+| Keep the writes in an overlay, and refuse to release the node | The job goes on with files that other ranks cannot see, and a spot node does not wait |
+| **Make the node's own disk read-only in the job's mount namespace** | One `mount_setattr` call. The write fails where it is made, with its path. Temporary places stay writable |
+
+`/var/tmp` is not among those places, since it is meant to outlast a restart. Home's nodes are left alone: they stay, and often share
+file systems that a job has no reason to name. The cost is that a program which keeps scratch files elsewhere now needs `--scratch`.
+
+## Left as it is
+
+An `fstat` within 10 ms of `open` gives the size that the open saw. That is within close-to-open consistency, since the change came
+after the open, and asking again would add a round trip to every `fopen` and Fortran `open`.

@@ -65,6 +65,27 @@ fn only_named_directories_are_served_and_programs_are_shipped() {
 }
 
 #[test]
+fn output_cannot_be_left_on_a_remote_nodes_own_disk() {
+    let lab = Lab::up(LAB);
+    let own = tempfile::tempdir_in("/var/tmp").unwrap();
+    std::os::unix::fs::symlink(own.path(), lab.path("output")).unwrap();
+    let (own_path, field) = (own.path().display(), own.path().join("field"));
+    let run = |line: &str| lab.run(&format!("-n 1 {line}")).wait();
+    run("--on east:1 touch output/field").failed().said("Read-only").said("run with --files");
+    run(&format!("--on east:1 touch {own_path}/field")).failed().said("Read-only");
+    assert!(!field.exists());
+
+    let ways = ["--on home:1", "--on east:1 --files output", "--on east:1 --scratch OWN"];
+    for way in ways.into_iter().chain(["--on east:1 --genv TMPDIR=OWN", "--on east:1 --scratch /"])
+    {
+        run(&format!("{} touch output/field", way.replace("OWN", &own_path.to_string())))
+            .succeeded();
+        fs::remove_file(&field).unwrap();
+    }
+    run("--on east:1 sh -c 'rm $(mktemp -p /tmp) $(mktemp -p /dev/shm)'").succeeded();
+}
+
+#[test]
 fn a_library_reaches_a_domain_once_however_many_nodes_its_ranks_move_to() {
     let lab = Lab::up(LAB);
     for folder in ["job", "tools"] {

@@ -27,6 +27,11 @@ fn a_lock_has_gone_when_its_last_close_returns() {
 }
 
 #[test]
+fn a_lock_lasts_as_long_as_any_of_the_ranks_processes_has_the_file() {
+    holds("lock_with_children");
+}
+
+#[test]
 fn a_file_that_is_replaced_or_removed_during_its_open_still_opens() {
     holds("replaced");
 }

@@ -23,6 +23,8 @@ pub struct Context {
     pub limits: Limits,
     pub baseline: Option<Cpu>,
     pub shares: Vec<Share>,
+    /// Absolute paths of each node's own directories in which ranks may write.
+    pub scratch: Vec<OsString>,
     /// One for each program of the command line.
     pub programs: Vec<ProgramContext>,
 }

@@ -1,7 +1,7 @@
 //! The process that mounts a job's directories on this node, and its way to home.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, anyhow};
@@ -39,9 +39,14 @@ struct Status {
 
 impl LocalJob {
     /// Mounts the directories, unless that is done, and returns the process whose namespaces hold them.
-    pub async fn mount(self: &Rc<Self>, roots: &[PathBuf]) -> anyhow::Result<u32> {
+    /// Of the node's own directories, ranks there can write only in temporary ones and the `writable`.
+    pub async fn mount(
+        self: &Rc<Self>,
+        roots: &[PathBuf],
+        writable: &[&Path],
+    ) -> anyhow::Result<u32> {
         if self.mount.borrow().is_none() && !self.is_disowned() {
-            self.start_mount(roots)?;
+            self.start_mount(roots, writable)?;
         }
         let mut status =
             self.mount.borrow().as_ref().context("the job is ending")?.status.subscribe();
@@ -52,13 +57,14 @@ impl LocalJob {
         status.pid.filter(|_| !status.ended).ok_or_else(cause)
     }
 
-    fn start_mount(self: &Rc<Self>, roots: &[PathBuf]) -> anyhow::Result<()> {
+    fn start_mount(self: &Rc<Self>, roots: &[PathBuf], writable: &[&Path]) -> anyhow::Result<()> {
         let node = &self.node;
         let mut arguments: Vec<OsString> =
             vec!["mount".into(), self.id.0.to_string().into(), node.state.mount_socket().into()];
         for local in [node.state.directory(), &node.library_directory] {
             arguments.extend(["--local".into(), local.into()]);
         }
+        arguments.extend(writable.iter().flat_map(|path| ["--writable".into(), path.into()]));
         arguments.extend(roots.iter().map(OsString::from));
         let launch = Launch {
             program: "/proc/self/exe".into(),

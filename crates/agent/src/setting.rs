@@ -1,7 +1,7 @@
 //! Getting a node ready for a job's ranks: their environment, the MPI library, directories and programs.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::Context as _;
@@ -47,11 +47,17 @@ impl LocalJob {
         let context: Context =
             reader.expect().await.context("the job's `run` command does not answer")?;
         let in_home_domain = self.node.follower.node().domain() == DomainId::HOME;
-        let absent = context.shares.iter().filter(|share| !share.is_here(in_home_domain));
-        let served: Vec<PathBuf> = absent.map(|share| share.path().to_owned()).collect();
+        let (shared, absent): (Vec<_>, Vec<_>) =
+            context.shares.iter().partition(|share| share.is_here(in_home_domain));
+        let served: Vec<PathBuf> = absent.iter().map(|share| share.path().to_owned()).collect();
         drop((reader, writer));
+        // Home's nodes stay, and have file systems in common that the job need not name.
+        let scratch = context.scratch.iter().map(Path::new);
+        let writable: Vec<_> = (shared.iter().map(|share| share.path()).chain(scratch))
+            .chain(in_home_domain.then_some(Path::new("/")))
+            .collect();
         let mounted_by = match served.first() {
-            Some(first) => Some(self.mount(&served).await.with_context(|| {
+            Some(first) => Some(self.mount(&served, &writable).await.with_context(|| {
                 format!(
                     "it does not see the job's directory {}, and cannot mount it from home",
                     first.display()

@@ -28,6 +28,8 @@ pub enum Command {
         roots: Vec<PathBuf>,
         #[arg(long)]
         local: Vec<PathBuf>,
+        #[arg(long)]
+        writable: Vec<PathBuf>,
     },
 }
 
@@ -56,8 +58,9 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     match command {
         Command::Agent(agent) => agent.run(globals)?,
         Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
-        Command::Mount { job, agent_socket, roots, local } => {
-            causeway_files::mount(MountPlan { job: JobId(job), agent_socket, roots, local })?;
+        Command::Mount { job, agent_socket, roots, local, writable } => {
+            let job = JobId(job);
+            causeway_files::mount(MountPlan { job, agent_socket, roots, local, writable })?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -10,6 +10,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #define REQUIRE(holds) \
@@ -71,6 +72,24 @@ static void lock_in_turn(void) {
     meet();
     if (rank == 1) REQUIRE(flock(file, LOCK_SH | LOCK_NB) == -1);
     meet();
+}
+
+/* The same with other processes about. One that has the descriptor keeps the lock, even as an orphan. */
+static void lock_with_children(void) {
+    int idle[2], held[2], file;
+    REQUIRE(pipe(idle) == 0);
+    if (fork() == 0) close(idle[1]), _exit(read(idle[0], &file, 1));
+    lock_in_turn();
+    if (rank == 0) REQUIRE(flock(file = open("orphan", O_RDWR | O_CREAT, 0644), LOCK_EX) == 0 && pipe(held) == 0);
+    if (rank == 0 && fork() == 0) {
+        if (fork() == 0) close(held[1]), _exit(read(held[0], &file, 1));
+        _exit(0);
+    }
+    if (rank == 0) REQUIRE(wait(NULL) > 0 && close(file) == 0);
+    meet();
+    if (rank == 1) REQUIRE(flock(file = open("orphan", O_RDWR), LOCK_EX | LOCK_NB) == -1);
+    meet();
+    REQUIRE(rank == 0 ? close(held[1]) == 0 : flock(file, LOCK_EX) == 0);
 }
 
 /* One rank keeps replacing a file. Whichever version the other opens, it reads that one, whole. */
@@ -205,8 +224,8 @@ static void moved(void) {
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
-        CASE(record_locks), CASE(lock_in_turn), CASE(replaced), CASE(watched), CASE(directories),
-        CASE(modes_and_space), CASE(mapped), CASE(full_disk), CASE(moved)};
+        CASE(record_locks), CASE(lock_in_turn), CASE(lock_with_children), CASE(replaced), CASE(watched),
+        CASE(directories), CASE(modes_and_space), CASE(mapped), CASE(full_disk), CASE(moved)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {

@@ -101,8 +101,13 @@ async fn run(
     let offer = |(program, part): (_, &Part)| {
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())
     };
+    let environment: Vec<_> = std::env::vars_os().chain(options.genv.iter().cloned()).collect();
+    let variables = environment.iter().chain(parts.iter().flat_map(|part| &part.env));
+    let temporary = variables.filter(|(name, _)| name == "TMPDIR").map(|(_, path)| path.as_ref());
+    let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);
     let context = Context {
-        environment: std::env::vars_os().chain(options.genv.iter().cloned()).collect(),
+        scratch: scratch.flat_map(std::path::absolute).map(Into::into).collect(),
+        environment,
         limits,
         baseline: options.cpu_baseline,
         shares: Vec::new(),

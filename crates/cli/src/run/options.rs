@@ -47,6 +47,9 @@ pub struct Options {
     /// Serve this directory from home too, like the working directory
     #[arg(long, value_name = "DIR")]
     pub files: Vec<PathBuf>,
+    /// Let ranks outside home write in their own node's directory of this name, which is lost with the node
+    #[arg(long, value_name = "DIR")]
+    pub scratch: Vec<PathBuf>,
     /// Hold ranks to these processor features, such as x86-64-v3, so that they can move to older processors
     #[arg(long, value_name = "FEATURES")]
     pub cpu_baseline: Option<Cpu>,

@@ -58,7 +58,7 @@ struct Home {
 }
 
 impl Home {
-    /// Warns, once, of a link to a directory that ranks could fill on their own nodes' disks.
+    /// Explains, once, why a rank may fail to read or write through a link that works at home.
     fn examine_link(&self, link: PathBuf) {
         let Ok(target) = link.canonicalize() else { return };
         if target.is_dir()
@@ -69,7 +69,7 @@ impl Home {
             let (link, target) = (link.display(), target.display());
             (self.report)(Trouble::Warning(format!(
                 "warning: the link {link} leads out of the job's directories, so a remote rank finds its \
-                 own node's {target} there, and what it writes stays on that node; \
+                 own node's {target} there, if any; \
                  to serve home's, run with --files {target}"
             )));
         }

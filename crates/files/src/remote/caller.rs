@@ -1,5 +1,7 @@
-//! What `/proc` says about the process behind a request.
+//! What `/proc` says about the processes behind a request.
 
+use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -8,26 +10,76 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 /// Some of `/proc` waits for a process that is inside `exec`, which waits for our answer.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Whether a thread's process holds the file with this inode number in no descriptor or mapping,
-/// and has no child that could. In doubt, it does hold it.
+/// Whether no process of this thread's rank holds the file with this inode number in a descriptor or
+/// a mapping. In doubt, one does.
 pub async fn has_let_go(thread: u32, inode: u64) -> bool {
-    let holds = move || -> io::Result<bool> {
-        for descriptor in fs::read_dir(format!("/proc/{thread}/fd"))? {
-            // Asking home about each file would cost a round trip.
-            let flags = AtFlags::STATX_DONT_SYNC;
-            if rustix::fs::statx(CWD, descriptor?.path(), flags, StatxFlags::INO)?.stx_ino == inode
-            {
-                return Ok(true);
-            }
-        }
-        for task in fs::read_dir(format!("/proc/{thread}/task"))? {
-            if !fs::read(task?.path().join("children"))?.is_empty() {
-                return Ok(true);
-            }
-        }
-        let mappings = fs::read(format!("/proc/{thread}/maps"))?;
-        Ok(String::from_utf8_lossy(&mappings).contains(&format!(" {inode} ")))
-    };
-    let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(holds));
+    let look = move || any_below(keeper_of(thread)?, &|process| holds(process, inode));
+    let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look));
     matches!(looked.await, Ok(Ok(Ok(false))))
+}
+
+/// The nearest ancestor that runs our own program. It adopts the rank's orphans, so all that could
+/// have inherited a descriptor are below it.
+fn keeper_of(mut process: u32) -> io::Result<u32> {
+    let identity = |link: &str| fs::metadata(link).map(|file| (file.dev(), file.ino()));
+    let ours = identity("/proc/self/exe")?;
+    loop {
+        process = status(process, "PPid:")?.parse().map_err(io::Error::other)?;
+        if identity(&format!("/proc/{process}/exe"))? == ours {
+            return Ok(process);
+        }
+    }
+}
+
+/// Asks about each descendant, until a pass meets no new one. A process may fork or be adopted during a pass.
+fn any_below(top: u32, test: &impl Fn(u32) -> io::Result<bool>) -> io::Result<bool> {
+    let mut cleared = HashSet::new();
+    loop {
+        let (before, mut pending) = (cleared.len(), children(top)?);
+        while let Some(process) = pending.pop() {
+            if cleared.insert(process) && unless_ended(process, test(process))? {
+                return Ok(true);
+            }
+            pending.extend(unless_ended(process, children(process))?);
+        }
+        if cleared.len() == before {
+            return Ok(false);
+        }
+    }
+}
+
+/// A process that has ended holds nothing, and `/proc` refuses to say so.
+fn unless_ended<T: Default>(process: u32, answer: io::Result<T>) -> io::Result<T> {
+    answer.or_else(|error| match status(process, "State:") {
+        Ok(state) if !state.starts_with(['Z', 'X']) => Err(error),
+        _ => Ok(T::default()),
+    })
+}
+
+fn holds(process: u32, inode: u64) -> io::Result<bool> {
+    for descriptor in fs::read_dir(format!("/proc/{process}/fd"))? {
+        // Asking home about each file would cost a round trip.
+        let flags = AtFlags::STATX_DONT_SYNC;
+        if rustix::fs::statx(CWD, descriptor?.path(), flags, StatxFlags::INO)?.stx_ino == inode {
+            return Ok(true);
+        }
+    }
+    let mappings = fs::read(format!("/proc/{process}/maps"))?;
+    Ok(String::from_utf8_lossy(&mappings).contains(&format!(" {inode} ")))
+}
+
+fn children(process: u32) -> io::Result<Vec<u32>> {
+    let mut children = Vec::new();
+    for task in fs::read_dir(format!("/proc/{process}/task"))? {
+        let list = fs::read_to_string(task?.path().join("children"))?;
+        children.extend(list.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
+    }
+    Ok(children)
+}
+
+fn status(process: u32, field: &str) -> io::Result<String> {
+    let status = fs::read(format!("/proc/{process}/status"))?;
+    let status = String::from_utf8_lossy(&status);
+    let value = status.lines().find_map(|line| line.strip_prefix(field));
+    Ok(value.ok_or(io::ErrorKind::InvalidData)?.trim().into())
 }

@@ -352,14 +352,13 @@ impl fuser::Filesystem for Filesystem {
 
     fn flush(
         &self,
-        caller: &Caller,
+        _: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        let closer = Some((caller.pid(), owner.0));
-        self.0.flush(ino, Handle(handle.0), closer, |outcome| done(reply, outcome));
+        self.0.flush(ino, Handle(handle.0), Some(owner.0), |outcome| done(reply, outcome));
     }
 
     fn release(

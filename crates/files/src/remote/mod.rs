@@ -8,6 +8,7 @@ mod listing;
 mod locks;
 mod namespace;
 mod opening;
+mod own_disk;
 mod reader;
 mod replies;
 mod session;
@@ -38,12 +39,14 @@ pub struct MountPlan {
     pub roots: Vec<PathBuf>,
     /// Directories of this node that ranks must still see if they lie under a root.
     pub local: Vec<PathBuf>,
+    /// Where else ranks may write on this node.
+    pub writable: Vec<PathBuf>,
 }
 
 /// Moves this process, which must have one thread, into new user and mount namespaces, and serves
 /// the job's directories there until it is killed. Ranks are started inside those namespaces.
 pub fn mount(plan: MountPlan) -> io::Result<()> {
-    let namespace = Namespace::enter(&plan.local)?;
+    let namespace = Namespace::enter(&plan.local, &plan.writable)?;
     let agent = Arc::new(Agent::new(plan.job, &plan.agent_socket)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let session = Session::new();

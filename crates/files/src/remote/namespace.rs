@@ -15,6 +15,8 @@ use rustix::mount::{
 use rustix::process::{getegid, geteuid};
 use rustix::thread::UnshareFlags;
 
+use super::own_disk;
+
 pub struct Namespace {
     /// Directories of this node, held from before anything covered them.
     local: Vec<(PathBuf, OwnedFd)>,
@@ -36,7 +38,7 @@ pub fn id_maps(user: u32, group: u32) -> [(&'static CStr, String); 3] {
 
 impl Namespace {
     #[allow(unsafe_code)]
-    pub fn enter(local: &[PathBuf]) -> io::Result<Self> {
+    pub fn enter(local: &[PathBuf], writable: &[PathBuf]) -> io::Result<Self> {
         let maps = id_maps(geteuid().as_raw(), getegid().as_raw());
         // SAFETY: the descriptor table is not unshared, and no other thread exists.
         unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS) }
@@ -48,6 +50,9 @@ impl Namespace {
             "/",
             MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,
         )?;
+        own_disk::seal(&[local, writable].concat()).map_err(explain(
+            "cannot make the node's own disk read-only, which needs Linux 5.12",
+        ))?;
         let local = local
             .iter()
             .map(|path| Ok((path.clone(), copy_tree(path)?)))
@@ -100,14 +105,14 @@ fn mount_fuse(root: &Path) -> io::Result<OwnedFd> {
     Ok(device.into())
 }
 
-fn copy_tree(path: &Path) -> io::Result<OwnedFd> {
+pub fn copy_tree(path: &Path) -> io::Result<OwnedFd> {
     let flags = OpenTreeFlags::OPEN_TREE_CLONE
         | OpenTreeFlags::OPEN_TREE_CLOEXEC
         | OpenTreeFlags::AT_RECURSIVE;
     Ok(rustix::mount::open_tree(CWD, path, flags)?)
 }
 
-fn attach(tree: &OwnedFd, directory: impl std::os::fd::AsFd, path: &Path) -> io::Result<()> {
+pub fn attach(tree: &OwnedFd, directory: impl std::os::fd::AsFd, path: &Path) -> io::Result<()> {
     Ok(rustix::mount::move_mount(
         tree,
         "",

@@ -210,13 +210,13 @@ impl Volume {
         Ok(())
     }
 
-    /// Runs `then` once the file's writes can be seen at home, or have failed. A `closer` is the thread
-    /// that closes a descriptor, and the owner of its record locks.
+    /// Runs `then` once the file's writes can be seen at home, or have failed. A `closer` is the owner of
+    /// the record locks of a process that closes a descriptor.
     pub fn flush(
         self: &Arc<Self>,
         inode: INodeNo,
         handle: Handle,
-        closer: Option<(u32, u64)>,
+        closer: Option<u64>,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
         let mut state = self.state();
@@ -227,13 +227,13 @@ impl Volume {
         }
         // The kernel tells of a last close only after it has returned. By then the rank may have told
         // another to go ahead, which would find the file still locked.
-        let opener = closer.filter(|&(thread, _)| file.has_locked && thread == file.opener);
+        let opener = (file.has_locked && closer.is_some()).then_some(file.opener);
         drop(state);
-        let (volume, owner) = (self.clone(), closer.map_or(0, |(_, owner)| owner));
+        let (volume, owner) = (self.clone(), closer.unwrap_or(0));
         let flush =
             move |last| volume.confirm(handle, Request::Flush { handle, owner, last }, then);
         match opener {
-            Some((thread, _)) => {
+            Some(thread) => {
                 drop(self.runtime.spawn(caller::has_let_go(thread, inode.0).map(flush)))
             }
             None => flush(false),

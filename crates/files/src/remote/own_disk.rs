@@ -1,0 +1,48 @@
+//! Keeps ranks from leaving output on the disk of a node that will be released.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::CWD;
+
+use super::namespace::{attach, copy_tree};
+
+/// Nobody expects to find these again, and programs cannot run without them.
+const TEMPORARY: [&str; 3] = ["/dev", "/proc", "/tmp"];
+
+/// Makes all of this mount namespace read-only, but for the temporary places and those of `writable` that exist.
+pub fn seal(writable: &[PathBuf]) -> io::Result<()> {
+    let named = writable.iter().map(PathBuf::as_path).chain(TEMPORARY.map(Path::new));
+    let mut places: Vec<_> = named.filter_map(|path| path.canonicalize().ok()).collect();
+    places.sort();
+    places.dedup_by(|inner, outer| inner.starts_with(outer));
+    if places == [Path::new("/")] {
+        return Ok(());
+    }
+    let trees: Vec<_> = places.iter().map(|place| copy_tree(place)).collect::<io::Result<_>>()?;
+    make_all_read_only()?;
+    places.iter().zip(&trees).try_for_each(|(place, tree)| attach(tree, CWD, place))
+}
+
+#[allow(unsafe_code)]
+fn make_all_read_only() -> io::Result<()> {
+    let change = libc::mount_attr {
+        attr_set: libc::MOUNT_ATTR_RDONLY,
+        attr_clr: 0,
+        propagation: 0,
+        userns_fd: 0,
+    };
+    let (root, size) = (c"/".as_ptr(), size_of_val(&change));
+    // SAFETY: the kernel reads the path and `size` bytes of `change`, and keeps neither.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            libc::AT_FDCWD,
+            root,
+            libc::AT_RECURSIVE,
+            &raw const change,
+            size,
+        )
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
