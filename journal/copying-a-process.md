@@ -112,5 +112,27 @@ A fault run showed an agent that froze for good while ranks arrived. Reading the
 main thread: the one byte that accepts an image. If the socket was full while the restorer waited for a served file, which needs that
 same thread, neither could go on. The freeze itself was not reproduced, but the blocked thread has a test.
 
-CPU-time clocks still start again at zero. No namespace covers them, and replacing `clock` and `getrusage` from our library would
-miss `clock_gettime`, and programs that load MPI late. They measure the node, as the host name does.
+## Standing in for the C library
+
+Two limits were documented and should have been fixed. CPU-time clocks started again at zero, so a model's timers went negative. And a
+computing thread with under 12 KiB of stack crashed at the stop, because only a waiting thread's stack pointer can be read. The library is
+preloaded, so it now exports seven of the C library's functions. Both tests fail without them.
+
+No namespace covers processor time. Each new copy notes what its kernel has not seen, and `clock`, `clock_gettime`, `getrusage` and `times`
+add that. A reading is repeated if a move came between asking the kernel and adding.
+
+For the stacks there were five options. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Refuse if a stack's lowest pages have ever been touched | The thread can descend between the look and the signal |
+| Stop the process with SIGSTOP from a helper, which then reads every stack pointer | Exact, but it needs ptrace permission, and parents see the stop |
+| Open each guard page during the stop | A frame just fits in 4 KiB. The main thread, coroutines and stacks that the program supplies have no guard page |
+| Enlarge stacks in `pthread_create` | It misses the same three |
+| An alternate signal stack for each thread, from `pthread_create` and `thrd_create` | Covers all three. `sigaltstack` hides it, since a runtime may unmap the stack that it finds there |
+
+A program's own alternate stack is often 8 KiB, which is less than the handler used. So the handler moves at once to a stack of its own. The kernel
+reads the converted registers from there as the handler returns, so that stack is freed only at the next stop.
+
+The TLS-descriptor case of glibc 2.40 stays a documented limit. Its save area is sized once, in the dynamic linker's private data, and this
+machine's glibc is older, so no repair could be tested.

@@ -9,6 +9,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
+use causeway_interpose as _;
 use causeway_snapshot::Outcome;
 use causeway_wire::codec;
 use causeway_wire::local::{TICKET_VARIABLE, ToRank};

@@ -8,12 +8,27 @@ use std::sync::atomic::AtomicUsize;
 /// Stores in `slot` a stack pointer to [`resume`] from, and runs `work` below it. Returns false once
 /// `work` has returned, and true in a copy of the process that was made while it ran.
 pub fn save<F: FnMut()>(slot: &AtomicUsize, mut work: F) -> bool {
-    extern "C" fn call<F: FnMut()>(work: *mut ()) {
-        // SAFETY: this is the closure below, which outlives the call.
-        unsafe { (*work.cast::<F>())() }
-    }
     // SAFETY: `call` gets the type of closure that it expects.
     unsafe { save_and_call((&raw mut work).cast(), call::<F>, slot.as_ptr()) }
+}
+
+/// Runs `work` on the stack that ends at `top`.
+///
+/// # Safety
+/// The stack must be aligned, large enough, and nobody else's.
+pub unsafe fn run_on<F: FnMut()>(top: usize, mut work: F) {
+    // SAFETY: `call` gets the type of closure that it expects, and the caller vouches for the stack.
+    unsafe { switch_and_call((&raw mut work).cast(), call::<F>, top) }
+}
+
+extern "C" fn call<F: FnMut()>(work: *mut ()) {
+    // SAFETY: this is the closure of `save` or `run_on`, which outlives the call.
+    unsafe { (*work.cast::<F>())() }
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn switch_and_call(argument: *mut (), work: extern "C" fn(*mut ()), top: usize) {
+    naked_asm!("push rbp", "mov rbp, rsp", "mov rsp, rdx", "call rsi", "leave", "ret")
 }
 
 #[unsafe(naked)]

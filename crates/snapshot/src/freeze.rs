@@ -18,6 +18,7 @@ use crate::shared::sys::{self, Attempt, BOOTTIME, MONOTONIC};
 use crate::shared::text::{Failure, Text, failure};
 use crate::signals::{Actions, RELEASE_SIGNAL};
 use crate::timers::Timers;
+use crate::usage::{Account, Spent};
 use crate::{birth, clock, dump, handlers, mappings, survey, thread, vectors};
 
 /// How often, and how far apart, a thread is given the chance to return from a signal handler.
@@ -66,6 +67,7 @@ struct Carried {
     descriptors: Descriptors,
     timers: Timers,
     actions: Actions,
+    spent: [(Account, Spent); 2],
 }
 
 fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failure> {
@@ -86,6 +88,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         descriptors: Descriptors::save(stream.as_raw_fd())?,
         timers: Timers::save()?,
         actions: Actions::save(),
+        spent: [Account::Process, Account::Children].map(|account| (account, account.total())),
     };
     let header = Header {
         magic: image::MAGIC,
@@ -107,6 +110,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         wait_for_release(token);
         locks.take_over().unwrap_or_else(|failure| end(&failure));
         carried.timers.start();
+        carried.spent.into_iter().for_each(|(account, total)| account.resume(total));
     } else {
         if written.is_ok() && is_accepted(stream) {
             wait_for_release(token);

@@ -26,13 +26,17 @@ mod parking;
 mod procfs;
 mod shared;
 mod signals;
+mod stacks;
 mod survey;
 mod thread;
 mod timers;
+mod usage;
 mod vectors;
 
 pub use birth::{NEW_IDS_VARIABLE, Needs};
 pub use clock::now;
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use freeze::{Outcome, freeze};
+pub use stacks::signal_bytes;
 pub use survey::{MappedFile, OpenFile, Survey, Usage, survey};
+pub use usage::{Account, Spent, start_thread_at_zero};

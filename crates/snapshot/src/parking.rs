@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use rustix::thread::futex;
 
-use crate::list::List;
 use crate::shared::image::{Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, SignalInfo, syscall};
 use crate::shared::text::{Failure, failure};
 use crate::signals::{self, Action, Pending};
 use crate::thread::{self, Rseq, Stopped, Thread};
+use crate::usage::{self, Account, Spent};
 use crate::vectors::{self, Area, Layout};
-use crate::{clock, context, interrupted, mappings, procfs};
+use crate::{clock, context, interrupted, procfs, stacks};
 
 /// glibc's own signal for `setuid`. No program can block, await or catch it through the C library,
 /// so it reaches the threads that block "every" signal too.
@@ -25,12 +25,9 @@ pub const STOP_SIGNAL: i32 = 33;
 /// A thread may be deep in a slow file operation.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// What the handler uses, beside the kernel's signal frame.
-const HANDLER_STACK_BYTES: usize = 8 << 10;
-
 const OPEN: u32 = 0;
 const CLOSED: u32 = 1;
-/// Closed, and each thread is to note its pending signals.
+/// Closed, and each thread is to note its pending signals and its processor time.
 const SEALED: u32 = 2;
 
 static GATE: AtomicU32 = AtomicU32::new(OPEN);
@@ -81,7 +78,7 @@ impl Parking {
         let (rseq, source) = (Rseq::find(), Layout::detect());
         let pid = std::process::id() as i32;
         *FACTS.lock().unwrap() = Facts { vdso, rseq, pid, source, target: source, handoff: None };
-        check_stacks()?;
+        stacks::check()?;
         install_handler()?;
         GATE.store(CLOSED, SeqCst);
         let parking = Parking(());
@@ -93,6 +90,8 @@ impl Parking {
             // A parked thread starts no other, so this order cannot miss one.
             let parked = PARKED.load(SeqCst);
             if procfs::status("Threads:", 10) == Some(u64::from(parked) + 1) {
+                // SAFETY: the count shows that every other thread is parked.
+                unsafe { stacks::free_used() };
                 return Ok(parking);
             }
             let mut awaited = 0;
@@ -158,24 +157,6 @@ fn threads<'a>() -> impl Iterator<Item = &'a Thread> {
         .map(|link| &link.thread)
 }
 
-/// Refuses if the stop signal would overflow the stack of a thread that is waiting. The kernel does
-/// not say where a running thread's stack has got to.
-pub fn check_stacks() -> Result<(), Failure> {
-    // SAFETY: the call only reads the auxiliary vector.
-    let needed = HANDLER_STACK_BYTES + unsafe { libc::getauxval(libc::AT_MINSIGSTKSZ) } as usize;
-    let mut pointers = List::new();
-    for &id in procfs::threads()?.iter() {
-        interrupted::stack_pointer(id).map_or(Ok(()), |pointer| pointers.push(pointer))?;
-    }
-    mappings::each(|region| {
-        let bottom = region.span.start..region.span.end.min(region.span.start + needed);
-        if region.name != b"[stack]" && pointers.iter().any(|pointer| bottom.contains(pointer)) {
-            return Err(failure!("a thread has less than {} KiB of stack left", needed / 1024));
-        }
-        Ok(())
-    })
-}
-
 /// The handler stays for good, because a signal may still be on its way when a stop is given up.
 fn install_handler() -> Result<(), Failure> {
     let old = Action::get(STOP_SIGNAL);
@@ -200,7 +181,11 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
     // SAFETY: the kernel passes a valid context, which only this thread uses.
     let context = unsafe { &mut *context.cast::<libc::ucontext_t>() };
     let restarted = interrupted::restart(context, hint);
+    // Without a stack the thread runs on, and is signalled again.
+    stacks::on_new(|| stop(context, restarted));
+}
 
+fn stop(context: &mut libc::ucontext_t, restarted: bool) {
     // SAFETY: the kernel's mask is the first word of the C library's.
     let mask = unsafe { (&raw const context.uc_sigmask).cast::<u64>().read() };
 
@@ -214,7 +199,7 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
         let stack = context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize;
         if park(Stopped { vector_state: facts().source.live_state(area), stack, mask }) {
             facts().source.convert(area, &facts().target, &mut converted);
-            // Signals stay blocked until sigreturn has read this, so nothing overwrites the stack.
+            // The stack lasts until the next stop, by when sigreturn has read this.
             context.uc_mcontext.fpregs = std::hint::black_box(&raw mut converted).cast();
             let step = facts().handoff.map_or(0, |handoff| handoff.clock_step_nanoseconds);
             if restarted && step != 0 {
@@ -234,7 +219,7 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
 #[inline(never)]
 fn park(stopped: Stopped) -> bool {
     let link = Link { thread: Thread::current(stopped), previous: AtomicPtr::default() };
-    let mut pending = Pending::NONE;
+    let (mut pending, mut spent) = (Pending::NONE, Spent::default());
     let moved = context::save(&link.thread.stack, || {
         let _ = LAST.fetch_update(SeqCst, SeqCst, |last| {
             link.previous.store(last, SeqCst);
@@ -243,9 +228,9 @@ fn park(stopped: Stopped) -> bool {
         count(&PARKED);
         wait_until(&GATE, None, |gate| gate != CLOSED);
         if GATE.load(SeqCst) == SEALED {
-            pending = Pending::peek();
-            // The image must hold the list, though this copy never reads it.
-            std::hint::black_box(&pending);
+            (pending, spent) = (Pending::peek(), Account::Thread(0).total());
+            // The image must hold these, though this copy never reads them.
+            std::hint::black_box((&pending, &spent));
             count(&NOTED);
         }
         wait_until(&GATE, None, |gate| gate == OPEN);
@@ -253,6 +238,7 @@ fn park(stopped: Stopped) -> bool {
     if moved {
         arrive(&link.thread);
         facts().handoff.iter().for_each(thread::return_capabilities);
+        Account::Thread(0).resume(spent);
         count(&SETTLED);
         wait_until(&GATE, None, |gate| gate == OPEN);
         pending.raise();
@@ -263,6 +249,7 @@ fn park(stopped: Stopped) -> bool {
 /// Where the restorer jumps to. Its thread becomes the old leader, whichever thread asked to move.
 pub extern "C" fn entry(handoff: &Handoff) -> ! {
     FACTS.lock().unwrap().handoff = Some(*handoff);
+    usage::clear();
     let pid = facts().pid;
     match threads().find(|thread| thread.id == pid) {
         // SAFETY: the restorer has one thread.

@@ -34,12 +34,12 @@ pub struct Action {
 }
 
 impl Action {
-    /// Runs `handler` with every signal blocked.
+    /// Runs `handler` with every signal blocked, on the thread's alternate stack if it has one.
     pub fn calling(handler: Handler) -> Action {
         const SA_RESTORER: i32 = 0x0400_0000;
         Action {
             handler: handler as usize,
-            flags: (libc::SA_SIGINFO | libc::SA_RESTART | SA_RESTORER) as u64,
+            flags: (libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART | SA_RESTORER) as u64,
             restorer: sigreturn as extern "C" fn() as usize,
             mask: !0,
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shared::text::{Failure, failure};
 use crate::timers::Timers;
-use crate::{Needs, birth, descriptors, mappings, parking, procfs};
+use crate::{Needs, birth, descriptors, mappings, procfs, stacks, usage};
 
 /// More would not help the user.
 const OBSTACLES_MAX: usize = 8;
@@ -65,7 +65,7 @@ pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey 
     };
     let outcomes = [
         check_process(),
-        parking::check_stacks(),
+        stacks::check(),
         Timers::save().map(drop),
         survey.add_descriptors(our_descriptors),
         survey.add_mappings(our_ranges),
@@ -96,6 +96,8 @@ pub(crate) fn check_process() -> Result<(), Failure> {
         Err(failure!("its main thread has exited"))
     } else if says("x86_Thread_features:", b"shstk") {
         Err(failure!("it uses a shadow stack"))
+    } else if procfs::status("Threads:", 10) > Some(usage::THREADS_MAX as u64) {
+        Err(failure!("it has more than {} threads", usage::THREADS_MAX))
     } else if birth::has_confined_itself() {
         Err(failure!("it has installed a seccomp filter"))
     } else if procfs::directory()?.bytes().ends_with(procfs::DELETED) {

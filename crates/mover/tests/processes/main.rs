@@ -73,6 +73,16 @@ async fn handlers_timers_and_pending_signals_move() {
 }
 
 #[tokio::test]
+async fn threads_that_compute_at_the_end_of_their_stacks_move() {
+    survives_moves("deep.c").await;
+}
+
+#[tokio::test]
+async fn processor_time_goes_on() {
+    survives_moves("spending.c").await;
+}
+
+#[tokio::test]
 async fn no_sleep_is_cut_short() {
     survives_moves("sleeps.c").await;
 }

@@ -34,3 +34,12 @@ static inline double seconds(void) {
     clock_gettime(CLOCK_MONOTONIC, &now);
     return now.tv_sec + 1e-9 * now.tv_nsec;
 }
+
+static inline size_t stack_left(void) {
+    pthread_attr_t attributes;
+    void *bottom;
+    size_t size;
+    CHECK(!pthread_getattr_np(pthread_self(), &attributes) && !pthread_attr_getstack(&attributes, &bottom, &size));
+    pthread_attr_destroy(&attributes);
+    return (char *)__builtin_frame_address(0) - (char *)bottom;
+}

@@ -11,7 +11,7 @@
 static pthread_barrier_t started;
 
 static void *fill_stack(void *unused) {
-    volatile char used[7000];
+    volatile char used[stack_left() - 2000];
     used[0] = 1;
     for (pthread_barrier_wait(&started);;) pause();
 }

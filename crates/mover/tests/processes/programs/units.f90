@@ -3,6 +3,7 @@ program units
   implicit none
   integer :: step, steps, seen, unit, at, total
   logical :: stopping
+  real(8) :: spent, spent_before = 0
 
   open (10, file='formatted')
   open (11, file='unformatted', form='unformatted')
@@ -21,6 +22,9 @@ program units
       total = total + mod(at, 2)
     end do
     if (total /= 100000) error stop 'wrong sum'
+    call cpu_time(spent)
+    if (spent < spent_before) error stop 'cpu_time went back'
+    spent_before = spent
     write (10, *) steps
     write (11) steps
     write (12) steps

@@ -1,0 +1,21 @@
+//! Stands in for the few functions of the C library through which a program would notice a move.
+//!
+//! A library that links this exports them, and takes over when it is loaded ahead of the C library.
+//! No daemon may link it. The tests are `causeway-mover`'s, which move real processes.
+#![allow(unsafe_code)]
+
+mod clocks;
+mod next;
+mod signal_stacks;
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = at_load;
+
+extern "C" fn at_load() {
+    // Looking a function up takes locks, and these are also called in signal handlers.
+    next::clock_gettime();
+    next::getrusage();
+    next::sigaltstack();
+    signal_stacks::equip();
+}

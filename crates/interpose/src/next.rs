@@ -1,0 +1,39 @@
+//! The functions that ours hide.
+
+use std::ffi::{c_int, c_ulong, c_void};
+use std::sync::atomic::{AtomicPtr, Ordering};
+
+/// A thread's first function. `pthread_exit` and cancellation unwind through it.
+pub type Routine = unsafe extern "C-unwind" fn(*mut c_void) -> *mut c_void;
+
+macro_rules! hidden {
+    ($($name:ident($($argument:ty),*);)*) => {$(
+        pub fn $name() -> unsafe extern "C" fn($($argument),*) -> c_int {
+            static FOUND: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());
+            let address = find(&FOUND, concat!(stringify!($name), "\0"));
+            // SAFETY: this is the C library's function of that name and type.
+            unsafe { std::mem::transmute::<*mut c_void, unsafe extern "C" fn($($argument),*) -> c_int>(address) }
+        }
+    )*};
+}
+
+hidden! {
+    clock_gettime(libc::clockid_t, *mut libc::timespec);
+    getrusage(c_int, *mut libc::rusage);
+    sigaltstack(*const libc::stack_t, *mut libc::stack_t);
+    pthread_create(*mut libc::pthread_t, *const libc::pthread_attr_t, Routine, *mut c_void);
+    thrd_create(*mut c_ulong, Routine, *mut c_void);
+}
+
+/// Another library's constructor may call ours before our own has run, so this is done on demand.
+#[inline]
+fn find(found: &AtomicPtr<c_void>, name: &str) -> *mut c_void {
+    let mut address = found.load(Ordering::Relaxed);
+    if address.is_null() {
+        // SAFETY: the name ends in a zero.
+        address = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr().cast()) };
+        assert!(!address.is_null(), "the C library has no {name}");
+        found.store(address, Ordering::Relaxed);
+    }
+    address
+}

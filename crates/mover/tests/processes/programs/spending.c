@@ -1,0 +1,82 @@
+/* Every way to read processor time. None may go back, or run faster than the threads can. */
+#include "check.h"
+#include <stdatomic.h>
+#include <sys/resource.h>
+#include <sys/times.h>
+#include <sys/wait.h>
+
+#define SPENT_FIRST 0.05
+
+static atomic_int stopping;
+static pthread_t threads[2];
+static pthread_barrier_t together;
+static double start;
+
+static double read_clock(clockid_t clock) {
+    struct timespec time;
+    CHECK(clock_gettime(clock, &time) == 0 && time.tv_nsec >= 0 && time.tv_nsec < 1000000000);
+    return time.tv_sec + 1e-9 * time.tv_nsec;
+}
+
+static double read_usage(int who) {
+    struct rusage usage;
+    CHECK(getrusage(who, &usage) == 0 && usage.ru_utime.tv_usec >= 0 && usage.ru_utime.tv_usec < 1000000);
+    return (1000000 * (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) + usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+static void spend(void) {
+    while (read_clock(CLOCK_THREAD_CPUTIME_ID) < SPENT_FIRST) {}
+}
+
+static void *read_them_all(void *own) {
+    spend();
+    pthread_barrier_wait(&together);
+    if (!own) say("ready");
+    for (double last[9] = {0}; !stopping; stopping |= !running()) {
+        clockid_t process, other;
+        struct tms ticks;
+        times(&ticks);
+        CHECK(!clock_getcpuclockid(0, &process) && !pthread_getcpuclockid(threads[!own], &other));
+        double now[9] = {
+            (double)clock() / CLOCKS_PER_SEC, read_clock(CLOCK_PROCESS_CPUTIME_ID), read_clock(process),
+            read_clock(CLOCK_THREAD_CPUTIME_ID), read_usage(RUSAGE_SELF), read_usage(RUSAGE_THREAD),
+            read_usage(RUSAGE_CHILDREN), (ticks.tms_utime + ticks.tms_stime) / 100.0,
+            /* A clock's id holds a thread's, which may change at any moment. */
+            keeps_ids() ? read_clock(other) : SPENT_FIRST,
+        };
+        for (int at = 0; at < 9; at++) CHECK(now[at] >= last[at] && now[at] > SPENT_FIRST / 2);
+        if (keeps_ids()) CHECK(now[0] < 3 * (seconds() - start) + 1 && now[3] < seconds() - start + 1);
+        memcpy(last, now, sizeof now);
+    }
+    pthread_barrier_wait(&together);
+    return NULL;
+}
+
+static void *start_at_zero(void *unused) {
+    CHECK(read_clock(CLOCK_THREAD_CPUTIME_ID) < SPENT_FIRST);
+    return NULL;
+}
+
+static void run_child(void) {
+    int status;
+    if (fork() == 0) {
+        CHECK(read_clock(CLOCK_PROCESS_CPUTIME_ID) < SPENT_FIRST && read_usage(RUSAGE_CHILDREN) == 0);
+        spend();
+        _exit(0);
+    }
+    CHECK(wait(&status) > 0 && status == 0);
+}
+
+int main(void) {
+    start = seconds();
+    run_child();
+    pthread_barrier_init(&together, NULL, 2);
+    threads[0] = pthread_self();
+    CHECK(pthread_create(&threads[1], NULL, read_them_all, threads) == 0);
+    read_them_all(NULL);
+    CHECK(pthread_join(threads[1], NULL) == 0);
+    CHECK(pthread_create(&threads[1], NULL, start_at_zero, NULL) == 0 && pthread_join(threads[1], NULL) == 0);
+    run_child();
+    CHECK(read_usage(RUSAGE_CHILDREN) > 1.9 * SPENT_FIRST);
+    say("ok");
+}
