@@ -17,8 +17,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(4);
 const GAP_STATUS_INTERVAL: Duration = Duration::from_millis(1);
 /// When both channels have data, bulk gets one datagram in this many, so that it never starves.
 const BULK_TURN: u64 = 8;
-/// A host that is briefly busy is not a full path, so this much of a datagram's wait in it is left
-/// out of the delay. One that stays further behind does need the sender to slow down.
+/// A host that waits for a processor or is briefly busy is not a full path. So a datagram's wait in it
+/// counts as delay only once the host has been reading for this long without catching up.
 const WAIT_FORGIVEN: Duration = Duration::from_millis(3);
 const BUFFER_BYTES: usize = 96 << 10;
 /// What the layers below add to a datagram: IP, UDP and QUIC.
@@ -63,6 +63,9 @@ pub struct Link {
     arrivals: Arrivals,
     /// The first difference between the two clocks, from which delays are counted.
     clock_offset: Option<u32>,
+    /// When it last took a datagram, and since when it has had more waiting.
+    read_at: Duration,
+    reading_since: Duration,
     owes_status: bool,
     status_sent_at: Duration,
 }
@@ -82,6 +85,8 @@ impl Link {
             probe_at: now,
             arrivals: Arrivals::default(),
             clock_offset: None,
+            read_at: now,
+            reading_since: now,
             owes_status: false,
             status_sent_at: Duration::ZERO,
         }
@@ -194,7 +199,12 @@ impl Link {
         now: Duration,
     ) -> Result<(), Violation> {
         let header = Header::read(&datagram)?;
-        self.count(&header, datagram.len(), now.saturating_sub(waited.min(WAIT_FORGIVEN)));
+        let arrived_at = now.saturating_sub(waited);
+        if arrived_at >= std::mem::replace(&mut self.read_at, now) {
+            self.reading_since = now;
+        }
+        let behind = waited.min(now - self.reading_since).saturating_sub(WAIT_FORGIVEN);
+        self.count(&header, datagram.len(), arrived_at + behind);
         let waited = waited.as_micros().try_into().unwrap_or(u32::MAX);
         self.arrivals.waited = self.arrivals.waited.max(waited);
         let body = datagram.slice(HEADER_BYTES..);

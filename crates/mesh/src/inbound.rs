@@ -182,7 +182,14 @@ impl Inbound {
             staged.queue(&self.hop, domain, lane, now);
         }
         for ((domain, lane), bytes) in self.settled.drain() {
-            drop(Receipt { member: self.hop.clone(), domain, lane, bytes, queued_at: None });
+            drop(Receipt {
+                member: self.hop.clone(),
+                domain,
+                lane,
+                bytes,
+                queued_at: None,
+                was_last: false,
+            });
         }
     }
 
@@ -240,6 +247,7 @@ impl Staged {
                 lane,
                 bytes,
                 queued_at: Some(now),
+                was_last: false,
             });
             self.hop.forward(lane, Chunk { bytes: self.bytes, queued_at: now, receipt });
         }

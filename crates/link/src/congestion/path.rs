@@ -7,8 +7,9 @@ use crate::datagram::Arrivals;
 
 /// The least delay is forgotten after one to two of these, since clocks drift and routes change.
 const BASE_LIFETIME: Duration = Duration::from_secs(10);
-const FALL_MAX: f64 = 0.01;
-const NOISE_MAX: f64 = 0.012;
+/// In seconds. A host with several busy threads for each core is this late, and none of it is a queue.
+const FALL_MAX: f64 = 0.05;
+const NOISE_MAX: f64 = 0.1;
 const SAMPLES_MAX: usize = 1024;
 /// The loss estimate remembers about this many datagrams, and starts as if at 1%.
 const LOSS_MEMORY: f64 = 30_000.0;
@@ -134,7 +135,8 @@ impl Path {
         self.bases[0] = (self.bases[0].0.min(delay), self.bases[0].1.min(round_trip));
         let queue = (f64::from(delay) - f64::from(self.bases[0].0.min(self.bases[1].0))) / 1e6;
         let sample = Sample { arrivals, sent_at, queue };
-        let oldest_needed = sent_at.saturating_sub(self.round_trip() + Duration::from_millis(80));
+        let oldest_needed = sent_at
+            .saturating_sub(self.round_trip() + Duration::from_secs_f64(0.08 + 2.0 * self.noise()));
         while self.samples.len() >= SAMPLES_MAX
             || self.samples.get(2).is_some_and(|each| each.sent_at < oldest_needed)
         {

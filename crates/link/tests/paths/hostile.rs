@@ -59,7 +59,7 @@ fn bytes_cross_once_and_in_order_through_loss_repeats_reordering_and_cuts() {
             for (_, side, datagram) in flying.extract_if(.., |(due, ..)| *due <= now) {
                 let sink =
                     |channel: Channel, bytes: &[u8]| read[side][channel as usize].extend(bytes);
-                take(&mut ends[side], datagram, STARTS[side] + now, sink).unwrap();
+                take(&mut ends[side], datagram, Duration::ZERO, STARTS[side] + now, sink).unwrap();
             }
         }
         assert!(read.iter().flatten().all(|read| *read == text), "seed {seed}");
@@ -85,7 +85,9 @@ fn damaged_datagrams_are_refused_or_harmless() {
                     4..8 => continue,
                     _ => {}
                 }
-                if take(&mut ends[1 - side], datagram.into(), now, |_, _| ()).is_err() {
+                if take(&mut ends[1 - side], datagram.into(), Duration::ZERO, now, |_, _| ())
+                    .is_err()
+                {
                     refused += 1;
                     break 'link;
                 }

@@ -108,6 +108,20 @@ fn a_path_that_stalls_is_not_taken_for_a_full_one() {
 }
 
 #[test]
+fn hosts_that_wait_for_a_processor_keep_the_links_rate() {
+    let mut settings = Vec::new();
+    for (starved_ms, stall_ms) in [(20, 0), (80, 0), (20, 40), (80, 40)] {
+        for (round_trip_ms, bulk) in [(4, false), (4, true), (60, false), (60, true)] {
+            let rest = Setting { mbit: 1000.0, messages_a_second: 2000.0, seconds: 12, ..QUIET };
+            settings.push(Setting { starved_ms, stall_ms, round_trip_ms, bulk, ..rest });
+        }
+    }
+    check(settings, |setting, outcome| {
+        outcome.allowed_mbit > 300.0 && (!setting.bulk || outcome.goodput > 0.25)
+    });
+}
+
+#[test]
 fn the_loss_that_is_reported_is_what_was_measured() {
     let light = Setting { messages_a_second: 100.0, seconds: 30, ..QUIET };
     check([0.0, 0.02].map(|loss| Setting { loss, ..light }), |setting, outcome| {

@@ -9,6 +9,7 @@ use causeway_wire::Lane;
 use rand::prelude::*;
 
 const STEP: Duration = Duration::from_micros(100);
+const TIME_SLICE: Duration = Duration::from_millis(1);
 const DATAGRAM_BYTES: usize = 1444;
 const PACKET_OVERHEAD: usize = 56;
 const MESSAGE_BYTES: usize = 160;
@@ -30,6 +31,8 @@ pub struct Setting {
     pub detour_ms: u64,
     /// The longest time for which the path stands still, which it does about half of the time.
     pub stall_ms: u64,
+    /// The longest time for which each host waits for a processor, after each millisecond on one.
+    pub starved_ms: u64,
     pub seconds: u64,
     /// Figures leave out the time before this.
     pub warm_up: u64,
@@ -46,6 +49,7 @@ pub const QUIET: Setting = Setting {
     tcp_from: None,
     detour_ms: 0,
     stall_ms: 0,
+    starved_ms: 0,
     seconds: 8,
     warm_up: 3,
 };
@@ -113,10 +117,11 @@ struct Flow {
 pub fn take(
     link: &mut Link,
     datagram: Bytes,
+    waited: Duration,
     now: Duration,
     mut sink: impl FnMut(Channel, &[u8]),
 ) -> Result<(), Violation> {
-    link.receive(datagram, Duration::ZERO, now)?;
+    link.receive(datagram, waited, now)?;
     Channel::ALL.into_iter().try_for_each(|each| link.deliver(each, |bytes| sink(each, bytes)))
 }
 
@@ -132,8 +137,15 @@ pub fn run(setting: Setting) -> Outcome {
     let (mut forth, mut back) = (VecDeque::new(), VecDeque::new());
     let (mut now, mut free_at, mut stalled_until) = (zero, zero, zero);
     let (mut latencies, mut delivered, mut tcp_bytes, mut wire_bytes) = (Vec::new(), 0, 0, 0);
+    let mut run_from = [zero; 2];
     while now < Duration::from_secs(setting.seconds) {
         now += STEP;
+        let runs = run_from.each_mut().map(|from| {
+            if setting.starved_ms > 0 && now > *from + TIME_SLICE {
+                *from = now + TIME_SLICE * random.random_range(0..setting.starved_ms as u32);
+            }
+            now >= *from
+        });
         let counts = usize::from(now >= Duration::from_secs(setting.warm_up));
         if setting.stall_ms > 0
             && now > stalled_until
@@ -142,23 +154,25 @@ pub fn run(setting: Setting) -> Outcome {
             stalled_until =
                 now + Duration::from_micros(random.random_range(0..setting.stall_ms * 1000));
         }
-        let is_due = |(due, _, _): &mut (Duration, _, _)| stalled_until.max(*due) <= now;
-        while let Some((_, at, datagram)) = forth.pop_front_if(is_due) {
+        let is_due = |(due, _, _): &mut (Duration, _, _)| runs[1] && stalled_until.max(*due) <= now;
+        while let Some((due, at, datagram)) = forth.pop_front_if(is_due) {
             let Flow { ends, unread, .. }: &mut Flow = &mut flows[at as usize];
             let sink = |channel, bytes: &[u8]| {
                 delivered += counts * bytes.len();
                 unread.extend(if channel == Channel::Urgent { bytes } else { &[] });
             };
-            take(&mut ends[1], datagram, now, sink).unwrap();
+            take(&mut ends[1], datagram, now - stalled_until.max(due), now, sink).unwrap();
             for message in unread.chunks_exact(MESSAGE_BYTES).filter(|_| counts == 1) {
                 let due = f64::from_le_bytes(message[..8].try_into().unwrap());
                 latencies.push(((now - delay).as_secs_f64() - due) * 1e3);
             }
             unread.drain(..unread.len() / MESSAGE_BYTES * MESSAGE_BYTES);
         }
-        while let Some((_, at, datagram)) = back.pop_front_if(|(due, _, _)| *due <= now) {
+        while let Some((due, at, datagram)) =
+            back.pop_front_if(|(due, _, _)| runs[0] && *due <= now)
+        {
             let flow: &mut Flow = &mut flows[at as usize];
-            flow.ends[0].receive(datagram, zero, now).unwrap();
+            flow.ends[0].receive(datagram, now - due, now).unwrap();
         }
         let detour = Duration::from_millis(if now.as_secs() >= 1 { setting.detour_ms } else { 0 });
         let mut offered = Vec::new();
@@ -175,12 +189,16 @@ pub fn run(setting: Setting) -> Outcome {
                 Lane::Bulk => setting.bulk.then(|| vec![0; BULK_CHUNK_BYTES]),
             };
             let mut burst = VecDeque::new();
-            while let Some(datagram) = ends[0].poll_transmit(&mut source, DATAGRAM_BYTES, now) {
+            while runs[0]
+                && let Some(datagram) = ends[0].poll_transmit(&mut source, DATAGRAM_BYTES, now)
+            {
                 wire_bytes += counts * (datagram.len() + PACKET_OVERHEAD);
                 burst.push_back(Packet::Link(at, datagram));
             }
             offered.push(burst);
-            while let Some(datagram) = ends[1].poll_transmit(&mut |_| None, DATAGRAM_BYTES, now) {
+            while runs[1]
+                && let Some(datagram) = ends[1].poll_transmit(&mut |_| None, DATAGRAM_BYTES, now)
+            {
                 wire_bytes += counts * (datagram.len() + PACKET_OVERHEAD);
                 back.extend((!random.random_bool(setting.loss)).then_some((
                     now + delay,

@@ -84,23 +84,28 @@ impl Ledger {
 pub struct Share {
     window: u64,
     adjusted_at: Duration,
+    /// The queue has been empty since then.
+    ran_dry: bool,
 }
 
 impl Default for Share {
     fn default() -> Self {
-        Self { window: WINDOW_BYTES_MAX, adjusted_at: Duration::ZERO }
+        Self { window: WINDOW_BYTES_MAX, adjusted_at: Duration::ZERO, ran_dry: false }
     }
 }
 
 impl Share {
     /// Learns that a packet left the queue after `waited`, and returns the window.
-    pub fn observe(&mut self, waited: Duration, now: Duration) -> u64 {
+    pub fn observe(&mut self, waited: Duration, was_last: bool, now: Duration) -> u64 {
+        self.ran_dry |= was_last;
         // The queue is proportional to the window, but follows it one wait later: correct half of
         // the error, and no more often than the queue turns over.
         let interval = waited.clamp(QUEUE_DELAY_TARGET / 4, QUEUE_DELAY_TARGET * 2);
         if now.saturating_sub(self.adjusted_at) >= interval {
             let error = QUEUE_DELAY_TARGET.as_secs_f64() / waited.as_secs_f64();
-            let window = self.window as f64 * error.sqrt().clamp(0.5, 1.5);
+            // A queue that empties waited for the link's thread to run, and no window would shorten that.
+            let least = if std::mem::take(&mut self.ran_dry) { 1.1 } else { 0.5 };
+            let window = self.window as f64 * error.sqrt().clamp(least, 1.5);
             self.window = (window as u64).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
             self.adjusted_at = now;
         }
@@ -130,7 +135,7 @@ mod tests {
             }
             let (member, queued_at) = queue.pop_front().expect("the link never runs dry");
             let (allowance, ledger) = &mut sides[member];
-            let window = share.observe(now - queued_at, now);
+            let window = share.observe(now - queued_at, queue.is_empty(), now);
             if let Some((released, window)) = ledger.release(1000, window, now) {
                 allowance.grant(released, window);
             }
@@ -140,6 +145,14 @@ mod tests {
             }
         }
         (worst, served)
+    }
+
+    #[test]
+    fn a_link_that_runs_seldom_and_then_takes_everything_leaves_the_window_open() {
+        let (mut share, waited) = (Share::default(), Duration::from_millis(30));
+        let windows =
+            (3..300).map(|packet| share.observe(waited, packet % 3 == 2, waited * (packet / 3)));
+        assert_eq!(windows.last(), Some(WINDOW_BYTES_MAX));
     }
 
     #[test]

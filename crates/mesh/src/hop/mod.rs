@@ -377,7 +377,7 @@ impl Hop {
                 .write(&[&codec::encode(&Signal::Follows(lane, bytes))], &mut packet);
             return Some(packet);
         }
-        let chunk = sending.outbox.pop(lane)?;
+        let mut chunk = sending.outbox.pop(lane)?;
         sending.handovers[lane as usize].count(chunk.bytes.len());
         let queued = sending.outbox.bytes(lane);
         self.queued[lane as usize].store(queued, Relaxed);
@@ -386,6 +386,9 @@ impl Hop {
             && (queued..queued + chunk.bytes.len()).contains(&(OWN_QUEUE_BYTES_MAX / 2))
             && sending.starved;
         drop(sending);
+        if let Some(receipt) = &mut chunk.receipt {
+            receipt.was_last = queued == 0;
+        }
         if relieved {
             self.common.announce_room();
         }
@@ -417,15 +420,18 @@ pub struct Receipt {
     pub bytes: usize,
     /// When they joined a wide-area queue, if they did.
     pub queued_at: Option<Duration>,
+    /// They left that queue empty.
+    pub was_last: bool,
 }
 
 impl Drop for Receipt {
     fn drop(&mut self) {
-        let Receipt { domain, lane, bytes, .. } = *self;
+        let Receipt { domain, lane, bytes, was_last, .. } = *self;
         let common = &self.member.common;
         let now = common.now();
         let waited = self.queued_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
-        let share = common.shares.lock().entry((domain, lane)).or_default().observe(waited, now);
+        let share =
+            common.shares.lock().entry((domain, lane)).or_default().observe(waited, was_last, now);
         // The lock is held over the signal, so that grants arrive in the order of their counts.
         let mut ledgers = self.member.ledgers.lock();
         let grant = ledgers.entry((domain, lane)).or_default().release(bytes, share, now);
