@@ -33,7 +33,20 @@ believed. A resize cannot end without a report from every host, so cutting there
 
 `causeway epochs` reads a separate list that only registrars keep. It is bounded by dropping its older part, not by refusing work.
 
-Deaths, spawns and refused requests still add some tens of bytes each, and count toward the 20 MiB.
+## Spawns, deaths and refusals
+
+These at first stayed for ever, so a job that spawned a worker with a 1 KB command line each second blocked every job's resizes in six hours.
+
+| What | Why it was kept | When it goes |
+|---|---|---|
+| A spawn's answer | A rank repeats its request to a new agent, and must not get a second world | With the rank's next request. A rank's threads now spawn in turn, so that proves that it had the answer |
+| A world's programs and greeting | They were found by their place in a list | When no seat refers to them. The list keeps its count |
+| Deaths | The exit status, and `run`'s messages | All but the last 256 and the first 8 fatal ones |
+| The hashes of refused requests | Only a finished resize forgot hashes | At an event of its own, after 32 others, once every host has reported |
+
+That event was rejected above because it might find no gap. Here resizes that succeed do the same work, and spawns wait for it.
+Freeing the names of ended worlds for reuse would have needed no new format, but a world's number is in its message contexts.
+A list that has forgotten nothing is encoded as before, so version 3 reads older logs with no second set of types.
 
 ## Evidence
 
@@ -43,4 +56,4 @@ The planted bug that forgets too soon was at first **not** found in 10,000 seeds
 within 0.2 s, before any resize could end. Some now take up to 8 s, and a new check requires that a rank's first map
 is the one that admitted it.
 
-The log's format went to version 2. The stored sample of version 1 opens unchanged.
+Another logs 24,000 spawns and 16,000 deaths, and the job stays under 16 KiB. The stored samples of earlier formats open unchanged.

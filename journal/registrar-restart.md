@@ -48,6 +48,19 @@ throughout. A lab of 14 hosts is up, with a leader, in 0.85 s (one run, shared m
 
 Agents are the second line: each keeps a mark of every job's log on disk, and refuses a log that lacks it.
 
+## A lone registrar with a damaged log
+
+The reader stops at the first frame whose checksum fails. With several registrars that is just an old disk, and the others supply
+the rest. A lone registrar has nobody to ask, so damage in the middle would silently undo decisions that it had announced.
+
+| Option | Verdict |
+|---|---|
+| Refuse any damage | Every power cut in mid-write would need an operator |
+| Go on, and let the agents' marks catch it | The first write replaces the file, and with it what could have been repaired |
+| **Refuse if a whole frame ends the file after the damage** | Chosen. Each write is synced before the next, so a torn one is the last |
+
+Damage to the last write alone looks like a torn write, and is dropped. The agents' marks remain for that.
+
 ## Read against raft-rs's documentation
 
 The order in each `Ready` holds: the snapshot, entries and hard state are synced before any message leaves, entries are

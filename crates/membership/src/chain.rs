@@ -35,6 +35,10 @@ impl Chain {
         self.digests.push(self.mark().digest.chain(event));
     }
 
+    pub fn remembered(&self) -> usize {
+        self.digests.len()
+    }
+
     /// Call this only when every host of the job has reported on the newest version. An older mark
     /// is then of a node that was no host, and so has no process that the job wants.
     ///

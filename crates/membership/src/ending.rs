@@ -11,7 +11,7 @@ const SIGKILL: i32 = 9;
 const SIGTERM: i32 = 15;
 
 /// The most deaths that one message spells out.
-const DEATHS_NAMED_MAX: usize = 8;
+pub(crate) const DEATHS_NAMED_MAX: usize = 8;
 
 /// How a process ended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,7 +100,7 @@ impl fmt::Display for Cause {
 impl Job {
     /// What `run` exits with. It is final once the job is closed.
     pub fn exit_code(&self) -> u8 {
-        let fatal = self.deaths.iter().filter(|death| !death.forgiven);
+        let fatal = self.deaths().filter(|death| !death.forgiven);
         let code = fatal.map(|death| death.cause.exit_code()).find(|&code| code != 0);
         match self.ending() {
             Some(Ending::Cancelled) => 128 | SIGTERM as u8,
@@ -116,11 +116,12 @@ impl Job {
             Some(Ending::ConsoleLost) => return Some("its `run` command stopped answering".into()),
             _ => {}
         }
-        let fatal: Vec<_> = self.deaths.iter().filter(|death| !death.forgiven).collect();
+        let fatal: Vec<_> = self.deaths().filter(|death| !death.forgiven).collect();
         let mut parts: Vec<_> =
             fatal.iter().take(DEATHS_NAMED_MAX).map(|death| self.describe(death)).collect();
         if fatal.len() > DEATHS_NAMED_MAX {
-            parts.push(format!("and {} more", fatal.len() - DEATHS_NAMED_MAX));
+            let bound = if self.deaths.is_whole() { "" } else { "at least " };
+            parts.push(format!("and {bound}{} more", fatal.len() - DEATHS_NAMED_MAX));
         }
         (!parts.is_empty()).then(|| parts.join("; "))
     }

@@ -58,6 +58,8 @@ pub enum Event {
     SettleAndForget {
         stall: Option<Duration>,
     },
+    /// Every host has reported on the version before. The job forgets what no member needs.
+    Tidy,
 }
 
 /// Why an event cannot follow a job's log.
@@ -111,9 +113,9 @@ impl Job {
                 self.record(*token, Verdict::Refused(reason.clone()));
             }
             (Event::RefuseSpawn { parent, serial, reason }, _) => {
-                self.kept_bytes += reason.len();
-                self.spawns.entry((*parent, *serial)).or_insert_with(|| Err(reason.clone()));
+                self.answer_spawn(*parent, *serial, Err(reason.clone()));
             }
+            (Event::Tidy, None) => self.tidy(),
             (Event::Drained, _) if self.drained < self.epoch() => {
                 self.drained = self.drained.next();
                 self.extend_drained();
@@ -236,7 +238,7 @@ impl Job {
     }
 
     pub(crate) fn program_count(&self) -> usize {
-        self.spec.programs.len() + self.spawned_programs.len()
+        self.spec.programs.len() + self.spawned_programs.count()
     }
 
     fn enter(&mut self, phase: Phase) {
@@ -261,10 +263,9 @@ impl Job {
             offered.remove(node);
         }
         if let Some(spawn) = spawn {
-            self.kept_bytes += codec::encode(&spawn).len();
-            self.spawns.insert((spawn.parent, spawn.serial), Ok(self.next_world()));
-            Arc::make_mut(&mut self.spawned_programs).extend_from_slice(&spawn.programs);
-            Arc::make_mut(&mut self.greetings).push(spawn.greeting.clone());
+            self.answer_spawn(spawn.parent, spawn.serial, Ok(self.next_world()));
+            self.kept_bytes += Arc::make_mut(&mut self.greetings).extend([spawn.greeting.clone()])
+                + Arc::make_mut(&mut self.spawned_programs).extend(spawn.programs.clone());
         }
         Ok(())
     }
@@ -274,8 +275,7 @@ impl Job {
     fn abort(&mut self, reason: &str) {
         let Some(attempt) = self.undecided() else { return };
         if let Some(spawn) = attempt.spawn.clone() {
-            self.kept_bytes += reason.len();
-            self.spawns.insert((spawn.parent, spawn.serial), Err(reason.into()));
+            self.answer_spawn(spawn.parent, spawn.serial, Err(reason.into()));
         }
         self.conclude(Verdict::Refused(reason.into()));
         self.prune_hosts();
@@ -284,25 +284,6 @@ impl Job {
     fn settle(&mut self, epoch: Epoch, stall: Option<Duration>) {
         self.conclude(Verdict::Done { epoch, stall });
         self.forget_leavers(epoch);
-    }
-
-    /// Keeps what a node gets of the job, and what each event copies, from growing with its age.
-    fn forget_history(&mut self) {
-        let changes: usize =
-            self.changes.drain(..).map(|change| codec::encode(&change).len()).sum();
-        self.kept_bytes = self.kept_bytes.saturating_sub(changes + self.chain.forget());
-        if let Some(latest) = self.latest.take() {
-            self.first = latest;
-        }
-        // Every founder has been started.
-        self.founders = Arc::default();
-        let graves: BTreeSet<_> = self.deaths.iter().map(|death| death.node).collect();
-        let is_used = |node: &NodeId| {
-            self.hosts.contains(node) || self.offered.contains(node) || graves.contains(node)
-        };
-        if !self.names.keys().all(is_used) {
-            Arc::make_mut(&mut self.names).retain(|node, _| is_used(node));
-        }
     }
 
     fn conclude(&mut self, verdict: Verdict) {
@@ -376,7 +357,7 @@ impl Job {
     }
 
     fn bury(&mut self, mut causes: BTreeMap<MemberId, Cause>) -> Result<(), Misfit> {
-        for death in self.deaths.iter() {
+        for death in self.deaths() {
             causes.remove(&death.member);
         }
         causes.retain(|&member, _| self.seat(member).is_some());
@@ -397,8 +378,7 @@ impl Job {
         // An abort's code is the job's, whatever else died in the same moment.
         deaths.sort_by_key(|death| !matches!(death.cause, Cause::Aborted(_)));
         let reason = self.describe(&deaths[0]);
-        self.kept_bytes += codec::encode(&deaths).len();
-        Arc::make_mut(&mut self.deaths).extend(deaths);
+        self.kept_bytes += Arc::make_mut(&mut self.deaths).extend(deaths);
         if needed.is_empty() {
             return Ok(());
         }

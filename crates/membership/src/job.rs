@@ -10,7 +10,9 @@ use causeway_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
+use crate::forgetting::SpawnAnswer;
 use crate::history::replay;
+use crate::numbered::Numbered;
 use crate::planted::{Bug, planted};
 use crate::{Attempt, Death, Ending, Incarnation, Mark, Misfit, NodeEntry, Token, Verdict};
 
@@ -61,15 +63,16 @@ pub struct Job {
     pub(crate) leavers: Arc<BTreeMap<MemberId, Leaver>>,
     pub(crate) drained: Epoch,
     pub(crate) next_member: MemberId,
-    pub(crate) spawned_programs: Arc<Vec<Program>>,
+    pub(crate) spawned_programs: Arc<Numbered<Program>>,
     /// The greeting of each spawned world. The first is world one's.
-    pub(crate) greetings: Arc<Vec<Vec<u8>>>,
-    pub(crate) spawns: BTreeMap<(MemberId, u32), Result<WorldId, String>>,
+    pub(crate) greetings: Arc<Numbered<Vec<u8>>>,
+    /// The answer to each member's latest request, by its serial.
+    pub(crate) spawns: BTreeMap<(MemberId, u32), SpawnAnswer>,
     pub(crate) attempts: AttemptId,
     pub(crate) attempt: Option<Attempt>,
     pub(crate) verdicts: Arc<Vec<(Token, Verdict)>>,
     pub(crate) signals: Vec<(Token, i32)>,
-    pub(crate) deaths: Arc<Vec<Death>>,
+    pub(crate) deaths: Arc<Numbered<Death>>,
 }
 
 impl Job {
@@ -188,8 +191,11 @@ impl Job {
     /// A program of `run`'s command line, or of a spawn (the one being staged included).
     pub fn program(&self, id: ProgramId) -> Option<&Program> {
         let staged = self.undecided().and_then(|attempt| attempt.spawn.as_ref());
-        let staged = staged.into_iter().flat_map(|spawn| &spawn.programs);
-        self.spec.programs.iter().chain(self.spawned_programs.iter()).chain(staged).nth(id.index())
+        let founding = &self.spec.programs;
+        founding
+            .get(id.index())
+            .or_else(|| self.spawned_programs.get(id.index() - founding.len()))
+            .or_else(|| staged?.programs.get(id.index().checked_sub(self.program_count())?))
     }
 
     /// The name of any node that the job uses, is offered, or lost a rank on.
@@ -247,7 +253,7 @@ impl Job {
     }
 
     pub(crate) fn next_world(&self) -> WorldId {
-        WorldId(self.greetings.len() as u32 + 1)
+        WorldId(self.greetings.count() as u32 + 1)
     }
 
     /// Every signal that was sent to the job. An agent passes on those that come while it watches.
@@ -255,8 +261,19 @@ impl Job {
         self.signals.iter().map(|&(_, signal)| signal)
     }
 
-    pub fn deaths(&self) -> &[Death] {
-        &self.deaths
+    /// Oldest first. Of many, only the latest and those that matter are remembered.
+    pub fn deaths(&self) -> impl DoubleEndedIterator<Item = &Death> {
+        self.deaths_since(0)
+    }
+
+    /// Those that came after the first `count`.
+    pub fn deaths_since(&self, count: usize) -> impl DoubleEndedIterator<Item = &Death> {
+        self.deaths.since(count)
+    }
+
+    /// All that there have been.
+    pub fn death_count(&self) -> usize {
+        self.deaths.count()
     }
 
     /// The attempt that made a member's living copy.

@@ -54,9 +54,10 @@ impl Job {
         Some(Origin::Joiner { rank: map.rank(member)?.0, size })
     }
 
-    /// The answer to a member's spawn request, once there is one.
+    /// The answer to a member's spawn request, once there is one. A request that is not the member's
+    /// latest gets the latest's answer, which the rank, having had the right one, ignores.
     pub fn spawned(&self, member: MemberId, serial: u32) -> Option<&Result<WorldId, String>> {
-        self.spawns.get(&(member, serial))
+        self.spawns.range((member, serial)..=(member, u32::MAX)).next().map(|(_, answer)| answer)
     }
 
     /// The seats that the undecided attempt would add.

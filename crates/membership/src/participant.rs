@@ -321,7 +321,7 @@ impl Reviewer<'_> {
     }
 
     fn report_death(&mut self, member: MemberId, cause: Cause) {
-        let known = self.job.deaths().iter().any(|death| death.member == member);
+        let known = self.job.deaths().any(|death| death.member == member);
         self.find(Finding::Death(member, cause), !known);
     }
 

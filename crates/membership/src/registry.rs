@@ -126,7 +126,7 @@ impl Registry {
     }
 
     /// Why no job may start or resize, if that is so.
-    pub(crate) fn overflow(&self) -> Option<String> {
+    pub fn overflow(&self) -> Option<String> {
         let largest = self.live.values().max_by_key(|job| job.kept_bytes)?;
         let bytes: usize = self.live.values().map(|job| job.kept_bytes).sum();
         let (limit, name) = (LIVE_BYTES_MAX >> 20, &largest.spec().name);

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::log::{Amendment, Log};
 
 const MAGIC: &[u8; 12] = b"causeway-log";
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 const CHECK_BYTES: usize = 8;
 
 pub fn whole(log: &Log) -> Vec<u8> {

@@ -43,6 +43,10 @@ fn open(version: u32) {
         assert_eq!(job.program(ProgramId(1)).unwrap().arguments, ["--fast"]);
         assert_eq!(job.spec().settings, settings());
     }
+    if version >= 3 {
+        let job = registry.find("tidy").unwrap();
+        assert_eq!((job.program(ProgramId(1)), job.exit_code()), (None, 139));
+    }
 }
 
 /// Run once for each new version.
@@ -51,12 +55,12 @@ fn open(version: u32) {
 fn write_the_sample() {
     let mut records = vec![Record::Found { lineage: 7 }];
     records.extend(
-        ["first", "second", "third"]
+        ["tidy", "first", "second", "third"]
             .into_iter()
             .zip(1..)
             .flat_map(|(name, id)| life(name, JobId(id))),
     );
-    let (early, late) = records.split_at(records.len() / 2);
+    let (early, late) = records.split_at(records.len() * 5 / 8);
     let mut registry = Registry::default();
     early.iter().for_each(|record| drop(registry.apply(record)));
     let entry = |record: &Record| Entry { term: 2, record: codec::encode(record) };
@@ -153,6 +157,7 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
             Event::Drained,
             settle(),
         ],
+        Vec::from_iter((name == "tidy").then_some(Event::Tidy)),
         vec![Event::Lost(vec![east]), Event::End(Ending::Finished)],
         vec![Event::Died(vec![(MemberId(1), Cause::Exited(Exit::Signal(11)))]), Event::Close],
     ];

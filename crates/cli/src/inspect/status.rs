@@ -215,7 +215,7 @@ impl JobStatus {
             pending,
             last_resize: LastResize::of(job),
             waits: waits.clone(),
-            deaths: job.deaths().iter().map(|death| job.describe(death)).collect(),
+            deaths: job.deaths().map(|death| job.describe(death)).collect(),
             exit_code: job.is_closed().then(|| job.exit_code()),
             rank_waits: Vec::new(),
         }

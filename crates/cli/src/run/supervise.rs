@@ -59,10 +59,14 @@ pub async fn until_closed(
     let job = loop {
         let job = versions.borrow_and_update().clone();
         console.follow(&job);
-        for death in job.deaths()[deaths_told..].iter().filter(|death| death.forgiven) {
+        for death in job.deaths_since(deaths_told).filter(|death| death.forgiven) {
             eprintln!("causeway: {}; the job goes on without it", job.describe(death));
         }
-        deaths_told = job.deaths().len();
+        let untold = job.death_count() - deaths_told - job.deaths_since(deaths_told).count();
+        if untold > 0 {
+            eprintln!("causeway: {untold} more ranks have died");
+        }
+        deaths_told = job.death_count();
         if job.is_closed() {
             break job;
         }

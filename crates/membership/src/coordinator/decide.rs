@@ -78,7 +78,13 @@ impl Coordinator {
         }
         let event = self.after_faults(job, &ballot, &timers).or_else(|| {
             let step = job.attempt().and_then(|at| self.step(job, at, &ballot, &timers, cut));
-            step.or_else(|| next_of_life(job, &ballot)).or_else(|| self.next_spawn(job, &ballot))
+            step.or_else(|| next_of_life(job, &ballot)).or_else(|| {
+                // Spawns wait for this, or a loop of refused ones might never leave it a gap.
+                if job.is_cluttered() {
+                    return ballot.is_clear(|_| false).then_some(Event::Tidy);
+                }
+                self.next_spawn(job, &ballot)
+            })
         });
         self.timers.insert(job.id(), timers);
         event
@@ -151,7 +157,7 @@ pub(super) fn deaths(job: &Job, ballot: &Ballot) -> Option<Event> {
         (job.seat(member)?.node.domain() == domain).then_some((member, cause))
     });
     let mut deaths: BTreeMap<_, _> = reported.collect();
-    deaths.retain(|&member, _| job.deaths().iter().all(|death| death.member != member));
+    deaths.retain(|&member, _| job.deaths().all(|death| death.member != member));
     (!deaths.is_empty() && !job.is_doomed()).then(|| Event::Died(deaths.into_iter().collect()))
 }
 
@@ -209,7 +215,7 @@ pub(super) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
         return is_drained.then_some(Event::Drained);
     } else if ballot.is_clear(|finding| matches!(finding, Finding::Active(_))) {
         return Some(Event::End(Ending::Finished));
-    } else if job.attempt().is_some() || job.greetings.is_empty() {
+    } else if job.attempt().is_some() || job.greetings.count() == 0 {
         return None;
     }
     let epochs: BTreeSet<_> = job.leavers().map(|leaver| leaver.epoch).collect();

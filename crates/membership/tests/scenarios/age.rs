@@ -4,9 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::messages::Request;
-use causeway_membership::{Ending, Event, Incarnation, NodeEntry, Record, Registry, Resize, Token};
+use causeway_membership::{
+    Cause, Ending, Event, Exit, Incarnation, NodeEntry, Record, Registry, Resize, Spawn, Token,
+};
 use causeway_wire::local::ToRank;
-use causeway_wire::{Change, DomainId, Epoch, JobId, MemberId, NodeId, Seat, codec};
+use causeway_wire::{
+    Change, DomainId, Epoch, JobId, MemberId, NodeId, Program, ProgramId, Seat, WorldId, codec,
+};
 
 use crate::bench::{Bench, JOB, seats, spec};
 
@@ -58,6 +62,59 @@ fn a_resize_a_minute_for_a_week_grows_neither_the_job_nor_the_log() {
     for map in maps {
         assert_eq!(history.node_name(map.seats()[0].node), entry(map.epoch().0).name);
     }
+}
+
+/// Spawns a world of one, which dies in this way or else finishes.
+fn spawn(registry: &mut Registry, id: JobId, serial: u32, death: Option<Cause>) {
+    let job = &registry.live()[&id];
+    let (member, world, base) = (job.next_member(), WorldId(serial), job.epoch());
+    let seat = Seat { member, node: entry(0).id, world, program: ProgramId(serial) };
+    let program =
+        Program { arguments: vec!["x".repeat(1000).into()], ..job.spec().programs[0].clone() };
+    let spawn =
+        Spawn { parent: MemberId(0), serial, programs: vec![program], greeting: vec![7; 20] };
+    let (resize, spawn) = (Arc::new(resize(base, Change::Join(vec![seat]))), Some(Arc::new(spawn)));
+    let begin = Event::Begin { token: Token(0), resize, spawn, nodes: vec![entry(0)] };
+    append(registry, id, [begin, Event::Commit, Event::SettleAndForget { stall: None }]);
+    let job = &registry.live()[&id];
+    assert!(job.program(seat.program).is_some() && job.origin(member).is_some());
+    assert_eq!(job.spawned(MemberId(0), serial), Some(&Ok(world)));
+    assert!(
+        job.spawned(MemberId(0), 1).is_some() && job.spawned(MemberId(0), serial + 1).is_none()
+    );
+    let end = match death {
+        Some(cause) => vec![Event::Died(vec![(member, cause)])],
+        None => vec![Event::Retire(world), Event::Drained, Event::Departed(base.next().next())],
+    };
+    append(registry, id, end);
+}
+
+#[test]
+fn spawns_and_deaths_never_fill_the_registrars() {
+    let mut bench = Bench::new(true);
+    let killed = |signal| Some(Cause::Exited(Exit::Signal(signal)));
+    for serial in 1..=24_000 {
+        let death = [None, killed(9), killed(if serial == 2 { 11 } else { 6 })];
+        spawn(&mut bench.registry, JOB, serial, death[serial as usize % 3].clone());
+    }
+    let job = bench.job();
+    assert!(codec::encode(job).len() < 16 << 10);
+    assert_eq!((job.death_count(), job.exit_code()), (16_000, 139));
+    assert_eq!(bench.registry.overflow(), None);
+}
+
+#[test]
+fn refused_requests_are_forgotten_though_no_resize_is_ever_done() {
+    let mut bench = Bench::new(false);
+    let mut size_after = |tokens: std::ops::Range<u64>| {
+        for token in tokens {
+            let stale = resize(Epoch(9), Change::Move(vec![]));
+            bench.ask(Token(token), true, Request::Resize(JOB, stale));
+        }
+        codec::encode(bench.job()).len()
+    };
+    let size = size_after(1000..1500);
+    assert!(size_after(1500..2500) < size + 2000 && bench.job().version() > 1500);
 }
 
 #[test]

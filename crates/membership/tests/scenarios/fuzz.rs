@@ -79,7 +79,7 @@ fn damaged_messages_are_refused_or_obeyed() {
         bench.settle();
         changed += u32::from(bench.job().version() > 1);
         // Whatever east says, it cannot speak for a rank at home.
-        assert!(bench.job().deaths().iter().all(|death| death.member != MemberId(0)));
+        assert!(bench.job().deaths().all(|death| death.member != MemberId(0)));
         assert!(bench.job().life() == Life::Running || bench.job().exit_code() != 0);
     }
     assert!(changed > 100, "only {changed} messages were whole enough to act on");

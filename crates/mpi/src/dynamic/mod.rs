@@ -6,8 +6,8 @@ mod port;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::{Arc, Mutex};
 
 use causeway_wire::local::{Origin, SpawnPart};
 use causeway_wire::{MemberId, Program, codec};
@@ -16,10 +16,14 @@ pub(crate) use self::port::{JOB, random};
 pub use self::port::{accept, close_port, connect, join, open_port};
 use crate::communicator::{self, Context};
 use crate::construct::link;
+use crate::handle::locked;
 use crate::info::Info;
 use crate::{Communicator, Result, collective, letter, runtime};
 
 static PARENT: AtomicI32 = AtomicI32::new(communicator::NULL);
+
+/// The job remembers only its answer to a rank's latest spawn, so threads take turns.
+static SPAWNING: Mutex<()> = Mutex::new(());
 
 /// Tells a new world who spawned it, and where that member waits for its introduction.
 type Greeting = (MemberId, Context);
@@ -70,12 +74,13 @@ pub fn spawn(
         let parts = parts.collect::<Result<Vec<_>>>()?;
         ensure!(parts.iter().any(|part| part.count > 0), Arg, "there is no process to spawn");
         let greeting: Greeting = (runtime::member()?, Context::of(&("spawn", random())));
+        let turn = locked(&SPAWNING);
         let mut library = runtime::lock()?;
         let serial = library.endpoint().spawn(parts, codec::encode(&greeting));
         let world = library.wait_until(|engine| engine.endpoint.spawned(serial));
         let world = world.map_err(|cause| error!(Spawn, "{cause}"))?;
         let first = library.endpoint().map().and_then(|map| Some(map.world(world).next()?.member));
-        drop(library);
+        drop((library, turn));
         let first = first.ok_or_else(|| error!(Spawn, "the new processes died as they started"))?;
         introduce()?.swap(first, letter::label(greeting.1, 0))
     })

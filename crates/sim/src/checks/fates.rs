@@ -50,7 +50,7 @@ impl Checks {
 
     pub(super) fn judge_fate(&mut self, before: Option<&Job>, job: &Job) {
         let id = job.id();
-        for death in &job.deaths()[before.map_or(0, |before| before.deaths().len())..] {
+        for death in job.deaths_since(before.map_or(0, Job::death_count)) {
             self.summary.deaths += 1;
             self.fates.dead.insert((id, death.member));
             let copy = |made_by| (id, CopyId { member: death.member, made_by: AttemptId(made_by) });

@@ -56,7 +56,7 @@ impl Ghost {
 
     pub fn judge_done(&mut self, before: &Job, job: &Job, nodes: &[Node]) {
         let Some((_, crate::Verdict::Done { epoch, .. })) = job.verdicts().last() else { return };
-        let is_dead = |member| job.deaths().iter().any(|death| death.member == member);
+        let is_dead = |member| job.deaths().any(|death| death.member == member);
         for (node, member, state) in nodes.iter().flat_map(|node| {
             let alive = node.processes.iter().filter(|at| at.exit.is_none() && at.state.is_some());
             alive.map(|process| (node.id, process.copy.member, process.state))
