@@ -62,7 +62,7 @@ impl Child {
             command.pre_exec(move || {
                 rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
                 // A shell leaves some signals ignored, and may leak descriptors that would stop a move.
-                for signal in 1..libc::SIGSYS {
+                for signal in 1..=libc::SIGRTMAX() {
                     libc::signal(signal, libc::SIG_DFL);
                 }
                 libc::sigprocmask(libc::SIG_SETMASK, &no_signals, std::ptr::null_mut());
