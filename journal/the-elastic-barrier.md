@@ -27,7 +27,17 @@ Our first test used Debian's Python, which is one file. A run of mpi4py on a Pyt
 launcher's own frame counted as an unknown interpreter.
 
 Other interpreters give us nothing to go on. We recognise them by their library's name, or by a frame that is in no file,
-and refuse their joiners unless the user vouches for the program. One that is linked into the program, or that is not on the list, goes unnoticed.
+and refuse their joiners unless the user vouches for the program. At first one that was linked into the program, or was not on the list, went unnoticed.
+
+| Option for those | Verdict |
+|---|---|
+| Refuse a chain that passes through a `dlopen`ed file | Misses a linked one, and refuses compiled plug-ins |
+| Refuse a chain with any call through a pointer | Refuses virtual methods and callbacks |
+| **Refuse if one such call also leads to `MPI_Comm_size`, by another function** | Chosen. That is a table of built-in functions, or a foreign-function interface |
+| **Refuse a site after which the size is asked only at times** | Also chosen. It catches an interpreter that is a `switch`, and a loop round a barrier. It needs two steps to tell |
+
+What remains is a `switch` whose script asks for the size after each of several barriers. By its stacks and its calls that is
+a compiled loop with one barrier.
 
 ### Peeled loops
 
@@ -50,16 +60,32 @@ Both barriers are followed by the same calls on the same variable, so a joiner t
 second, and never wrote its share of that step. No record of MPI calls can see that, and no later check either, since the joiner is in step from
 then on. `first_barrier.c` is this program. Dropping the comparison also took a test of a flag out of every MPI call.
 
-The barriers in one use of a macro all have the macro's position. So a copy is accepted only when the first barrier has
-not recurred, exactly one other site shares its position, and that one has recurred. The debugging information is read only when
-a resize is on offer and the first barrier has not recurred.
+The debugging information is read only when a resize is on offer and the first barrier has not recurred.
+
+### Macros
+
+The barriers in one use of a macro all have the macro's position. We first accepted a copy when exactly one other site shared the
+first barrier's position, and had recurred. A macro that holds the short program above passes that test.
+
+| Option | Verdict |
+|---|---|
+| Read the source, and see that the position holds no macro | The source need not be on any node, and `CHECK(MPI_Barrier(...))` would be refused |
+| Line-table discriminators | In gcc 12's output the macro's two barriers have 0 and 3, and the peeled copies all have none. Nothing promises that |
+| **See the program leave the statement** | Chosen |
+
+After each new barrier the library keeps the stacks of the next 64 calls of `MPI_Comm_size` and `MPI_Bcast`. If one of them has another
+position, at or above the depth where the twins part, the program left the statement and came back to it, so the twins are passes of a loop.
+Copies of an inlined function share its entry in the debugging information, which puts that depth inside it.
+
+The rule also admits more. gcc 12 made three copies of the checked barrier in `macros.c`, which "exactly one other" had refused.
+A compiler that gave a macro's arguments their own positions would weaken it; gcc does not.
 
 ### Where ranks leave
 
 At first a leave took the next barrier, wherever it was. A program with a second barrier in mid-step, for timing say, then grew correctly and shrank at a point
 after which it does not ask for its size. Now a leave waits for the barrier that would admit joiners. Two kinds of program have none, and could always shrink: those
 with a set-up barrier, and those with a set-up loop of barriers, as for printing in turn. The second kind looks like a main loop until it has been absent for long, hence the factor of 100. It is a guess, and
-when it is wrong the leave happens at another barrier, as it used to.
+when it is wrong the leave happens at another barrier after which the program asks for its size.
 
 ## A death in mid-barrier
 

@@ -88,3 +88,33 @@ fn a_copy_that_no_debugging_information_vouches_for_admits_nobody() {
     let bare = compile_with("tests/mpi/programs/first_barrier.c", &["-g0"]);
     cannot_grow(format!("{bare} peeled"), "-g lets Causeway see that");
 }
+
+#[test]
+fn a_set_up_barrier_in_the_same_macro_as_the_loop_admits_nobody() {
+    cannot_grow(format!("{} macro", program("macros.c")), "another one in the same macro");
+}
+
+#[test]
+fn a_peeled_barrier_admits_joiners_from_inside_a_macro_or_an_inlined_step() {
+    for manner in ["checked", "inlined"] {
+        grows_and_shrinks(&three_domains(), format!("{} {manner}", program("macros.c")));
+    }
+}
+
+#[test]
+fn an_interpreter_of_no_known_name_takes_joiners_only_on_the_users_word() {
+    let interpreter = program("interpreter.c");
+    cannot_grow(format!("{interpreter} table bawbaw"), "an interpreter hides which");
+    let vouched = format!("env CAUSEWAY_ONE_BARRIER=1 {interpreter} table baw");
+    grows_and_shrinks(&three_domains(), vouched);
+}
+
+#[test]
+fn a_barrier_that_is_not_always_followed_by_the_size_changes_nothing() {
+    let lab = three_domains();
+    let job = start(&lab, format!("{} switch bawbw", program("interpreter.c")));
+    job.wait_for("ranks 4");
+    lab.resize("join j east:1 --deadline 3").refused();
+    lab.resize("leave j 3 --deadline 3").refused();
+    stop(&lab, job).said("after only some of its passes");
+}

@@ -64,7 +64,9 @@ calls! {
     }
 
     fn Comm_size(comm: Comm, size: Out<i32>) on comm {
-        size.set(comm.get()?.size() as i32)
+        let comm = comm.get()?;
+        elastic::note_size(&comm, call_site::current);
+        size.set(comm.size() as i32)
     }
 
     fn Comm_group(comm: Comm, handle: Out<i32>) on comm {

@@ -1,4 +1,4 @@
-//! Finds the chain of calls that has led to `MPI_Barrier`.
+//! Finds the chain of calls that has led to an MPI call.
 
 mod python;
 
@@ -13,7 +13,8 @@ use causeway_mpi::handle::locked;
 const SYSTEM_FILES: [&str; 6] =
     ["libc.so", "libgomp.so", "libmpichfort.so", "libmpifort.so", "libmpichcxx.so", "libmpicxx.so"];
 
-/// Their own frames are alike at every barrier of the program that they run.
+/// Their own frames are alike at every barrier of the program that they run. A joiner knows these at
+/// once, and running ranks find others by how they call.
 const INTERPRETERS: [&str; 13] = [
     "libR.so",
     "libjulia",
@@ -40,6 +41,8 @@ static KNOWN: Mutex<BTreeMap<usize, Option<Place>>> = Mutex::new(BTreeMap::new()
 struct Place {
     /// What the loader added to the file's addresses, which tells files apart.
     bias: usize,
+    function: usize,
+    is_indirect: bool,
     is_system: bool,
     interpreter: Option<&'static str>,
 }
@@ -73,7 +76,29 @@ fn ask_the_loader(address: usize) -> Option<Place> {
         rest.is_some_and(|rest| !rest.first().is_some_and(u8::is_ascii_alphabetic))
     };
     let interpreter = INTERPRETERS.into_iter().find(is_named);
-    Some(Place { bias, is_system: SYSTEM_FILES.iter().any(is_named), interpreter })
+    let is_system = SYSTEM_FILES.iter().any(is_named);
+    // SAFETY: the unwinder only looks the address up.
+    let function = unsafe { _Unwind_FindEnclosingFunction(address as *const c_void) } as usize;
+    let is_indirect = function != 0 && follows_indirect_call(function, address);
+    Some(Place { bias, function, is_indirect, is_system, interpreter })
+}
+
+unsafe extern "C" {
+    fn _Unwind_FindEnclosingFunction(return_address: *const c_void) -> *const c_void;
+}
+
+/// Whether the call before `address` names no fixed function, whether itself or by a slot of the loader's.
+fn follows_indirect_call(function: usize, address: usize) -> bool {
+    /// An indirect call may follow a byte that looks like a direct one's. Its own bytes then make a
+    /// distance that no program has.
+    const DISTANCE_MAX: u32 = 1 << 28;
+    let start = function.max(address.saturating_sub(6)).min(address);
+    // SAFETY: these bytes are code of a loaded function.
+    match unsafe { std::slice::from_raw_parts(start as *const u8, address - start) } {
+        [0xff, 0x15, _, _, _, _] => false,
+        &[.., 0xe8, a, b, c, d] => i32::from_le_bytes([a, b, c, d]).unsigned_abs() > DISTANCE_MAX,
+        _ => true,
+    }
 }
 
 fn return_addresses() -> Vec<usize> {
@@ -103,8 +128,8 @@ pub fn current() -> Stack {
             Some(place) if place.is_system || left_out.contains(&Some(place.bias)) => {}
             // The program that starts a shared `libpython`.
             Some(Place { interpreter: Some("python"), .. }) if script.is_some() => {}
-            Some(place) if place.interpreter.is_none() => {
-                stack.frames.push(Frame { address, offset: address - place.bias });
+            Some(Place { bias, function, is_indirect, interpreter: None, .. }) => {
+                stack.frames.push(Frame { address, offset: address - bias, function, is_indirect });
             }
             _ => stack.is_opaque = true,
         }

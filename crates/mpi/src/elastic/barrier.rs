@@ -1,20 +1,13 @@
 //! The world barrier of an elastic job: the vote, the wait for the decision, and the next world.
 
-use std::sync::{Arc, Mutex, Once};
+use std::sync::Arc;
 
 use causeway_wire::AttemptId;
 use causeway_wire::local::{CallSite, Offer, Stage};
 
-use super::sites::Sites;
-use super::{FIRST_WORLD, Membership, Stack, make_world, members_of};
-use crate::handle::locked;
+use super::{FIRST_WORLD, Membership, Stack, make_world, members_of, watch};
 use crate::runtime::{self, Library};
 use crate::{Communicator, Result, collective, communicator};
-
-/// Set to `1`, it is the user's word that barriers which cannot be told apart need not be.
-const ONE_BARRIER_VARIABLE: &str = "CAUSEWAY_ONE_BARRIER";
-
-static SITES: Mutex<Sites> = Mutex::new(Sites::new(Stack::source));
 
 /// `MPI_Barrier`. Only an elastic world asks for the `stack`.
 pub fn barrier(communicator: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
@@ -47,45 +40,18 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
     }
     // Python's lock is taken and files are read from here on, so the library's lock is let go.
     if !world.admitted {
-        let here = library.unlocked(|| site_of_joiner(stack()))?;
+        let here = library.unlocked(|| watch::site_of_joiner(stack()))?;
         return await_admission(library, here);
     }
     let offer = engine.endpoint.notice().offer.as_ref().map(|offer| (offer.attempt, offer.site));
     let suitable = library.unlocked(|| {
-        locked(&SITES).visit(stack());
-        offer.filter(|&(_, site)| suits(site, world))
+        watch::note_barrier(stack());
+        offer.filter(|&(_, site)| watch::suits(site, world))
     });
     match vote(&mut library, |offer| suitable == Some((offer.attempt, offer.site)))? {
         Some(offer) => gather(library, offer.attempt).map(drop),
         None => Ok(()),
     }
-}
-
-fn site_of_joiner(stack: Stack) -> Result<CallSite> {
-    ensure!(
-        !stack.is_opaque
-            || std::env::var_os(ONE_BARRIER_VARIABLE).is_some_and(|value| value == "1"),
-        Other,
-        "an interpreter hides which of the program's barriers this is, so a join could happen at the \
-         wrong one; if each step has just one on MPI_COMM_WORLD, run the job with {ONE_BARRIER_VARIABLE}=1"
-    );
-    Ok(locked(&SITES).visit(stack))
-}
-
-/// Whether this barrier is the place for a join whose ranks wait at `site`, or for a leave.
-fn suits(site: Option<CallSite>, world: &Communicator) -> bool {
-    static EXPLAINED: Once = Once::new();
-    let mut sites = locked(&SITES);
-    let Some(theirs) = site else { return sites.releases() };
-    if world.rank == 0 && sites.has_left_behind(theirs) {
-        EXPLAINED.call_once(|| {
-            runtime::report(
-                "new ranks wait in the program's first MPI_Barrier, which has not come round again; \
-                 if that is the one in the loop, the optimiser has copied it, and -g lets Causeway see that",
-            );
-        });
-    }
-    sites.admits(theirs)
 }
 
 /// A barrier on the world, which gives the offer that every rank sees and finds acceptable.

@@ -11,7 +11,9 @@
 mod barrier;
 mod hand_over;
 mod sites;
+mod source;
 mod stack;
+mod watch;
 
 use std::sync::Arc;
 
@@ -22,6 +24,7 @@ use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap, Seat, WorldId};
 pub use self::barrier::barrier;
 pub use self::hand_over::{Pending, adopt_pending, pending};
 pub use self::stack::{Frame, Stack};
+pub use self::watch::{note_call, note_size};
 use crate::communicator::{self, Context, Properties};
 use crate::dynamic::names;
 use crate::engine::{Endpoint, Engine, RequestId};
