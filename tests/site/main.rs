@@ -59,6 +59,18 @@ fn the_leading_registrar_counts_nodes_and_ranks_for_prometheus() {
 }
 
 #[test]
+fn an_agent_tells_prometheus_what_a_stuck_rank_waits_for() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --relays 1 --registrars 1");
+    let _job = stuck_job(&lab);
+    let rank = r#"{id="j1",job="a\"b{$c}",member="m0",rank="0""#;
+    let stuck = format!(r#"causeway_rank_stuck{rank},waits_for="a receive from rank 3 of"#);
+    let scrape = || lab.exec("home-0", "curl --silent --noproxy * http://127.0.0.1:7410/metrics");
+    eventually("rank 0 is stuck", || scrape().stdout.contains(&stuck));
+    let age = row(&scrape().stdout, &format!("causeway_rank_waiting_seconds{rank}"));
+    assert!(age.split_once(' ').unwrap().1.parse::<f64>().unwrap() >= 5.0);
+}
+
+#[test]
 fn any_bytes_reach_a_remote_rank_unchanged_and_no_secret_reaches_a_log() {
     let lab = Lab::up("--domain home:1 --domain east:1 --relays 1 --registrars 1 --rtt-ms 4");
     let daemons = ["home-registrar-0", "home-relay-0", "east-relay-0", "east-0"];

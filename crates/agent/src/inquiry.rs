@@ -7,6 +7,7 @@ use anyhow::ensure;
 use causeway_mesh::Stream;
 use causeway_wire::Role;
 use causeway_wire::inquiry::{Answers, Inquiry};
+use futures::future::join_all;
 
 use crate::node::Node;
 
@@ -15,7 +16,10 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
     ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask about ranks", stream.peer());
     let (mut reader, mut writer) = stream.messages();
-    let Inquiry { job, question } = reader.expect().await?;
+    Ok(writer.send(&ask(&node, reader.expect().await?).await).await?)
+}
+
+pub async fn ask(node: &Node, Inquiry { job, question }: Inquiry) -> Answers {
     let mut asked = Vec::new();
     if let Some(job) = node.find(job) {
         job.touch();
@@ -32,10 +36,5 @@ pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
         Ok(Ok(answer)) => Some((member, answer)),
         _ => None,
     };
-    let answers: Answers = futures::future::join_all(asked.into_iter().map(wait))
-        .await
-        .into_iter()
-        .flatten()
-        .collect();
-    Ok(writer.send(&answers).await?)
+    join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect()
 }

@@ -6,6 +6,7 @@
 //! successor finds them there.
 
 pub mod console;
+mod gauges;
 mod inquiry;
 mod job;
 mod launch;
@@ -20,5 +21,6 @@ mod switch;
 mod terminal;
 mod turns;
 
+pub use gauges::Gauges;
 pub use node::{Options, run};
 pub use state::default_library_directory;

@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use crate::job::LocalJob;
 use crate::state::{self, Kept, State};
 use crate::switch::Switch;
-use crate::{inquiry, mount, moving, rank};
+use crate::{Gauges, inquiry, mount, moving, rank};
 
 pub struct Options {
     pub cluster: Cluster,
@@ -49,10 +49,10 @@ pub struct Node {
 /// Runs an agent until its process is killed, and calls `started` once it is on the mesh. It needs a local runtime.
 pub async fn run(
     options: Options,
-    started: impl AsyncFnOnce(&Mesh, &Follower) -> anyhow::Result<()>,
+    started: impl AsyncFnOnce(&Mesh, Gauges) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let node = Rc::new(Node::start(options).await?);
-    started(&node.mesh, &node.follower).await?;
+    started(&node.mesh, Gauges::start(node.clone())).await?;
     for (job, kept) in node.state.keepers()? {
         match kept {
             Kept::Rank(copy) => node.job(job).recover(copy),

@@ -6,10 +6,10 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use causeway_membership::{CopyId, Job};
 use causeway_mesh::{MessageReader, Reach};
-use causeway_wire::local::{Notice, Question, RankState, ToAgent, ToRank, Welcome};
+use causeway_wire::local::{Notice, Question, RankState, Ticket, ToAgent, ToRank, Welcome};
 use causeway_wire::{Epoch, MemberId, codec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::io::{AsyncWriteExt, Interest};
@@ -22,6 +22,14 @@ use crate::node::Node;
 use crate::process::Process;
 
 type Outgoing = (ToRank, Option<OwnedFd>);
+
+/// Who has called with a ticket.
+enum Identity {
+    Rank(CopyId),
+    /// Another process has used the ticket first.
+    Taken,
+    Unknown,
+}
 
 /// A connection to a rank, and what the rank has been told on it.
 pub struct Link {
@@ -129,35 +137,20 @@ impl LocalJob {
         }
     }
 
-    /// Finds the process that holds a ticket, once the job's log and its keepers are known.
-    /// Gives nothing if that is not the `caller`.
-    async fn identify(
-        &self,
-        member: MemberId,
-        secret: u64,
-        caller: Option<i32>,
-    ) -> anyhow::Result<Option<CopyId>> {
-        self.replica().await;
-        let look = || {
-            let processes = self.processes.borrow();
-            let holder = processes
-                .iter()
-                .find(|(copy, process)| copy.member == member && process.tag().secret == secret);
-            match holder {
-                Some((_, process))
-                    if process.tag().holder.is_some_and(|pid| Some(pid) != caller) =>
-                {
-                    Some(Ok(None))
-                }
-                // A rank closes one connection before it opens the next, but they can be seen in either order.
-                Some((&copy, process)) => process.link.is_none().then_some(Ok(Some(copy))),
-                None => processes
-                    .values()
-                    .all(|process| !process.unknown)
-                    .then(|| Err(anyhow!("no process here has its ticket"))),
-            }
+    /// Says who holds a ticket, unless it is too early to tell.
+    fn identify(&self, ticket: &Ticket, caller: Option<i32>) -> Option<Identity> {
+        let processes = self.processes.borrow();
+        let holds = |(copy, process): &(&CopyId, &Process)| {
+            copy.member == ticket.member && process.tag().secret == ticket.copy
         };
-        self.until(look).await
+        let Some((&copy, process)) = processes.iter().find(holds) else {
+            return processes.values().all(|process| !process.unknown).then_some(Identity::Unknown);
+        };
+        if process.tag().holder.is_some_and(|pid| Some(pid) != caller) {
+            return Some(Identity::Taken);
+        }
+        // A rank closes one connection before it opens the next, but they can be seen in either order.
+        process.link.is_none().then_some(Identity::Rank(copy))
     }
 
     fn welcome(
@@ -228,10 +221,11 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
     };
     let refused = || format!("refused member {} of job {}", ticket.member, ticket.job);
     let local = node.find(ticket.job).context("the job is not here").with_context(refused)?;
-    let Some(copy) =
-        local.identify(ticket.member, ticket.copy, caller).await.with_context(refused)?
-    else {
-        return Ok(writer.write_all(&codec::frame(&ToRank::Taken)).await?);
+    local.replica().await;
+    let copy = match local.until(|| local.identify(&ticket, caller)).await {
+        Identity::Rank(copy) => copy,
+        Identity::Taken => return Ok(writer.write_all(&codec::frame(&ToRank::Taken)).await?),
+        Identity::Unknown => bail!("{}: no process here has its ticket", refused()),
     };
     local.with_process(copy, |process| process.retag(|tag| tag.holder = caller));
     local.welcome(&local.replica().await, copy, state, writer).with_context(refused)?;

@@ -3,10 +3,8 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use causeway_control::Follower;
 use causeway_files::MountPlan;
 use causeway_mesh::Cluster;
-use causeway_mesh::metrics::Metrics;
 use causeway_wire::JobId;
 
 use crate::Globals;
@@ -83,24 +81,9 @@ impl Agent {
             cluster,
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let agent = causeway_agent::run(options, async |mesh, follower| {
-            let follower = follower.clone();
-            self.metrics.serve(mesh, &self.state, move |metrics| measure(&follower, metrics)).await
+        let agent = causeway_agent::run(options, async |mesh, gauges| {
+            self.metrics.serve(mesh, &self.state, move || gauges.clone().read()).await
         });
         tokio::task::LocalSet::new().block_on(&runtime, agent)
-    }
-}
-
-fn measure(follower: &Follower, metrics: &mut Metrics) {
-    for job in follower.jobs().borrow().iter().flat_map(|jobs| jobs.values()) {
-        let labels = [("job", job.spec().name.as_str())];
-        let ranks = job.map().seats().iter().filter(|seat| seat.node == follower.node()).count();
-        metrics.add("node_ranks", "The job's ranks on this node", &labels, ranks as f64);
-        metrics.add(
-            "node_epoch",
-            "The job's epoch, as this node knows it",
-            &labels,
-            job.epoch().0.into(),
-        );
     }
 }

@@ -62,7 +62,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         let mesh = Mesh::join(&cluster, Role::Registrar, home.id, &name).await?;
         let (publisher, gauges) = watch::channel(Gauges::default());
         let own = mesh.clone();
-        metrics.serve(&mesh, &state, move |into| gauges.borrow().add_to(into, &own.cluster())).await?;
+        metrics.serve(&mesh, &state, move || std::future::ready(gauges.borrow().metrics(&own.cluster()))).await?;
         tokio::select! {
             Err(error) = causeway_registrar::serve(mesh, &state, Timeouts { node, console }, publisher) => Err(error),
             _ = terminate.recv() => Ok(ExitCode::SUCCESS),

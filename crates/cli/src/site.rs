@@ -67,7 +67,7 @@ fn relay(arguments: RelayArguments, globals: &Globals) -> anyhow::Result<()> {
     causeway_relay::runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let relay = Relay::start(&cluster, domain, &name, tcp_only).await?;
-        metrics.serve(relay.mesh(), &state, |_| ()).await?;
+        metrics.serve(relay.mesh(), &state, || std::future::ready(Default::default())).await?;
         tokio::select! {
             error = relay.serve() => Err(error),
             _ = terminate.recv() => Ok(()),

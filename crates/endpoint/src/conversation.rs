@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use causeway_delivery::Buffer;
 use causeway_segment::Port;
-use causeway_wire::local::{Origin, Question, RankState, Ticket, ToAgent, ToRank, Welcome};
+use causeway_wire::local::{Origin, Question, RankState, Ticket, ToAgent, ToRank, Wait, Welcome};
 use causeway_wire::{AttemptId, codec};
 
 use crate::connection::{self, Connection};
@@ -119,14 +119,14 @@ impl Conversation {
             )),
             Question::Waits => {
                 let operations = endpoint.describe_waits(L::is_standing).join(", ");
-                let text = match (layer.waits(), operations) {
+                let description = match (layer.waits(), operations) {
                     (None, _) if !threads.is_waiting() => "nothing: it is computing".to_owned(),
                     (None, operations) if operations.is_empty() => "other ranks".to_owned(),
                     (None, operations) => operations,
                     (Some(call), operations) if operations.is_empty() => call,
                     (Some(call), operations) => format!("{call}: {operations}"),
                 };
-                text.into_bytes()
+                codec::encode(&Wait { age: endpoint.profiler.wait_age(now()), description })
             }
         };
         endpoint.membership.tell(&ToAgent::Answer { question, answer });

@@ -15,7 +15,7 @@ const REQUEST_BYTES_MAX: u64 = 8192;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One answer to a scrape.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Metrics {
     /// Each name, with its lines. The format wants the samples of one name together.
     families: Vec<(&'static str, String)>,
@@ -109,18 +109,13 @@ impl Metrics {
     }
 }
 
-/// Answers `GET /metrics` with the mesh's figures and those that `own` adds.
-pub async fn serve(
+/// Answers `GET /metrics` with the mesh's figures and those that `own` gives.
+pub async fn serve<F: Future<Output = Metrics> + Send>(
     listener: TcpListener,
     mesh: Mesh,
-    own: impl Fn(&mut Metrics) + Send + Sync + 'static,
+    own: impl Fn() -> F + Send + Sync + 'static,
 ) {
-    let collect = Arc::new(move || {
-        let mut metrics = Metrics::default();
-        metrics.add_mesh(&mesh);
-        own(&mut metrics);
-        metrics.into_text()
-    });
+    let own = Arc::new(own);
     let clients = Arc::new(Semaphore::new(CLIENTS_MAX));
     loop {
         let Ok((socket, _)) = listener.accept().await else {
@@ -128,20 +123,28 @@ pub async fn serve(
             continue;
         };
         let Ok(permit) = clients.clone().try_acquire_owned() else { continue };
-        let collect = collect.clone();
+        let (own, mesh) = (own.clone(), mesh.clone());
         tokio::spawn(async move {
-            let _ = tokio::time::timeout(REQUEST_TIMEOUT, answer(socket, &*collect)).await;
+            let collect = async {
+                let mut metrics = own().await;
+                metrics.add_mesh(&mesh);
+                metrics.into_text()
+            };
+            let _ = tokio::time::timeout(REQUEST_TIMEOUT, answer(socket, collect)).await;
             drop(permit);
         });
     }
 }
 
-async fn answer(mut socket: TcpStream, collect: impl FnOnce() -> String) -> std::io::Result<()> {
+async fn answer(
+    mut socket: TcpStream,
+    collect: impl Future<Output = String>,
+) -> std::io::Result<()> {
     let mut lines = BufReader::new((&mut socket).take(REQUEST_BYTES_MAX)).lines();
     let request = lines.next_line().await?.unwrap_or_default();
     while lines.next_line().await?.is_some_and(|line| !line.is_empty()) {}
     let (status, body) = match request.split([' ', '?']).collect::<Vec<_>>()[..] {
-        ["GET", "/metrics", ..] => ("200 OK", collect()),
+        ["GET", "/metrics", ..] => ("200 OK", collect.await),
         _ => ("404 Not Found", "Ask for /metrics\n".to_owned()),
     };
     let head = format!(

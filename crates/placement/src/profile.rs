@@ -123,6 +123,11 @@ impl Profiler {
         self.waiters = self.waiters.saturating_sub(1);
     }
 
+    /// How long the present wait has lasted.
+    pub fn wait_age(&self, now: Duration) -> Duration {
+        if self.waiters > 0 { now.saturating_sub(self.waiting_since) } else { Duration::ZERO }
+    }
+
     /// A call such as `MPI_Test` has found nothing. A tight loop of those is a wait.
     #[inline]
     pub fn poll_missed(&mut self, now: impl FnOnce() -> Duration) {

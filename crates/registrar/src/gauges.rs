@@ -14,7 +14,8 @@ pub struct Gauges {
 }
 
 impl Gauges {
-    pub fn add_to(&self, metrics: &mut Metrics, cluster: &Cluster) {
+    pub fn metrics(&self, cluster: &Cluster) -> Metrics {
+        let mut metrics = Metrics::default();
         metrics.add("registrar_leads", "Whether this registrar leads", &[], f64::from(self.leads));
         let caught_up = f64::from(self.jobs.is_some());
         metrics.add("registrar_caught_up", "Whether it may vote", &[], caught_up);
@@ -36,5 +37,6 @@ impl Gauges {
                 metrics.add("job_nodes", "The nodes that hold them", &labels, share.nodes as f64);
             }
         }
+        metrics
     }
 }

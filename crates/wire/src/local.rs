@@ -106,8 +106,15 @@ pub enum Question {
     Survey,
     /// Compute time, traffic and waits, for placement.
     Profile,
-    /// What the rank waits for now, as text.
+    /// What the rank waits for now, as a [`Wait`].
     Waits,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// How long it has been in a blocking call, which is zero outside one.
+    pub age: std::time::Duration,
+    pub description: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_mesh::Mesh;
-use causeway_wire::DomainId;
-use causeway_wire::local::Question;
+use causeway_wire::local::{Question, Wait};
+use causeway_wire::{DomainId, codec};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -22,6 +22,7 @@ pub struct RankWait {
     pub rank: u32,
     pub member: String,
     pub node: String,
+    pub waiting_seconds: Option<f64>,
     pub waits_for: String,
 }
 
@@ -31,14 +32,17 @@ pub async fn ask(mesh: &Mesh, job: &Job, is_reachable: impl Fn(DomainId) -> bool
         nodes.map(|&node| timeout(ANSWER_WAIT, inquire(mesh, job.id(), node, Question::Waits))),
     )
     .await;
-    let answers: BTreeMap<_, _> = answers.into_iter().flatten().flatten().flatten().collect();
+    let answers = answers.into_iter().flatten().flatten().flatten();
+    let answers: BTreeMap<_, Wait> =
+        answers.filter_map(|(member, bytes)| Some((member, codec::decode(&bytes).ok()?))).collect();
     let seats = job.map().seats().iter().zip(ranks(job.map()));
     let wait = seats.map(|(seat, rank)| RankWait {
         rank,
         member: seat.member.to_string(),
         node: job.node_name(seat.node).into(),
+        waiting_seconds: answers.get(&seat.member).map(|wait| wait.age.as_secs_f64()),
         waits_for: match answers.get(&seat.member) {
-            Some(text) => String::from_utf8_lossy(text).into_owned(),
+            Some(wait) => wait.description.clone(),
             None if is_reachable(seat.node.domain()) => "(no answer)".into(),
             None => "(cut off)".into(),
         },

@@ -21,12 +21,12 @@ pub struct MetricsOption {
 }
 
 impl MetricsOption {
-    /// Serves the mesh's metrics, and those that `own` adds, in the background.
-    pub async fn serve(
+    /// Serves the mesh's metrics, and those that `own` gives, in the background.
+    pub async fn serve<F: Future<Output = Metrics> + Send + 'static>(
         &self,
         mesh: &Mesh,
         state: &Path,
-        own: impl Fn(&mut Metrics) + Send + Sync + 'static,
+        own: impl Fn() -> F + Send + Sync + 'static,
     ) -> anyhow::Result<()> {
         let port = match mesh.id().role() {
             Role::Agent => 7410,
