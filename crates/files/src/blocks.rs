@@ -1,7 +1,6 @@
 //! The way of a block from home to a node: through one relay of the node's domain, which keeps it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -57,18 +56,9 @@ impl Fetcher {
     /// Fetches a block that `console` serves, for as long as it takes. `None` means that the file
     /// has changed or the console is gone.
     pub async fn fetch(&self, console: HostId, key: BlockKey) -> Option<Bytes> {
-        // Every node picks the same relay for a block, and a relay's death moves only its own blocks.
-        let weight =
-            |relay: &HostId| BuildHasherDefault::<DefaultHasher>::default().hash_one((relay, key));
         let mut relays = self.relays.clone();
         loop {
-            let relay = relays
-                .wait_for(|relays| !relays.is_empty())
-                .await
-                .ok()?
-                .iter()
-                .copied()
-                .max_by_key(weight)?;
+            let relay = relay_for(key, &*relays.wait_for(|relays| !relays.is_empty()).await.ok()?);
             tokio::select! {
                 answer = ask(&self.mesh, relay, console, key) => match answer {
                     Ok(block) => return block,
@@ -78,6 +68,13 @@ impl Fetcher {
             }
         }
     }
+}
+
+/// The relay that every node asks for a block. A file's blocks go round the relays in turn: each link
+/// has its own rate, so a random choice would leave some idle while the reader waits for another.
+fn relay_for(key: BlockKey, relays: &BTreeSet<HostId>) -> HostId {
+    let place = (u64::from(key.blob.0[0]).wrapping_add(key.index)) % relays.len() as u64;
+    *relays.iter().nth(place as usize).expect("the place is in range")
 }
 
 async fn follow_relays(mut reach: watch::Receiver<Reach>, relays: watch::Sender<BTreeSet<HostId>>) {
@@ -140,16 +137,16 @@ pub async fn read_block(mut stream: impl AsyncRead + Unpin) -> io::Result<Option
 ///
 /// Blocks that shared the way would all arrive together, and last. The reader would then ask for more
 /// only once the link had run empty.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Counter {
     queues: Arc<Mutex<HashMap<HostId, Weak<Semaphore>>>>,
     /// The bytes that may be unconfirmed, to all hosts together.
-    room: Option<Arc<Semaphore>>,
+    room: Arc<Semaphore>,
 }
 
 impl Counter {
-    fn with_room(bytes: usize) -> Self {
-        Self { room: Some(Arc::new(Semaphore::new(bytes))), ..Self::default() }
+    pub fn with_room(bytes: usize) -> Self {
+        Self { queues: Arc::default(), room: Arc::new(Semaphore::new(bytes)) }
     }
 
     pub async fn answer<F>(
@@ -165,17 +162,15 @@ impl Counter {
         let (console, key) = MessageReader::new(stream.clone()).expect().await?;
         let block = find(console, key).await;
         let _turn = queue.acquire().await;
-        if let Some((room, block)) = self.room.zip(block.as_ref()) {
-            let share = room.acquire_many_owned(block.len() as u32).await;
-            let (sent, written) = oneshot::channel::<()>();
-            let mut ending = stream.clone();
-            tokio::spawn(tokio::time::timeout(SHARE_TIME_MAX, async move {
-                let _ = (written.await, ending.shutdown().await);
-                drop(share);
-            }));
-            return write_block(stream, Some(block.clone())).await.map(|()| drop(sent));
-        }
-        write_block(stream, block).await
+        let bytes = block.as_ref().map_or(0, Bytes::len);
+        let share = self.room.acquire_many_owned(bytes as u32).await;
+        let (sent, written) = oneshot::channel::<()>();
+        let mut ending = stream.clone();
+        tokio::spawn(tokio::time::timeout(SHARE_TIME_MAX, async move {
+            let _ = (written.await, ending.shutdown().await);
+            drop(share);
+        }));
+        write_block(stream, block).await.map(|()| drop(sent))
     }
 
     fn queue(&self, host: HostId) -> Arc<Semaphore> {

@@ -30,6 +30,9 @@ use tree::Tree;
 
 const CALLS_AHEAD_MAX: usize = 2;
 
+/// On the way to all relays. It fills 10 Gbit/s over a round trip of 200 ms.
+const BLOCK_BYTES_AT_ONCE: usize = 256 << 20;
+
 type Sessions = HashMap<(NodeId, u64), Arc<Mutex<Session>>>;
 
 /// Serves one job's directories and programs. Clones share it.
@@ -107,7 +110,8 @@ impl Server {
 
     /// Answers the relays' requests for blocks.
     pub async fn serve_blocks(self, mesh: Mesh) {
-        let (mut listener, counter) = (mesh.listen(BLOCK_SERVICE), Counter::default());
+        let (mut listener, counter) =
+            (mesh.listen(BLOCK_SERVICE), Counter::with_room(BLOCK_BYTES_AT_ONCE));
         loop {
             let stream = listener.accept().await;
             if stream.peer().role() != Role::Relay {

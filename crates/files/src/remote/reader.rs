@@ -13,10 +13,9 @@ use crate::cache::BlockCache;
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Handle, MountRequest};
 
 const CACHE_BYTES: usize = 128 << 20;
-const BLOCKS_AHEAD_MAX: u64 = 48;
 
 /// For all of a node's readers together. More would push blocks out of the cache before they are read.
-const BLOCKS_AHEAD_IN_ALL: u64 = 96;
+const BLOCKS_AHEAD_MAX: u64 = 96;
 
 /// How long a reader keeps its part of that after it last began a block.
 const READER_TIME: Duration = Duration::from_secs(2);
@@ -80,7 +79,7 @@ impl Reader {
         readers.retain(|_, (_, then)| now - *then < READER_TIME);
         let places: HashSet<_> =
             readers.values().map(|(at, _)| (at.blob, at.index / BLOCKS_AHEAD_MAX)).collect();
-        (BLOCKS_AHEAD_IN_ALL / places.len() as u64).clamp(1, BLOCKS_AHEAD_MAX)
+        (BLOCKS_AHEAD_MAX / places.len() as u64).max(1)
     }
 
     /// Reads a range inside the blob, or gives `None` if the file has changed.
