@@ -138,6 +138,8 @@ pub fn flush() {
 pub fn finished() {
     write(|writer| writer.recorder.record_now(Event::Finished));
     RECORDING.store(false, Ordering::Relaxed);
+    // Closing the file waits until all of it is home.
+    *WRITER.lock().unwrap_or_else(PoisonError::into_inner) = None;
 }
 
 /// A history with a hole would accuse the innocent, so the first failure ends it.

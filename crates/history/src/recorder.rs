@@ -1,6 +1,6 @@
 //! Writes one history file.
 
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -8,20 +8,18 @@ use crate::record::{EXTENSION, HEADER, unix_ns};
 use crate::{Event, Record};
 
 const PENDING_BYTES_MAX: usize = 1 << 20;
-const PAUSE_NS_MIN: u64 = 100_000_000;
-const PAUSE_NS_MAX: u64 = 5_000_000_000;
-/// A write from another domain takes three round trips. The next waits this many times as long.
-const PAUSE_PER_WRITE: u64 = 9;
+const PAUSE_NS: u64 = 100_000_000;
 
 /// Collects records in memory and appends them to a file in batches.
 ///
-/// The file is open only during a write, so a process that moves carries nothing but the batch.
+/// The file stays open, and moves with its process. From another domain, opening and closing it
+/// take three round trips, and a write takes none.
 /// A killed writer loses its last batch, and the checker makes no claim about what that held.
 pub struct Recorder {
     path: PathBuf,
+    file: File,
     pending: Vec<u8>,
     written_unix_ns: u64,
-    pause_ns: u64,
 }
 
 impl Recorder {
@@ -29,22 +27,18 @@ impl Recorder {
     pub fn create(directory: &Path, name: &str) -> io::Result<Self> {
         let unix_ns = unix_ns();
         let path = std::path::absolute(directory.join(format!("{name}-{unix_ns}.{EXTENSION}")))?;
-        let created = OpenOptions::new().write(true).create_new(true).open(&path);
-        created
-            .and_then(|mut file| file.write_all(HEADER))
-            .map_err(|error| name_file(&path, error))?;
-        Ok(Self { path, pending: Vec::new(), written_unix_ns: 0, pause_ns: 0 })
+        let file = OpenOptions::new().append(true).create_new(true).open(&path);
+        let file = file.map_err(|error| name_file(&path, error))?;
+        Ok(Self { path, file, pending: HEADER.to_vec(), written_unix_ns: 0 })
     }
 
     pub fn record(&mut self, event: Event) -> io::Result<()> {
         let record = Record::now(event);
         postcard::to_io(&record, &mut self.pending).map_err(io::Error::other)?;
-        let stale = record.unix_ns.abs_diff(self.written_unix_ns) > self.pause_ns;
+        let stale = record.unix_ns.abs_diff(self.written_unix_ns) > PAUSE_NS;
         if stale || self.pending.len() >= PENDING_BYTES_MAX {
             self.flush()?;
             self.written_unix_ns = unix_ns();
-            let write_ns = self.written_unix_ns.saturating_sub(record.unix_ns);
-            self.pause_ns = (PAUSE_PER_WRITE * write_ns).clamp(PAUSE_NS_MIN, PAUSE_NS_MAX);
         }
         Ok(())
     }
@@ -56,13 +50,8 @@ impl Recorder {
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        if !self.pending.is_empty() {
-            let opened = OpenOptions::new().append(true).open(&self.path);
-            opened
-                .and_then(|mut file| file.write_all(&self.pending))
-                .map_err(|error| name_file(&self.path, error))?;
-            self.pending.clear();
-        }
+        self.file.write_all(&self.pending).map_err(|error| name_file(&self.path, error))?;
+        self.pending.clear();
         Ok(())
     }
 }
