@@ -29,6 +29,7 @@ def add_options(parser: argparse.ArgumentParser, ranks: int) -> None:
 
     parser.add_argument("--ranks", type=int, default=ranks, help="the job's full size (%(default)s)")
     parser.add_argument("--rates", type=numbers, default="30,100,300,1000,3000,10000", help="messages a second a rank (%(default)s)")
+    parser.add_argument("--tick-ms", type=float, help="the traffic example's sleep between polls (0.5; on a lab, 1 for each 200 ranks)")
     parser.add_argument("--work", type=float, default=200, help="the model's compute time, in ms a rank a step (200)")
     parser.add_argument("--memory", type=float, default=20, help="the model's memory, in MB a rank (20)")
     parser.add_argument("--history", action="store_true", help="record and check each job's history")
@@ -43,6 +44,8 @@ class Scenarios:
         self.site, self.strike, self.mend = site, strike, mend
         self.ranks: int = settings.ranks
         self.rates: list[int] = settings.rates
+        # Ranks that share one machine cannot all wake twice a millisecond.
+        self.tick_ms: float = settings.tick_ms or max(0.5, self.ranks / 200 * isinstance(site, Lab))
         self.work: float = settings.work
         self.memory: float = settings.memory
         self.history: bool = settings.history
@@ -124,8 +127,7 @@ class Scenarios:
 
     def traffic_words(self, rate: int) -> list[str]:
         domains = ",".join(map(str, self.thirds(self.ranks)))
-        # Ranks that share one machine cannot all wake twice a millisecond.
-        timing = f"--tick-ms {max(0.5, self.ranks / 200)}" if isinstance(self.site, Lab) else "--clock-probes 12"
+        timing = f"--tick-ms {self.tick_ms} --clock-probes {0 if isinstance(self.site, Lab) else 12}"
         return f"./traffic --rate {rate} --domains {domains} --warm-up {self.warm_up} {timing}".split()
 
     def traffic(self) -> None:
