@@ -1,6 +1,7 @@
 //! The data path: frames between the jobs' segments and the mesh.
 
 mod pace;
+mod scatter;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -15,6 +16,7 @@ use causeway_mesh::{Mesh, Receiver};
 use causeway_segment::{Hub, Parcel};
 use causeway_wire::{HostId, JobId, Lane, MemberId, NodeId};
 use pace::{PAUSE, Pace};
+use scatter::Scatter;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
@@ -110,9 +112,14 @@ impl Switch {
             self.0.address.get_or_init(|| address);
         }
         let mut pace = Pace::new(Instant::now());
+        let mut scatter = Scatter::new(Instant::now());
         loop {
-            if self.drain(&mesh, &mut pace) {
-                if pace.pauses(Instant::now()) {
+            let now = Instant::now();
+            scatter.advance(now, || self.take_waits());
+            if self.drain(&mesh, &mut pace, &mut scatter) {
+                if scatter.pauses() {
+                    tokio::time::sleep(scatter::ROUND).await;
+                } else if pace.pauses(now) {
                     tokio::time::sleep(PAUSE).await;
                 } else {
                     tokio::task::yield_now().await;
@@ -126,22 +133,40 @@ impl Switch {
         }
     }
 
+    fn take_waits(&self) -> bool {
+        self.0.ports.lock().unwrap().values().filter(|port| port.hub.take_waits()).count() > 0
+    }
+
     /// Sends a share of what the ranks have written, and says whether more may wait.
-    fn drain(&self, mesh: &Mesh, pace: &mut Pace) -> bool {
+    fn drain(&self, mesh: &Mesh, pace: &mut Pace, scatter: &mut Scatter) -> bool {
         let mut busy = false;
         for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
             let (number, mut bytes) = (job.id().0.to_le_bytes(), 0);
+            if scatter.is_on() && hub.is_anyone_waiting() {
+                scatter.hurry();
+            }
             let taken = hub.drain(|parcel| {
                 // For a rank of this node that has not attached yet, the mesh loops back to the hub.
                 let Some(seat) = job.seat(parcel.address.to) else { return true };
                 let (node, lane) = (seat.node.0, parcel.address.lane);
                 pace.sent(node, lane);
                 bytes += parcel.bytes().len();
-                mesh.try_send(node, lane, &[&number, parcel.bytes()]).is_ok()
+                let (parts, stays) =
+                    ([&number, parcel.bytes()], node.domain() == mesh.id().domain());
+                // Probes multiply when frames are late, and must not pass for a load that is worth connections.
+                let load = if parcel.address.urgent { 0 } else { parcel.bytes().len() };
+                if lane == Lane::Small && scatter.takes(node, stays, load) {
+                    return mesh.try_send_unhurried(node, &parts).is_ok();
+                }
+                if lane == Lane::Bulk {
+                    scatter.hurry();
+                }
+                mesh.try_send(node, lane, &parts).is_ok()
             });
             hub.flush();
             if taken > 0 && (bytes >= FULL_ROUND_BYTES || hub.is_anyone_waiting()) {
                 pace.hurry();
+                scatter.skip_pause();
             }
             busy |= taken > 0 || !hub.rest();
         }

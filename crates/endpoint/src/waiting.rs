@@ -16,6 +16,8 @@ const POLLS_A_LOOK: u32 = 32;
 const LOOKS_AT_ONE_RING: u32 = 256;
 /// A program that tests this many times in vain, and sends nothing meanwhile, is waiting.
 const POLLS_A_WAIT: u32 = 16;
+/// After this many it is doing nothing else, and the agent is told.
+const POLLS_A_SPIN: u32 = 256;
 /// Sleeping costs tens of microseconds, so a rank with a core of its own first spins for this long.
 const SPIN_MAX: Duration = Duration::from_micros(500);
 /// After this long, a spinning thread offers its core to others at each look.
@@ -123,6 +125,9 @@ impl<L: Layer> Guard<'_, L> {
         let empty_polls = *empty_polls;
         if empty_polls == POLLS_A_WAIT {
             self.locked.endpoint.paths.direct.turn();
+        }
+        if empty_polls == POLLS_A_SPIN {
+            self.endpoint.paths.port.iter().for_each(Port::note_wait);
         }
         if empty_polls > 0 && empty_polls.is_multiple_of(polls_a_yield) {
             self.locked.endpoint.profiler.wait_began(now());

@@ -194,11 +194,12 @@ async fn dial_in_turn(
 }
 
 /// Begins a connection to a neighbour whose address is known. Packets wait for it, so that they
-/// stay in order; but where the last try failed they go through a relay until this one works.
-pub fn dial_direct(host: &Arc<Host>, id: HostId) {
+/// stay in order; but if they `may_relay`, or the last try failed, they go through a relay until it works.
+pub fn dial_direct(host: &Arc<Host>, id: HostId, may_relay: bool) {
     let Some((address, failed_before)) = host.directory.begin_dial(id, host) else { return };
     let hop = host.new_hop(id, Relation::Direct, true);
-    if !failed_before && !host.add(&hop) {
+    let relays_meanwhile = may_relay || failed_before;
+    if !relays_meanwhile && !host.add(&hop) {
         return host.directory.end_dial(id, None);
     }
     let host = host.clone();
@@ -211,7 +212,7 @@ pub fn dial_direct(host: &Arc<Host>, id: HostId) {
         match dialled {
             Ok((connection, peer)) => {
                 let _ = hop.peer.set(peer);
-                if failed_before {
+                if relays_meanwhile {
                     host.add(&hop);
                 }
                 run(host, hop, connection).await;

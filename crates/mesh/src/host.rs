@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use causeway_wire::{DomainId, HostId, Role};
+use causeway_wire::{DomainId, HostId, Lane, Role};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -17,7 +17,7 @@ use crate::handshake::{Greeting, Tls};
 use crate::hop::liveness::Health;
 use crate::hop::{Common, Hop, Relation};
 use crate::meeting::Meetings;
-use crate::packet::{Header, Kind};
+use crate::packet::{Header, Kind, payload_bytes};
 use crate::roster::Directory;
 use crate::routes::{Advert, Routes};
 use crate::statistics::Gauges;
@@ -130,15 +130,24 @@ impl Host {
         if !routes.hops.contains_key(&to)
             && Relation::between(self.id, to) == Some(Relation::Direct)
         {
+            let may_relay = header.kind.is_datagram()
+                && header.lane != Lane::Bulk
+                && routes.is_good(to.domain());
             drop(routes);
-            dial::dial_direct(self, to);
+            if !may_relay
+                || header.kind == Kind::Datagram
+                    && self.directory.has_earned_dial(to, payload_bytes(parts))
+            {
+                dial::dial_direct(self, to, may_relay);
+            }
             routes = self.routes.read();
         }
-        let Some(hop) = routes.next(self.id, &mut header) else { return Ok(()) };
+        let hop = routes.gatherer(self.id, &header).or_else(|| routes.next(self.id, &mut header));
+        let Some(hop) = hop else { return Ok(()) };
         let sent = hop.try_send(&header, parts);
         // A sender that waited for a stalled neighbour would keep its other packets waiting too.
         let stalled = hop.relation == Relation::Direct && hop.health() != Health::Good;
-        if sent.is_err() && stalled && header.kind == Kind::Datagram {
+        if sent.is_err() && stalled && header.kind.is_datagram() {
             hop.dropped.store(true, Relaxed);
             return Ok(());
         }

@@ -49,6 +49,7 @@ fn may_carry(own: HostId, peer: HostId, relation: Relation, header: &Header) -> 
 struct Staged {
     hop: Arc<Hop>,
     bytes: Vec<u8>,
+    hurried: bool,
 }
 
 pub struct Inbound {
@@ -94,7 +95,10 @@ impl Inbound {
             );
             let mut queued = false;
             if destination != host.id {
-                let next = routes.next(host.id, &mut header);
+                // Relays may disagree about each other's health, so only the first one chooses.
+                let chooses = self.hop.relation != Relation::Sibling;
+                let gatherer = routes.gatherer(host.id, &header).filter(|_| chooses);
+                let next = gatherer.or_else(|| routes.next(host.id, &mut header));
                 queued =
                     next.is_some_and(|next| self.stage(next, header, payload, rest.len(), now));
                 host.count_forwarded(next.is_some());
@@ -161,7 +165,7 @@ impl Inbound {
         }
         let key = (next.id, header.destination.domain(), lane);
         let ways = self.staged.len() + 1;
-        let fresh = || Staged { hop: next.clone(), bytes: Vec::new() };
+        let fresh = || Staged { hop: next.clone(), bytes: Vec::new(), hurried: false };
         let staged = self.staged.entry(key).or_insert_with(fresh);
         if staged.bytes.is_empty() {
             // A guess at its share of the batch, which saves copying it each time that it grows.
@@ -170,6 +174,7 @@ impl Inbound {
             staged.bytes.reserve(HEADER_BYTES + payload.len() + more);
         }
         header.write(&[payload], &mut staged.bytes);
+        staged.hurried |= header.kind != Kind::Unhurried || lane != Lane::Small;
         if staged.bytes.len() >= CHUNK_BYTES {
             let full = std::mem::replace(staged, fresh());
             full.queue(&self.hop, key.1, lane, now);
@@ -249,7 +254,11 @@ impl Staged {
                 queued_at: Some(now),
                 was_last: false,
             });
-            self.hop.forward(lane, Chunk { bytes: self.bytes, queued_at: now, receipt });
+            let chunk = Chunk { bytes: self.bytes, queued_at: now, receipt };
+            match self.hop.relation {
+                Relation::Member if !self.hurried => self.hop.gather(chunk),
+                _ => self.hop.forward(lane, chunk),
+            }
         }
     }
 }

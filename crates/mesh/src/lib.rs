@@ -12,6 +12,7 @@ mod connect;
 mod credentials;
 mod crowd;
 mod dial;
+mod gather;
 mod handshake;
 mod hop;
 mod host;

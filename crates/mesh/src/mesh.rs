@@ -137,6 +137,7 @@ impl Mesh {
         if host.is_relay() {
             roster::spread(&host);
             host.spawn(crate::crowd::govern(host.clone()));
+            host.spawn(crate::gather::release(host.clone()));
             host.spawn(statistics::sample(host.clone()));
             host.spawn(statistics::serve(host.clone(), host.streams.listen(statistics::SERVICE)));
         }
@@ -214,8 +215,18 @@ impl Mesh {
     /// the caller next yields travel as one batch. One for an unreachable host is dropped, and
     /// counts as sent. Room is kept apart for each lane and each other domain or nearby host.
     pub fn try_send(&self, to: HostId, lane: Lane, parts: &[&[u8]]) -> Result<(), Full> {
+        self.send(Kind::Datagram, to, lane, parts)
+    }
+
+    /// As [`Mesh::try_send`] on the small lane, for a datagram that nobody waits for. It goes by way of
+    /// the relays even to a neighbour, and takes some milliseconds more, but shares all its writes.
+    pub fn try_send_unhurried(&self, to: HostId, parts: &[&[u8]]) -> Result<(), Full> {
+        self.send(Kind::Unhurried, to, Lane::Small, parts)
+    }
+
+    fn send(&self, kind: Kind, to: HostId, lane: Lane, parts: &[&[u8]]) -> Result<(), Full> {
         assert!(payload_bytes(parts) <= DATAGRAM_BYTES_MAX, "a datagram passes the limit");
-        self.host.send(Header::new(Kind::Datagram, lane, self.host.id, to), parts)
+        self.host.send(Header::new(kind, lane, self.host.id, to), parts)
     }
 
     /// Returns when a path that was [`Full`] may have room, also if that came before this call.

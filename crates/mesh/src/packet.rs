@@ -23,6 +23,14 @@ pub enum Kind {
     Segment,
     /// A [`Signal`], for the next host only.
     Signal,
+    /// A datagram that may wait some milliseconds for company. See [`crate::gather`].
+    Unhurried,
+}
+
+impl Kind {
+    pub fn is_datagram(self) -> bool {
+        matches!(self, Kind::Datagram | Kind::Unhurried)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,9 +80,7 @@ pub fn take<'a>(bytes: &mut &'a [u8]) -> anyhow::Result<Option<(Header, &'a [u8]
     };
     let bits = header[2];
     let header = Header {
-        kind: *[Kind::Datagram, Kind::Segment, Kind::Signal]
-            .get(usize::from(bits & 3))
-            .context("a packet has an unknown kind")?,
+        kind: [Kind::Datagram, Kind::Segment, Kind::Signal, Kind::Unhurried][usize::from(bits & 3)],
         lane: *Lane::ALL.get(usize::from(bits >> 2 & 3)).context("a packet has an unknown lane")?,
         congested: bits >> 4 & 1 == 1,
         detours: bits >> 5,
@@ -82,7 +88,7 @@ pub fn take<'a>(bytes: &mut &'a [u8]) -> anyhow::Result<Option<(Header, &'a [u8]
         destination: host(11),
     };
     ensure!(
-        header.kind != Kind::Datagram || payload.len() <= DATAGRAM_BYTES_MAX,
+        !header.kind.is_datagram() || payload.len() <= DATAGRAM_BYTES_MAX,
         "a datagram of {length} bytes passes the limit of {DATAGRAM_BYTES_MAX}"
     );
     *bytes = rest;

@@ -27,11 +27,16 @@ const ADDRESSES_MAX: usize = 1 << 16;
 /// and for twice as long after each further failure, this many times.
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
 const REDIAL_DOUBLINGS_MAX: u32 = 4;
+/// A handshake costs as much as passing this many small datagrams through a relay, so the relays carry
+/// that many first. A longer one counts once for each [`RELAYED_BYTES`].
+const RELAYED_MAX: usize = 32;
+const RELAYED_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 struct Entry {
     address: Option<SocketAddr>,
     dialling: bool,
+    relayed: usize,
     /// How many dials in a row have failed, and when the next may begin.
     failures: u32,
     retry_at: Duration,
@@ -61,6 +66,14 @@ impl Directory {
             }
         }
         changed
+    }
+
+    /// Counts a datagram for a neighbour that has no connection, and says whether one would pay by now.
+    pub fn has_earned_dial(&self, id: HostId, bytes: usize) -> bool {
+        self.entries.lock().get_mut(&id).is_none_or(|entry| {
+            entry.relayed = entry.relayed.saturating_add(1 + bytes / RELAYED_BYTES);
+            entry.relayed > RELAYED_MAX
+        })
     }
 
     /// Claims the one dial to `id`, if it is time. Returns the address, and whether the last try

@@ -76,6 +76,28 @@ impl Routes {
         self.paths.iter().map(|(domain, path)| (*domain, path.health)).collect()
     }
 
+    /// Whether a healthy relay leads to `domain`.
+    pub fn is_good(&self, domain: DomainId) -> bool {
+        self.paths.get(&domain).is_some_and(|path| path.health == Health::Good)
+    }
+
+    /// The next hop of an unhurried datagram, unless that is its usual one. A member sends and takes
+    /// them all through one relay: the healthy one with the highest hash.
+    pub fn gatherer(&self, own: HostId, header: &Header) -> Option<&Arc<Hop>> {
+        let to = header.destination;
+        if header.kind != Kind::Unhurried || to == own {
+            return None;
+        }
+        let path = self.paths.get(&to.domain()).filter(|path| path.health > Health::Suspect)?;
+        let hash = |member: HostId, relay: HostId| mix(member.0 ^ relay.0);
+        let highest = |member| path.hops.iter().max_by_key(|hop| hash(member, hop.id));
+        match own.role() {
+            Role::Relay if to.domain() != own.domain() => None,
+            Role::Relay => highest(to).filter(|hop| hash(to, hop.id) > hash(to, own)),
+            _ => highest(own),
+        }
+    }
+
     /// The next hop, or `None` if the packet must be dropped. May count a detour in `header`.
     pub fn next(&self, own: HostId, header: &mut Header) -> Option<&Arc<Hop>> {
         let to = header.destination;

@@ -263,3 +263,83 @@ async fn a_clouds_last_relay_drops_what_it_cannot_deliver_and_does_not_send_it_h
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_neighbour_is_dialled_only_once_that_pays_or_no_relay_is_left() {
+    let cluster = Loopback::new(&["home"], 1, 1);
+    let relay = cluster.start_relays().await.remove(0);
+    let (sender, mut arrivals) = mpsc::unbounded_channel();
+    let (busy, quiet) = (agent(&cluster, "home", "a").await, agent(&cluster, "home", "b").await);
+    [&busy, &quiet].iter().for_each(|far| far.set_receiver(Collector(sender.clone())));
+    // The last to join is told where the others listen before anything else reaches it.
+    let near = agent(&cluster, "home", "c").await;
+    serve_echo(&relay);
+    check_echo(&near, relay.id(), 10, async {}).await;
+    let mut pass = async |to: &Mesh| {
+        near.try_send(to.id(), Lane::Small, &[b"frame"]).unwrap();
+        soon(arrivals.recv()).await.unwrap();
+    };
+    for _ in 0..10 {
+        pass(&busy).await;
+        pass(&quiet).await;
+    }
+    assert_eq!(near.counters().connections, 1);
+    for _ in 0..100 {
+        pass(&busy).await;
+    }
+    eventually(|| near.counters().connections == 2).await;
+    relay.crash().await;
+    until(&near, |reach| reach.relays.is_empty()).await;
+    pass(&quiet).await;
+}
+
+#[tokio::test]
+async fn unhurried_datagrams_open_no_connection_and_outlive_relays() {
+    let cluster = Loopback::new(&["home", "east"], 3, 1);
+    let relays = cluster.start_relays().await;
+    let mut hosts = Vec::new();
+    for (at, domain) in ["home", "east"].into_iter().cycle().take(8).enumerate() {
+        let host = agent(&cluster, domain, &format!("node-{at}")).await;
+        until(&host, |reach| reach.relays.len() == 3).await;
+        let (sender, arrivals) = mpsc::unbounded_channel();
+        host.set_receiver(Collector(sender));
+        hosts.push((host, arrivals));
+    }
+    let near = hosts[0].0.clone();
+    // Datagrams are lost and pass each other while routes change, so each is sent until it has come.
+    let mut numbers = 0u32..;
+    for crashed in [&[][..], &[0, 4], &[1, 5]] {
+        for &relay in crashed {
+            relays[relay].crash().await;
+        }
+        for ((far, arrivals), number) in hosts.iter_mut().zip(&mut numbers) {
+            let wanted = (near.id(), number.to_le_bytes().to_vec());
+            eventually(|| {
+                near.try_send_unhurried(far.id(), &[&wanted.1]).unwrap();
+                std::iter::from_fn(|| arrivals.try_recv().ok()).any(|each| each == wanted)
+            })
+            .await;
+        }
+        assert!(near.counters().connections <= 3);
+    }
+    // With one relay a domain there is one route. A hurried datagram takes those before it along.
+    let (far, arrivals) = &mut hosts[1];
+    for number in 0..1000u64 {
+        let (to, parts) = (far.id(), [&number.to_le_bytes()[..]]);
+        let hurried = number % 300 == 0;
+        if hurried {
+            near.try_send(to, Lane::Small, &parts)
+        } else {
+            near.try_send_unhurried(to, &parts)
+        }
+        .unwrap();
+    }
+    let mut due = 0u64;
+    while due < 1000 {
+        let (_, payload) = soon(arrivals.recv()).await.unwrap();
+        if payload.len() == 8 {
+            assert_eq!(payload, due.to_le_bytes());
+            due += 1;
+        }
+    }
+}

@@ -14,6 +14,7 @@ const WAITER_AT: usize = 0;
 const PARTIES_USED_AT: usize = 16;
 const BACKGROUND_AT: usize = 128;
 const ATTENDED_AT: usize = 144;
+const WAITED_AT: usize = 152;
 const WATCHED_AT: usize = 256;
 const _: () = assert!(WATCHED_AT + PARTIES * OUTBOXES / 8 <= DESK_BYTES);
 
@@ -98,6 +99,16 @@ impl Desks {
     #[inline]
     pub fn is_attended(&self, party: usize) -> bool {
         self.word(party, ATTENDED_AT).load(SeqCst) != 0
+    }
+
+    #[inline]
+    pub fn note_wait(&self, party: usize) {
+        self.word(party, WAITED_AT).store(1, Relaxed);
+    }
+
+    /// Whether the party has waited since this was last asked.
+    pub fn take_wait(&self, party: usize) -> bool {
+        self.word(party, WAITED_AT).swap(0, Relaxed) != 0
     }
 
     /// Whether a thread of the party is in a blocking call, and awake.

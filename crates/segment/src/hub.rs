@@ -143,6 +143,11 @@ impl Hub {
         self.inboxes.slots.values().any(|&slot| self.desks.is_attended(slot))
     }
 
+    /// Whether any attached rank has begun a wait since this was last asked.
+    pub fn take_waits(&self) -> bool {
+        self.inboxes.slots.values().filter(|&&slot| self.desks.take_wait(slot)).count() > 0
+    }
+
     /// How many parcels `deliver` has dropped. Their senders send them again.
     pub fn dropped(&self) -> u64 {
         self.inboxes.dropped

@@ -135,6 +135,13 @@ impl Port {
     #[inline]
     pub fn attend(&mut self) {
         self.desks.set_attended(self.slot, true);
+        self.note_wait();
+    }
+
+    /// Tells the agent that delay matters to this rank.
+    #[inline]
+    pub fn note_wait(&self) {
+        self.desks.note_wait(self.slot);
     }
 
     /// Hands over to the background thread. Returns `false` if parcels came first, which woke nobody.

@@ -23,6 +23,7 @@ use self::outbox::Outbox;
 pub use self::outbox::{CHUNK_BYTES, Chunk};
 use crate::Full;
 use crate::crowd::{self, Crowd};
+use crate::gather::Gathering;
 use crate::handshake::Peer;
 use crate::packet::{HEADER_BYTES, Header, Kind, Signal, payload_bytes};
 use crate::routes::Advert;
@@ -92,6 +93,7 @@ pub struct Common {
     pub datagram_room: Notify,
     pub stream_room: Notify,
     pub crowd: Crowd,
+    pub gathering: Gathering,
     shares: Mutex<FxHashMap<(DomainId, Lane), Share>>,
 }
 
@@ -104,6 +106,7 @@ impl Common {
             datagram_room: Notify::new(),
             stream_room: Notify::new(),
             crowd: Crowd::default(),
+            gathering: Gathering::default(),
             shares: Mutex::default(),
         }
     }
@@ -130,6 +133,8 @@ struct Sending {
     /// A sender was told [`Full`], and waits to hear of room.
     starved: bool,
     has_sent: bool,
+    /// The carrier has not been told of what is on the small lane.
+    gathers: bool,
     closed: bool,
 }
 
@@ -297,16 +302,44 @@ impl Hop {
         if !sending.closed {
             let bytes = chunk.bytes.len();
             sending.outbox.push(lane, chunk);
-            self.grew(&sending, lane, bytes);
+            self.grew(&mut sending, lane, bytes);
             self.mark_used();
         }
     }
 
-    fn grew(&self, sending: &Sending, lane: Lane, bytes: usize) {
+    /// As [`Hop::forward`], for unhurried datagrams. They leave in the relay's next round, with any
+    /// other packet, or once they fill a chunk.
+    pub fn gather(self: &Arc<Self>, chunk: Chunk) {
+        let (mut sending, bytes) = (self.sending.lock(), chunk.bytes.len());
+        if sending.closed || sending.outbox.bytes(Lane::Small) + bytes >= CHUNK_BYTES {
+            drop(sending);
+            return self.forward(Lane::Small, chunk);
+        }
+        sending.outbox.push(Lane::Small, chunk);
+        if self.count(&sending, Lane::Small, bytes)
+            && !std::mem::replace(&mut sending.gathers, true)
+        {
+            self.common.gathering.add(self);
+        }
+    }
+
+    pub fn release_gathered(&self) {
+        if std::mem::take(&mut self.sending.lock().gathers) {
+            self.ready.notify_one();
+        }
+    }
+
+    /// Returns whether the lane was empty before these bytes.
+    fn count(&self, sending: &Sending, lane: Lane, bytes: usize) -> bool {
         let queued = sending.outbox.bytes(lane);
         self.queued[lane as usize].store(queued, Relaxed);
         self.common.queued_bytes.fetch_add(bytes, Relaxed);
-        if queued == bytes {
+        queued == bytes
+    }
+
+    fn grew(&self, sending: &mut Sending, lane: Lane, bytes: usize) {
+        let was_untold = lane == Lane::Small && std::mem::take(&mut sending.gathers);
+        if self.count(sending, lane, bytes) || was_untold {
             let gathers = self.relation == Relation::Uplink && lane == Lane::Small;
             if gathers { &self.batch_begun } else { &self.ready }.notify_one();
         }
