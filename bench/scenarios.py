@@ -9,6 +9,8 @@ from typing import Any
 
 from causeway_lab import Job, Lab, Site
 
+WARM_UP_SECONDS = 3
+
 
 def describe(resize: Any) -> str:
     stall = resize["stall_seconds"]
@@ -49,8 +51,6 @@ class Scenarios:
         self.work: float = settings.work
         self.memory: float = settings.memory
         self.history: bool = settings.history
-        # On one machine, all the first connections between nodes share its cores.
-        self.warm_up = 3 + self.ranks // 130 * isinstance(site, Lab)
         self.jobs = 0
         self.name = ""
 
@@ -128,12 +128,12 @@ class Scenarios:
     def traffic_words(self, rate: int) -> list[str]:
         domains = ",".join(map(str, self.thirds(self.ranks)))
         timing = f"--tick-ms {self.tick_ms} --clock-probes {0 if isinstance(self.site, Lab) else 12}"
-        return f"./traffic --rate {rate} --domains {domains} --warm-up {self.warm_up} {timing}".split()
+        return f"./traffic --rate {rate} --domains {domains} --warm-up {WARM_UP_SECONDS} {timing}".split()
 
     def traffic(self) -> None:
         """Raises the rate until the latency shows that it is not held."""
         for rate in self.rates:
-            job = self.run(self.thirds(self.ranks), *self.traffic_words(rate), "--seconds", self.warm_up + 5)
+            job = self.run(self.thirds(self.ranks), *self.traffic_words(rate), "--seconds", WARM_UP_SECONDS + 5)
             if report_traffic(rate, job, self.finish(job)) > 500:
                 break
 
@@ -141,7 +141,7 @@ class Scenarios:
         """A move under the highest rate of traffic, with a relay killed in the middle."""
         rate, moved = self.rates[-1], f"0-{self.ranks // 16}"
         job = self.run_until_stopped(self.thirds(self.ranks), *self.traffic_words(rate))
-        job.next_line(f"second {self.warm_up} ", seen=0)
+        job.next_line(f"second {WARM_UP_SECONDS} ", seen=0)
         out = self.resize("move", f"{moved}:east")
         back = self.resize("move", f"{moved}:home", struck_after=out["seconds"] / 2)
         print(f"move ranks {moved} under traffic: {describe(out)}")
