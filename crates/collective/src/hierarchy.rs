@@ -4,11 +4,11 @@
 //! everyone, a domain, some nodes, a node, some ranks or one rank. A *team* is a group divided into
 //! smaller ones. One member leads each group, and speaks for it in its team.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::OnceLock;
 
 use causeway_wire::{MemberId, NodeId};
+use rustc_hash::FxHashMap;
 
 use crate::tree::{self, Subtree};
 
@@ -116,18 +116,16 @@ impl Hierarchy {
     pub fn new(ranks: &[(MemberId, NodeId)], me: usize) -> Hierarchy {
         // Domains and nodes keep the order of their first ranks, so that positions equal ranks
         // wherever the placement allows.
-        let (mut domains, mut nodes) = (BTreeMap::new(), BTreeMap::new());
-        let mut sorted: Vec<(u32, u32, u32)> = (0..)
-            .zip(ranks)
-            .map(|(rank, &(_, node))| {
-                (
-                    *domains.entry(node.domain()).or_insert(rank),
-                    *nodes.entry(node).or_insert(rank),
-                    rank,
-                )
-            })
-            .collect();
-        sorted.sort_unstable();
+        let (mut domains, mut nodes) = (FxHashMap::default(), FxHashMap::default());
+        let mut sorted: Vec<(u32, u32, u32)> = Vec::with_capacity(ranks.len());
+        for run in ranks.chunk_by(|one, next| one.1 == next.1) {
+            let (first, node) = (sorted.len() as u32, run[0].1);
+            let domain = *domains.entry(node.domain()).or_insert(first);
+            let node = *nodes.entry(node).or_insert(first);
+            sorted.extend((first..).take(run.len()).map(|rank| (domain, node, rank)));
+        }
+        // Founders and each join's ranks are in order already, and this sort merges such runs.
+        sorted.sort();
         let mut positions = vec![0; ranks.len()];
         for (position, &(_, _, rank)) in (0..).zip(&sorted) {
             positions[rank as usize] = position;
