@@ -222,21 +222,31 @@ pub fn has_bbr() -> bool {
     TcpSocket::new_v4().and_then(|socket| SockRef::from(&socket).set_tcp_congestion(b"bbr")).is_ok()
 }
 
+/// Returns when a ping is due: the hop has been used, or has gone long without one.
+async fn await_doubt(host: &Host, hop: &Hop) {
+    let until = host.now() + hop.relation.idle_ping();
+    while let Some(left) = until.checked_sub(host.now()) {
+        if !hop.used.load(Relaxed) {
+            let _ = timeout(left, hop.activity.notified()).await;
+            continue;
+        }
+        // A relay that is sending is not paused, and has hundreds of members to answer.
+        if hop.relation != Relation::Uplink || hop.silence() >= TICK {
+            return;
+        }
+        hop.used.store(false, Relaxed);
+        let used_at = host.now();
+        sleep(TICK).await;
+        if host.now() - used_at <= hop.silence() {
+            return;
+        }
+    }
+}
+
 /// Pings the other end, and returns when it has been silent for too long.
 pub async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
     loop {
-        if !hop.used.load(Relaxed) {
-            let _ = timeout(hop.relation.idle_ping(), hop.activity.notified()).await;
-        }
-        // A relay that is sending is not paused, and has hundreds of members to answer.
-        let until = host.now() + hop.relation.idle_ping();
-        while hop.used.load(Relaxed)
-            && hop.relation == Relation::Uplink
-            && hop.silence() < TICK
-            && host.now() < until
-        {
-            sleep(TICK).await;
-        }
+        await_doubt(host, hop).await;
         hop.used.store(false, Relaxed);
         if hop.liveness.lock().ask(host.now()) {
             hop.signal(&Signal::Ping);
@@ -244,7 +254,12 @@ pub async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
         // Wide-area hops are few, and their round trip already adds to the time to notice a pause.
         let first = if hop.relation == Relation::Wide { 1 } else { 2 };
         for ticks in std::iter::once(first).chain(std::iter::repeat(1)) {
-            sleep(TICK * ticks).await;
+            if hop.relation == Relation::Uplink {
+                // The answer has woken this thread anyway, and a timer would wake it again.
+                let _ = timeout(TICK * ticks, hop.answered.notified()).await;
+            } else {
+                sleep(TICK * ticks).await;
+            }
             let mut liveness = hop.liveness.lock();
             if !liveness.is_waiting() {
                 break;

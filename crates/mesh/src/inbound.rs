@@ -214,6 +214,7 @@ impl Inbound {
                     hop.outgrown.notify_one();
                 }
                 host.judge(hop);
+                hop.answered.notify_waiters();
             }
             Signal::Credit { domain, lane, released, window }
                 if hop.relation == Relation::Uplink =>

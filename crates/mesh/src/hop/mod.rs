@@ -154,6 +154,8 @@ pub struct Hop {
     /// Wakes the watchdog, when `used` is set.
     pub activity: Notify,
     pub used: AtomicBool,
+    /// Wakes the watchdog, when its ping is answered.
+    pub answered: Notify,
     /// Datagrams were dropped here while the other host was late.
     pub dropped: AtomicBool,
     /// The time between small writes, as the relay has told the member.
@@ -194,6 +196,7 @@ impl Hop {
             lane_ready: Default::default(),
             activity: Notify::new(),
             used: AtomicBool::new(false),
+            answered: Notify::new(),
             dropped: AtomicBool::new(false),
             gap_ms: AtomicU8::new(0),
             liveness: Mutex::new(Liveness::new(relation.down_after(), round_trip)),
