@@ -8,6 +8,12 @@ from pathlib import Path
 PEERS = ["mpich", "mpich-tuned", "openmpi", "openmpi-tuned"]
 COMPILERS = {"MPICH_CC": "gcc", "OMPI_CC": "gcc", "MPICH_FC": "gfortran", "OMPI_FC": "gfortran"}
 KB = 1 << 10
+# Their own `--bind-to core` counts from the machine's first core, even if that is not the node's.
+PIN = """import os, sys
+cores = sorted(os.sched_getaffinity(0))
+rank = int(os.environ.get("OMPI_COMM_WORLD_RANK") or os.environ["PMI_RANK"])
+os.sched_setaffinity(0, [cores[rank % len(cores)]])
+os.execvp(sys.argv[1], sys.argv[1:])"""
 
 
 def install(peers: Path, name: str) -> Path:
@@ -55,13 +61,13 @@ def mpiexec(library: str, prefix: Path, hosts: Sequence[str], scratch: Path) -> 
     settings["OMPI_MCA_btl"] = "tcp,sm,self"
     settings["PMIX_MCA_gds"] = "hash"  # They share /tmp too, where its other store keeps files.
     words = ["env", *(f"{name}={value}" for name, value in (settings | tuning(library, one_node, len(hosts))).items())]
-    binding = "core" if library.endswith("tuned") and one_node else "none"
-    words += [str(prefix / "bin/mpiexec"), "--bind-to", binding, "-n", str(len(hosts))]
+    pin = [sys.executable, "-c", PIN] if library.endswith("tuned") and one_node else []
+    words += [str(prefix / "bin/mpiexec"), "--bind-to", "none", "-n", str(len(hosts))]
     if library.startswith("mpich"):
-        return [*words, "-hosts", ",".join(hosts)]
+        return [*words, "-hosts", ",".join(hosts), *pin]
     # Its daemons name their folders by process id, which repeats from one lab node to the next.
     daemon = scratch / "start-daemon"
     daemon.write_text(f'#!/bin/sh\nTMPDIR=$(mktemp -d -p "{scratch}") exec "{prefix}/bin/prted" "$@"\n')
     daemon.chmod(0o755)
     words += ["--prtemca", "prte_launch_agent", str(daemon)]
-    return [*words, "--allow-run-as-root", "--prtemca", "plm_ssh_no_tree_spawn", "1", "--host", ",".join(hosts)]
+    return [*words, "--allow-run-as-root", "--prtemca", "plm_ssh_no_tree_spawn", "1", "--host", ",".join(hosts), *pin]
