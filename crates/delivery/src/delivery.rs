@@ -57,7 +57,7 @@ impl<B: Buffer> Delivery<B> {
     }
 
     /// The pair with a member, which is made on first use, unless the member is gone.
-    #[inline]
+    #[inline(always)]
     fn pair(&mut self, peer: MemberId) -> Option<(&mut Pair<B>, &mut Common<B>)> {
         let pair = match self.pairs.entry(peer) {
             Entry::Occupied(entry) => entry.into_mut(),

@@ -52,7 +52,8 @@ impl Default for Limits {
             copies_bytes: 16 << 20,
             copies_a_pair: 1024,
             unasked_near_bytes: 64 << 10,
-            chunk_bytes: causeway_wire::FRAME_BYTES_MAX - 128,
+            // Two of them fit the longest burst of datagrams that a kernel takes in one call.
+            chunk_bytes: 32_000,
             window_records: 1 << 16,
             window_near_bytes: 4 << 20,
             window_far_bytes: 128 << 20,

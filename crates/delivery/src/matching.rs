@@ -103,7 +103,7 @@ impl<B> Matcher<B> {
     }
 
     /// Takes the oldest receive that accepts a message.
-    #[inline]
+    #[inline(always)]
     pub fn take_posted(&mut self, from: MemberId, label: Label) -> Option<Posted<B>> {
         let first = |queue: &VecDeque<Posted<B>>| {
             let at = queue.iter().position(|posted| posted.pattern.accepts(label))?;

@@ -22,7 +22,7 @@ pub const CONFIRM_AFTER_RECORDS: u64 = 64;
 /// What a pair may have in flight and still count as light.
 const LIGHT_RECORDS: u64 = 96;
 const LIGHT_BYTES: u64 = 64 << 10;
-const LIGHT_CHUNKS: u64 = 8;
+const LIGHT_CHUNKS: u64 = 12;
 /// In a long payload, every so many chunks ask to be confirmed.
 const PROMPT_EVERY_CHUNKS: u64 = 16;
 
@@ -52,7 +52,7 @@ pub trait Network {
     }
 
     /// Lets a receiver read a payload in place until its send completes, if it is close enough for that.
-    fn lend(&self, _to: MemberId, _payload: &[u8]) -> Option<Loan> {
+    fn lend(&mut self, _to: MemberId, _payload: &[u8]) -> Option<Loan> {
         None
     }
 
@@ -235,6 +235,11 @@ impl<B: Buffer> Pair<B> {
             == (self.records_in.accepted(), self.chunks_in.accepted())
     }
 
+    /// Whether chunks have come that did not ask to be confirmed. No record's head can do that.
+    fn owes_for_chunks(&self) -> bool {
+        !self.far && self.chunks_told != self.chunks_in.accepted()
+    }
+
     /// A head has gone on the small lane. One on the bulk lane may be slow, and does not count.
     #[inline]
     pub fn told(&mut self) {
@@ -284,9 +289,12 @@ impl<B: Buffer> Pair<B> {
             self.chunks.due(window).or_else(|| self.cut_chunk(chunk_bytes, window))
         {
             let Chunk { message, offset, last } = *self.chunks.get(number);
-            let prompt = last || number.is_multiple_of(prompt_every);
             // A returned message leaves chunks behind, until the ledger that follows it drops them.
             let Some(outbound) = self.outbound.get(&message) else { break };
+            let ahead = number - self.chunks.unconfirmed().start;
+            // Nobody waits for a copy's confirmation until the window fills, and it would cost a datagram.
+            let awaited = self.far || outbound.is_open() || ahead >= window.min(LIGHT_CHUNKS) / 2;
+            let prompt = awaited && (last || number.is_multiple_of(prompt_every));
             let length = outbound.envelope.length;
             let charged = outbound.charged;
             let piece = Piece { message, offset: offset as u64, length: length as u64, charged };
@@ -294,15 +302,18 @@ impl<B: Buffer> Pair<B> {
             let head = self.head(number);
             let write =
                 |frame: &mut [u8]| outbound.read(offset, piece.write(head.write(frame), prompt));
-            let mut route = self.route(Lane::Bulk, true);
+            let mut route = self.route(Lane::Bulk, awaited);
             route.after_loss = self.chunks.was_sent(number);
             let rest = if paced { 1 } else { (length - offset).div_ceil(chunk_bytes) as u64 };
-            route.light = !(self.far || route.after_loss)
-                && number - self.chunks.unconfirmed().start + rest <= LIGHT_CHUNKS;
+            route.light = !(self.far || route.after_loss) && ahead + rest <= LIGHT_CHUNKS;
             if !network.send(route, bytes, write) {
                 return false;
             }
             common.counters.resent += u64::from(self.chunks.advance());
+            if self.owes_for_chunks() {
+                // It shares the chunk's datagram.
+                self.owed = self.owed.max(Owed::Now);
+            }
         }
         if let Some((round, before)) = self.chunks.probe() {
             if !self.signal(Signal::Probe { lane: Lane::Bulk, round, before }, common, network) {
@@ -391,6 +402,9 @@ impl<B: Buffer> Pair<B> {
         let untold = !self.has_told_all();
         if untold && now - *self.untold_since.get_or_insert(now) >= CONFIRM_AFTER {
             self.owed = self.owed.max(Owed::Now);
+        }
+        if self.owes_for_chunks() {
+            self.owed = Owed::Urgently;
         }
         let due = self.owed != Owed::Nothing
             || self.records.channel.probe().or(self.chunks.probe()).is_some()

@@ -178,8 +178,13 @@ impl<B: Buffer> Pair<B> {
 
     #[inline]
     pub fn free(&mut self, cost: u64, common: &mut Common<B>) {
+        self.free_and_tell_after(cost, common.tell_units, common);
+    }
+
+    #[inline]
+    fn free_and_tell_after(&mut self, cost: u64, untold: u64, common: &mut Common<B>) {
         self.grant.free(cost, &mut common.pool);
-        if self.grant.untold() >= common.tell_units {
+        if self.grant.untold() >= untold {
             self.owe(Owed::Now, common);
         }
     }
@@ -238,7 +243,8 @@ impl<B: Buffer> Pair<B> {
         known.filter(|known| known.receive.is_some() || known.cancelled)?;
         let transfer = self.transfers.remove(&message)?;
         if transfer.charged {
-            self.free(cost(transfer.received), common);
+            let untold = if self.far { common.tell_units } else { common.base_units / 4 };
+            self.free_and_tell_after(cost(transfer.received), untold, common);
         }
         Some(transfer.receive?.finish(&transfer.heap))
     }

@@ -27,7 +27,7 @@ pub struct Records {
 
 impl Records {
     /// Numbers a record that `write` fills in.
-    #[inline]
+    #[inline(always)]
     pub fn push_with(&mut self, length: usize, prompt: bool, write: impl FnOnce(&mut [u8])) -> u64 {
         if (self.end - self.origin) as usize + length > self.bytes.len() {
             self.make_room(length);

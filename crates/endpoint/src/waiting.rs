@@ -105,7 +105,7 @@ impl<B> Endpoint<B> {
 
     /// One look, unless spinning has been paying and keeps no other thread from the lock.
     #[inline]
-    pub(crate) fn looks_at_one_ring(&self) -> u32 {
+    pub fn looks_at_one_ring(&self) -> u32 {
         let spins = !self.paths.shares_cores && !self.threads.is_waiting();
         if spins { LOOKS_AT_ONE_RING >> self.threads.patience.halvings } else { 1 }
     }
@@ -246,7 +246,7 @@ impl<L: Layer> Guard<'_, L> {
                 if long { (threads.patience.halvings + 1).min(HALVINGS_MAX) } else { 0 };
         }
         if wait.leading {
-            (threads.led, paths.direct.expects) = (false, false);
+            (threads.led, paths.direct.expects, paths.lends) = (false, false, false);
             // What came while this thread attended woke nobody.
             if paths.port.as_mut().is_some_and(|port| !port.depart()) {
                 self.locked.advance(false);

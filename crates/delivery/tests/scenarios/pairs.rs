@@ -384,3 +384,34 @@ fn a_chunk_that_was_pushed_back_still_goes_after_a_short_cut_narrows_the_window(
         assert!(group.completion(receive).unwrap().buffer.iter().all(|&byte| byte == 5));
     }
 }
+
+#[test]
+fn copied_payloads_that_cross_inside_a_domain_confirm_each_other_with_no_frame_between() {
+    let mut group = Group::plain(NEAR);
+    (group.wire.weather.delay, group.wire.short_cuts) = (1, true);
+    for _ in 0..20 {
+        let receives = [0, 1].map(|at| group.receive(at, Some(1 - at), None, 64 << 10));
+        (0..2)
+            .for_each(|from| _ = group.send(from, 1 - from, 0, vec![3; 64 << 10], Mode::Standard));
+        let frames = group.wire.frames;
+        group.run(1);
+        assert_eq!(receives.map(|token| outcome(&group, token)), [Some(Ok(64 << 10)); 2]);
+        assert_eq!(group.wire.frames, frames);
+    }
+}
+
+#[test]
+fn copied_payloads_one_way_never_wait_for_a_tick_and_need_no_probe() {
+    let mut group = Group::plain(NEAR);
+    (group.wire.weather.delay, group.wire.short_cuts) = (1, true);
+    for turn in 0..600 {
+        // The last ones are followed by records alone, whose heads confirm no chunks.
+        let length = if turn < 100 { 17_000 + 480 * turn } else { 8 };
+        let receive = group.receive(1, Some(0), None, length);
+        group.send(0, 1, 0, vec![3; length], Mode::Standard);
+        group.send(1, 0, 0, vec![], Mode::Standard);
+        group.run(1);
+        assert_eq!(outcome(&group, receive), Some(Ok(length)), "turn {turn}");
+    }
+    assert_eq!(group.ranks[0].delivery.counters().probes, 0);
+}

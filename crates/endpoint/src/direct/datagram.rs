@@ -18,9 +18,11 @@ const HEADER_BYTES: usize = 14;
 const PIECE_BYTES: usize = 1352;
 const TAG_BYTES: usize = 16;
 const LENGTH_BYTES: usize = 2;
-/// A chunk has room for its announcement, or for the short chunk that ends its payload.
-const BUNDLE_BYTES_MAX: usize = FRAME_BYTES_MAX + 8192;
-const SEALED_BYTES_MAX: usize = BUNDLE_BYTES_MAX + TAG_BYTES;
+/// The kernel takes less than 64 KiB in one call.
+const PIECES_MAX: usize = 48;
+const SEALED_BYTES_MAX: usize = PIECES_MAX * (PIECE_BYTES - HEADER_BYTES);
+const BUNDLE_BYTES_MAX: usize = SEALED_BYTES_MAX - TAG_BYTES;
+const _: () = assert!(LENGTH_BYTES + FRAME_BYTES_MAX <= BUNDLE_BYTES_MAX);
 /// The most that the kernel joins into one read.
 const READ_BYTES: usize = 64 << 10;
 /// With room for a second read, one system call also tells that there is no more.
