@@ -10,6 +10,9 @@ use crate::hierarchy::{Exchange, Group, Hierarchy, Link, Role, Turn};
 use crate::plan::{self, Plan, Span, Step};
 use crate::tree::Subtree;
 
+/// Recursive halving swaps a piece of this length whole.
+const UNHALVED_BYTES_MAX: usize = 16 * 1024;
+
 /// The order in which values may be combined.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Order {
@@ -43,6 +46,9 @@ impl Operands {
 impl Plan {
     /// Leaves the reduction in every member's `output`.
     pub fn allreduce(&mut self, hierarchy: &Hierarchy, operands: Operands, output: Span) {
+        if hierarchy.halves(operands.input.length) {
+            return Strand::begin(self, hierarchy).halve(operands, output);
+        }
         self.allreduce_part(hierarchy, operands, 0..operands.input.length, output);
     }
 
@@ -237,6 +243,38 @@ impl<'a> Strand<'a> {
         role.above
             .is_none()
             .then(|| self.value(Subtree { start: 0, end: self.hierarchy.contributors }).span)
+    }
+
+    /// Recursive halving, and then doubling. Round by round, ranks pair off as the fixed tree's subtrees do.
+    /// Each keeps half of what the pair has, for as long as that saves more than one more message costs.
+    fn halve(&mut self, operands: Operands, output: Span) {
+        let (me, item_bytes) = (self.hierarchy.me, operands.item_bytes);
+        let (mut value, mut kept, mut given) = (Value::from(operands.input), output, Vec::new());
+        for level in 0..self.hierarchy.size().ilog2() {
+            let (partner, is_left) =
+                (self.hierarchy.member(me ^ (1 << level)), me >> level & 1 == 0);
+            let length = value.span.length;
+            if length > UNHALVED_BYTES_MAX {
+                let middle = length / item_bytes / 2 * item_bytes;
+                let (own, other) =
+                    if is_left { (0..middle, middle..length) } else { (middle..length, 0..middle) };
+                self.plan.send(partner, value.span.part(other.clone()));
+                given.push((partner, kept.part(own.clone()), kept.part(other)));
+                (value.span, kept) = (value.span.part(own.clone()), kept.part(own));
+            } else {
+                self.plan.send(partner, value.span);
+                value.spare = false;
+            }
+            let theirs = Value { span: self.plan.scratch(value.span.length), spare: true };
+            self.plan.receive(partner, theirs.span);
+            let (left, right) = if is_left { (value, theirs) } else { (theirs, value) };
+            value = self.combine(left.span, right);
+        }
+        self.plan.copy(value.span, kept.part(0..value.span.length));
+        for (partner, own, other) in given.into_iter().rev() {
+            self.plan.send(partner, own);
+            self.plan.receive(partner, other);
+        }
     }
 
     /// Combines `first` with one value from each link, in the order of their arrival steps.

@@ -284,6 +284,37 @@ fn allreduce_gives_the_fixed_trees_bits_wherever_ranks_are() {
 }
 
 #[test]
+fn recursive_halving_gives_the_same_bits_in_few_messages_and_fails_cleanly() {
+    for seed in 0..60 {
+        let mut case = Case::new(seed);
+        let (levels, items) = (1 + seed as usize % 5, case.random.random_range(4096..=16384));
+        let seat = |rank: u32| (MemberId(rank), NodeId::new(DomainId::HOME, &rank.to_string()));
+        case.seats = (0..1 << levels).map(seat).collect();
+        let input = |_| (0..items).map(|_| case.random.random()).collect();
+        case.inputs = (0..1 << levels).map(input).collect();
+        // Some items are too long to share out.
+        let item_bytes = if seed % 3 == 0 { 8 * items } else { 8 };
+        let (operands, expected) =
+            (Operands { item_bytes, ..case.operands() }, case.reduced(0..1 << levels));
+        for broken in [None, Some(case.root % (1 << levels))] {
+            case.broken = broken;
+            let outcome = case.run(|plan, hierarchy, _| {
+                plan.allreduce(&hierarchy, operands, Span::given(1, operands.input.length));
+                let is_send = |step: &&plan::Step| matches!(step, plan::Step::Send { .. });
+                assert!(plan.steps.iter().filter(is_send).count() <= 2 * levels, "seed {seed}");
+                operands.input.length
+            });
+            assert!(
+                outcome.outputs.iter().flatten().all(|output| *output == expected),
+                "seed {seed}"
+            );
+            let failed = |rank: usize| outcome.outputs[rank].is_err();
+            assert!(broken.map_or(!(0..1 << levels).any(failed), failed), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn reduce_and_reduce_scatter_give_the_same_bits_as_allreduce() {
     for (seed, mut case) in cases() {
         let (operands, root, expected) =
