@@ -5,6 +5,7 @@ use causeway_delivery::{
     Returned, Token, WHOLE_OVERHEAD_BYTES,
 };
 use causeway_placement::Profiler;
+use causeway_segment::Port;
 use causeway_wire::MemberId;
 use causeway_wire::local::{Stage, Welcome};
 
@@ -87,12 +88,12 @@ impl<B: Buffer> Endpoint<B> {
         }
     }
 
-    /// As `foresee_send`, for messages that are about to be received.
+    /// As `foresee_send`, for messages that are about to be received. Says whether `from` is a neighbour.
     #[inline]
-    pub fn foresee_receive(&self, from: MemberId, length: usize) {
-        if let Some((port, slot)) = self.paths.neighbour(from) {
-            port.foresee_receive(slot, WHOLE_OVERHEAD_BYTES + length);
-        }
+    pub fn foresee_receive(&self, from: MemberId, length: usize) -> bool {
+        let foresee =
+            |(port, slot): (&Port, _)| port.foresee_receive(slot, WHOLE_OVERHEAD_BYTES + length);
+        self.paths.neighbour(from).map(foresee).is_some()
     }
 
     /// Receives a small message that has come, or that a neighbour sends within microseconds. On `None`
@@ -106,6 +107,21 @@ impl<B: Buffer> Endpoint<B> {
         self.paths.direct.turn();
         self.count_message(envelope.length);
         Some(envelope)
+    }
+
+    /// Takes a neighbour's next frame, if that comes before `looks` run out and completes something.
+    /// It spares a thread that waits for this neighbour the polling of all the others.
+    #[inline]
+    pub fn hear(&mut self, from: MemberId, looks: &mut u32) -> bool {
+        let (delivery, mut outcome) = (&mut self.delivery, Ok(()));
+        self.paths.receive_from(from, looks, |frame| outcome = delivery.on_frame(from, frame));
+        outcome.unwrap_or_else(|overrun| self.die(overrun));
+        self.transmit();
+        let completed = self.delivery.has_completions();
+        self.changed = true;
+        self.paths.direct.turn();
+        self.count_message(0);
+        completed
     }
 
     /// Only the sender's ring is read meanwhile, so what others send early stays where it is.

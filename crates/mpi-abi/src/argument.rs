@@ -184,7 +184,7 @@ impl Address {
     }
 
     /// The program's memory, which it must leave alone until the operation is complete.
-    #[inline]
+    #[inline(always)]
     pub fn buffer(self, count: impl Into<i64>, datatype: Type) -> Result<Buffer> {
         let count = length(count.into())?;
         if count == 0 && datatype.0 == Type::NULL {
@@ -195,7 +195,7 @@ impl Address {
     }
 
     /// As [`Self::buffer`], starting `offset` bytes further on.
-    #[inline]
+    #[inline(always)]
     pub fn buffer_at(self, offset: isize, count: usize, datatype: &Datatype) -> Result<Buffer> {
         let bytes =
             count.checked_mul(datatype.size()).filter(|&bytes| bytes <= isize::MAX as usize);
@@ -219,6 +219,7 @@ pub struct Type(pub i32);
 impl Type {
     const NULL: i32 = 0x0c00_0000;
 
+    #[inline(always)]
     pub fn committed(self) -> Result<Datatype> {
         datatype::committed(self.0)
     }

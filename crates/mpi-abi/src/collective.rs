@@ -74,29 +74,13 @@ trait Pieces: Copy {
 
 /// Pieces that all have one datatype, and so are ranges of one packed view.
 trait Ranges: Copy {
-    fn parts(self) -> (Address, Type);
-    /// Each piece's displacement and count, in items.
-    fn places(self, peers: usize) -> Result<Vec<(i64, usize)>>;
-
-    fn ranges(self, peers: usize) -> Result<(Buffer, Vec<Range<usize>>)> {
-        let ((address, datatype), places) = (self.parts(), self.places(peers)?);
-        let used = || places.iter().filter(|(_, count)| *count > 0);
-        let first = used().map(|&(at, _)| at).min().unwrap_or(0);
-        let ends = used().map(|&(at, count)| at.abs_diff(first).saturating_add(count as u64));
-        let datatype = datatype.committed()?;
-        let offset = first.wrapping_mul(datatype.extent()) as isize;
-        let all = address.buffer_at(offset, ends.max().unwrap_or(0) as usize, &datatype)?;
-        let range = |&(at, count): &(i64, usize)| {
-            let start = if count > 0 { at.abs_diff(first) as usize } else { 0 };
-            start * datatype.size()..(start + count) * datatype.size()
-        };
-        Ok((all, places.iter().map(range).collect()))
-    }
+    fn address(self) -> Address;
+    fn ranges(self, peers: usize) -> Result<(Buffer, Vec<Range<usize>>)>;
 }
 
 impl<T: Ranges> Pieces for T {
     fn address(self) -> Address {
-        self.parts().0
+        Ranges::address(self)
     }
 
     fn buffers(self, peers: usize) -> Result<Vec<Buffer>> {
@@ -107,13 +91,15 @@ impl<T: Ranges> Pieces for T {
 
 /// Equal pieces, one after the other.
 impl Ranges for Whole {
-    fn parts(self) -> (Address, Type) {
-        (self.0, self.2)
+    fn address(self) -> Address {
+        self.0
     }
 
-    fn places(self, peers: usize) -> Result<Vec<(i64, usize)>> {
-        let count = length(self.1)?;
-        Ok((0..peers as i64).map(|peer| (peer.saturating_mul(self.1), count)).collect())
+    fn ranges(self, peers: usize) -> Result<(Buffer, Vec<Range<usize>>)> {
+        let (count, datatype) = (length(self.1)?, self.2.committed()?);
+        let all = self.0.buffer_at(0, count.saturating_mul(peers), &datatype)?;
+        let bytes = all.len() / peers.max(1);
+        Ok((all, (0..peers).map(|peer| peer * bytes..(peer + 1) * bytes).collect()))
     }
 }
 
@@ -122,15 +108,27 @@ impl Ranges for Whole {
 struct Varied<C, D>(Address, In<C>, In<D>, Type);
 
 impl<C: Copy + Into<i64>, D: Copy + TryInto<i64>> Ranges for Varied<C, D> {
-    fn parts(self) -> (Address, Type) {
-        (self.0, self.3)
+    fn address(self) -> Address {
+        self.0
     }
 
-    fn places(self, peers: usize) -> Result<Vec<(i64, usize)>> {
-        places(self.1, self.2, peers)
+    fn ranges(self, peers: usize) -> Result<(Buffer, Vec<Range<usize>>)> {
+        let places = places(self.1, self.2, peers)?;
+        let used = || places.iter().filter(|(_, count)| *count > 0);
+        let first = used().map(|&(at, _)| at).min().unwrap_or(0);
+        let ends = used().map(|&(at, count)| at.abs_diff(first).saturating_add(count as u64));
+        let datatype = self.3.committed()?;
+        let offset = first.wrapping_mul(datatype.extent()) as isize;
+        let all = self.0.buffer_at(offset, ends.max().unwrap_or(0) as usize, &datatype)?;
+        let range = |&(at, count): &(i64, usize)| {
+            let start = if count > 0 { at.abs_diff(first) as usize } else { 0 };
+            start * datatype.size()..(start + count) * datatype.size()
+        };
+        Ok((all, places.iter().map(range).collect()))
     }
 }
 
+/// Each piece's displacement and count.
 fn places(
     counts: In<impl Copy + Into<i64>>,
     displacements: In<impl Copy + TryInto<i64>>,

@@ -121,7 +121,7 @@ impl Engine<'_> {
         self.requests.is_done(id).then(|| self.remove_done(id))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn remove_done(&mut self, id: RequestId) -> Outcome {
         let request = self.requests.table.remove(id.0);
         match request.traffic {

@@ -31,14 +31,14 @@ pub struct Peer {
 }
 
 impl Peer {
-    #[inline]
+    #[inline(always)]
     pub fn destination(communicator: Arc<Communicator>, rank: i32, tag: i32) -> Result<Self> {
         ensure!(rank != ANY_SOURCE, Rank, "a message cannot be sent to MPI_ANY_SOURCE");
         ensure!(tag != ANY_TAG, Tag, "a message cannot be sent with MPI_ANY_TAG");
         Self::source(communicator, rank, tag)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn source(communicator: Arc<Communicator>, rank: i32, tag: i32) -> Result<Self> {
         ensure!((ANY_TAG..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
         if rank != PROC_NULL && rank != ANY_SOURCE {

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use causeway_endpoint::Pattern;
+use smallvec::SmallVec;
+
 use crate::engine::{Engine, Outcome, RequestId, Requests, Work};
 use crate::partitioned::Partitions;
 use crate::runtime::{self, Library};
@@ -9,6 +12,8 @@ use crate::{Error, Result, Status};
 
 pub const NULL: i32 = 0x2c00_0000;
 const FIRST_HANDLE: u32 = 0xec00_0000;
+/// More receives than this are cheaper to take in batches, from all rings.
+const HEARD_MAX: usize = 8;
 
 /// Posts one round of a persistent request.
 pub type Starter = Box<dyn FnMut(&mut Engine) -> Result<RequestId> + Send>;
@@ -66,6 +71,13 @@ impl Requests {
         self.active(handle).ok()?.filter(|&id| self.is_done(id)).map(|id| self.stamp(id))
     }
 
+    /// The round in progress of a persistent request, or else the request itself.
+    #[inline]
+    fn round(&self, id: RequestId) -> RequestId {
+        let request = &self.table[id.0];
+        request.partner.filter(|_| matches!(request.work, Work::Persistent(_))).unwrap_or(id)
+    }
+
     fn generalized(&mut self, handle: i32) -> Result<&mut Generalized> {
         let index = (handle as u32).wrapping_sub(FIRST_HANDLE) as usize;
         match self.table.get_mut(index).map(|request| &mut request.work) {
@@ -84,6 +96,37 @@ impl Requests {
     }
 }
 
+impl Engine<'_> {
+    /// Ends a wait for a few small receives from neighbours, by watching each sender's ring in turn.
+    /// It gives `None` as soon as the wait is for anything else, or is not short.
+    #[inline]
+    fn hear_senders(&mut self, handles: &[i32]) -> Option<()> {
+        let mut awaited = SmallVec::<[_; HEARD_MAX]>::new();
+        for &handle in handles {
+            let Some(id) = self.requests.active(handle).ok()? else { continue };
+            let id = self.requests.round(id);
+            let request = &self.requests.table[id.0];
+            match request.work {
+                _ if request.partner.is_some() => return None,
+                Work::Done(_) => {}
+                Work::Receive { pattern: Pattern { source: Some(from), .. }, .. }
+                    if awaited.len() < HEARD_MAX && self.endpoint.foresee_receive(from, 0) =>
+                {
+                    awaited.push((id, from))
+                }
+                _ => return None,
+            }
+        }
+        let mut looks = self.endpoint.looks_at_one_ring();
+        for &(id, from) in &awaited {
+            while matches!(self.requests.table[id.0].work, Work::Receive { .. }) {
+                self.endpoint.hear(from, &mut looks).then(|| self.advance())?;
+            }
+        }
+        Some(())
+    }
+}
+
 impl Library {
     /// Waits for a send, a receive or a task, and removes it.
     #[inline]
@@ -95,7 +138,7 @@ impl Library {
     }
 
     /// The outcome of a request that is done. Unless it is to be kept, its handle is used up.
-    #[inline]
+    #[inline(always)]
     fn conclude(&mut self, handle: &mut i32, keep: bool) -> Result<Outcome> {
         let requests = self.engine().requests;
         let Some(id) = requests.active(*handle)? else { return Ok(Outcome::EMPTY) };
@@ -111,6 +154,10 @@ impl Library {
             }
             _ if keep => return Ok(requests.peek(id)),
             Work::Persistent(_) => request.partner.take().unwrap_or(id),
+            Work::Done(_) if request.partner.is_none() => {
+                *handle = NULL;
+                return Ok(self.engine().remove_done(id));
+            }
             _ => {
                 *handle = NULL;
                 id
@@ -156,6 +203,36 @@ pub fn complete(
     mut take: impl FnMut(usize, Outcome) -> Result<()>,
 ) -> Result<Option<usize>> {
     let mut library = runtime::lock()?;
+    let awaits_all = manner == Manner::Wait && (choice == Choice::All || handles.len() == 1);
+    let heard = awaits_all && library.engine().hear_senders(handles).is_some();
+    if !heard && !make_ready(&mut library, handles, choice, manner)? {
+        return Ok(None);
+    }
+
+    let mut candidates = 0..handles.len();
+    if choice == Choice::Any {
+        // The one that ended first, so that a busy request starves no other.
+        let requests = library.engine().requests;
+        let first = candidates.filter_map(|at| Some((requests.ended(handles[at])?, at))).min();
+        candidates = first.map_or(0..0, |(_, at)| at..at + 1);
+    }
+    let mut count = 0;
+    for at in candidates {
+        if choice != Choice::Some || library.engine().requests.ended(handles[at]).is_some() {
+            take(at, library.conclude(&mut handles[at], manner == Manner::Look)?)?;
+            count += 1;
+        }
+    }
+    Ok(Some(count))
+}
+
+/// Drives progress as `manner` allows, and says whether the chosen requests are done.
+fn make_ready(
+    library: &mut Library,
+    handles: &[i32],
+    choice: Choice,
+    manner: Manner,
+) -> Result<bool> {
     let requests = library.engine().requests;
     let mut any_active = false;
     for &handle in &*handles {
@@ -174,32 +251,14 @@ pub fn complete(
         known_done += handles[known_done..].iter().take_while(|handle| !open(handle)).count();
         known_done == handles.len()
     };
-    if !ready(requests) {
-        if manner == Manner::Wait {
-            library.wait_until(|engine| ready(engine.requests).then_some(()));
-        } else {
-            library.poll();
-            if !ready(library.engine().requests) {
-                return Ok(None);
-            }
-        }
+    if ready(requests) {
+        return Ok(true);
     }
-
-    let mut candidates = 0..handles.len();
-    if choice == Choice::Any {
-        // The one that ended first, so that a busy request starves no other.
-        let requests = library.engine().requests;
-        let first = candidates.filter_map(|at| Some((requests.ended(handles[at])?, at))).min();
-        candidates = first.map_or(0..0, |(_, at)| at..at + 1);
+    if manner == Manner::Wait {
+        return Ok(library.wait_until(|engine| ready(engine.requests).then_some(true)));
     }
-    let mut count = 0;
-    for at in candidates {
-        if choice != Choice::Some || library.engine().requests.ended(handles[at]).is_some() {
-            take(at, library.conclude(&mut handles[at], manner == Manner::Look)?)?;
-            count += 1;
-        }
-    }
-    Ok(Some(count))
+    library.poll();
+    Ok(ready(library.engine().requests))
 }
 
 /// Posts a request for the program, and gives its handle.

@@ -119,8 +119,10 @@ impl<M: Memory> Writer<M> {
             self.clear_ahead(skipped);
             self.commit(SKIP, skipped);
         }
-        self.clear_ahead(lines);
+        // A streamed lap has left the next line in no cache, so it is fetched while the record is written.
+        self.memory.prefetch(line_of(&self.memory, self.tail.wrapping_add(lines)), false);
         self.memory.fill(line_of(&self.memory, self.tail), length, write);
+        self.clear_ahead(lines);
         self.commit(length, lines);
         true
     }

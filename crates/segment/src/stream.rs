@@ -10,7 +10,7 @@ use std::arch::x86_64::{__cpuid, __m128i, _mm_loadu_si128, _mm_sfence, _mm_strea
 use crate::ring::{LINE_BYTES, STAMP_BYTES};
 
 /// A shorter record arrives sooner from cache to cache.
-const STREAMED_BYTES_MIN: usize = 1024;
+const STREAMED_BYTES_MIN: usize = 6 << 10;
 
 /// It is made anew on each node, since a rank may move to another make of processor.
 pub struct Streamer {
@@ -81,15 +81,15 @@ mod tests {
     #[test]
     fn a_streamed_record_is_whole_and_touches_nothing_around_it() {
         let mut streamer = Streamer { staging: Some(Vec::new()) };
-        for (start, length) in
-            (0..70).flat_map(|start| (1020..1100).map(move |length| (start, length)))
+        for (start, length) in (0..70)
+            .flat_map(|start| (0..80).map(move |more| (start, STREAMED_BYTES_MIN - 4 + more)))
         {
             let bytes: Vec<u8> = (0..length).map(|at| (at % 251 + 1) as u8).collect();
-            let mut ring = vec![0; 1200];
+            let mut ring = vec![0; start + length + 100];
             streamer.fill(&mut ring[start..][..length], length, |record| {
                 record.copy_from_slice(&bytes)
             });
-            assert_eq!(ring, [vec![0; start], bytes, vec![0; 1200 - start - length]].concat());
+            assert_eq!(ring, [vec![0; start], bytes, vec![0; 100]].concat());
         }
     }
 }

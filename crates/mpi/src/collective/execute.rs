@@ -18,7 +18,7 @@ use crate::{Buffer, Communicator, Error, Result, Status};
 /// The ballot once two members have named different epochs.
 const DIVIDED: u64 = u64::MAX;
 /// The scratch of one call is kept for the next, up to this size.
-const SPARE_SCRATCH_BYTES_MAX: usize = 1 << 20;
+const SPARE_SCRATCH_BYTES_MAX: usize = 16 << 20;
 
 pub(super) struct Execution {
     communicator: Arc<Communicator>,

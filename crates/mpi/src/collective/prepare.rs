@@ -100,8 +100,9 @@ impl Prepared {
                 smallvec![data],
             ),
             Call::Allgather { input, all, blocks } => {
-                let plan = allgather(planner, communicator, input.as_ref(), &all, &blocks);
-                (Arc::new(plan), smallvec![input.unwrap_or_default(), all])
+                let shape =
+                    Shape::Allgather { input_bytes: input.as_ref().map(Buffer::len), blocks };
+                (shaped(planner, communicator, shape), smallvec![input.unwrap_or_default(), all])
             }
             Call::Reduce { reach, input, output, reducer } => {
                 let (mut in_place, mut item_bytes) = (input.is_none(), reducer.item_bytes);
@@ -131,11 +132,14 @@ impl Prepared {
                 (shaped(planner, communicator, shape), smallvec![input, output])
             }
             Call::Exchange { sends, receives, in_place, .. } => {
-                let plan = exchange(communicator, &sends, &receives, in_place)?;
-                (
-                    Arc::new(plan),
-                    sends.into_iter().chain(receives).map(|(_, buffer)| buffer).collect(),
-                )
+                let all = sends.iter().chain(&receives);
+                let pieces: Vec<_> = all.map(|(rank, buffer)| (*rank, buffer.len())).collect();
+                for &(rank, _) in pieces.iter().filter(|&&(rank, _)| rank != PROC_NULL) {
+                    communicator.peers().member(rank)?;
+                }
+                let shape = Shape::Exchange { pieces, sends: sends.len(), in_place };
+                let buffers = sends.into_iter().chain(receives).map(|(_, buffer)| buffer);
+                (shaped(planner, communicator, shape), SmallVec::from_vec(buffers.collect()))
             }
         };
         if balloted && manner == Manner::Blocking {
@@ -154,6 +158,12 @@ fn shaped(planner: &mut Planner, communicator: &Communicator, shape: Shape) -> A
                 let [input, output] = ballot_spans(&mut plan, BALLOT_BYTES);
                 let operands = Operands { input, item_bytes: BALLOT_BYTES, order: Order::Any };
                 plan.allreduce(planner.hierarchy(communicator), operands, output);
+            }
+            (Shape::Allgather { input_bytes, blocks }, _) => {
+                return allgather(planner, communicator, *input_bytes, blocks);
+            }
+            (&Shape::Exchange { ref pieces, sends, in_place }, _) => {
+                return exchange(communicator, pieces.split_at(sends), in_place);
             }
             (&Shape::Broadcast { root, bytes }, None) => {
                 plan.broadcast(
@@ -265,14 +275,13 @@ fn rooted(communicator: &Communicator, root: Root) -> Option<(&[MemberId], Membe
 fn allgather(
     planner: &mut Planner,
     communicator: &Communicator,
-    input: Option<&Buffer>,
-    all: &Buffer,
+    input_bytes: Option<usize>,
     blocks: &[Range<usize>],
 ) -> Plan {
     let mut plan = Plan::default();
     let blocks: Vec<Span> =
-        blocks.iter().map(|block| Span::given(OUTPUT, all.len()).part(block.clone())).collect();
-    let input = input.map(|input| Span::given(INPUT, input.len()));
+        blocks.iter().map(|block| Span::given(OUTPUT, block.end).part(block.clone())).collect();
+    let input = input_bytes.map(|bytes| Span::given(INPUT, bytes));
     let (Some(remote), Some(input)) = (&communicator.remote, input) else {
         let input = input.unwrap_or(blocks[communicator.rank]);
         plan.allgather(planner.hierarchy(communicator), input, &blocks);
@@ -287,25 +296,26 @@ fn allgather(
     plan
 }
 
+/// Each piece is a rank that exists, or `MPI_PROC_NULL`, and a length.
+type Pieces<'a> = &'a [(i32, usize)];
+
 fn exchange(
     communicator: &Communicator,
-    sends: &[(i32, Buffer)],
-    receives: &[(i32, Buffer)],
+    (sends, receives): (Pieces, Pieces),
     in_place: bool,
-) -> Result<Plan> {
-    let spans = |pieces: &[(i32, Buffer)], first: usize| {
+) -> Plan {
+    let spans = |pieces: Pieces, first: usize| -> Vec<_> {
+        let members = communicator.peers().members();
         let pieces = (first..).zip(pieces).filter(|(_, (rank, _))| *rank != PROC_NULL);
         pieces
-            .map(|(index, (rank, buffer))| {
-                Ok((communicator.peers().member(*rank)?, Span::given(index, buffer.len())))
-            })
-            .collect::<Result<Vec<_>>>()
+            .map(|(index, &(rank, bytes))| (members[rank as usize], Span::given(index, bytes)))
+            .collect()
     };
     let mut plan = Plan::default();
-    let (receives, mut sends) = (spans(receives, sends.len())?, spans(sends, 0)?);
+    let (receives, mut sends) = (spans(receives, sends.len()), spans(sends, 0));
     if in_place {
         sends.iter_mut().for_each(|(_, span)| *span = plan.save(*span));
     }
     plan.direct(communicator.member(), &sends, &receives);
-    Ok(plan)
+    plan
 }

@@ -2,6 +2,7 @@
 //!
 //! All members make the same calls in the same order, so this changes in step on all of them.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use causeway_collective::{Hierarchy, Order, Plan};
@@ -18,6 +19,8 @@ use crate::handle::locked;
 const CALLS_WITHOUT_BALLOT_MAX: u32 = 256;
 /// A full cache starts afresh.
 const PLANS_MAX: usize = 128;
+/// A plan that names more is not kept.
+const PEERS_MAX: usize = 128;
 
 pub struct State(Mutex<Agreed>);
 
@@ -57,6 +60,28 @@ pub(super) enum Shape {
         in_place: bool,
         balloted: bool,
     },
+    Allgather {
+        input_bytes: Option<usize>,
+        blocks: Vec<Range<usize>>,
+    },
+    /// The rank and the bytes of each send, and then of each receive.
+    Exchange {
+        pieces: Vec<(i32, usize)>,
+        sends: usize,
+        in_place: bool,
+    },
+}
+
+impl Shape {
+    /// Some shapes are as long as the communicator, and their plans longer.
+    fn is_small(&self) -> bool {
+        match self {
+            Shape::Reduce { reach: Reach::Scatter(lengths), .. } => lengths.len() <= PEERS_MAX,
+            Shape::Allgather { blocks, .. } => blocks.len() <= PEERS_MAX,
+            Shape::Exchange { pieces, .. } => pieces.len() <= PEERS_MAX,
+            _ => true,
+        }
+    }
 }
 
 impl State {
@@ -137,9 +162,7 @@ impl Planner {
             self.plans.clear();
         }
         let plan = Arc::new(build(self));
-        // The key of a reduce-scatter is as long as the communicator.
-        if !matches!(shape, Shape::Reduce { reach: Reach::Scatter(lengths), .. } if lengths.len() > PLANS_MAX)
-        {
+        if shape.is_small() {
             self.plans.insert(shape.clone(), plan.clone());
         }
         plan

@@ -52,11 +52,15 @@ impl Object {
 }
 
 /// A type that is ready for communication.
-#[inline]
+#[inline(always)]
 pub fn committed(handle: i32) -> Result<Datatype> {
     if let Some(datatype) = Datatype::predefined(handle) {
         return Ok(datatype);
     }
+    committed_derived(handle)
+}
+
+fn committed_derived(handle: i32) -> Result<Datatype> {
     TYPES
         .with(handle, |entry| entry.committed.then(|| entry.datatype.clone()))?
         .ok_or_else(|| error!(Type, "the datatype needs MPI_Type_commit first"))

@@ -11,7 +11,7 @@ use crate::{Communicator, Result, collective, communicator};
 
 /// `MPI_Barrier`. Only an elastic world asks for the `stack`.
 pub fn barrier(communicator: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
-    if communicator.handle() != communicator::WORLD {
+    if communicator.handle() != communicator::WORLD || !runtime::lock()?.parts().0.elastic {
         return collective::barrier(communicator);
     }
     following_changes(|| world_barrier(communicator, stack))
@@ -30,10 +30,6 @@ pub(super) fn following_changes<T>(call: impl FnOnce() -> Result<T>) -> Result<T
 fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
     let mut library = runtime::lock()?;
     let (membership, engine) = library.parts();
-    if !membership.elastic {
-        drop(library);
-        return collective::barrier(world);
-    }
     if membership.hands_over {
         world.check_admitted()?;
         return vote(&mut library, |_| false).map(drop);
