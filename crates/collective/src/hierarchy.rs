@@ -15,8 +15,6 @@ use crate::tree::{self, Subtree};
 /// A leader sends to its team one by one, and each send to another node costs most of a hop.
 const NODES_IN_TEAM_MAX: usize = 8;
 const RANKS_IN_TEAM_MAX: usize = 16;
-/// On a node a send costs little beside a hop, so three at once beat two in turn.
-const RUNS_A_ROUND_ON_A_NODE: usize = 4;
 
 /// Long vectors are cut into slices with different leaders, so that no member carries them all.
 pub(crate) const SLICE_BYTES_MIN: usize = 8 * 1024;
@@ -24,6 +22,7 @@ const SLICE_BYTES_PREFERRED: usize = 256 * 1024;
 const SLICES_MAX: usize = 64;
 /// Below this length, a few whole copies in recursive doubling cost less than many slices.
 const DOUBLED_BYTES_MAX: usize = 32 * 1024;
+/// Above this one, the bytes cost more than the messages, and slices overlap better than rounds do.
 const HALVED_BYTES_MAX: usize = 128 * 1024;
 
 /// One member's view of a communicator. It keeps twelve bytes a member, and the teams that this
@@ -54,14 +53,14 @@ struct Team {
     mine: usize,
 }
 
-/// One round of recursive doubling: two or more runs of units swap what they have.
+/// One round of recursive doubling: two runs of units swap what they have.
 #[derive(Debug)]
 struct Doubling {
     own: Group,
-    /// Positions. Where the runs differ in length, a leader sends to none or to several of a run.
+    sibling: Group,
+    /// Positions. Where the runs differ in length, a leader sends to none or to several.
     to: Vec<usize>,
-    /// Each other run, and the position that sends its data.
-    from: Vec<(Group, usize)>,
+    from: usize,
 }
 
 #[derive(Debug)]
@@ -148,11 +147,10 @@ impl Hierarchy {
         let nodes = runs(&range, |seat| seat.1);
         let pairs_off =
             domains.len() == 1 && nodes.len() == ranks.len() && ranks.len().is_power_of_two();
-        let runs_a_round = if nodes.len() > 1 { 2 } else { RUNS_A_ROUND_ON_A_NODE };
         let units = if nodes.len() > 1 { nodes } else { runs(&range, |seat| seat.2) };
         let unit = units.partition_point(|unit| unit.end <= me);
         let doublings = if domains.len() == 1 && units[unit].start == me {
-            Doubling::all(&units, unit, runs_a_round)
+            Doubling::all(&units, unit)
         } else {
             Vec::new()
         };
@@ -229,9 +227,8 @@ impl Hierarchy {
     /// Whether an allreduce of `bytes` goes by recursive halving. Slices would move the same bytes,
     /// but in a message to every other node.
     pub(crate) fn halves(&self, bytes: usize) -> bool {
-        self.pairs_off
-            && self.contributors as usize == self.size()
-            && (DOUBLED_BYTES_MAX..=HALVED_BYTES_MAX).contains(&bytes)
+        let all_contribute = self.contributors as usize == self.size();
+        self.pairs_off && all_contribute && (DOUBLED_BYTES_MAX..=HALVED_BYTES_MAX).contains(&bytes)
     }
 
     /// Divides the members into about `count` ranges, each inside one domain.
@@ -265,16 +262,10 @@ impl Hierarchy {
         let teams = &self.teams[self.unit_team..];
         let mut role =
             self.role_in(teams, teams.first().map(|team| team.groups[0].positions.start), turn);
-        role.exchanges.extend(self.doublings.iter().map(|round| {
-            Exchange {
-                known: &round.own,
-                to: round.to.iter().map(|&at| self.member(at)).collect(),
-                from: round
-                    .from
-                    .iter()
-                    .map(|(group, at)| Link { member: self.member(*at), group })
-                    .collect(),
-            }
+        role.exchanges.extend(self.doublings.iter().map(|round| Exchange {
+            known: &round.own,
+            to: round.to.iter().map(|&at| self.member(at)).collect(),
+            from: vec![Link { member: self.member(round.from), group: &round.sibling }],
         }));
         role
     }
@@ -330,17 +321,19 @@ impl Team {
 }
 
 impl Doubling {
-    /// The rounds of the leader of `units[mine]`. `runs` is a power of two.
-    fn all(units: &[Range<usize>], mine: usize, runs: usize) -> Vec<Doubling> {
+    /// The rounds of the leader of `units[mine]`.
+    fn all(units: &[Range<usize>], mine: usize) -> Vec<Doubling> {
         let round = |width: usize| {
-            let run = |index: usize| units.chunks(width).nth((mine / width) ^ index);
-            let (own, others, offset) = (run(0)?, (1..runs).filter_map(run), mine % width);
-            let to = others.clone().flat_map(|other| other.iter().skip(offset).step_by(own.len()));
-            let from = others.map(|other| (Group::of(other), other[offset % other.len()].start));
-            let (to, from) = (to.map(|unit| unit.start).collect(), from.collect::<Vec<_>>());
-            (!from.is_empty()).then(|| Doubling { own: Group::of(own), to, from })
+            let [own, sibling] =
+                [mine, mine ^ width].map(|unit| units.chunks(width).nth(unit / width));
+            let (own, sibling, offset) = (own?, sibling?, mine % width);
+            Some(Doubling {
+                own: Group::of(own),
+                sibling: Group::of(sibling),
+                to: sibling.iter().skip(offset).step_by(own.len()).map(|unit| unit.start).collect(),
+                from: sibling[offset % sibling.len()].start,
+            })
         };
-        let widths = std::iter::successors(Some(1), |width| Some(width * runs));
-        widths.take_while(|&width| width < units.len()).filter_map(round).collect()
+        (0..units.len().next_power_of_two().ilog2()).filter_map(|level| round(1 << level)).collect()
     }
 }

@@ -1,6 +1,7 @@
 //! The one executor of all plans.
 
 use std::borrow::Cow;
+use std::mem::discriminant;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -252,26 +253,21 @@ impl<E> Run<E> {
     }
 }
 
-/// Tells `means` of the first messages if they are several sends or several receives, and counts the
-/// steps that they span.
+/// Tells `means` of the first steps if they are several sends or several receives, and counts them.
 #[inline]
 fn foresee(steps: &[Step], means: &impl Immediate) -> usize {
-    let (mut alike, mut spanned) = (0, 0);
-    for (step, at) in steps.iter().zip(1..) {
-        match (steps[0], step) {
-            _ if alike == FORESEEN_MAX => break,
-            (Step::Send { .. }, Step::Send { .. })
-            | (Step::Receive { .. }, Step::Receive { .. }) => (alike, spanned) = (alike + 1, at),
-            (Step::Receive { .. }, Step::Combine { .. }) => {}
-            _ => break,
-        }
-    }
-    for step in steps[..spanned].iter().filter(|_| alike > 1) {
+    let kind = steps.first().map(discriminant);
+    let alike = steps
+        .iter()
+        .take_while(|&step| Some(discriminant(step)) == kind)
+        .take(FORESEEN_MAX)
+        .count();
+    for step in steps[..alike].iter().filter(|_| alike > 1) {
         match *step {
             Step::Send { to, from } => means.foresee_send(to, from.length),
             Step::Receive { from, into, .. } => means.foresee_receive(from, into.length),
             Step::Copy { .. } | Step::Combine { .. } => {}
         }
     }
-    spanned
+    alike
 }

@@ -52,7 +52,7 @@ pub trait Network {
     }
 
     /// Lets a receiver read a payload in place until its send completes, if it is close enough for that.
-    fn lend(&mut self, _to: MemberId, _payload: &[u8]) -> Option<Loan> {
+    fn lend(&self, _to: MemberId, _payload: &[u8]) -> Option<Loan> {
         None
     }
 

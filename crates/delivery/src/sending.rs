@@ -129,7 +129,7 @@ impl<B: Buffer> Pair<B> {
         mode: Mode,
         token: Token,
         common: &mut Common<B>,
-        network: &mut impl Network,
+        network: &impl Network,
     ) -> Option<Completion<B>> {
         let envelope = Envelope { peer: self.peer, label, length: buffer.length() };
         let buffers = self.buffers(mode, common);
@@ -158,7 +158,7 @@ impl<B: Buffer> Pair<B> {
         send: Open<B>,
         mode: Mode,
         common: &mut Common<B>,
-        network: &mut impl Network,
+        network: &impl Network,
     ) -> Option<Open<B>> {
         let Envelope { label, length, .. } = envelope;
         let lendable = send.buffer.contiguous().filter(|_| !self.far && length > WHOLE_BYTES_MAX);

@@ -19,8 +19,6 @@ pub struct Paths {
     /// The job has more ranks on this node than the node has cores.
     pub shares_cores: bool,
     pub direct: Direct,
-    /// The program has lent a payload since its last wait ended.
-    pub lends: bool,
     mark: Option<Mark>,
     /// The process number of each neighbour that has lent a payload, while its memory can be read.
     lenders: FxHashMap<MemberId, Option<i32>>,
@@ -37,7 +35,6 @@ impl Paths {
             neighbours: FxHashMap::default(),
             shares_cores: false,
             direct: Direct::new(member, None),
-            lends: false,
             mark: Mark::new(),
             lenders: FxHashMap::default(),
             loopback: Vec::new(),
@@ -172,9 +169,8 @@ impl Network for Paths {
         !self.neighbours.contains_key(&to) && self.direct.takes_chunks(to)
     }
 
-    fn lend(&mut self, to: MemberId, payload: &[u8]) -> Option<Loan> {
+    fn lend(&self, to: MemberId, payload: &[u8]) -> Option<Loan> {
         let mark = self.mark.as_ref().filter(|_| self.neighbours.contains_key(&to))?;
-        self.lends = true;
         Some(mark.lend(payload))
     }
 
@@ -182,8 +178,7 @@ impl Network for Paths {
         if from == self.member {
             return loan::collect(std::process::id() as i32, loan, into);
         }
-        // Two copies beat one only on two cores. In an exchange, the sender's has its own receiving to do.
-        if !(self.shares_cores || self.lends)
+        if !self.shares_cores
             && self.neighbour(from).is_some_and(|(port, slot)| port.would_stream(slot))
         {
             return false;

@@ -246,7 +246,7 @@ impl<L: Layer> Guard<'_, L> {
                 if long { (threads.patience.halvings + 1).min(HALVINGS_MAX) } else { 0 };
         }
         if wait.leading {
-            (threads.led, paths.direct.expects, paths.lends) = (false, false, false);
+            (threads.led, paths.direct.expects) = (false, false);
             // What came while this thread attended woke nobody.
             if paths.port.as_mut().is_some_and(|port| !port.depart()) {
                 self.locked.advance(false);

@@ -66,7 +66,7 @@ impl Network for Wire {
         self.short_cuts
     }
 
-    fn lend(&mut self, _: MemberId, payload: &[u8]) -> Option<Loan> {
+    fn lend(&self, _: MemberId, payload: &[u8]) -> Option<Loan> {
         let mut lent = self.lent.as_ref()?.borrow_mut();
         lent.push(payload.to_vec());
         Some(Loan([lent.len() as u64 - 1, 0, 0]))
