@@ -235,7 +235,7 @@ fn make_ready(
 ) -> Result<bool> {
     let requests = library.engine().requests;
     let mut any_active = false;
-    for &handle in &*handles {
+    for &handle in handles {
         any_active |= requests.active(handle)?.is_some();
     }
 
