@@ -13,6 +13,9 @@ const PATIENCE_FIRST: Duration = Duration::from_secs(600);
 const OPENER_PROBE_AFTER: Duration = Duration::from_millis(2000);
 const ACCEPTOR_PROBE_AFTER: Duration = Duration::from_millis(2500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// An acknowledgement wakes every thread on its way, so those of bulk data gather for this long.
+/// Most then ride on news of the window.
+const GATHERING: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
@@ -37,6 +40,9 @@ pub struct End {
     /// Nobody reads or writes any more.
     abandoned: bool,
     owes_acknowledgement: bool,
+    /// When it will owe one.
+    acknowledge_at: Option<Duration>,
+    marked: u64,
     owes_probe: bool,
     told_limit: u64,
     echo: u64,
@@ -65,6 +71,8 @@ impl End {
             failure: None,
             abandoned: false,
             owes_acknowledgement: false,
+            acknowledge_at: None,
+            marked: 0,
             owes_probe: false,
             told_limit: window,
             echo: 0,
@@ -84,10 +92,10 @@ impl End {
         self.failure.get_or_insert(failure);
     }
 
-    pub fn abandon(&mut self, now: Duration) {
+    pub fn abandon(&mut self) {
         self.abandoned = true;
         self.outgoing.end();
-        self.incoming.read(usize::MAX, now, |_| ());
+        self.incoming.read(usize::MAX, |_| ());
     }
 
     /// Whether it has nothing left to send but a reset.
@@ -101,6 +109,15 @@ impl End {
 
     pub fn owes_window(&self) -> bool {
         self.incoming.should_tell(self.told_limit)
+    }
+
+    /// Whether it only takes data in, and already knows when it will answer.
+    pub fn is_gathering(&self) -> bool {
+        self.acknowledge_at.is_some()
+            && !self.owes_acknowledgement
+            && self.outgoing.is_settled()
+            && self.failure.is_none()
+            && !self.abandoned
     }
 
     pub fn receive(&mut self, head: &Head, data: &[u8], congested: bool, now: Duration) {
@@ -118,18 +135,23 @@ impl End {
             now + if self.is_opener { OPENER_PROBE_AFTER } else { ACCEPTOR_PROBE_AFTER };
         self.echo = self.echo.max(head.stamp);
         let echo = Duration::from_micros(head.echo);
+        self.outgoing.heed(head.marked);
         self.outgoing.acknowledge(head.received, &head.beyond, head.limit, echo, now);
         match head.body {
             Body::Acknowledgement => {}
             Body::Probe => self.owes_acknowledgement = true,
             Body::Piece(number) => {
-                self.owes_acknowledgement = true;
                 self.incoming.accept(number, data);
                 if congested {
-                    self.incoming.slow_down(now);
+                    self.marked = self.marked.max(number.saturating_add(1));
+                }
+                if self.lane == Lane::Bulk && !congested && !self.incoming.has_ended() {
+                    self.acknowledge_at.get_or_insert(now + GATHERING);
+                } else {
+                    self.owes_acknowledgement = true;
                 }
                 if self.abandoned {
-                    self.incoming.read(usize::MAX, now, |_| ());
+                    self.incoming.read(usize::MAX, |_| ());
                 }
             }
             Body::Reset => self.fail(Failure::Reset),
@@ -144,11 +166,15 @@ impl End {
     }
 
     pub fn deadline(&self) -> Duration {
-        self.outgoing.deadline().map_or(self.probe_at, |deadline| deadline.min(self.probe_at))
+        [self.outgoing.deadline(), self.acknowledge_at]
+            .into_iter()
+            .flatten()
+            .fold(self.probe_at, Ord::min)
     }
 
     pub fn handle_timeout(&mut self, reachable: bool, now: Duration) {
         self.outgoing.handle_timeout(now);
+        self.owes_acknowledgement |= self.acknowledge_at.take_if(|at| *at <= now).is_some();
         if now < self.probe_at {
             return;
         }
@@ -183,8 +209,8 @@ impl End {
                 send(if self.service.is_some() { self.lane } else { Lane::Control }, &head, &[]);
         }
         if spoke {
-            (self.owes_acknowledgement, self.owes_probe, self.told_limit) =
-                (false, false, head.limit);
+            (self.owes_acknowledgement, self.owes_probe) = (false, false);
+            (self.acknowledge_at, self.told_limit) = (None, head.limit);
         }
     }
 
@@ -201,6 +227,7 @@ impl End {
             received: self.incoming.received(),
             beyond: self.incoming.beyond(),
             limit: self.incoming.limit(),
+            marked: self.marked,
         }
     }
 }

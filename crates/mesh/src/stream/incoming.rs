@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 
@@ -11,7 +10,6 @@ use super::segment::RANGES_MAX;
 /// Above what 10 Gbit/s holds at 60 ms.
 const WINDOW_MAX: u64 = 128 << 20;
 const WINDOW_MIN: u64 = 256 << 10;
-const SHRINK_INTERVAL: Duration = Duration::from_millis(100);
 const PIECE_OVERHEAD: u64 = 64;
 
 /// What a piece takes of the window. The overhead bounds the number of tiny pieces.
@@ -30,7 +28,6 @@ pub struct Incoming {
     consumed: u64,
     limit: u64,
     window: u64,
-    shrunk_at: Option<Duration>,
 }
 
 impl Incoming {
@@ -45,7 +42,6 @@ impl Incoming {
             consumed: 0,
             limit: window,
             window,
-            shrunk_at: None,
         }
     }
 
@@ -64,20 +60,8 @@ impl Incoming {
         }
     }
 
-    /// A relay's queue toward this host is long.
-    pub fn slow_down(&mut self, now: Duration) {
-        if !self.shrank_lately(now) {
-            self.window = (self.window * 2 / 3).max(WINDOW_MIN);
-            self.shrunk_at = Some(now);
-        }
-    }
-
-    fn shrank_lately(&self, now: Duration) -> bool {
-        self.shrunk_at.is_some_and(|at| now < at + SHRINK_INTERVAL)
-    }
-
     /// Hands at most `most` bytes to `take`, and returns how many.
-    pub fn read(&mut self, most: usize, now: Duration, mut take: impl FnMut(&[u8])) -> usize {
+    pub fn read(&mut self, most: usize, mut take: impl FnMut(&[u8])) -> usize {
         let (mut read, before) = (0, self.consumed);
         while let Some(piece) = self.ready.front_mut().filter(|_| read < most) {
             let bytes = piece.len().min(most - read);
@@ -94,9 +78,8 @@ impl Incoming {
         let (freed, unread) = (self.consumed - before, self.ordered - self.consumed);
         if unread > self.window / 2 {
             self.window = self.window.saturating_sub(freed / 4).max(WINDOW_MIN);
-        } else if !self.shrank_lately(now) {
-            let growth = if self.shrunk_at.is_some() { freed / 8 } else { freed * 2 };
-            self.window = (self.window + growth).min(WINDOW_MAX);
+        } else {
+            self.window = (self.window + freed * 2).min(WINDOW_MAX);
         }
         self.limit = self.limit.max(self.consumed + self.window);
         read

@@ -1,6 +1,7 @@
 //! Reliable byte streams, with all their state at their two ends.
 
 mod end;
+mod flight;
 mod incoming;
 mod outgoing;
 mod segment;
@@ -55,7 +56,7 @@ struct Handle {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.shared.state.lock().end.abandon(self.host.now());
+        self.shared.state.lock().end.abandon();
         self.shared.due.notify_one();
     }
 }
@@ -114,11 +115,11 @@ impl AsyncRead for Stream {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let budget = std::task::ready!(coop::poll_proceed(context));
-        let Handle { host, shared } = &*self.handle;
+        let shared = &self.handle.shared;
         let mut state = shared.state.lock();
         let end = &mut state.end;
         if end.incoming.has_data() || end.incoming.has_ended() {
-            end.incoming.read(buffer.remaining(), host.now(), |bytes| buffer.put_slice(bytes));
+            end.incoming.read(buffer.remaining(), |bytes| buffer.put_slice(bytes));
             if end.owes_window() {
                 shared.due.notify_one();
             }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::flight::Flight;
 use super::incoming::cost;
 use super::segment::DATA_BYTES_MAX;
 
@@ -30,6 +31,7 @@ pub struct Outgoing {
     again: VecDeque<u64>,
     spent: u64,
     limit: u64,
+    flight: Flight,
     ended: bool,
     /// Pieces sent before this time may be lost.
     doubt: Option<Duration>,
@@ -47,6 +49,7 @@ impl Outgoing {
             again: VecDeque::new(),
             spent: 0,
             limit,
+            flight: Flight::default(),
             ended: false,
             doubt: None,
             progress_at: Duration::ZERO,
@@ -118,9 +121,10 @@ impl Outgoing {
         }
         let Some(data) = self.unsent.front() else { return false };
         let spent = self.spent + cost(data.len());
-        if spent > self.limit || !send(self.first + self.sent.len() as u64, data) {
+        if spent > self.limit || self.flight.is_full() || !send(self.next(), data) {
             return false;
         }
+        self.flight.send(data.len());
         if self.sent.is_empty() {
             self.progress_at = now;
         }
@@ -129,6 +133,15 @@ impl Outgoing {
             self.unsent.pop_front().map(|data| Piece { data: data.into(), sent_at: now }),
         );
         true
+    }
+
+    fn next(&self) -> u64 {
+        self.first + self.sent.len() as u64
+    }
+
+    /// The pieces below `marked` include one that met a long queue.
+    pub fn heed(&mut self, marked: u64) {
+        self.flight.heed(marked, self.next());
     }
 
     /// `echo` is the time of the latest segment that the peer has seen.
@@ -148,8 +161,9 @@ impl Outgoing {
             .map(|range| place(range.start)..place(range.end))
             .collect();
         let mut progress = false;
-        for at in places.into_iter().flatten() {
-            progress |= self.sent[at].take().is_some();
+        for piece in places.into_iter().flatten().filter_map(|at| self.sent[at].take()) {
+            self.flight.land(piece.data.len());
+            progress = true;
         }
         // Only the oldest piece's arrival puts the time-out off: later ones may pass a lost one for ever.
         while self.sent.pop_front_if(|piece| piece.is_none()).is_some() {

@@ -30,6 +30,8 @@ pub struct Head {
     pub beyond: Vec<Range<u64>>,
     /// The total cost of pieces that the sender will take.
     pub limit: u64,
+    /// One more than the highest piece that met a long queue on its way.
+    pub marked: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -105,9 +105,12 @@ impl Streams {
         match found {
             Ok(shared) => {
                 let mut state = shared.state.lock();
+                let was_gathering = state.end.is_gathering();
                 state.end.receive(&head, data, header.congested, now);
                 state.wake();
-                shared.due.notify_one();
+                if !(was_gathering && state.end.is_gathering()) {
+                    shared.due.notify_one();
+                }
             }
             Err(Some((body, received))) => {
                 let from_opener = key.opened_here;

@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use causeway_wire::codec;
 use rand::prelude::*;
 
@@ -49,8 +51,7 @@ fn bytes_cross_whole_through_loss_repeats_and_reordering() {
                 if written[side] == text.len() {
                     end.outgoing.end();
                 }
-                end.incoming
-                    .read(random.random_range(0..70_000), now, |bytes| read[side].extend(bytes));
+                end.incoming.read(random.random_range(0..70_000), |bytes| read[side].extend(bytes));
                 for segment in segments(end, now) {
                     for _ in 0..*[0, 1, 1, 1, 1, 2].choose(&mut random).unwrap() {
                         flying.push((
@@ -118,6 +119,7 @@ fn wild_segments_stay_within_the_window() {
             received: number(),
             beyond: vec![number()..number(), number()..number()],
             limit: number(),
+            marked: number(),
             ..Head::default()
         };
         end.outgoing.write(b"bytes");
@@ -126,5 +128,60 @@ fn wild_segments_stay_within_the_window() {
         let noise: Vec<u8> = (0..random.random_range(0..60)).map(|_| random.random()).collect();
         let _ = segment::decode(&noise);
     }
-    assert!(end.incoming.read(usize::MAX, STEP, |_| ()) <= 1 << 20);
+    assert!(end.incoming.read(usize::MAX, |_| ()) <= 1 << 20);
+}
+
+fn bulk_pair() -> [End; 2] {
+    let end = |token, service| End::new(1, token, service, Lane::Bulk, Duration::ZERO);
+    [end(1, Some("service".to_owned())), end(2, None)]
+}
+
+#[test]
+fn pieces_of_bulk_data_share_an_acknowledgement_but_the_end_has_its_own() {
+    let [mut sender, mut receiver] = bulk_pair();
+    let mut pass = |sender: &mut End, now| {
+        segments(sender, now).iter().for_each(|piece| deliver(&mut receiver, piece, now));
+        let answers = segments(&mut receiver, now);
+        answers.iter().for_each(|answer| deliver(sender, answer, now));
+        answers.len()
+    };
+    for step in 0..4 {
+        sender.outgoing.write(&[7; 1000]);
+        assert_eq!(pass(&mut sender, STEP * step), 0);
+    }
+    assert_eq!((pass(&mut sender, GATHERING), sender.outgoing.is_settled()), (1, true));
+    sender.outgoing.end();
+    assert_eq!((pass(&mut sender, GATHERING), sender.outgoing.is_settled()), (1, true));
+}
+
+/// The path takes 30 ms each way, and ends in a queue that passes four pieces in a step and marks
+/// those that meet 40 ms. The window has grown far past what it holds.
+#[test]
+fn a_marked_stream_keeps_its_bottleneck_busy_and_its_queue_short() {
+    const RATE: usize = 4;
+    let [mut sender, mut receiver] = bulk_pair();
+    let [mut out, mut back] = [(); 2].map(|()| VecDeque::from(vec![Vec::<Vec<u8>>::new(); 6]));
+    let (mut queue, mut passed, mut longest) = (VecDeque::new(), 0, 0);
+    for step in 0..1200 {
+        let now = STEP * step;
+        let mut sent = Vec::new();
+        for _ in 0..2 * RATE {
+            sender.outgoing.write(&[7; segment::DATA_BYTES_MAX]);
+            sent.extend(segments(&mut sender, now));
+        }
+        out.push_back(sent);
+        for piece in out.pop_front().unwrap() {
+            queue.push_back((queue.len() > 8 * RATE, piece));
+        }
+        for (marked, piece) in queue.drain(..RATE.min(queue.len())) {
+            let (head, data) = segment::decode(&piece).unwrap();
+            receiver.receive(&head, data, marked, now);
+            passed += receiver.incoming.read(usize::MAX, |_| ());
+        }
+        back.push_back(segments(&mut receiver, now));
+        back.pop_front().unwrap().iter().for_each(|answer| deliver(&mut sender, answer, now));
+        longest = longest.max(if step > 300 { queue.len() } else { 0 });
+    }
+    let share = passed as f64 / (1200 * RATE * segment::DATA_BYTES_MAX) as f64;
+    assert!(share > 0.85 && longest < 20 * RATE, "{share} of the rate, {longest} pieces queued");
 }
