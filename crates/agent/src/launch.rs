@@ -28,7 +28,7 @@ impl LocalJob {
         let (local, job) = (self.clone(), job.clone());
         self.spawn(async move {
             match local.describe(&job, seat, secret).await {
-                Ok(launch) => local.start_keeper(copy, launch, None, 0),
+                Ok(launch) => local.start_keeper(copy, launch, None, Some(0)),
                 Err(error) => drop(local.with_process(copy, |process| {
                     process.end(Exit::NotStarted(format!("{error:#}")))
                 })),

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_keeper::ToKeeper;
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
 use causeway_mover::{
@@ -372,9 +373,7 @@ impl Target for Arriving {
         Ok(ledger.arrivals.clone())
     }
 
-    async fn start(&self, passage: Passage, restorer: Restorer, note: Vec<u8>) -> io::Result<()> {
-        let Note { input_offset, signals } =
-            codec::decode::<Result<_, String>>(&note)?.map_err(io::Error::other)?;
+    async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()> {
         let job = self.expected(passage).await.map_err(io::Error::other)?;
         let setting = job.setting().await.map_err(io::Error::other)?;
         let (copy, secret) =
@@ -382,19 +381,24 @@ impl Target for Arriving {
         if job.processes.borrow().contains_key(&copy) {
             return Err(io::Error::other("it has arrived already"));
         }
-        let tag = Tag {
-            secret,
-            holder: None,
-            state: None,
-            stopped_for: Some(passage.attempt),
-            restored: true,
-            signals,
-        };
+        let tag =
+            Tag { secret, stopped_for: Some(passage.attempt), restored: true, ..Tag::default() };
         job.processes.borrow_mut().insert(copy, Process::new(tag));
         let mut launch = job.bare_launch(setting, copy.member, secret);
         (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
-        job.start_keeper(copy, launch, Some(restorer.image), input_offset);
+        job.start_keeper(copy, launch, Some(restorer.image), None);
         Ok(())
+    }
+
+    async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
+        let note = codec::decode::<Result<_, String>>(&note).map_err(|error| error.to_string())?;
+        let Note { input_offset, signals } = note?;
+        let copy = CopyId { member: passage.member, made_by: passage.attempt };
+        let taken = self.expected(passage).await?.with_process(copy, |process| {
+            process.retag(|tag| tag.signals = signals);
+            process.send(ToKeeper::InputFrom(input_offset));
+        });
+        taken.ok_or_else(|| "its new copy has ended".into())
     }
 
     fn serves(&self, job: JobId, path: &Path) -> bool {

@@ -127,7 +127,7 @@ impl LocalJob {
         copy: CopyId,
         mut launch: Launch,
         extra: Option<OwnedFd>,
-        input_offset: u64,
+        input_offset: Option<u64>,
     ) {
         let socket = self.node.state.keeper_socket(self.id, Kept::Rank(copy));
         self.with_process(copy, |process| {
@@ -136,7 +136,10 @@ impl LocalJob {
             }
             launch.tag = codec::encode(&process.tag);
             match Keeper::start(&socket, launch, extra, self.listener(copy)) {
-                Ok(keeper) => process.keeper.insert(keeper).send(ToKeeper::InputFrom(input_offset)),
+                Ok(keeper) => {
+                    process.keeper = Some(keeper);
+                    input_offset.inspect(|&offset| process.send(ToKeeper::InputFrom(offset)));
+                }
                 Err(error) => {
                     process.end(Exit::NotStarted(format!("cannot start its keeper: {error}")))
                 }

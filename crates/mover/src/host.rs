@@ -40,7 +40,8 @@ pub trait Source: Turn {
     /// Sends the rank `ToRank::Freeze` with this descriptor, and closes the agent's copy of it.
     async fn freeze(&self, image: OwnedFd) -> io::Result<()>;
 
-    /// A few bytes for the target's agent. This is asked once the rank has stopped.
+    /// A few bytes for the target's agent. This is asked once the rank has stopped, and may take
+    /// as long as its image does.
     async fn note(&self) -> Vec<u8>;
 
     /// Whether the job's own file service supplies `path`, so that only the rank can see it.
@@ -58,7 +59,10 @@ pub trait Target {
 
     /// Starts the restorer as if it were the rank's program: under a keeper, with new standard
     /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.
-    async fn start(&self, passage: Passage, restorer: Restorer, note: Vec<u8>) -> io::Result<()>;
+    async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()>;
+
+    /// Takes the source's [`Source::note`], after the image. The new copy is finished only if this passes.
+    async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String>;
 
     /// Whether the job's own file service supplies `path`, so that only the rank can see it.
     fn serves(&self, _job: JobId, _path: &Path) -> bool {

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | stage | [`Opening`], an offer of the rank's pages | [`Wanted`] |
 //! | | if anything was wanted: each file, then the pages, as transfers | [`Held`] |
-//! | prepare | [`Opening`], the agent's note, the image as a transfer | [`Outcome`], early if it fails |
+//! | prepare | [`Opening`], `()` at the stop, the image as a transfer, the agent's note | [`Outcome`], early if it fails |
 //!
 //! So a rank stands still for one round trip beyond the time that its bytes take.
 

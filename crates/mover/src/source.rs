@@ -140,7 +140,7 @@ impl Mover {
         } else if start.is_empty() {
             return Err(Refusal::new("it ended, or lost its agent, before it could be stopped"));
         }
-        protocol::write(&mut stream, &source.note().await).await?;
+        protocol::write(&mut stream, &()).await?;
 
         let (mut answers, mut stream) = tokio::io::split(stream);
         let image = Read::chain(io::Cursor::new(start), socket.0.try_clone()?);
@@ -148,8 +148,12 @@ impl Mover {
             let accepted = image.into_inner().1.write_all(&[ACCEPTED]);
             accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
         };
-        let sending =
-            async { Ok(transfer::send(image, staged.known, source, accept, &mut stream).await?) };
+        let sending = async {
+            let image = transfer::send(image, staged.known, source, accept, &mut stream);
+            let (sent, note) = tokio::try_join!(image, async { Ok(source.note().await) })?;
+            protocol::write(&mut stream, &note).await?;
+            Ok(sent)
+        };
         // A target that gives up answers early, and says why.
         let answer = async { protocol::read::<Outcome>(&mut answers).await? };
         tokio::try_join!(biased; answer, sending).map(|((), sent)| sent)

@@ -155,11 +155,11 @@ impl Mover {
         let replacements: Vec<_> = replacements.collect::<Result<_, _>>()?;
         let arguments =
             carrier::restorer_arguments(self.platform().mode(), TICKET_VARIABLE, replacements);
-        let note = protocol::read(stream).await?;
+        protocol::read::<()>(stream).await?;
         let (socket, theirs) = ImageSocket::pair()?;
         let restorer =
             Restorer { program: self.0.restorer.clone(), arguments, image: theirs.into() };
-        target.start(passage, restorer, note).await.map_err(|error| {
+        target.start(passage, restorer).await.map_err(|error| {
             Refusal::new(format_args!("the target cannot start a process: {error}"))
         })?;
 
@@ -171,7 +171,11 @@ impl Mover {
         )
         .await;
         let delivered = match received {
-            Ok(inspector) => socket.accept().await.map(|()| inspector),
+            Ok(inspector) => {
+                let note = protocol::read(stream).await?;
+                target.take_note(passage, note).await.map_err(Refusal::new)?;
+                socket.accept().await.map(|()| inspector)
+            }
             Err(error) => Err(error),
         };
         let _ = socket.0.shutdown(Shutdown::Write);

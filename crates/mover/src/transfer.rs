@@ -15,6 +15,10 @@ use crate::pages::{Known, Pool};
 /// Chunks between the thread and the stream. With those in their hands it bounds a transfer's memory.
 const QUEUED_CHUNKS_MAX: usize = 4;
 
+/// A restorer may spend two round trips opening a served program. Up to 16 MiB wait for it here,
+/// so that the stream's window opens meanwhile.
+const RECEIVED_CHUNKS_MAX: usize = 64;
+
 /// An idle link takes about this much at once, so until then an empty queue says nothing of its rate.
 const FIRST_BYTES: u64 = 8 << 20;
 
@@ -120,7 +124,7 @@ pub async fn receive<W: Write + Send + 'static>(
     mut output: W,
     mut bytes_max: u64,
 ) -> io::Result<W> {
-    let (queue, mut chunks) = mpsc::channel::<(Head, Vec<u8>)>(QUEUED_CHUNKS_MAX);
+    let (queue, mut chunks) = mpsc::channel::<(Head, Vec<u8>)>(RECEIVED_CHUNKS_MAX);
     let unpacking = spawn_blocking(move || {
         let mut unpacker = Unpacker::new(pool)?;
         while let Some((head, body)) = chunks.blocking_recv() {

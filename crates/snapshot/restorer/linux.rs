@@ -1,6 +1,7 @@
 //! The kernel's numbers, for x86-64.
 
 pub const WRITE: i64 = 1;
+pub const OPEN: i64 = 2;
 pub const CLOSE: i64 = 3;
 pub const MMAP: i64 = 9;
 pub const MPROTECT: i64 = 10;
@@ -13,6 +14,7 @@ pub const DUP: i64 = 32;
 pub const GETPID: i64 = 39;
 pub const WAIT4: i64 = 61;
 pub const KILL: i64 = 62;
+pub const CHDIR: i64 = 80;
 pub const GETEUID: i64 = 107;
 pub const GETEGID: i64 = 108;
 pub const RT_SIGQUEUEINFO: i64 = 129;

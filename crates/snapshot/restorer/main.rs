@@ -11,6 +11,7 @@
 mod linux;
 mod memory;
 mod namespaces;
+mod openings;
 mod runtime;
 #[path = "../src/shared/mod.rs"]
 mod shared;
@@ -19,7 +20,7 @@ mod vdso;
 use core::convert::Infallible;
 
 use runtime::Arguments;
-use shared::image::{ACCEPTED, Handoff, Header, Record, STREAM_DESCRIPTOR, frame_layout};
+use shared::image::{ACCEPTED, Handoff, Header, OPENINGS_MAX, Record, STREAM_DESCRIPTOR, frame_layout};
 use shared::sys::{self, MONOTONIC};
 use shared::text::{Failure, Text, failure};
 
@@ -52,6 +53,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
         borrowed_capabilities: false,
         clock_step_nanoseconds: 0,
         executable: -1,
+        opened: [-1; OPENINGS_MAX],
         greeting: Text::from_bytes(greeting),
     };
     if keeps_ids {
@@ -61,6 +63,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
             header.monotonic_nanoseconds - sys::clock_nanoseconds(MONOTONIC);
     }
 
+    let openings = openings::start(&mut stream)?;
     let own_vdso = vdso::park()?;
     memory::unmap_all_but_the_restorer()?;
     handoff.executable =
@@ -72,6 +75,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     if verdict != [ACCEPTED] {
         return Err(failure!("the image goes on past its end"));
     }
+    handoff.opened = openings.finish()?;
     vdso::place(own_vdso, &header.vdso, in_handler)?;
 
     // SAFETY: the image's memory is in place, and its header names this function.

@@ -16,6 +16,10 @@ const PREFAULT_BYTES_MIN: usize = 4 * PAGE;
 /// machine. So a long run is faulted in by a thread for each stripe of this size.
 const STRIPE_BYTES: usize = 2 << 20;
 
+/// An image's start comes at once, and the rest in its node's turn. Faulting ahead before that would
+/// take the processors from the ranks whose turn it is.
+const FLOWING_BYTES: usize = 1 << 20;
+
 #[derive(Default)]
 pub struct Stream {
     position: usize,
@@ -119,7 +123,12 @@ pub fn fill(stream: &mut Stream) -> Result<(), Failure> {
 }
 
 /// `span` must be writable, and that of a checked run.
-fn read_into(span: Span, stream: &mut Stream) -> Result<(), Failure> {
+fn read_into(mut span: Span, stream: &mut Stream) -> Result<(), Failure> {
+    let early = FLOWING_BYTES.saturating_sub(stream.position).min(span.length());
+    // SAFETY: the span is clear of the restorer, and only the kernel touches it.
+    stream.read(unsafe { core::slice::from_raw_parts_mut(span.start as *mut u8, early) })?;
+    span.start += early;
+
     let errands: [Errand; Index::BYTES_MAX / STRIPE_BYTES] = Default::default();
     let starts = span.range().step_by(STRIPE_BYTES);
     let stripes = starts.map(|start| (start, STRIPE_BYTES.min(span.end - start))).zip(&errands);

@@ -1,9 +1,11 @@
 //! The process's directory, limits and memory bounds.
 
+use std::os::fd::{AsRawFd, BorrowedFd};
+
 use rustix::fs::Mode;
 
 use crate::procfs;
-use crate::shared::sys::{Attempt, File, each_line, syscall};
+use crate::shared::sys::{Attempt, Errno, File, each_line, syscall};
 use crate::shared::text::{Failure, PathText, failure, number, words};
 
 const LIMITS: usize = 16;
@@ -28,7 +30,8 @@ const STAT_FIELDS: [usize; 11] = [26, 27, 45, 46, 47, 0, 28, 48, 49, 50, 51];
 const BREAK: usize = 5;
 
 pub struct Attributes {
-    directory: PathText,
+    /// The restorer enters this.
+    pub directory: PathText,
     umask: Mode,
     /// Soft and hard.
     limits: [[u64; 2]; LIMITS],
@@ -73,7 +76,7 @@ impl Attributes {
         self.bounds.addresses[0] as usize
     }
 
-    pub fn restore(&self, executable: &File) -> Result<(), Failure> {
+    pub fn restore(&self) -> Result<(), Failure> {
         for (resource, [soft, hard]) in self.limits.into_iter().enumerate() {
             // The target's hard limits stand.
             let ceiling = limit(resource)[1];
@@ -94,23 +97,27 @@ impl Attributes {
                 .or_cannot("use AMX on the target")?;
         }
         rustix::process::umask(self.umask);
-        rustix::process::chdir(self.directory.as_c_str())
-            .or_cannot(format_args!("enter {} on the target", self.directory))?;
 
         // Without this the kernel's break is the restorer's, and the heap cannot grow.
-        let set = |executable, auxiliary_bytes| {
+        self.set_bounds(-1)
+            .or_cannot("set the heap's bounds (the kernel needs CONFIG_CHECKPOINT_RESTORE)")
+    }
+
+    /// Makes /proc/self/exe right, if the process has the capability. This may ask a file server.
+    pub fn name_executable(&self, executable: BorrowedFd) {
+        let _ = self.set_bounds(executable.as_raw_fd());
+    }
+
+    fn set_bounds(&self, executable: i32) -> Result<(), Errno> {
+        let set = |auxiliary_bytes| {
             let auxiliary_vector = self.auxiliary_vector.as_ptr() as usize;
             let bounds = Bounds { executable, auxiliary_vector, auxiliary_bytes, ..self.bounds };
             let (map, size) = (&raw const bounds, size_of::<Bounds>());
             // SAFETY: these are the bounds that the old kernel held, for the same memory.
             unsafe { syscall!(libc::SYS_prctl, libc::PR_SET_MM, libc::PR_SET_MM_MAP, map, size) }
         };
-        // Naming the executable needs a capability, and an older kernel has a shorter vector.
-        set(executable.0, self.bounds.auxiliary_bytes)
-            .or_else(|_| set(-1, self.bounds.auxiliary_bytes))
-            .or_else(|_| set(-1, 0))
-            .or_cannot("set the heap's bounds (the kernel needs CONFIG_CHECKPOINT_RESTORE)")
-            .map(drop)
+        // An older kernel has a shorter vector.
+        set(self.bounds.auxiliary_bytes).or_else(|_| set(0)).map(drop)
     }
 }
 

@@ -5,7 +5,7 @@ use std::os::fd::{OwnedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
 
 use crate::mappings::{self, Kind, Region};
-use crate::shared::image::{Fingerprint, Header, Index, Mapping, READ, Record, Run, Span};
+use crate::shared::image::{Fingerprint, Header, Index, Mapping, Opening, READ, Record, Run, Span};
 use crate::shared::sys::{self, Attempt, Errno, PAGE, syscall};
 use crate::shared::text::{Failure, PathText};
 
@@ -15,10 +15,21 @@ const SWAPPED: u64 = 1 << 62;
 const FROM_FILE: u64 = 1 << 61;
 const GUARD: u64 = 1 << 58;
 
-pub fn write(socket: RawFd, header: &Header) -> Result<(), Failure> {
+/// `openings` gives the flags and the path of each [`Opening`].
+pub fn write<'a>(
+    socket: RawFd,
+    header: &Header,
+    openings: impl Iterator<Item = (OFlags, &'a [u8])>,
+) -> Result<(), Failure> {
     let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
     let pagemap = pagemap.or_cannot("open /proc/self/pagemap")?;
-    write_table(socket, header, &pagemap)?;
+    let mut table = Table { socket, page: [0; PAGE], length: 0 };
+    table.push(header.bytes())?;
+    for (flags, path) in openings {
+        table.push(Opening { flags: flags.bits() as usize, path_length: path.len() }.bytes())?;
+        table.push(path)?;
+    }
+    write_mappings(table, &pagemap)?;
     let mut pages = Pages { socket, pagemap, index: Index::zeroed(), bytes: 0 };
     mappings::each(|region| match region.classify()? {
         Kind::Kernel | Kind::File { shared: true } => Ok(()),
@@ -28,9 +39,7 @@ pub fn write(socket: RawFd, header: &Header) -> Result<(), Failure> {
     pages.flush().and_then(|()| sys::send(socket, end.bytes())).or_cannot("send the image")
 }
 
-fn write_table(socket: RawFd, header: &Header, pagemap: &OwnedFd) -> Result<(), Failure> {
-    let mut table = Table { socket, page: [0; PAGE], length: 0 };
-    table.push(header.bytes())?;
+fn write_mappings(mut table: Table, pagemap: &OwnedFd) -> Result<(), Failure> {
     let mut last = (PathText::EMPTY, Fingerprint::default());
     mappings::each(|region| {
         let mut mapping = Mapping::zeroed();

@@ -3,10 +3,11 @@
 //! From the stop to the verdict nothing here may use the heap or a lock of the C library, since a
 //! stopped thread may hold it.
 
-use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rustix::fs::OFlags;
 use rustix::net::Shutdown;
 
 use crate::attributes::Attributes;
@@ -104,7 +105,11 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
 
     let (locks, mut written) = (&carried.descriptors.locks, Ok(()));
     locks.offer();
-    let handoff = parking.checkpoint(|| written = dump::write(stream.as_raw_fd(), &header));
+    let handoff = parking.checkpoint(|| {
+        let directory = (OFlags::empty(), carried.attributes.directory.bytes());
+        let openings = [directory].into_iter().chain(carried.descriptors.openings());
+        written = dump::write(stream.as_raw_fd(), &header, openings);
+    });
     if let Some(handoff) = &handoff {
         finish_new_copy(&carried, &parking, handoff);
         wait_for_release(token);
@@ -161,11 +166,12 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };
     let stream: RawFd = carried
         .attributes
-        .restore(&sys::File(handoff.executable))
+        .restore()
         .and_then(|()| carried.descriptors.set_aside(STREAM_DESCRIPTOR))
         .unwrap_or_else(|failure| parking::abandon(STREAM_DESCRIPTOR, &failure))
         .into_raw_fd();
-    thread::return_capabilities(handoff);
+    let executable =
+        (handoff.executable >= 0).then(|| carried.descriptors.set_aside(handoff.executable));
 
     let new_id = |old| {
         let thread = parking.threads().find(|thread| thread.id == old);
@@ -174,11 +180,16 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     carried.actions.restore();
     let ready = carried
         .descriptors
-        .restore()
+        .restore(handoff.opened)
         .and_then(|()| carried.timers.restore(new_id))
         .and_then(|()| sys::send(stream, &[image::READY]).or_cannot("reach the agent"));
     if let Err(failure) = ready {
         parking::abandon(stream, &failure);
     }
     drop(sys::File(stream));
+    // The verdict is on its way meanwhile.
+    if let Some(Ok(executable)) = executable {
+        carried.attributes.name_executable(executable.as_fd());
+    }
+    thread::return_capabilities(handoff);
 }

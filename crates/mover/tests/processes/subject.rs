@@ -335,8 +335,12 @@ impl Target for Subject {
         Ok(self.arrivals.clone())
     }
 
-    async fn start(&self, _: Passage, mut restorer: Restorer, note: Vec<u8>) -> io::Result<()> {
+    async fn take_note(&self, _: Passage, note: Vec<u8>) -> Result<(), String> {
         assert_eq!(note, b"note");
+        Ok(())
+    }
+
+    async fn start(&self, _: Passage, mut restorer: Restorer) -> io::Result<()> {
         if self.conditions.other_kernel {
             restorer.image = with_other_vdso_layout(restorer.image.into())?.into();
         }

@@ -17,10 +17,9 @@ use crate::birth::Inode;
 use crate::list::List;
 use crate::procfs::MEMFD;
 use crate::shared::errand::Errand;
+use crate::shared::image::OPENINGS_MAX;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
-
-const OPENINGS_MAX: usize = 32;
 
 /// A path, and what opening it gave.
 type Found<'a> = (&'a [u8], Result<OwnedFd, Errno>);
@@ -47,6 +46,8 @@ enum Recipe {
         path: Stored,
         /// No copy of the file will do.
         is_unique: bool,
+        /// It comes from the job's file service.
+        is_served: bool,
     },
     Deleted {
         path: Stored,
@@ -120,22 +121,46 @@ impl Descriptors {
                 recipe,
             })?;
         }
-        this.check_names()?;
+        this.saved.chunks(OPENINGS_MAX).try_for_each(|batch| this.flush_and_check_names(batch))?;
         Ok(this)
     }
 
-    /// This node is not told when another renames a file, and its old name may now be a new file's.
-    fn check_names(&self) -> Result<(), Failure> {
-        for batch in self.saved.chunks(OPENINGS_MAX) {
-            for (saved, found) in batch.iter().zip(self.open_named(batch, |_| OFlags::PATH)) {
-                let Some((path, found)) = found else { continue };
-                let inode = found.ok().and_then(|file| birth::identify(file.as_fd()));
-                if inode.is_none_or(|(inode, _)| inode != saved.inode) {
-                    return Err(replaced(path));
-                }
+    /// Network file systems send their buffered writes when any copy of a descriptor is closed. And
+    /// this node is not told when another renames a file, whose old name may now be a new file's.
+    fn flush_and_check_names(&self, batch: &[Saved]) -> Result<(), Failure> {
+        let closings: [Errand; OPENINGS_MAX] = Default::default();
+        let mut copied = Ok(());
+        for (saved, closing) in batch.iter().zip(&closings) {
+            if self.name(saved).is_some() && saved.flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
+                copied = copied.and(io::dup(borrow(saved.number)).map(|copy| {
+                    // SAFETY: nothing else knows the copy, signals are blocked, and it is finished below.
+                    unsafe { closing.start(libc::SYS_close, [copy.into_raw_fd() as usize, 0, 0]) }
+                }));
+            }
+        }
+        let found = self.open_named(batch, |_| Some(OFlags::PATH));
+        let closed = closings.each_ref().map(Errand::finish);
+        copied.or_cannot("copy a descriptor")?;
+        for ((saved, found), closed) in batch.iter().zip(found).zip(closed) {
+            let Some((path, found)) = found else { continue };
+            closed.or_cannot(format_args!("write {}", Lossy(path)))?;
+            let inode = found.ok().and_then(|file| birth::identify(file.as_fd()));
+            if inode.is_none_or(|(inode, _)| inode != saved.inode) {
+                return Err(replaced(path));
             }
         }
         Ok(())
+    }
+
+    /// What the restorer is to open, for each of the first descriptors. A served file waits for the
+    /// end of the image, since only then has home all that this node wrote to it.
+    pub fn openings(&self) -> impl Iterator<Item = (OFlags, &[u8])> {
+        (0..OPENINGS_MAX).map(|at| match self.saved.get(at) {
+            Some(saved @ Saved { recipe: Recipe::Named { path, is_served: false, .. }, .. }) => {
+                (saved.opening_flags(), self.path(*path).to_bytes())
+            }
+            _ => (OFlags::empty(), &[][..]),
+        })
     }
 
     fn recipe(
@@ -174,12 +199,10 @@ impl Descriptors {
                 Recipe::Event { count, semaphore }
             }
             _ => {
-                if descriptor.writes() {
-                    flush(number).or_cannot(format_args!("write {path}"))?;
-                }
+                let is_served = is_served(number);
                 let is_unique = descriptor.file_type == FileType::RegularFile
-                    && (descriptor.writes() || is_served(number));
-                Recipe::Named { path: self.store(path.bytes())?, is_unique }
+                    && (descriptor.writes() || is_served);
+                Recipe::Named { path: self.store(path.bytes())?, is_unique, is_served }
             }
         })
     }
@@ -199,6 +222,11 @@ impl Descriptors {
         CStr::from_bytes_until_nul(self.stored(stored)).unwrap_or_default()
     }
 
+    fn name(&self, saved: &Saved) -> Option<&CStr> {
+        let Recipe::Named { path, .. } = saved.recipe else { return None };
+        Some(self.path(path))
+    }
+
     /// Moves a descriptor above all the numbers that the program uses.
     pub fn set_aside(&self, number: RawFd) -> Result<OwnedFd, Failure> {
         let free = self.saved.last().map_or(0, |last| last.number).max(3) + 1;
@@ -207,13 +235,19 @@ impl Descriptors {
         Ok(copy)
     }
 
-    pub fn restore(&self) -> Result<(), Failure> {
+    /// `opened` is what the restorer made of [`Descriptors::openings`].
+    pub fn restore(&self, mut opened: [RawFd; OPENINGS_MAX]) -> Result<(), Failure> {
         birth::note_launcher();
         let streams = [self.set_aside(0)?, self.set_aside(1)?, self.set_aside(2)?];
         for batch in self.saved.chunks(OPENINGS_MAX) {
+            let early = std::mem::replace(&mut opened, [-1; OPENINGS_MAX]);
+            let mut late =
+                self.open_named(batch, |at| (early[at] < 0).then(|| batch[at].opening_flags()));
             // Each has some free number, which may be the one that another descriptor needs.
-            let named = self.open_named(batch, Saved::opening_flags).map(|found| {
-                let (path, file) = found?;
+            let named: [_; OPENINGS_MAX] = std::array::from_fn(|at| {
+                let Some((path, file)) = late[at].take() else {
+                    return (early[at] >= 0).then(|| self.set_aside(early[at]));
+                };
                 let file = file.or_cannot(format_args!("open {} on the target", Lossy(path)));
                 Some(file.and_then(|file| self.set_aside(file.into_raw_fd())))
             });
@@ -228,7 +262,7 @@ impl Descriptors {
     /// The name may have gone to another file since the stop. Devices differ between nodes, and the
     /// file service keeps only the low half of an inode's number.
     fn check_identity(&self, saved: &Saved) -> Result<(), Failure> {
-        let Recipe::Named { path, is_unique } = saved.recipe else { return Ok(()) };
+        let Recipe::Named { path, is_unique, .. } = saved.recipe else { return Ok(()) };
         let found = birth::identify(borrow(saved.number));
         let is_same = found.is_some_and(|((_, inode), _)| inode as u32 == saved.inode.1 as u32);
         if !is_same && (is_unique || is_served(saved.number)) {
@@ -237,26 +271,23 @@ impl Descriptors {
         Ok(())
     }
 
-    /// Opens those of a batch that go by their paths.
+    /// Opens those of a batch that go by their paths, and for whose place there are `flags`.
     fn open_named(
         &self,
         batch: &[Saved],
-        flags: impl Fn(&Saved) -> OFlags,
+        flags: impl Fn(usize) -> Option<OFlags>,
     ) -> [Option<Found<'_>>; OPENINGS_MAX] {
-        let path = |at: usize| match batch.get(at)?.recipe {
-            Recipe::Named { path, .. } => Some(self.path(path)),
-            _ => None,
-        };
+        let wanted = |at: usize| Some((self.name(batch.get(at)?)?, flags(at)?));
         let openings: [Errand; OPENINGS_MAX] = Default::default();
         for (at, opening) in openings.iter().enumerate() {
-            let Some(path) = path(at) else { continue };
-            let arguments = [path.as_ptr() as usize, flags(&batch[at]).bits() as usize, 0];
+            let Some((path, flags)) = wanted(at) else { continue };
+            let arguments = [path.as_ptr() as usize, flags.bits() as usize, 0];
             // SAFETY: signals are blocked during a move, and each is finished below.
             unsafe { opening.start(libc::SYS_open, arguments) };
         }
         // SAFETY: the descriptor was opened just now.
         let own = |number| unsafe { OwnedFd::from_raw_fd(number as RawFd) };
-        std::array::from_fn(|at| Some((path(at)?.to_bytes(), openings[at].finish().map(own))))
+        std::array::from_fn(|at| Some((wanted(at)?.0.to_bytes(), openings[at].finish().map(own))))
     }
 
     fn rebuild(&self, saved: &Saved, streams: &[OwnedFd; 3]) -> Result<OwnedFd, Failure> {
@@ -335,13 +366,6 @@ impl Saved {
 
 fn replaced(path: &[u8]) -> Failure {
     failure!("its open file {} has been renamed or replaced", Lossy(path))
-}
-
-/// Network file systems send their buffered writes when any copy of a descriptor is closed.
-fn flush(number: RawFd) -> Result<(), Errno> {
-    let copy = io::dup(borrow(number))?.into_raw_fd();
-    // SAFETY: nothing else knows this copy.
-    unsafe { syscall!(libc::SYS_close, copy) }.map(drop)
 }
 
 fn reopen(number: RawFd, flags: OFlags) -> Result<OwnedFd, Errno> {

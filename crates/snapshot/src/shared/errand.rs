@@ -22,6 +22,10 @@ pub struct Errand {
 }
 
 impl Errand {
+    pub const fn new() -> Self {
+        Self { running: AtomicU32::new(0), result: AtomicIsize::new(0) }
+    }
+
     /// Fails only if no thread can be had.
     ///
     /// # Safety

@@ -3,7 +3,8 @@
 //! An image is a whole number of pages, so that a carrier can compress and compare them without
 //! knowing the format:
 //!
-//! 1. a [`Header`], then each [`Mapping`] followed by its path, then [`Mapping::END`], then padding;
+//! 1. a [`Header`], an [`Opening`] for the working directory and [`OPENINGS_MAX`] for files, each
+//!    [`Mapping`], [`Mapping::END`] and padding. A path follows its opening or mapping;
 //! 2. batches, each an [`Index`] followed by the pages of its runs;
 //! 3. an empty index.
 //!
@@ -16,7 +17,7 @@ use super::address::RESTORER;
 use super::sys::{Errno, File, PAGE};
 use super::text::{Failure, Text, failure};
 
-pub const MAGIC: [u8; 8] = *b"cwimage1";
+pub const MAGIC: [u8; 8] = *b"cwimage2";
 pub const REFUSAL: [u8; 8] = *b"cwrefuse";
 
 /// From an agent, after a whole image. The source then waits for a verdict, where the end of the
@@ -144,6 +145,28 @@ impl Header {
     }
 }
 
+/// How many files are opened at once.
+pub const OPENINGS_MAX: usize = 32;
+
+/// A file that the restorer opens for the image, unless its path is empty.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Opening {
+    pub flags: usize,
+    pub path_length: usize,
+}
+
+// SAFETY: eight-byte integers only.
+unsafe impl Record for Opening {}
+
+impl Opening {
+    pub fn check(&self) -> Result<(), Failure> {
+        const CREATE_TRUNCATE_OR_TMPFILE: usize = 0o100 | 0o1000 | 0o20_000_000;
+        let valid = self.flags & CREATE_TRUNCATE_OR_TMPFILE == 0 && self.path_length < PAGE;
+        if valid { Ok(()) } else { Err(failure!("the image holds a damaged file name")) }
+    }
+}
+
 /// A hash of a file's first page, which in an ELF file holds the build id. It guards against a file
 /// that was mapped or replaced after the agents had compared whole contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -249,6 +272,8 @@ pub struct Handoff {
     pub clock_step_nanoseconds: i64,
     /// An open descriptor of the main program, or -1.
     pub executable: i32,
+    /// The same for each [`Opening`] of a file.
+    pub opened: [i32; OPENINGS_MAX],
     pub greeting: Text<512>,
 }
 
