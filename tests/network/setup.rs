@@ -93,6 +93,28 @@ fn a_file_saved_on_windows_is_read_and_keeps_its_comments() {
 }
 
 #[test]
+fn a_deleted_domains_credentials_do_not_fit_the_one_that_gets_its_id() {
+    let site = Site::new();
+    let old = site.read("credentials/east/relay.pem");
+    site.causeway("revoke east").succeeded();
+    site.write("cluster.toml", site.read("cluster.toml").rsplit_once("[[domain]]").unwrap().0);
+    site.causeway("add-domain --relay south=127.0.0.3").succeeded();
+    site.write("credentials/south/relay.pem", &old);
+    let relay = "relay --domain south --name south-relay-0 --state state";
+    site.causeway(relay).exited(1).said("they were revoked");
+}
+
+#[test]
+fn revoke_changes_the_file_that_a_link_names() {
+    let site = Site::new();
+    let [link, file] = ["cluster.toml", "kept"].map(|name| site.0.path().join("site").join(name));
+    fs::rename(&link, file).unwrap();
+    std::os::unix::fs::symlink("kept", link).unwrap();
+    site.causeway("revoke east").succeeded();
+    assert!(site.read("kept").contains("generation = 2"));
+}
+
+#[test]
 fn a_mistake_in_the_file_is_shown_with_its_line() {
     let site = Site::new();
     let good = site.read("cluster.toml");

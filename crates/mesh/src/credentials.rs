@@ -174,12 +174,15 @@ fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
 /// Writes a whole file or nothing, since daemons may read it at any moment.
 pub fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     let write = || {
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
+        // A link stays, or the file that the daemons read would miss a revocation.
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        let directory = path.parent().context("it is not in a directory")?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
-        anyhow::Ok(())
+        file.persist(&path)?;
+        anyhow::Ok(fs::File::open(directory)?.sync_all()?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use causeway_wire::DomainId;
@@ -70,11 +71,17 @@ pub fn add_domain(file: &Path, plan: DomainPlan) -> anyhow::Result<Cluster> {
     let authority = Authority::load(&cluster)?;
     let last = cluster.domains.iter().map(|domain| domain.id.0).max().unwrap_or(0);
     let id = last.checked_add(1).context("a cluster has at most 256 domains")?;
-    let domain = plan.into_domain(DomainId(id));
+    // The id may have been a deleted domain's, whose credentials must not become this one's.
+    let generation = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
+    let domain = Domain { generation, ..plan.into_domain(DomainId(id)) };
     cluster.domains.push(domain.clone());
     rules::check(&cluster.domains)?;
+    let text = std::fs::read_to_string(file)? + &describe(&domain);
+    toml::de::DeTable::parse(&text).ok().with_context(|| {
+        format!("cannot add to {}; write each of its domains as [[domain]]", file.display())
+    })?;
     authority.issue(&cluster, &domain)?;
-    replace_file(file, &(std::fs::read_to_string(file)? + &describe(&domain)), 0o644)?;
+    replace_file(file, &text, 0o644)?;
     Ok(cluster)
 }
 
