@@ -33,6 +33,16 @@ fn survivors_learn_what_a_leaver_never_received_or_sent() {
 }
 
 #[test]
+fn a_persistent_collective_does_not_leave_the_joiners_out() {
+    let lab = three_domains();
+    let job = start(&lab, program("persistent.c"));
+    job.wait_for("ranks 4");
+    lab.resize("join j east:1").done();
+    job.wait_for("ranks 5");
+    stop(&lab, job);
+}
+
+#[test]
 fn a_message_between_two_leavers_is_in_the_jobs_report() {
     let lab = three_domains();
     let job = start(&lab, program("unfinished.c"));

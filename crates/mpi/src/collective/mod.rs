@@ -20,7 +20,7 @@ use self::execute::Execution;
 use self::lookout::Lookout;
 use self::prepare::{Manner, Prepared, Turn};
 pub use self::state::State;
-use crate::communicator::Context;
+use crate::communicator::{self, Context};
 use crate::engine::{Engine, RequestId};
 use crate::op::Reducer;
 use crate::{Buffer, Class, Communicator, Error, Group, Result, request, runtime};
@@ -66,7 +66,14 @@ pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
     let turn = Turn::next(&communicator, Manner::Persistent);
     let mut prepared = Prepared::new(&communicator, call.clone(), turn)?;
     let mut lookout = Lookout::new(communicator.collective.map());
+    let is_world = communicator.handle() == communicator::WORLD;
     request::persistent(move |engine| {
+        // It would leave the joiners out, and give a result that looks like the whole world's.
+        ensure!(
+            !is_world || communicator::get(communicator::WORLD)?.context == communicator.context,
+            Request,
+            "MPI_COMM_WORLD has changed since this collective request was made; make it again"
+        );
         let mut outlook = lookout.pass(&call);
         outlook.open_poll(engine, &communicator, turn)?;
         let Some(map) = outlook.map() else {
