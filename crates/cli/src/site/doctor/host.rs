@@ -40,5 +40,16 @@ fn lacks(mover: &Mover) -> Vec<String> {
     if let Err(error) = File::options().read(true).write(true).open("/dev/fuse") {
         lacks.push(format!("files cannot follow ranks here: /dev/fuse: {error}; run `modprobe fuse`, and give it mode 666"));
     }
+    if !can_change_mounts() {
+        lacks.push("files cannot follow ranks here; use Linux 5.12 or later".to_owned());
+    }
     lacks
+}
+
+/// A release's number says little, since distributions add calls to old kernels.
+#[allow(unsafe_code)]
+fn can_change_mounts() -> bool {
+    // SAFETY: with a size of zero, the kernel reads through neither pointer.
+    unsafe { libc::syscall(libc::SYS_mount_setattr, -1, 0usize, 0, 0usize, 0usize) };
+    std::io::Error::last_os_error().raw_os_error() != Some(libc::ENOSYS)
 }
