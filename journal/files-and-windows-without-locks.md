@@ -33,8 +33,15 @@ a read. A stale read is a wrong answer, so the default pays a round trip, and a 
 **NFS is used without its cache.** We had taken every directory that a node sees directly for coherent. Linux's NFS client is not:
 a sync drops no stale page, and `nfs_can_extend_write` widens a small write to the whole of a cached page unless the file has
 range locks or is synchronous. Two nodes that write neighbouring bytes can so undo each other, which is what MPICH's locks prevent. Locks would pin the rank, and
-dropping the cache before each write races with the node's other ranks, so we set `O_DIRECT` for the length of each access. This comes from reading the kernel's source. Our
-test machine's kernel has no NFS client, so neither the fault nor the cure has been observed.
+dropping the cache before each write races with the node's other ranks, so we set `O_DIRECT` for the length of each access. This came from reading the kernel's source.
+
+**`run` is an NFS client too.** We then ran it against Linux 6.1's own server, in an emulated machine with a mount and a cache for each node. Ranks at home
+passed. But once one had moved to a cloud, a home rank read back its own word of the round before: `run` had written the cloud rank's bytes through its cache, which
+widened them. Direct access for all of `run`'s writes would make each line of a log wait for the server's disk. So a write stays cached if widening
+can add only bytes that the same file has written since its last sync, and any other goes direct. `run` also asks the server for each `stat`.
+
+On version 4.2 the first run failed for another reason. The kernel took the three mounts for one client, so the server never recalled a delegation.
+Each mount now has a host name and a server address of its own.
 
 **A collective write ignores the visibility hint.** Other ranks carry out a rank's write, so under `causeway_visibility=sync` the rank then read its own old
 bytes from its node's cache, which MPI does not allow. The exchange now flushes before and after, and the next read syncs.

@@ -23,7 +23,7 @@ Three more were found by reading alone.
 
 - **Home's disk is often NFS.** It shows writes to other hosts, and reports a full quota, at `close`. Home closed its
   descriptor after the rank's `close` had returned, and dropped the error. A rank's `close` now closes a duplicate at
-  home. The test uses a small FUSE file system that fails in that way; no real NFS server was tried.
+  home. The test uses a small FUSE file system that fails in that way.
 - **Inode numbers were 2, 3, 4 on every node.** gfortran and HDF5 keep an open file's device and inode, to notice when it is
   opened again. After a move between like nodes, another file could have had that very pair. The numbers now come from home's.
 - **A long write sets the file's times first.** A reader that opened the file meanwhile could put old bytes into the relays'

@@ -2,7 +2,9 @@
 #include "../../../examples/common.h"
 
 #define WORLD MPI_COMM_WORLD
-enum { WORDS = 2000 };
+#ifndef WORDS
+#define WORDS 2000
+#endif
 static int rank, size;
 
 /* A count under an exclusive lock and one by atomic addition, both on the last rank. */

@@ -65,6 +65,21 @@ static void a_rank_reads_its_own_collective_write(void) {
     MPI_File_close(&file), MPI_Type_free(&every_third);
 }
 
+/* Each rank has the page in its cache, and must neither read it stale nor write it back whole. */
+static void neighbouring_bytes_do_not_undo_each_other(void) {
+    char page[4096] = "";
+    MPI_File file = open_new("immediate");
+    if (rank == 0) MPI_File_write_at(file, 0, page, sizeof page, MPI_CHAR, MPI_STATUS_IGNORE);
+    for (char round = 0; round < 20; round++) {
+        MPI_File_sync(file), MPI_Barrier(WORLD), MPI_File_sync(file);
+        MPI_File_read_at(file, 0, page, sizeof page, MPI_CHAR, MPI_STATUS_IGNORE);
+        for (int other = 0; other < size; other++) CHECK(page[other] == round);
+        MPI_Barrier(WORLD);
+        MPI_File_write_at(file, rank, &(char){round + 1}, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+    }
+    MPI_File_close(&file);
+}
+
 static void a_rank_may_see_nothing_of_a_file(void) {
     static int values[1000];
     MPI_File file = open_new("immediate");
@@ -99,6 +114,7 @@ int main(int count, char **words) {
         CASE(every_rank_sees_a_new_size),
         CASE(the_end_follows_other_ranks_writes),
         CASE(a_rank_reads_its_own_collective_write),
+        CASE(neighbouring_bytes_do_not_undo_each_other),
         CASE(a_rank_may_see_nothing_of_a_file),
         CASE(a_short_read_counts_its_elements),
         {0}};

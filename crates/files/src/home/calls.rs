@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use nix::sched::CloneFlags;
-use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Timespec, Timestamps};
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, StatxFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
 use super::tree::path_of;
@@ -17,6 +17,9 @@ use crate::protocol::{Answer, Entry, NewMode, Stat, Time, inode_number};
 const PAGE_ENTRIES_MAX: usize = 16 << 10;
 
 pub fn stat(file: &File) -> io::Result<Stat> {
+    // An NFS client would answer from a cache that may be a minute old.
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    rustix::fs::statx(file, "", flags, StatxFlags::BASIC_STATS).ok();
     Ok(Stat::from(&file.metadata()?))
 }
 

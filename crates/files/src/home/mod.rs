@@ -3,6 +3,7 @@
 mod blobs;
 mod calls;
 mod locks;
+mod nfs;
 mod open_file;
 mod session;
 mod share;

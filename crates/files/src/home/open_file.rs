@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::blobs::Blob;
+use super::nfs::{self, NfsCache};
 use super::tree::name_of;
 use super::{Home, Trouble, calls};
 use crate::protocol::{Answer, BLOCK_BYTES};
@@ -20,6 +21,7 @@ pub struct OpenFile {
     readable: bool,
     offered: Option<Arc<Blob>>,
     unflushed: bool,
+    nfs: Option<NfsCache>,
     /// After one failed write no later one runs, or the file would have a hole that looks like data.
     failure: Option<i32>,
 }
@@ -34,8 +36,8 @@ impl OpenFile {
         if stat.mode & libc::S_IFMT != libc::S_IFREG {
             return Err(Errno::NXIO.into());
         }
-        let (file, number) = (Arc::new(file), stat.number());
-        Ok(Self { file, number, readable, offered: None, unflushed: false, failure: None })
+        let (nfs, file, number) = (NfsCache::of(&file), Arc::new(file), stat.number());
+        Ok(Self { file, number, readable, offered: None, unflushed: false, nfs, failure: None })
     }
 
     /// Describes the file, and offers its present contents to the caches.
@@ -47,9 +49,14 @@ impl OpenFile {
 
     pub fn read(&self, offset: u64, length: u32) -> io::Result<Answer> {
         let (mut bytes, mut filled) = (vec![0; u64::from(length).min(READ_BYTES_MAX) as usize], 0);
-        while let read @ 1.. = self.file.read_at(&mut bytes[filled..], offset + filled as u64)? {
-            filled += read;
-        }
+        let mut fill = || {
+            while let read @ 1.. = self.file.read_at(&mut bytes[filled..], offset + filled as u64)? {
+                filled += read;
+            }
+            Ok(())
+        };
+        // Only a file that is changing is read in this way.
+        if self.nfs.is_some() { nfs::uncached(&self.file, fill)? } else { fill()? }
         bytes.truncate(filled);
         Ok(Answer::Bytes(bytes.into()))
     }
@@ -57,9 +64,11 @@ impl OpenFile {
     /// With no offset, appends.
     pub fn write(&mut self, home: &Home, offset: Option<u64>, mut bytes: &[u8]) -> io::Result<()> {
         self.unflushed = true;
-        self.attempt(home, |file| {
-            if let Some(offset) = offset {
-                return file.write_all_at(bytes, offset);
+        self.attempt(home, |file, nfs| {
+            match (offset, nfs) {
+                (Some(offset), Some(nfs)) => return nfs.write(file, bytes, offset),
+                (Some(offset), None) => return file.write_all_at(bytes, offset),
+                (None, _) => {}
             }
             while !bytes.is_empty() {
                 let slices = [IoSlice::new(bytes)];
@@ -72,26 +81,32 @@ impl OpenFile {
     /// Home's own file system may be a network's, such as NFS. That shows writes to home's other
     /// hosts, and reports a full disk or quota, only when a descriptor is closed.
     pub fn flush(&mut self, home: &Home) -> io::Result<()> {
-        let unflushed = std::mem::take(&mut self.unflushed);
-        self.attempt(home, |file| match unflushed {
+        let unflushed = self.publish();
+        self.attempt(home, |file, _| match unflushed {
             true => Ok(nix::unistd::close(file.try_clone()?)?),
             false => Ok(()),
         })
     }
 
     pub fn sync(&mut self, home: &Home, data_only: bool) -> io::Result<()> {
-        self.unflushed = false;
-        self.attempt(home, |file| if data_only { file.sync_data() } else { file.sync_all() })
+        self.publish();
+        self.attempt(home, |file, _| if data_only { file.sync_data() } else { file.sync_all() })
+    }
+
+    /// Notes that others are about to see its writes, and says whether there are any.
+    fn publish(&mut self) -> bool {
+        self.nfs.iter_mut().for_each(NfsCache::end_streak);
+        std::mem::take(&mut self.unflushed)
     }
 
     /// Takes a step in writing the file, unless one has failed.
     fn attempt(
         &mut self,
         home: &Home,
-        step: impl FnOnce(&File) -> io::Result<()>,
+        step: impl FnOnce(&File, Option<&mut NfsCache>) -> io::Result<()>,
     ) -> io::Result<()> {
         if self.failure.is_none()
-            && let Err(error) = step(&self.file)
+            && let Err(error) = step(&self.file, self.nfs.as_mut())
         {
             (home.report)(Trouble::FailedWrite(format!(
                 "a remote rank's write to {} failed at home: {error}",

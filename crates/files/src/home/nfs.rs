@@ -1,0 +1,73 @@
+//! Keeps the cache of an NFS client at home from undoing or hiding what home's other hosts write.
+//!
+//! Linux widens a write to the whole of a cached page, stale bytes and all. Going round the cache costs
+//! a commit on the server, so writes that widening cannot harm, such as a log's, still go through it.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
+
+const PAGE_BYTES: u64 = 4096;
+
+/// One open file's dealings with the cache.
+#[derive(Default)]
+pub struct NfsCache {
+    /// The latest unbroken run of writes that nobody else can have seen yet, and so have overwritten.
+    streak: Range<u64>,
+}
+
+impl NfsCache {
+    /// Nothing, for a file that is not on NFS.
+    pub fn of(file: &File) -> Option<Self> {
+        let system = rustix::fs::fstatfs(file).ok()?;
+        (system.f_type == rustix::fs::NFS_SUPER_MAGIC).then(Self::default)
+    }
+
+    pub fn write(&mut self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let cached_size = rustix::fs::statx(file, "", flags, StatxFlags::SIZE)?.stx_size;
+        let write = || file.write_all_at(bytes, offset);
+        let range = offset..offset.saturating_add(bytes.len() as u64);
+        if self.may_hold(range, cached_size) { write() } else { uncached(file, write) }
+    }
+
+    pub fn end_streak(&mut self) {
+        self.streak = 0..0;
+    }
+
+    /// Notes a write, and says whether its pages hold only bytes that are this file's to write.
+    fn may_hold(&mut self, write: Range<u64>, cached_size: u64) -> bool {
+        let start = if write.start == self.streak.end { self.streak.start } else { write.start };
+        self.streak = start..write.end;
+        start <= write.start - write.start % PAGE_BYTES
+            && (write.end.is_multiple_of(PAGE_BYTES) || write.end >= cached_size)
+    }
+}
+
+/// NFS takes direct access at any alignment.
+pub fn uncached<T>(file: &File, access: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let flags = fcntl_getfl(file)?;
+    fcntl_setfl(file, flags | OFlags::DIRECT)?;
+    let result = access();
+    fcntl_setfl(file, flags)?;
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_writes_that_share_no_page_with_other_bytes_are_cached() {
+        let mut cache = NfsCache::default();
+        assert!(cache.may_hold(0..10, 0) && cache.may_hold(10..5000, 10), "a log");
+        cache.end_streak();
+        assert!(!cache.may_hold(5000..5010, 5000), "another may have changed what comes before");
+        assert!(!cache.may_hold(5010..8200, 5010) && cache.may_hold(8200..8210, 8200));
+        assert!(cache.may_hold(4096..8192, 9000), "a whole page");
+        assert!(!cache.may_hold(0..10, 9000), "the start of a page");
+    }
+}
