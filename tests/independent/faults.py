@@ -73,6 +73,13 @@ class Faults:
             event["certain_until"] = time.time()
             self.lab.control("heal")
 
+    def sever(self, node: str, address: str, seconds: float) -> None:
+        """Parts a node from one neighbour, while all others still reach both."""
+        with self._noted("sever", [node], address=address):
+            self.lab.unplug(node, address)
+            time.sleep(seconds)
+            self.lab.plug(node)
+
     def strike_links(self, draws: random.Random) -> None:
         domain, other = draws.sample(DOMAINS, 2)
         seconds = draws.uniform(6, 12) if draws.random() < 0.1 else draws.uniform(0, 3)
@@ -103,7 +110,10 @@ class Faults:
     def strike_a_node(self, draws: random.Random) -> None:
         node = draws.choice(self.involved)
         with self.locks[node]:
-            if not self.is_deadly or draws.random() < 0.4:
+            if draws.random() < 0.2:
+                self.sever(node, draws.choice(self.lab.neighbours(node)), draws.uniform(0, BRIEF_SECONDS))
+                time.sleep(BRIEF_SECONDS)
+            elif not self.is_deadly or draws.random() < 0.4:
                 kind = draws.choice(["kill daemon", "kill daemon", "pause daemon", "pause", "unplug", "pause a rank"])
                 self._interrupt(kind, [node], draws.uniform(0, BRIEF_SECONDS))
                 # Brief silences must not add up to a long one.

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from job import Plan
-from judge import RULES, Rule, collectives, endings, epochs, messages, streams
+from judge import RULES, Rule, collectives, endings, epochs, messages, processes, streams
 from record import Entry, Facts, Record
 
 PLAN_TO_FORGE = Plan(
@@ -15,7 +15,7 @@ PLAN_TO_FORGE = Plan(
     sends="confirmed",
     has_send_timeout=False,
     bytes_max=100_000,
-    features=["collect", "baton", "ping-pong", "halo"],
+    features=["collect", "baton", "ping-pong", "halo", "parts"],
     ending="finish",
 )
 
@@ -142,6 +142,7 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (epochs.a_released_node_is_empty, lambda record: last_done(record, "leave").update(occupied=["home-0"])),
     (epochs.no_resize_succeeds_across_a_cut, cut_during_the_last_join),
     (collectives.sums_follow_the_documented_tree, change("sum", 2, "0x1p0")),
+    (collectives.a_barrier_waits_for_all, invent("call -1 1 0 2", "entered -1", "passed -1")),
     (collectives.what_is_got_was_offered, change("got", 3, "1")),
     (collectives.a_call_fails_only_after_a_death, invent("failed Allreduce 101 1")),
     (collectives.each_access_to_a_window_counts_once, invent("ticket 0 0", "ticket 0 0")),
@@ -152,8 +153,15 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (streams.output_is_whole_and_in_order, lambda record: record.stdout.append(record.stdout.pop() + "z")),
     (streams.files_hold_every_write_once, lambda record: record.files.update(common=record.files["common"] * 2)),
     (streams.files_hold_every_write_once, lambda record: record.files.pop("own-0")),
+    (streams.a_file_is_read_on_at_the_same_byte, repeat("read")),
+    (streams.a_file_is_read_on_at_the_same_byte, invent("read 1000 0 0")),
     (streams.input_goes_on_at_the_same_byte, repeat("input")),
     (streams.a_signal_reaches_each_rank_once, lambda record: record.account.update(signalled=0)),
+    (processes.clocks_neither_go_back_nor_leap, change("clocks", 4, "1e9")),
+    (processes.clocks_neither_go_back_nor_leap, change("clocks", 2, "-1000")),
+    (processes.memory_stays_as_it_was_left, change("memory", 1, "-1")),
+    (processes.only_a_remote_nodes_own_disk_is_read_only, change("tried", 2, "30")),
+    (processes.only_a_remote_nodes_own_disk_is_read_only, lambda record: record.account.update(has_private_files=True)),
     (endings.nothing_hangs, lambda record: last_done(record, "leave").update(status=4)),
     (endings.no_daemon_crashes, lambda record: record.account["crashed"].append("home-0")),
     (endings.nobody_dies_without_cause, call_a_leave_a_death),

@@ -6,19 +6,23 @@ import random
 import shutil
 import signal
 import subprocess
+import tempfile
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
 from faults import Faults
 from lab import DOMAINS, DONE, REFUSED, Lab, eventually
+from record import archives
 
 INPUT = "".join(f"{number}," for number in range(10_000))
 # Each domain's ranks, for every two of its nodes.
 SHAPES = [(2, 2, 1), (6,), (4, 4, 4), (1, 6, 1)]
+# A node that sends a little to each of this many others does so by way of a relay.
+SCATTERED_NODES = 16
 
 
 @dataclass
@@ -33,6 +37,7 @@ class Plan:
     # An order that the client knows, "cancel", or "lose a node".
     ending: str
     has_two_operators: bool = False
+    murmurs: bool = False
 
     @staticmethod
     def draw(draws: random.Random, nodes_each: int) -> "Plan":
@@ -53,9 +58,14 @@ class Plan:
         )
         if not (plan.is_deadly or has_send_timeout) and plan.ending == "finish":
             plan.features.append("halo")
+        if not plan.is_deadly and plan.ending == "finish":
+            plan.features.append("parts")
         if not (is_elastic or has_send_timeout) and draws.random() < 0.5:
             plan.features.append("thread")
         plan.has_two_operators = draws.random() < 0.2
+        if len(DOMAINS) * nodes_each > SCATTERED_NODES and draws.random() < 0.8:
+            plan.places = dict.fromkeys(DOMAINS, nodes_each)
+            plan.murmurs = True
         return plan
 
 
@@ -70,9 +80,16 @@ class Job:
         self.work.mkdir()
         shutil.copy(client, self.work)
         (folder / "stdin").write_text(INPUT)
+        for number, archive in enumerate(archives()):
+            (self.work / f"archive-{number}").write_bytes(archive)
+        # Outside all that the job names, and not in /tmp, which ranks may always write.
+        self.disk = tempfile.TemporaryDirectory(prefix="independent-", dir="/var/tmp", ignore_cleanup_errors=True)
+        scratch = Path(self.disk.name) / "scratch"
+        scratch.mkdir()
 
         line = ["run", "--name", self.name, "--label", "--files", str(self.logs), "--sends", plan.sends]
         line += ["--elastic"] * plan.is_elastic + ["--send-timeout", "0.7"] * plan.has_send_timeout
+        line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}", "--genv", f"UNNAMED={scratch.parent}"]
         line += ["--on", ",".join(f"{domain}:{ranks}" for domain, ranks in plan.places.items())]
         line += ["-n", str(sum(plan.places.values())), "./client", str(self.logs), str(plan.bytes_max), *plan.features]
         with open(folder / "stdin") as stdin, open(folder / "stdout", "w") as stdout:
@@ -117,6 +134,10 @@ class Job:
             (["grow", "east", "west", "--spread"], self.lab.nodes),
             (["shrink", cloud], [node for node in self.lab.nodes if node.startswith(cloud)]),
         ]
+        if self.plan.murmurs:
+            choices += [(["move", f"{first}:{draws.choice(self.lab.nodes)}"], self.lab.nodes), choices[2]] * 4
+        else:
+            choices.append((["move", f"0-{len(seats) - 1}:{targets[0]}"], [seat["node"] for seat in seats]))
         if self.plan.is_elastic:
             usual = sum(self.plan.places.values())
             choices += [(["join", f"{domain}:{draws.randint(1, 3)}"], targets)] * 2 * (len(seats) < usual + 3)
@@ -145,11 +166,18 @@ class Job:
             while not end.wait(draws.uniform(0, 0.8)):
                 self.resize_at_random(draws)
 
+        def keep_murmuring(draws: random.Random) -> None:
+            while self.plan.murmurs and not end.wait(draws.uniform(0.3, 1.5)):
+                (self.logs / "murmur").touch()
+                end.wait(draws.uniform(1, 6))
+                (self.logs / "murmur").unlink()
+
         strikes = self.faults.strikes
         with ThreadPoolExecutor() as pool:
             actors = [pool.submit(self.faults.repeat, strike, random.Random(draws.random()), end) for strike in strikes]
             for _ in range(1 + self.plan.has_two_operators):
                 actors.append(pool.submit(keep_resizing, random.Random(draws.random())))
+            actors.append(pool.submit(keep_murmuring, random.Random(draws.random())))
             try:
                 self.run.wait(seconds)
             except subprocess.TimeoutExpired:
@@ -219,6 +247,10 @@ class Job:
             elif ending not in ("finish", "lose a node"):
                 self.order(ending)
                 is_mourned()
+                if self.plan.is_elastic and draws.random() < 0.7:
+                    # After a resize the registrars forget what they can. The job's status must outlast that.
+                    wait(last)
+                    self.resize("join", "home:1")
             self.order("finish")
         for trouble in last:
             trouble.result()
@@ -240,4 +272,7 @@ class Job:
             "last_status": self.lab.ask("status", self.name)[1],
         }
         (self.folder / "account.json").write_text(json.dumps(account, indent=1))
+        self.disk.cleanup()
+        for archive in self.work.glob("archive-*"):
+            archive.unlink()
         shutil.move(self.work, self.folder / "files")

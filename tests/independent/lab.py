@@ -105,10 +105,15 @@ class Lab:
         """What each node runs besides its agent."""
         return {host["name"]: host["processes"] - 1 for host in self._hosts() if host["name"] in self.nodes}
 
-    def unplug(self, host: str) -> None:
+    def neighbours(self, node: str) -> list[str]:
+        """The addresses of its domain's relays, and of the next node."""
+        number = (int(node.split("-")[1]) + 1) % (len(self.nodes) // len(DOMAINS))
+        return [f"10.0.0.{10 + relay}" for relay in range(3)] + [f"10.0.1.{1 + number}"]
+
+    def unplug(self, host: str, peers: str = "0.0.0.0/0") -> None:
         chains = " ".join(
-            f"chain {hook} {{ type filter hook {hook} priority 0; meta l4proto {{ tcp, udp }} drop; }};"
-            for hook in ("input", "output")
+            f"chain {hook} {{ type filter hook {hook} priority 0; ip {end} {peers} meta l4proto {{ tcp, udp }} drop; }};"
+            for hook, end in (("input", "saddr"), ("output", "daddr"))
         )
         self.control("exec", host, "--", "nft", f"table ip unplugged {{ {chains} }}")
 

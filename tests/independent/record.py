@@ -1,11 +1,19 @@
 """A job's folder, read into memory. Nothing here is judged."""
 
 import json
+import random
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
+
+
+@cache
+def archives() -> list[bytes]:
+    """What every job finds in its folder."""
+    return [random.Random(number).randbytes((3 << 20) + 40_004 * number) for number in range(6)]
 
 
 class Entry(NamedTuple):
@@ -77,6 +85,12 @@ class Facts:
         self.seats = [[seat for seat in epoch["ranks"] if seat["world"] == 0] for epoch in self.epochs]
         # The clients of each step, in rank order.
         self.worlds = {entry.values[0]: entry.values[3:] for entry in self.of["world"]}
+        # The clients of each collective call. The first of them writes it down before it takes part.
+        self.calls = {
+            call: self.worlds[step][first : first + size]
+            for call, step, first, size in (entry.values for entry in self.of["call"])
+            if step in self.worlds
+        }
         self.members: dict[int, str] = {}
         for entry in self.of["barrier"]:
             epoch, rank = map(int, entry.words[:2])

@@ -36,6 +36,7 @@ uint32_t digest(const void *bytes, size_t length);
 void start_messages(int bytes_max, int collects_returns);
 void exchange_until(MPI_Request *request, int *code);
 void exchange_once(void);
+void murmur_once(void);
 int play_ping_pong(void);
 void exchange_halos(void);
 void start_second_thread(void);
@@ -44,7 +45,8 @@ void finish_messages(void);
 void record_open_receives(void);
 
 /* collectives.c */
-int call_a_collective(void);
+int call_collectives(void);
+void call_collectives_in_parts(void);
 void open_window(void);
 void take_a_ticket(void);
 void close_window(void);
@@ -57,5 +59,11 @@ void write_streams(void);
 void read_input(void);
 void write_baton(void);
 void read_baton(void);
+void read_archives(void);
+
+/* process.c */
+void read_clocks(void);
+void churn_memory(void);
+void try_the_disk(void);
 
 #endif

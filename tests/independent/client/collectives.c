@@ -1,4 +1,4 @@
-/* Collective calls, a window and children. What each step does follows from its number. */
+/* Collective calls, a window and children. What each call does follows from its number. */
 #include <math.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -7,58 +7,125 @@
 #include "client.h"
 
 #define COUNT_MAX 30000
+#define ROUNDS_MAX 256
+
+/* Consecutive ranks of the world, and the number of their present call. */
+struct circle {
+    MPI_Comm comm;
+    const int *clients;
+    int rank, size;
+    long call;
+};
 
 static double mine[COUNT_MAX], result[COUNT_MAX];
 static MPI_Win window;
 
 /* Magnitudes differ so widely that any other order of addition gives other bits. */
-static double term(int at) {
-    uint64_t bits = mix(mix((uint64_t)world.step << 32 | me) + at);
+static double term(long call, int at) {
+    uint64_t bits = mix(mix(mix(call) + me) + at);
     return ldexp((double)(int32_t)bits, (bits >> 32) % 40);
 }
 
-static int reduce(const char *call, int count, int root) {
-    int probe = mix(world.step + 7) % count, code;
-    for (int at = 0; at < count; at++) mine[at] = term(at);
-    record("gave %d %a", world.step, mine[probe]);
-    if (!strcmp(call, "Allreduce")) code = MPI_Allreduce(mine, result, count, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
-    else if (!strcmp(call, "Scan")) code = MPI_Scan(mine, result, count, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
-    else code = MPI_Reduce(mine, result, count, MPI_DOUBLE, MPI_SUM, root, MPI_COMM_WORLD);
-    if (!succeeded(call, code)) return 0;
-    if (strcmp(call, "Reduce") || world.rank == root)
-        record("sum %d %s %a %u", world.step, call, result[probe], digest(result, count * sizeof *result));
+static int reduce(const struct circle *all, const char *name, int count, int root) {
+    int is_cut = !strcmp(name, "Reduce_scatter_block"), probe = mix(all->call + 7) % count, code;
+    for (int at = 0; at < (is_cut ? count * all->size : count); at++) mine[at] = term(all->call, at);
+    record("gave %ld %a", all->call, mine[is_cut ? root * count + probe : probe]);
+    const void *input = mix(all->call + 9) % 2 ? MPI_IN_PLACE : mine;
+    if (input == MPI_IN_PLACE) memcpy(result, mine, (is_cut ? count * all->size : count) * sizeof *mine);
+    if (is_cut) code = MPI_Reduce_scatter_block(input, result, count, MPI_DOUBLE, MPI_SUM, all->comm);
+    else if (!strcmp(name, "Allreduce")) code = MPI_Allreduce(input, result, count, MPI_DOUBLE, MPI_SUM, all->comm);
+    else if (!strcmp(name, "Scan")) code = MPI_Scan(input, result, count, MPI_DOUBLE, MPI_SUM, all->comm);
+    else code = MPI_Reduce(all->rank == root ? input : mine, result, count, MPI_DOUBLE, MPI_SUM, root, all->comm);
+    if (!succeeded(name, code)) return 0;
+    if (strncmp(name, "Reduce", 6) || all->rank == root)
+        record("sum %ld %s %a %u %d", all->call, name, result[probe], digest(result, count * sizeof *result), count);
     return 1;
 }
 
-static int broadcast(int count, int root) {
-    fill(mine, count * sizeof *mine, world.step * 1000 + me);
-    if (world.rank == root) record("offered %d -1 %u", world.step, digest(mine, count * sizeof *mine));
-    if (!succeeded("Bcast", MPI_Bcast(mine, count, MPI_DOUBLE, root, MPI_COMM_WORLD))) return 0;
-    record("got %d %d -1 %u", world.step, world.clients[root], digest(mine, count * sizeof *mine));
+static int broadcast(const struct circle *all, int count, int root) {
+    fill(mine, count * sizeof *mine, mix(all->call) + me);
+    if (all->rank == root) record("offered %ld -1 %u", all->call, digest(mine, count * sizeof *mine));
+    if (!succeeded("Bcast", MPI_Bcast(mine, count, MPI_DOUBLE, root, all->comm))) return 0;
+    record("got %ld %d -1 %u", all->call, all->clients[root], digest(mine, count * sizeof *mine));
     return 1;
 }
 
-static int all_to_all(int count) {
+static int all_gather(const struct circle *all, int count) {
     size_t bytes = count * sizeof *mine;
-    fill(mine, world.size * bytes, world.step * 1000 + me);
-    for (int rank = 0; rank < world.size; rank++)
-        record("offered %d %d %u", world.step, world.clients[rank], digest(mine + rank * count, bytes));
-    if (!succeeded("Alltoall", MPI_Alltoall(mine, count, MPI_DOUBLE, result, count, MPI_DOUBLE, MPI_COMM_WORLD))) return 0;
-    for (int rank = 0; rank < world.size; rank++)
-        record("got %d %d %d %u", world.step, world.clients[rank], me, digest(result + rank * count, bytes));
+    fill(mine, bytes, mix(all->call) + me);
+    record("offered %ld -1 %u", all->call, digest(mine, bytes));
+    if (!succeeded("Allgather", MPI_Allgather(mine, count, MPI_DOUBLE, result, count, MPI_DOUBLE, all->comm))) return 0;
+    for (int rank = 0; rank < all->size; rank++)
+        record("got %ld %d -1 %u", all->call, all->clients[rank], digest(result + rank * count, bytes));
     return 1;
 }
 
-int call_a_collective(void) {
-    uint64_t bits = mix(world.step + 3);
-    int count = 1 + (bits >> 8) % (bits >> 40 & 3 ? 20 : COUNT_MAX), root = (bits >> 48) % world.size;
-    switch (bits % 6) {
-    case 0: return reduce("Reduce", count, root);
-    case 1: return reduce("Scan", count, root);
-    case 2: return broadcast(count, root);
-    case 3: return all_to_all(count < world.size ? count : count / world.size / 2 + 1);
-    default: return reduce("Allreduce", count, root);
+static int all_to_all(const struct circle *all, int count) {
+    size_t bytes = count * sizeof *mine;
+    fill(mine, all->size * bytes, mix(all->call) + me);
+    for (int rank = 0; rank < all->size; rank++)
+        record("offered %ld %d %u", all->call, all->clients[rank], digest(mine + rank * count, bytes));
+    if (!succeeded("Alltoall", MPI_Alltoall(mine, count, MPI_DOUBLE, result, count, MPI_DOUBLE, all->comm))) return 0;
+    for (int rank = 0; rank < all->size; rank++)
+        record("got %ld %d %d %u", all->call, all->clients[rank], me, digest(result + rank * count, bytes));
+    return 1;
+}
+
+static int wait_for_all(const struct circle *all) {
+    record("entered %ld", all->call);
+    if (!succeeded("Barrier", MPI_Barrier(all->comm))) return 0;
+    record("passed %ld", all->call);
+    return 1;
+}
+
+/* Mostly short, or next to a power of two. The world's barrier is left to `meet`, since the world may change in it. */
+static int call_one(const struct circle *all) {
+    uint64_t bits = mix(all->call + 3), size = mix(bits);
+    int count = size % 4 == 0 ? 1 + (size >> 8) % COUNT_MAX : size % 4 == 1 ? (2 << (size >> 8) % 14) + (size >> 32) % 3 - 1
+                                                                             : 1 + (size >> 8) % 20;
+    int each = count < all->size ? count : count / all->size / 2 + 1, root = (bits >> 48) % all->size;
+    if (each * all->size > COUNT_MAX) each = 1;
+    switch (bits % 10) {
+    case 0: return reduce(all, "Reduce", count, root);
+    case 1: return reduce(all, "Scan", count, root);
+    case 2: return broadcast(all, count, root);
+    case 3: return all_to_all(all, each);
+    case 4: return all_gather(all, each);
+    case 5: return reduce(all, "Reduce_scatter_block", each, root);
+    case 6:
+        if (all->comm != MPI_COMM_WORLD) return wait_for_all(all);
+        /* fall through */
+    default: return reduce(all, "Allreduce", count, root);
     }
+}
+
+/* One call; or, among ranks that shared a domain as the step began, call after call for 50 ms, so that moves fall in them. */
+static int call_in_circle(MPI_Comm comm, int first, int size, int is_part) {
+    struct circle all = {comm, world.clients + first, world.rank - first, size, 0};
+    int goes_on = size > 1;
+    for (int rank = first; rank < first + size; rank++) goes_on &= world.domains[rank] == world.domains[first];
+    double began = now();
+    for (int round = 0; round == 0 || (goes_on && round < ROUNDS_MAX); round++) {
+        all.call = ((2L * world.step + is_part) * RANKS_MAX + first) * ROUNDS_MAX + round;
+        if (all.rank == 0) record("call %ld %d %d %d", all.call, world.step, first, size);
+        if (!call_one(&all)) return 0;
+        if (round % 8 != 7) continue;
+        goes_on = now() < began + 0.05;
+        if (!succeeded("Bcast", MPI_Bcast(&goes_on, 1, MPI_INT, 0, comm))) return 0;
+    }
+    return 1;
+}
+
+int call_collectives(void) { return call_in_circle(MPI_COMM_WORLD, 0, world.size, 0); }
+
+/* Only for jobs in which nobody dies: a split that failed on some ranks would leave the others waiting for them. */
+void call_collectives_in_parts(void) {
+    MPI_Comm part;
+    static const int widths[] = {2, 2, 3, 4, 4, 5, 8};
+    int width = widths[mix(world.step + 5) % (sizeof widths / sizeof *widths)], first = world.rank / width * width;
+    if (!succeeded("Comm_split", MPI_Comm_split(MPI_COMM_WORLD, first, 0, &part))) return;
+    call_in_circle(part, first, first + width <= world.size ? width : world.size - first, 1);
+    MPI_Comm_free(&part);
 }
 
 void open_window(void) {

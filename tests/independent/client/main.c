@@ -1,4 +1,4 @@
-/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [thread] [window] [spawn] [baton]
+/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [parts] [thread] [window] [spawn] [baton]
  *
  * Logs to FOLDER, and steps until the file FOLDER/order says how to end. A step that meets an error is given up,
  * and the next barrier begins a new one. */
@@ -88,11 +88,11 @@ static int meet(int *finishes) {
     return 1;
 }
 
-/* While FOLDER/linger exists no collective call begins, and so none can keep sends out of a cut. */
-static void linger(void) {
+/* While FOLDER/NAME exists no collective call begins, and so none can keep sends out of a cut, or make a rank wait. */
+static void linger(const char *name, void (*exchange)(void)) {
     char path[4096];
-    snprintf(path, sizeof path, "%s/linger", words[1]);
-    while (!access(path, F_OK)) exchange_once();
+    snprintf(path, sizeof path, "%s/%s", words[1], name);
+    while (!access(path, F_OK)) exchange();
 }
 
 static void step(void) {
@@ -101,15 +101,21 @@ static void step(void) {
     if (has("thread") && world.step == 1) start_second_thread();
     write_streams();
     read_input();
+    read_archives();
+    read_clocks();
+    churn_memory();
+    try_the_disk();
     if (passes_baton) write_baton();
-    linger();
+    linger("linger", exchange_once);
+    linger("murmur", murmur_once);
     if (!succeeded("Ibarrier", MPI_Ibarrier(MPI_COMM_WORLD, &request))) return;
     exchange_until(&request, &code);
     if (!succeeded("Ibarrier", code)) return;
     if (passes_baton) read_baton();
-    if (!call_a_collective()) return;
+    if (!call_collectives()) return;
     if (has("ping-pong") && world.step % 4 == 0 && !play_ping_pong()) return;
     if (has("halo") && world.step % 4 == 2) exchange_halos();
+    if (has("parts") && world.step % 2) call_collectives_in_parts();
     if (has("window") && world.step % 3 == 0) take_a_ticket();
     if (has("spawn") && world.step % 16 == 0) spawn_children(words[0], words[1]);
 }

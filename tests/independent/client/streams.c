@@ -11,6 +11,8 @@
 #include "client.h"
 
 #define PADDING_MAX 200000
+#define ARCHIVES 6
+#define PRIME 4294967291
 
 static char line[PADDING_MAX + 64];
 static FILE *own;
@@ -73,4 +75,24 @@ void read_baton(void) {
     size_t length = fread(line, 1, sizeof line, file);
     require(!ferror(file) && !fclose(file), "baton");
     record("got %d %d -2 %u", world.step, writer, digest(line, length));
+}
+
+/* Reads on through files that nobody changes, each of several blocks. Only the descriptor knows the offset. */
+void read_archives(void) {
+    static uint32_t words[PADDING_MAX / 2];
+    static int file = -1, number;
+    if (file < 0) {
+        char name[32];
+        sprintf(name, "archive-%d", number % ARCHIVES);
+        require((file = open(name, O_RDONLY)) >= 0, "archive");
+        if (file < 0) return;
+    }
+    ssize_t length = read(file, words, sizeof *words * (1 + draw(PADDING_MAX / 2)));
+    require(length >= 0, "archive");
+    if (length < 0) return;
+    /* Of all that was read, as one little-endian number. */
+    uint64_t remainder = 0;
+    for (ssize_t at = length / sizeof *words; at-- > 0;) remainder = (remainder << 32 | words[at]) % PRIME;
+    record("read %d %zd %lu", number, length, remainder);
+    if (length == 0) close(file), file = -1, number++;
 }

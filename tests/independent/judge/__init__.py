@@ -4,11 +4,11 @@ from collections.abc import Callable, Iterator
 
 from record import Facts, Record
 
-from . import collectives, endings, epochs, messages, streams
+from . import collectives, endings, epochs, messages, processes, streams
 
 Rule = Callable[[Facts], Iterator[str]]
 
-RULES: list[Rule] = [*messages.RULES, *epochs.RULES, *collectives.RULES, *streams.RULES, *endings.RULES]
+RULES: list[Rule] = [rule for part in (messages, epochs, collectives, streams, processes, endings) for rule in part.RULES]
 
 
 def apply(rule: Rule, facts: Facts) -> Iterator[str]:

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import reduce
+from math import inf
 from operator import add
 
 from record import Facts
@@ -26,23 +27,31 @@ def sums_follow_the_documented_tree(facts: Facts) -> Iterator[str]:
     given = {(int(entry.words[0]), entry.client): float.fromhex(entry.words[1]) for entry in facts.of["gave"]}
     digests: dict[int, str] = {}
     for entry in facts.of["sum"]:
-        step, call, value, digest = int(entry.words[0]), *entry.words[1:]
-        world = facts.worlds[step]
+        number, call, value, digest = int(entry.words[0]), *entry.words[1:4]
+        world = facts.calls[number]
         givers = world[: world.index(entry.client) + 1] if call == "Scan" else world
-        if any((step, client) not in given for client in givers):
+        if any((number, client) not in given for client in givers):
             yield f"{entry}, but not all had given a term"
             continue
-        terms = [given[step, client] for client in givers]
+        terms = [given[number, client] for client in givers]
         if call == "Scan":
             expected = reduce(add, subtrees(terms[:-1]) + terms[-1:])
         else:
             expected = reduce(add, reversed(subtrees(terms)))
-        if float.fromhex(value) != expected or (call == "Allreduce" and digests.setdefault(step, digest) != digest):
+        if float.fromhex(value) != expected or (call == "Allreduce" and digests.setdefault(number, digest) != digest):
             yield f"{entry}, but the tree gives {expected.hex()}"
 
 
+def a_barrier_waits_for_all(facts: Facts) -> Iterator[str]:
+    entered = {(entry.values[0], entry.client): entry.time for entry in facts.of["entered"]}
+    for entry in facts.of["passed"]:
+        number = entry.values[0]
+        if late := [client for client in facts.calls[number] if entered.get((number, client), inf) > entry.time]:
+            yield f"{entry}, before {late} had entered"
+
+
 def what_is_got_was_offered(facts: Facts) -> Iterator[str]:
-    """In a broadcast (-1), through a file that was closed before it was opened (-2), or in an all-to-all."""
+    """In a broadcast or all-gather (-1), through a file that was closed before it was opened (-2), or to one rank."""
     offers = {(entry.values[0], entry.client, entry.values[1]): entry.values[2] for entry in facts.of["offered"]}
     for entry in facts.of["got"]:
         step, giver, way, digest = entry.values
@@ -81,6 +90,7 @@ def all_children_start_or_none(facts: Facts) -> Iterator[str]:
 
 RULES = [
     sums_follow_the_documented_tree,
+    a_barrier_waits_for_all,
     what_is_got_was_offered,
     a_call_fails_only_after_a_death,
     each_access_to_a_window_counts_once,

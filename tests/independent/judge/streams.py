@@ -4,7 +4,9 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
 
-from record import Facts
+from record import Facts, archives
+
+PRIME = 4294967291
 
 
 def check_lines(facts: Facts, where: str, lines: list[str], writers: set[int]) -> Iterator[str]:
@@ -43,6 +45,17 @@ def files_hold_every_write_once(facts: Facts) -> Iterator[str]:
     yield from (str(entry) for entry in facts.of["errno"] if entry.client in facts.intact)
 
 
+def a_file_is_read_on_at_the_same_byte(facts: Facts) -> Iterator[str]:
+    offsets: Counter[tuple[int, int]] = Counter()
+    for entry in facts.of["read"]:
+        number, length, remainder = entry.values
+        offset, archive = offsets[entry.client, number], archives()[number % len(archives())]
+        offsets[entry.client, number] += length
+        due = archive[offset : offset + (length or 1)]
+        if (len(due), int.from_bytes(due, "little") % PRIME) != (length, remainder):
+            yield f"{entry}: not the bytes from {offset} on"
+
+
 def input_goes_on_at_the_same_byte(facts: Facts) -> Iterator[str]:
     readers = {facts.members[entry.client] for entry in facts.of["input"]}
     text = "".join(entry.words[0] for entry in facts.of["input"])
@@ -62,6 +75,7 @@ def a_signal_reaches_each_rank_once(facts: Facts) -> Iterator[str]:
 RULES = [
     output_is_whole_and_in_order,
     files_hold_every_write_once,
+    a_file_is_read_on_at_the_same_byte,
     input_goes_on_at_the_same_byte,
     a_signal_reaches_each_rank_once,
 ]

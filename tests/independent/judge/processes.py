@@ -1,0 +1,42 @@
+"""What a rank takes along when it moves, and what it may write on each node."""
+
+from collections.abc import Iterator
+from errno import EROFS
+from itertools import pairwise
+
+from record import Entry, Facts
+
+# The clocks of a record, each with the number of threads that it can count at most. The library has some of its own.
+CLOCKS = {"MPI_Wtime": 1, "monotonic": 1, "thread": 1, "process": 4, "clock": 4, "getrusage": 4, "times": 4}
+# Two of the ticks in which `times` counts, and as much again.
+SLACK_SECONDS = 0.04
+
+
+def successive(facts: Facts, kind: str) -> Iterator[tuple[Entry, Entry]]:
+    return ((before, after) for before, after in pairwise(facts.of[kind]) if before.client == after.client)
+
+
+def clocks_neither_go_back_nor_leap(facts: Facts) -> Iterator[str]:
+    for before, after in successive(facts, "clocks"):
+        passed = after.time - float(before.words[0])
+        for (clock, threads), old, new in zip(CLOCKS.items(), before.words[1:], after.words[1:], strict=True):
+            if not 0 <= float(new) - float(old) <= threads * passed + SLACK_SECONDS:
+                yield f"{clock}: {before}, and then {after}"
+
+
+def memory_stays_as_it_was_left(facts: Facts) -> Iterator[str]:
+    for before, after in successive(facts, "memory"):
+        if after.values[0] != before.values[1]:
+            yield f"{before}, and then {after}"
+
+
+def only_a_remote_nodes_own_disk_is_read_only(facts: Facts) -> Iterator[str]:
+    """Whether the rank started there or moved there, and no longer once it is home again."""
+    for entry in facts.of["tried"]:
+        folder, node, error = entry.words
+        is_sealed = folder == "unnamed" and facts.account["has_private_files"] and not node.startswith("home")
+        if node == entry.node and int(error) != (EROFS if is_sealed else 0):
+            yield str(entry)
+
+
+RULES = [clocks_neither_go_back_nor_leap, memory_stays_as_it_was_left, only_a_remote_nodes_own_disk_is_read_only]
