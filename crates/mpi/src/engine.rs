@@ -151,6 +151,8 @@ impl Engine<'_> {
         pattern: Pattern,
         buffer: Buffer,
     ) -> RequestId {
+        // A receive is often the first half of an exchange.
+        pattern.source.inspect(|&peer| self.endpoint.foresee_send(peer, 0));
         let dead = communicator.dead_member().filter(|_| pattern.source.is_none());
         let operation = history::post();
         let id = self.requests.insert(Work::Receive { communicator, pattern, operation });
