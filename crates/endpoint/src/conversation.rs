@@ -36,8 +36,8 @@ pub enum Request {
 impl Conversation {
     /// Waits for the first welcome and, unless the rank is a joiner, for its first epoch.
     pub fn begin<B: Buffer>(ticket: Ticket) -> io::Result<(Self, Endpoint<B>)> {
-        // This reads the environment now, and not later on the background thread.
-        direct::is_allowed();
+        // This reads the environment and the processor now, and not later on the background thread.
+        direct::allowed_cipher();
         let deadline = Instant::now() + FIRST_CONTACT_WAIT;
         loop {
             match Self::try_begin(ticket.clone()) {
@@ -177,7 +177,7 @@ fn obey<B: Buffer>(
         ToRank::Neighbours(neighbours) => endpoint.on_neighbours(neighbours),
         ToRank::Cut(domains) => endpoint.delivery.set_cut(now(), domains),
         ToRank::Address(address) => {
-            endpoint.paths.direct.set_address(direct::is_allowed().then_some(address))
+            endpoint.paths.direct.set_address(direct::allowed_cipher().and(Some(address)))
         }
         ToRank::Disrupted => endpoint.delivery.on_new_path(now(), None),
         ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),

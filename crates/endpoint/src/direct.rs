@@ -5,6 +5,7 @@
 //! through the agents, and the path is tried with a frame of the largest size before it is used.
 //! A session is only a short cut. Bursts and recovery stay with the agents, and the first loss closes it.
 
+mod cipher;
 mod datagram;
 
 use std::io;
@@ -12,9 +13,9 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::{Arc, LazyLock};
 
 use causeway_delivery::Route;
-use causeway_snapshot::{BASELINE_VARIABLE, Cpu};
 use causeway_wire::{FRAME_BYTES_MAX, Lane, MemberId};
-use datagram::{Key, Opener, Sealer, Socket};
+use cipher::{Cipher, Key};
+use datagram::{Opener, Sealer, Socket};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -38,14 +39,12 @@ const READS_A_POLL: usize = 2048;
 /// The count of a session's first bundle, which only tries the path.
 const TRIAL: u64 = 1;
 
-/// Whether this job's ranks may open sessions. The environment is read once, before the program can change it.
-pub fn is_allowed() -> bool {
-    static ALLOWED: LazyLock<bool> = LazyLock::new(|| {
-        // The cipher picks AVX instructions for good, so a rank that may move to a processor without them has none.
-        let baseline =
-            std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse::<Cpu>().ok());
-        baseline.is_none_or(|cpu| cpu.names().any(|name| name == "avx"))
-            && std::env::var_os("CAUSEWAY_DIRECT").is_none_or(|value| value != "off")
+/// The best cipher of this rank, if it may open sessions. The environment and the processor are read once,
+/// before the program or a move can change them.
+pub fn allowed_cipher() -> Option<Cipher> {
+    static ALLOWED: LazyLock<Option<Cipher>> = LazyLock::new(|| {
+        let is_off = std::env::var_os("CAUSEWAY_DIRECT").is_some_and(|value| value == "off");
+        if is_off { None } else { Cipher::best() }
     });
     *ALLOWED
 }
@@ -61,6 +60,8 @@ pub enum Handshake {
         session: u64,
         address: SocketAddr,
         roomy: bool,
+        /// The better one that both may use.
+        cipher: Cipher,
     },
     /// The trial has arrived.
     Works {
@@ -109,6 +110,8 @@ pub struct Direct {
     member: MemberId,
     /// Where other nodes of the domain reach this one. Without it there are no sessions.
     address: Option<IpAddr>,
+    /// The best that this rank may use. Without one there are no sessions either.
+    cipher: Option<Cipher>,
     /// Opened for the first session.
     socket: Option<Socket>,
     outbound: FxHashMap<MemberId, Outbound>,
@@ -132,7 +135,7 @@ pub struct Direct {
 
 impl Direct {
     pub fn new(member: MemberId, address: Option<IpAddr>) -> Self {
-        Self { member, address, ..Self::default() }
+        Self { member, address, cipher: allowed_cipher(), ..Self::default() }
     }
 
     /// Sessions outlive an agent, but not a change of address.
@@ -222,7 +225,8 @@ impl Direct {
     #[cold]
     fn offer(&mut self, to: MemberId) -> io::Result<()> {
         self.open()?;
-        let (id, key) = (u64::from_ne_bytes(random()?), random()?);
+        let cipher = self.cipher.ok_or(io::ErrorKind::Unsupported)?;
+        let (id, key) = (u64::from_ne_bytes(random()?), Key { cipher, secret: random()? });
         let session = Session { id, key, count: 0, address: None, roomy: false, works: false };
         self.outbound.entry(to).or_default().session = Some(Box::new(session));
         self.handshakes.push((to, Handshake::Offer { session: id, key }));
@@ -312,17 +316,20 @@ impl Direct {
         match handshake {
             Handshake::Offer { session, key } => {
                 if (self.inbound.len() < SESSIONS_MAX || self.inbound.contains_key(&from))
+                    && let Some(cipher) = self.cipher.min(Some(key.cipher))
                     && let Ok(socket) = self.open()
                     && let Ok(address) = socket.udp.local_addr()
                 {
-                    let accept = Handshake::Accept { session, address, roomy: socket.is_roomy() };
-                    self.inbound.insert(from, (session, Opener::new(key)));
+                    let accept =
+                        Handshake::Accept { session, address, roomy: socket.is_roomy(), cipher };
+                    self.inbound.insert(from, (session, Opener::new(Key { cipher, ..key })));
                     self.handshakes.push((from, accept));
                 }
             }
-            Handshake::Accept { session, address, roomy } => {
+            Handshake::Accept { session, address, roomy, cipher } => {
                 if let Some(session) = self.session(from, session).filter(|own| own.count < TRIAL) {
                     (session.address, session.roomy) = (Some(address), roomy);
+                    session.key.cipher = session.key.cipher.min(cipher);
                     self.send(from, FRAME_BYTES_MAX, |trial| trial.fill(0));
                     self.flush();
                 }

@@ -5,18 +5,16 @@ use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
-use aegis::aegis128l::Aegis128L;
 use causeway_wire::{FRAME_BYTES_MAX, MemberId};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt;
 
-pub type Key = [u8; 16];
+use super::cipher::{Key, TAG_BYTES};
 
 /// A piece starts with its sender, the bundle's count in its session, its own index, and the last index.
 const HEADER_BYTES: usize = 14;
 /// This fits an MTU of 1,400 with IPv6.
 const PIECE_BYTES: usize = 1352;
-const TAG_BYTES: usize = 16;
 const LENGTH_BYTES: usize = 2;
 /// The kernel takes less than 64 KiB in one call.
 const PIECES_MAX: usize = 48;
@@ -31,11 +29,6 @@ const READS_A_CALL: usize = 2;
 const SOCKET_BYTES: usize = 4 << 20;
 /// A bundle may be overtaken by this many. Delivery drops repeats among them.
 const REORDERING_MAX: u64 = 1024;
-
-/// Each key has one sender, which never uses a count twice.
-fn cipher(key: &Key, count: u64) -> Aegis128L<TAG_BYTES> {
-    Aegis128L::new(key, &u128::from(count).to_le_bytes())
-}
 
 /// Collects a bundle and seals it, in allocations that it reuses.
 #[derive(Default)]
@@ -67,7 +60,7 @@ impl Sealer {
     pub fn seal(&mut self, from: MemberId, key: &Key, count: u64) -> &[u8] {
         let sealed = &mut self.bundle[..self.filled + TAG_BYTES];
         let (bundle, tag) = sealed.split_at_mut(self.filled);
-        tag.copy_from_slice(&cipher(key, count).encrypt_in_place(bundle, &[]));
+        tag.copy_from_slice(&key.seal(count, bundle));
         let parts = sealed.chunks(PIECE_BYTES - HEADER_BYTES);
         let last = parts.len() as u8 - 1;
         self.pieces.clear();
@@ -138,7 +131,7 @@ impl Opener {
     fn unseal(&mut self, count: u64, sealed: &mut [u8], mut take: impl FnMut(&[u8])) {
         if self.newest.saturating_sub(count) < REORDERING_MAX
             && let Some((bundle, tag)) = sealed.split_last_chunk_mut()
-            && cipher(&self.key, count).decrypt_in_place(bundle, tag, &[]).is_ok()
+            && self.key.open(count, bundle, tag)
         {
             self.newest = self.newest.max(count);
             let mut rest = &*bundle;
@@ -206,12 +199,14 @@ mod tests {
 
     use super::*;
 
-    const KEY: Key = [7; 16];
+    use crate::direct::cipher::Cipher;
 
-    fn sealed(count: u64, length: usize) -> Vec<u8> {
+    const KEY: Key = Key { cipher: Cipher::Wide, secret: [7; 16] };
+
+    fn sealed(key: Key, count: u64, length: usize) -> Vec<u8> {
         let mut sealer = Sealer::default();
         sealer.add(length, |frame| frame.fill(b'x'));
-        sealer.seal(MemberId(0), &KEY, count).to_vec()
+        sealer.seal(MemberId(0), &key, count).to_vec()
     }
 
     fn opened(opener: &mut Opener, mut pieces: Vec<u8>) -> Option<Vec<u8>> {
@@ -224,9 +219,13 @@ mod tests {
 
     #[test]
     fn a_frame_is_unreadable_on_its_way_and_is_dropped_if_changed() {
-        let (mut random, mut opener) = (StdRng::seed_from_u64(0), Opener::new(KEY));
+        [Cipher::Narrow, Cipher::Wide].into_iter().for_each(|cipher| tamper(Key { cipher, ..KEY }));
+    }
+
+    fn tamper(key: Key) {
+        let (mut random, mut opener) = (StdRng::seed_from_u64(0), Opener::new(key));
         for length in [0, 40, 1322, 1323, 5000, FRAME_BYTES_MAX] {
-            let pieces = sealed(1, length);
+            let pieces = sealed(key, 1, length);
             assert!(!pieces.windows(8).any(|window| window == b"xxxxxxxx"));
             for _ in 0..2000 {
                 let (mut changed, at) = (pieces.clone(), random.random_range(0..pieces.len()));
@@ -285,7 +284,8 @@ mod tests {
     #[test]
     fn an_old_frame_is_dropped() {
         let mut opener = Opener::new(KEY);
-        let found = [2000, 1500, 900].map(|count| opened(&mut opener, sealed(count, 1)).is_some());
+        let found =
+            [2000, 1500, 900].map(|count| opened(&mut opener, sealed(KEY, count, 1)).is_some());
         assert_eq!(found, [true, true, false]);
     }
 }

@@ -40,7 +40,10 @@ fn converses(sender: &mut Direct) -> bool {
 }
 
 fn opened() -> (Direct, Direct) {
-    let [mut sender, mut receiver] = [SENDER, RECEIVER].map(direct);
+    open(direct(SENDER), direct(RECEIVER))
+}
+
+fn open(mut sender: Direct, mut receiver: Direct) -> (Direct, Direct) {
     assert!(!converses(&mut sender));
     pass(&mut sender, &mut receiver);
     pass(&mut receiver, &mut sender);
@@ -53,17 +56,34 @@ fn opened() -> (Direct, Direct) {
     (sender, receiver)
 }
 
-#[test]
-fn a_session_carries_frames_until_a_loss_and_is_tried_again_later() {
-    let (mut sender, mut receiver) = opened();
+fn assert_carries(sender: &mut Direct, receiver: &mut Direct) {
     assert!(sender.takes(LIGHT));
     sender.send(RECEIVER, 5, |frame| frame.copy_from_slice(b"hello"));
     sender.flush();
-    await_datagram(&receiver);
+    await_datagram(receiver);
     assert_eq!(
         receiver.receive(|from, frame| assert_eq!((from, frame), (SENDER, &b"hello"[..]))),
         1
     );
+}
+
+#[test]
+fn two_ranks_settle_on_the_cipher_that_both_may_use() {
+    use Cipher::{Narrow, Wide};
+    let using = |member, cipher| Direct { cipher: Some(cipher), ..direct(member) };
+    for (offered, allowed, settled) in
+        [(Wide, Wide, Wide), (Wide, Narrow, Narrow), (Narrow, Wide, Narrow)]
+    {
+        let (mut sender, mut receiver) = open(using(SENDER, offered), using(RECEIVER, allowed));
+        assert_eq!(sender.outbound[&RECEIVER].session.as_ref().unwrap().key.cipher, settled);
+        assert_carries(&mut sender, &mut receiver);
+    }
+}
+
+#[test]
+fn a_session_carries_frames_until_a_loss_and_is_tried_again_later() {
+    let (mut sender, mut receiver) = opened();
+    assert_carries(&mut sender, &mut receiver);
     assert!(!sender.takes(Route { light: false, after_loss: true, ..LIGHT }));
     sender.tick();
     assert!(!converses(&mut sender) && sender.handshakes.is_empty());
