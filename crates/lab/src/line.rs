@@ -1,6 +1,6 @@
 //! The delay line: one direction of the link between two domains.
 //!
-//! One thread reads packets and decides their fate, and another writes each when it is due. Both
+//! One thread reads packets and decides their fate, and others write each when it is due. All
 //! sleep in the kernel when there is nothing to do.
 
 mod packet;
@@ -18,6 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use self::packet::Packet;
 use self::shaper::Shaper;
+
+/// Writing a packet does the receiving kernel's work too, which is more than one core has for 15 Gbit/s.
+/// Each sending host keeps to one writer, and so its packets keep their order.
+const WRITERS: usize = 3;
 
 /// What a link does to packets.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,11 +114,15 @@ impl Line {
     /// Carries packets from one tunnel device to another for as long as the process lives.
     pub fn start(from: File, to: File, conditions: Conditions, seed: u64) -> io::Result<Self> {
         let shaper = Arc::new(Mutex::new(Shaper::new(conditions, seed)));
-        // The shaper admits no more than the link's rate, which bounds this queue.
-        let (sender, in_flight) = mpsc::channel();
+        let mut writers = Vec::new();
+        for _ in 0..WRITERS {
+            // The shaper admits no more than the link's rate, which bounds this queue.
+            let ((writer, in_flight), to) = (mpsc::channel(), to.try_clone()?);
+            start_thread("line-out", move || give_out(&in_flight, to))?;
+            writers.push(writer);
+        }
         let shared = Arc::clone(&shaper);
-        start_thread("line-in", move || take_in(from, &shared, &sender))?;
-        start_thread("line-out", move || give_out(&in_flight, to))?;
+        start_thread("line-in", move || take_in(from, &shared, &writers))?;
         Ok(Self { shaper, cuts: Vec::new() })
     }
 
@@ -156,7 +164,7 @@ fn start_thread(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<
     Ok(())
 }
 
-fn take_in(mut from: File, shaper: &Mutex<Shaper>, in_flight: &mpsc::Sender<(Instant, Vec<u8>)>) {
+fn take_in(mut from: File, shaper: &Mutex<Shaper>, writers: &[mpsc::Sender<(Instant, Vec<u8>)>]) {
     let started = Instant::now();
     let mut buffer = vec![0; packet::BYTES_MAX];
     let mut runs = Vec::new();
@@ -168,8 +176,9 @@ fn take_in(mut from: File, shaper: &Mutex<Shaper>, in_flight: &mpsc::Sender<(Ins
         };
         let Some(packet) = Packet::parse(&buffer[..length]) else { continue };
         lock(shaper).admit(started.elapsed(), packet.segment_sizes(), &mut runs);
+        let writer = &writers[usize::from(packet.source_host()) % writers.len()];
         for run in runs.drain(..) {
-            let _ = in_flight.send((started + run.due, packet.extract(run.segments)));
+            let _ = writer.send((started + run.due, packet.extract(run.segments)));
         }
     }
 }

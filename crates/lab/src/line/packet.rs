@@ -13,6 +13,7 @@ const VIRTIO_SEGMENT_BYTES: usize = 4;
 const IP_LENGTH: usize = 2;
 const IP_PROTOCOL: usize = 9;
 const IP_CHECKSUM: usize = 10;
+const IP_SOURCE: usize = 12;
 const TCP: u8 = 6;
 const TCP_SEQUENCE: usize = 4;
 const TCP_OFFSET: usize = 12;
@@ -53,6 +54,11 @@ impl<'a> Packet<'a> {
             payload,
             segment_bytes,
         })
+    }
+
+    /// The last byte of the sender's address.
+    pub fn source_host(&self) -> u8 {
+        self.bytes[VIRTIO_BYTES + IP_SOURCE + 3]
     }
 
     /// The size of each segment as an IP packet.
