@@ -22,7 +22,7 @@ const BULK_TURN: u64 = 8;
 const WAIT_FORGIVEN: Duration = Duration::from_millis(3);
 const BUFFER_BYTES: usize = 96 << 10;
 /// What the layers below add to a datagram: IP, UDP and QUIC.
-const OVERHEAD_BYTES: usize = 56;
+const OVERHEAD_BYTES: usize = 48;
 
 /// Where a link gets its bytes. It asks only when it is about to send them.
 pub trait Source {
@@ -222,10 +222,15 @@ impl Link {
         }
     }
 
-    /// Hands `sink` the bytes of a channel that are now in order. Until they are taken, they use up
-    /// the other end's window.
-    pub fn deliver(&mut self, channel: Channel, sink: impl FnMut(&[u8])) -> Result<(), Violation> {
-        self.receivers[channel as usize].deliver(sink)
+    /// Hands `sink` up to `most` of a channel's pieces that are now in order. Until they are taken,
+    /// they use up the other end's window.
+    pub fn deliver(
+        &mut self,
+        channel: Channel,
+        most: usize,
+        sink: impl FnMut(Bytes),
+    ) -> Result<(), Violation> {
+        self.receivers[channel as usize].deliver(most, sink)
     }
 
     fn count(&mut self, header: &Header, bytes: usize, now: Duration) {
@@ -257,6 +262,7 @@ impl Link {
         for (sender, gaps) in self.senders.iter_mut().zip(&status.channels) {
             sender.acknowledge(gaps, sent_at);
         }
+        self.congestion.is_overloaded = self.senders[Channel::Urgent as usize].is_backlogged(now);
         self.congestion.report(arrivals, sent_at, self.pacer.limited_for, now);
         Ok(())
     }

@@ -113,13 +113,16 @@ impl Receiver {
         self.blocks.remove(&first);
     }
 
-    /// Hands over the bytes that are now in order.
-    pub fn deliver(&mut self, mut sink: impl FnMut(&[u8])) -> Result<(), Violation> {
-        while let Some(Some(shard)) = self.shards.get((self.delivered - self.first) as usize) {
+    /// Hands over up to `most` of the pieces that are now in order.
+    pub fn deliver(&mut self, most: usize, mut sink: impl FnMut(Bytes)) -> Result<(), Violation> {
+        for _ in 0..most {
+            let Some(Some(shard)) = self.shards.get((self.delivered - self.first) as usize) else {
+                break;
+            };
             let piece = shard
                 .split_first_chunk::<LENGTH_BYTES>()
                 .and_then(|(length, rest)| rest.get(..u16::from_le_bytes(*length).into()));
-            sink(piece.ok_or(Violation("a piece shorter than its length"))?);
+            sink(shard.slice_ref(piece.ok_or(Violation("a piece shorter than its length"))?));
             self.delivered += 1;
         }
         while self.delivered - self.first > SHARDS_MAX as u64 {

@@ -22,6 +22,9 @@ pub const REORDERING: Duration = Duration::from_millis(1);
 /// takes the place of data and there is a queue anyway, so more risk is worth taking.
 const RISK: f64 = 1e-5;
 const RISK_WHEN_FULL: f64 = 1e-3;
+/// A repair holds up all bulk data for a round trip, so this is the most that a round trip's blocks
+/// risk together. A fast link has over a hundred of them.
+const BULK_RISK_A_ROUND: f64 = 5e-3;
 const BACKLOG_AGE: Duration = Duration::from_millis(100);
 /// A backlog of bulk data is in no such hurry, and on a slow link short blocks would be a tenth parity.
 const BULK_BLOCK_AGE_MAX: Duration = Duration::from_millis(80);
@@ -99,8 +102,17 @@ impl Sender {
         (self.pieces.len() as u64) < WINDOW_PIECES
     }
 
-    fn is_backlogged(&self, now: Duration) -> bool {
-        now >= self.idle_at + BACKLOG_AGE
+    pub fn is_backlogged(&self, now: Duration) -> bool {
+        (self.idle_at + BACKLOG_AGE..=self.block_due_at + BACKLOG_AGE).contains(&now)
+    }
+
+    fn risk(&self, now: Duration) -> f64 {
+        let blocks = self.pieces.len() as f64 / SHARDS_MAX as f64;
+        match (self.is_backlogged(now), self.channel) {
+            (false, _) => RISK,
+            (true, Channel::Urgent) => RISK_WHEN_FULL,
+            (true, Channel::Bulk) => RISK_WHEN_FULL.min(BULK_RISK_A_ROUND / blocks),
+        }
     }
 
     pub fn is_settled(&self) -> bool {
@@ -125,8 +137,7 @@ impl Sender {
         if self.closed.is_none() && !self.block.is_empty() && is_due {
             let shards = std::mem::take(&mut self.block);
             let first = self.next_number() - shards.len() as u64;
-            let risk = if self.is_backlogged(now) { RISK_WHEN_FULL } else { RISK };
-            let rows = parity::rows_needed(shards.len(), loss, risk) as u8;
+            let rows = parity::rows_needed(shards.len(), loss, self.risk(now)) as u8;
             self.closed = Some(Closed { first, shards, rows, next_row: 0 });
             self.finish_block(now);
         }
@@ -196,10 +207,13 @@ impl Sender {
                 let datagram = out.split().freeze();
                 let shard = datagram.slice(HEADER_BYTES..);
                 if self.block.is_empty() {
-                    let may_wait = channel == Channel::Bulk && self.is_backlogged(now);
+                    let age_max = match (self.is_backlogged(now), channel) {
+                        (false, _) => BLOCK_AGE_MAX,
+                        (true, Channel::Urgent) => 2 * BLOCK_AGE_MAX,
+                        (true, Channel::Bulk) => BULK_BLOCK_AGE_MAX,
+                    };
                     self.is_burst = now > self.block_due_at + BLOCK_AGE_MAX;
-                    self.block_old_at =
-                        now + if may_wait { BULK_BLOCK_AGE_MAX } else { BLOCK_AGE_MAX };
+                    self.block_old_at = now + age_max;
                 }
                 self.is_burst |= shard.len() == LENGTH_BYTES + piece_bytes;
                 let quiet_at = if self.is_burst { now + BURST_GAP } else { Duration::MAX };

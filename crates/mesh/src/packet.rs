@@ -95,12 +95,14 @@ pub fn take<'a>(bytes: &mut &'a [u8]) -> anyhow::Result<Option<(Header, &'a [u8]
     Ok(Some((header, payload)))
 }
 
-/// How many bytes of `next` belong to the packet of which `begun`, if not empty, is the start.
-pub fn missing_bytes(begun: &[u8], next: &[u8]) -> usize {
-    let mut bytes = begun.iter().chain(next).copied();
-    let length = bytes.next().zip(bytes.next()).map(|(low, high)| u16::from_le_bytes([low, high]));
-    let whole = HEADER_BYTES + usize::from(length.unwrap_or(0));
-    if begun.is_empty() { 0 } else { whole.saturating_sub(begun.len()).min(next.len()) }
+/// Whether `bytes` are whole packets of streams, which put their own pieces in order.
+pub fn are_segments(mut bytes: &[u8]) -> bool {
+    while let Ok(Some((header, _))) = take(&mut bytes) {
+        if header.kind != Kind::Segment {
+            return false;
+        }
+    }
+    bytes.is_empty()
 }
 
 /// What the two ends of a hop say to each other.
@@ -146,21 +148,6 @@ mod tests {
             assert_eq!(take(&mut &bytes[..length]).unwrap(), None);
         }
         assert_eq!(take(&mut &bytes[..]).unwrap(), Some((header, &b"onetwo"[..])));
-    }
-
-    #[test]
-    fn a_packet_that_was_cut_anywhere_is_joined_exactly() {
-        let mut bytes = Vec::new();
-        let header = Header::new(Kind::Datagram, Lane::Small, HostId(1), HostId(2));
-        header.write(&[&[7; 300]], &mut bytes);
-        let whole = bytes.len();
-        header.write(&[b"next"], &mut bytes);
-        assert_eq!(missing_bytes(&[], &bytes), 0);
-        for cut in 1..whole {
-            for end in cut..bytes.len() {
-                assert_eq!(missing_bytes(&bytes[..cut], &bytes[cut..end]), end.min(whole) - cut);
-            }
-        }
     }
 
     #[test]

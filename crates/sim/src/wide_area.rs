@@ -79,7 +79,9 @@ impl Context {
         if let Some(datagram) = datagram.filter(|_| network.passes(there, here)) {
             let taken = side.link.receive(datagram, Duration::ZERO, agenda.now).and_then(|()| {
                 Channel::ALL.into_iter().try_for_each(|channel| {
-                    side.link.deliver(channel, |bytes| side.arrived[channel as usize].extend(bytes))
+                    side.link.deliver(channel, usize::MAX, |bytes| {
+                        side.arrived[channel as usize].extend(&bytes[..])
+                    })
                 })
             });
             if let Err(violation) = taken {

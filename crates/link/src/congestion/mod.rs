@@ -21,6 +21,9 @@ const RATE_MAX: f64 = 2.5e9;
 /// In seconds: a queue that is congestion, and one that stops growth.
 const QUEUE_MAX: f64 = 0.002_5;
 const QUEUE_GROWTH_MAX: f64 = 0.001;
+/// What both rise by while small messages are backlogged. They are late anyway, and this much in the
+/// path keeps it busy through the sender's pauses and cuts.
+const QUEUE_IN_OVERLOAD: f64 = 0.005;
 /// A queue that overflows below this many seconds gives no warning by its delay.
 const SHALLOW_QUEUE: f64 = 0.004;
 /// Loss this far above the usual is congestion even with no queue: a policer.
@@ -53,13 +56,27 @@ const CATCH_UP_SHALLOW: Duration = Duration::from_micros(600);
 const ROUND_MIN: Duration = Duration::from_millis(10);
 const DATAGRAMS_MIN: f64 = 4.0;
 
+/// A cut for a queue. A round trip of datagrams left before it, and their reports may yet correct it.
+#[derive(Clone, Copy)]
+struct Tentative {
+    at: Duration,
+    /// When the last datagram that it was judged on was sent.
+    judged_to: Duration,
+    /// What it replaced.
+    rate: f64,
+    rounds_grown: f64,
+}
+
 pub struct Congestion {
     path: Path,
     rate: f64,
+    /// Small messages are backlogged.
+    pub is_overloaded: bool,
     /// A lower rate that empties the queue, and until when.
     drain: (f64, Duration),
     /// Only datagrams sent from now on show the effect of the last cut.
     judge_from: Duration,
+    tentative: Option<Tentative>,
     rest_until: Duration,
     rest: Duration,
     shared_until: Duration,
@@ -77,6 +94,8 @@ pub struct Congestion {
     queue_at_cut: f64,
     /// Cuts for loss since the last for a queue.
     losses_unwarned: u32,
+    /// The queue at the last of them, which is about all that the path holds.
+    queue_at_loss: f64,
     /// When the current round began, and the pacer's count at that time.
     round: (Duration, Duration),
     /// How long the pacer held data back in each of the last two rounds, latest first.
@@ -88,8 +107,10 @@ impl Congestion {
         Congestion {
             path: Path::new(round_trip, now),
             rate: RATE_FIRST,
+            is_overloaded: false,
             drain: (1.0, now),
             judge_from: now,
+            tentative: None,
             rest_until: now,
             rest: Duration::ZERO,
             shared_until: now,
@@ -99,6 +120,7 @@ impl Congestion {
             proven_rate: 0.0,
             cuts: 0,
             losses_unwarned: 0,
+            queue_at_loss: 0.0,
             first_cut_rate: RATE_FIRST,
             queue_at_cut: 0.0,
             round: (now, Duration::ZERO),
@@ -158,26 +180,60 @@ impl Congestion {
         if self.path.last_report_reaches_before(self.judge_from) {
             self.path.forget_losses();
         }
+        self.review(sent_at, now);
         let noise = self.path.noise();
         let span = |share| (round / share).max(ROUND_MIN) + Duration::from_secs_f64(2.0 * noise);
         let Some(recent) = self.path.stretch(span(4), self.judge_from) else { return };
         let longer = self.path.stretch(span(2), self.judge_from).unwrap_or(recent);
-        if recent.queue_min < QUEUE_MAX + noise {
+        if recent.queue_min < QUEUE_MAX + self.spare() + noise {
             self.cuts = 0;
         }
         // A link that only stands by is not the cause, and would never win back what it gave up.
         let is_idle = longer.delivery_rate < IDLE_RATE * longer.keeping_up;
-        if self.path.take_excess_loss() && self.is_congestive(&longer) && !is_idle {
+        // The fastest link is the last to see a shallow queue's losses, and would take all if it
+        // waited for them.
+        let has_filled = self.losses_unwarned > 0
+            && now >= self.rest_until
+            && self.queue_at_loss < BURST_QUEUE
+            && recent.queue_min > self.queue_at_loss * 0.75 + noise;
+        if (self.path.take_excess_loss() && self.is_congestive(&longer) || has_filled) && !is_idle {
             self.cut_for_loss(&longer, &recent, now);
-        } else if recent.queue_min >= QUEUE_MAX + noise && recent.sent >= DATAGRAMS_MIN {
-            self.cut_for_queue(&recent, is_idle, now);
-        } else if recent.queue_min < QUEUE_GROWTH_MAX + noise && now >= self.rest_until {
+        } else if recent.queue_min >= QUEUE_MAX + self.spare() + noise
+            && recent.sent >= DATAGRAMS_MIN
+        {
+            self.cut_for_queue(&recent, is_idle, sent_at, now);
+        } else if recent.queue_min < QUEUE_GROWTH_MAX + self.spare() + noise
+            && now >= self.rest_until
+        {
             let held_back = self.limited[0].max(limited_for - self.round.1) >= LIMITED_MIN;
             // Steady traffic is given headroom, so that its own bursts do not queue.
             if held_back || longer.delivery_rate > self.rate / 2.0 {
                 self.grow(elapsed.as_secs_f64() / round.as_secs_f64());
             }
         }
+    }
+
+    /// A queue that goes before a cut can have reached it was a host or a switch that stood still.
+    fn review(&mut self, sent_at: Duration, now: Duration) {
+        self.tentative.take_if(|cut| sent_at > cut.at);
+        let Some(cut) = self.tentative else { return };
+        let Some(since) = self.path.since(cut.judged_to) else { return };
+        let overflowed = since.lost > 2.0 + since.sent * (2.0 * self.loss() + POLICED_LOSS / 4.0);
+        if !overflowed && since.queue_min < self.queue_at_cut / 3.0 {
+            tracing::trace!(self.rate, cut.rate, "undo");
+            // A heavy sender far below its rate is not paced, and its own bursts make such queues.
+            let used = self.path.stretch(self.round(), Duration::ZERO).map(|all| all.delivery_rate);
+            let most = used.filter(|used| *used > RATE_FIRST).map_or(RATE_MAX, |used| used * 1.3);
+            (self.rate, self.rounds_grown) = (cut.rate.min(most).max(self.rate), cut.rounds_grown);
+            (self.drain.1, self.judge_from, self.cuts, self.tentative) = (now, sent_at, 0, None);
+        } else if sent_at > cut.judged_to + self.round() / 2 {
+            // The queue stands, and this longer look is the better measure of what drains it.
+            self.rate = self.rate.max(since.delivery_rate.min(cut.rate) * 0.97);
+        }
+    }
+
+    fn spare(&self) -> f64 {
+        if self.is_overloaded { QUEUE_IN_OVERLOAD } else { 0.0 }
     }
 
     fn is_congestive(&self, stretch: &Stretch) -> bool {
@@ -190,7 +246,8 @@ impl Congestion {
         let busy = self.limited.iter().all(|limited| *limited > self.round() / 2);
         // A heavy sender that the pacer does not hold back is held by a window, and fills a queue
         // with it. A second look at the same queue rules out a passing stall.
-        let window_bound = self.cuts > 1 && stretch.delivery_rate > RATE_FIRST / 2.0;
+        let window_bound = (self.cuts > 1 || stretch.delivery_rate < self.rate * 0.5)
+            && stretch.delivery_rate > RATE_FIRST / 2.0;
         let floor = match (busy, stretch.keeping_up < 0.7) {
             _ if window_bound => 0.1,
             (true, true) => 0.1,
@@ -210,6 +267,7 @@ impl Congestion {
             return self.cut(self.rate * kept, recent.queue_min, now);
         }
         (self.proven_rate, self.losses_unwarned) = (0.0, self.losses_unwarned + 1);
+        self.queue_at_loss = longer.queue_max.max(QUEUE_AT_LOSS);
         if now < self.rest_until && self.rest >= REST_LONG {
             self.shared_until = now + SHARED_MEMORY;
         }
@@ -238,7 +296,13 @@ impl Congestion {
         self.rest_until = now + self.rest;
     }
 
-    fn cut_for_queue(&mut self, stretch: &Stretch, is_idle: bool, now: Duration) {
+    fn cut_for_queue(
+        &mut self,
+        stretch: &Stretch,
+        is_idle: bool,
+        sent_at: Duration,
+        now: Duration,
+    ) {
         tracing::trace!(self.rate, ?self.limited, self.cuts, ?stretch, "queue");
         // Only a queue that takes no notice of the cuts counts toward giving up on it.
         let responds = stretch.queue_min < self.queue_at_cut * 0.9 || stretch.keeping_up < 0.85;
@@ -246,7 +310,8 @@ impl Congestion {
         let may_pass = self.cuts == 0 && stretch.waited_max > stretch.queue_min;
         self.cuts = if responds { 1 } else { self.cuts + 1 };
         self.queue_at_cut = stretch.queue_min;
-        let uses_rate = stretch.delivery_rate > self.rate / 2.0 || stretch.keeping_up < 0.7;
+        let uses_rate =
+            stretch.delivery_rate > self.rate.min(RATE_FIRST) / 2.0 || stretch.keeping_up < 0.7;
         if self.cuts > CUTS_MAX {
             self.path.rebase();
             // The other flow has grown meanwhile, and would take a little more at each such turn.
@@ -259,7 +324,13 @@ impl Congestion {
             let stalled = sent_rate < self.rate * 0.8;
             self.proven_rate = if stalled { self.rate * stretch.keeping_up.min(1.0) } else { 0.0 };
             let unseen = stretch.queue_rise.max(0.0) * self.round().as_secs_f64();
-            self.cut(self.capacity(stretch) * 0.98, stretch.queue_min + unseen, now);
+            let Congestion { rate, rounds_grown, .. } = *self;
+            self.cut(
+                self.capacity(stretch) * 0.98,
+                (stretch.queue_min - self.spare()).max(0.0) + unseen,
+                now,
+            );
+            self.tentative = Some(Tentative { at: now, judged_to: sent_at, rate, rounds_grown });
         } else {
             // A light flow is seldom the cause either, so it first waits to see whether the queue lasts.
             self.judge_from = now;

@@ -182,6 +182,14 @@ impl Path {
         }
     }
 
+    /// All that was sent from `time` on.
+    pub fn since(&self, time: Duration) -> Option<Stretch> {
+        let first = self.samples.iter().find(|each| each.sent_at >= time)?;
+        let span =
+            self.samples.back()?.arrivals.arrived_at.saturating_sub(first.arrivals.arrived_at);
+        self.stretch(Duration::from_micros(span.max(1)), time)
+    }
+
     /// The shortest recent stretch whose arrivals span at least `span`, using no datagram that was
     /// sent before `since`.
     pub fn stretch(&self, span: Duration, since: Duration) -> Option<Stretch> {
@@ -191,9 +199,9 @@ impl Path {
         for first in self.samples.iter().rev().take_while(|each| each.sent_at >= since) {
             (queue_min, queue_max) = (queue_min.min(first.queue), queue_max.max(first.queue));
             waited_max = waited_max.max(f64::from(first.arrivals.waited) / 1e6);
-            let arriving =
-                last.arrivals.arrived_at.saturating_sub(first.arrivals.arrived_at) as f64 / 1e6;
-            if arriving >= span.as_secs_f64() {
+            let arriving = last.arrivals.arrived_at.saturating_sub(first.arrivals.arrived_at);
+            if Duration::from_micros(arriving) >= span {
+                let arriving = arriving as f64 / 1e6;
                 let (sent, lost) = counts(first, last);
                 let sending = last.sent_at.saturating_sub(first.sent_at).as_secs_f64();
                 let delivery_rate =

@@ -108,6 +108,14 @@ fn a_path_that_stalls_is_not_taken_for_a_full_one() {
 }
 
 #[test]
+fn another_flows_bursts_delay_messages_by_no_more_than_their_length() {
+    let rest = Setting { mbit: 1000.0, queue_ms: 100.0, messages_a_second: 560_000.0, ..QUIET };
+    check([8, 12, 20].map(|burst_ms| Setting { burst_ms, ..rest }), |setting, outcome| {
+        outcome.p999 < setting.burst_ms as f64 + 2.0
+    });
+}
+
+#[test]
 fn hosts_that_wait_for_a_processor_keep_the_links_rate() {
     let mut settings = Vec::new();
     for (starved_ms, stall_ms) in [(20, 0), (80, 0), (20, 40), (80, 40)] {

@@ -10,8 +10,8 @@ use rand::prelude::*;
 
 const STEP: Duration = Duration::from_micros(100);
 const TIME_SLICE: Duration = Duration::from_millis(1);
-const DATAGRAM_BYTES: usize = 1444;
-const PACKET_OVERHEAD: usize = 56;
+const DATAGRAM_BYTES: usize = 1452;
+const PACKET_OVERHEAD: usize = 48;
 const MESSAGE_BYTES: usize = 160;
 const BULK_CHUNK_BYTES: usize = 32_000;
 
@@ -31,6 +31,8 @@ pub struct Setting {
     pub detour_ms: u64,
     /// The longest time for which the path stands still, which it does about half of the time.
     pub stall_ms: u64,
+    /// What another flow adds to the queue at once, twice a second.
+    pub burst_ms: u64,
     /// The longest time for which each host waits for a processor, after each millisecond on one.
     pub starved_ms: u64,
     pub seconds: u64,
@@ -49,6 +51,7 @@ pub const QUIET: Setting = Setting {
     tcp_from: None,
     detour_ms: 0,
     stall_ms: 0,
+    burst_ms: 0,
     starved_ms: 0,
     seconds: 8,
     warm_up: 3,
@@ -122,7 +125,9 @@ pub fn take(
     mut sink: impl FnMut(Channel, &[u8]),
 ) -> Result<(), Violation> {
     link.receive(datagram, waited, now)?;
-    Channel::ALL.into_iter().try_for_each(|each| link.deliver(each, |bytes| sink(each, bytes)))
+    Channel::ALL
+        .into_iter()
+        .try_for_each(|each| link.deliver(each, usize::MAX, |bytes| sink(each, &bytes)))
 }
 
 pub fn run(setting: Setting) -> Outcome {
@@ -209,6 +214,9 @@ pub fn run(setting: Setting) -> Outcome {
         }
         if setting.tcp_from.is_some_and(|from| now.as_secs() >= from) {
             offered.push((0..tcp.step(now, round_trip)).map(|_| Packet::Tcp).collect());
+        }
+        if now.as_micros().is_multiple_of(500_000) {
+            free_at = free_at.max(now) + Duration::from_millis(setting.burst_ms);
         }
         offered.shuffle(&mut random);
         for packet in offered.into_iter().flatten() {

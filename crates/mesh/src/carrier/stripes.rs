@@ -3,7 +3,8 @@
 //! On one connection a lane waits behind all that the kernel holds of the others, which on a slow
 //! link is seconds. So the first keeps only control traffic, and small messages get one of their
 //! own. With Linux's default limits a connection holds 4 MB, which is 0.5 Gbit/s at 60 ms, so bulk
-//! chunks are numbered, spread over several stripes, and put back in order.
+//! chunks are numbered, spread over several stripes, and put back in order. Those that hold only
+//! streams' segments need not be, and so do not wait for another stripe's repair.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -25,7 +26,7 @@ use crate::hop::order::Bearer;
 use crate::hop::{CHUNK_BYTES, Hop};
 use crate::host::Host;
 use crate::inbound::Inbound;
-use crate::packet::PACKET_BYTES_MAX;
+use crate::packet::{self, PACKET_BYTES_MAX};
 use crate::{connect, dial};
 
 const QUIC_HEAD_START: Duration = Duration::from_millis(600);
@@ -33,6 +34,8 @@ const STRIPES: usize = 8;
 /// Below this backlog only the first stripe sends, so that light traffic finds its window open.
 const BACKLOG_BYTES: usize = 128 << 10;
 const EARLY_BYTES_MAX: usize = 24 << 20;
+/// What an early chunk counts for beside its bytes, which bounds those that have none left.
+const PLACE_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Stripes {
@@ -167,17 +170,20 @@ impl Arrivals {
     fn accept(
         &mut self,
         number: u64,
-        packets: Vec<u8>,
+        mut packets: Vec<u8>,
         inbound: &mut Inbound,
     ) -> anyhow::Result<()> {
-        self.early_bytes += packets.len();
+        if self.next > 0 && packet::are_segments(&packets) {
+            inbound.feed(&std::mem::take(&mut packets))?;
+        }
+        self.early_bytes += PLACE_BYTES + packets.len();
         ensure!(
             number >= self.next && self.early.insert(number, packets).is_none(),
             "a chunk came twice"
         );
         while let Some(packets) = self.early.remove(&self.next) {
             self.next += 1;
-            self.early_bytes -= packets.len();
+            self.early_bytes -= PLACE_BYTES + packets.len();
             ensure!(inbound.feed(&packets)? == packets.len(), "a chunk ends inside a packet");
         }
         Ok(())

@@ -4,23 +4,25 @@
 use std::any::Any;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use causeway_link::DATAGRAM_BYTES_MIN;
+use parking_lot::Mutex;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, ConnectionHandle, ConnectionId, DatagramEvent, Endpoint,
-    EndpointConfig, Event, MtuDiscoveryConfig, ServerConfig, TransportConfig, VarInt,
+    EndpointConfig, Event, MtuDiscoveryConfig, RandomConnectionIdGenerator, ServerConfig,
+    TransportConfig, VarInt,
 };
 use rustls::pki_types::CertificateDer;
 
-use super::courier::Batch;
+use super::courier::{self, Courier};
 use super::halves::Halves;
-use super::socket::Socket;
+use super::socket::{Batch, Socket};
 use super::timer::Timer;
 use crate::connect;
 use crate::credentials::{Grant, SERVER_NAME};
@@ -29,6 +31,11 @@ use crate::statistics::Gauges;
 
 /// The hop's session, then as many random bytes.
 const FIRST_ID_BYTES: usize = 16;
+/// Fewer datagrams at once are not worth waking the courier for.
+const HEAVY_DATAGRAMS: usize = 32;
+
+static HAS_SPARE_CORES: LazyLock<bool> =
+    LazyLock::new(|| std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 4));
 
 /// The session that a handshake's first packet names.
 pub fn session_of(packet: &[u8]) -> Option<u64> {
@@ -93,17 +100,25 @@ fn transport(peer: SocketAddr) -> Arc<TransportConfig> {
 }
 
 fn endpoint(server: Option<ServerConfig>) -> Endpoint {
-    Endpoint::new(Arc::new(EndpointConfig::default()), server.map(Arc::new), true, None)
+    // The socket has one connection, so its packets need not spend eight bytes on naming it.
+    let mut config = EndpointConfig::default();
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
+    Endpoint::new(Arc::new(config), server.map(Arc::new), true, None)
 }
 
 pub struct Connection {
     socket: Socket,
     endpoint: Endpoint,
     handle: ConnectionHandle,
-    quic: quinn_proto::Connection,
+    quic: Arc<Mutex<quinn_proto::Connection>>,
+    /// What QUIC last said, so that a turn with no arrivals does not wait for the courier's lock.
+    deadline: Option<Instant>,
+    datagram_bytes: usize,
+    courier: Option<Courier>,
     halves: Halves,
+    arrived: VecDeque<Bytes>,
     unsent: VecDeque<Bytes>,
-    buffer: Vec<u8>,
+    batch: Batch,
 }
 
 impl Connection {
@@ -147,8 +162,22 @@ impl Connection {
         handle: ConnectionHandle,
         quic: quinn_proto::Connection,
     ) -> Self {
-        let (halves, unsent, buffer) = Default::default();
-        Connection { socket, endpoint, handle, quic, halves, unsent, buffer }
+        let (deadline, datagram_bytes, courier, halves, arrived, unsent, batch) =
+            Default::default();
+        let quic = Arc::new(Mutex::new(quic));
+        Connection {
+            socket,
+            endpoint,
+            handle,
+            quic,
+            deadline,
+            datagram_bytes,
+            courier,
+            halves,
+            arrived,
+            unsent,
+            batch,
+        }
     }
 
     pub async fn handshake(&mut self) -> anyhow::Result<()> {
@@ -156,7 +185,7 @@ impl Connection {
         loop {
             self.receive()?;
             self.flush().await?;
-            if !self.quic.is_handshaking() {
+            if !self.quic.lock().is_handshaking() {
                 return Ok(());
             }
             let deadline = self.deadline();
@@ -168,23 +197,23 @@ impl Connection {
     }
 
     pub fn grant(&self) -> anyhow::Result<Grant> {
-        let identity = self.quic.crypto_session().peer_identity();
+        let identity = self.quic.lock().crypto_session().peer_identity();
         let certificates =
             identity.and_then(|identity| identity.downcast::<Vec<CertificateDer>>().ok());
         grant_of(certificates.as_ref().map(|certificates| &certificates[..]))
     }
 
     pub fn round_trip(&self) -> Duration {
-        self.quic.rtt()
+        self.quic.lock().rtt()
     }
 
-    pub fn datagram_bytes(&mut self) -> anyhow::Result<usize> {
-        let bytes = self.quic.datagrams().max_size().filter(|bytes| *bytes >= DATAGRAM_BYTES_MIN);
-        bytes.context("the other relay takes no datagrams")
+    pub fn datagram_bytes(&self) -> anyhow::Result<usize> {
+        ensure!(self.datagram_bytes >= DATAGRAM_BYTES_MIN, "the other relay takes no datagrams");
+        Ok(self.datagram_bytes)
     }
 
-    pub fn deadline(&mut self) -> Option<Instant> {
-        self.quic.poll_timeout()
+    pub fn deadline(&self) -> Option<Instant> {
+        self.deadline
     }
 
     pub async fn readable(&self) -> std::io::Result<()> {
@@ -194,17 +223,23 @@ impl Connection {
     /// Takes in one batch of packets and any time-out. If there was a batch, returns how long it
     /// had waited in the socket.
     pub fn receive(&mut self) -> anyhow::Result<Option<Duration>> {
-        let Connection { socket, endpoint, handle, quic, buffer, .. } = self;
-        let (now, peer) = (Instant::now(), socket.peer);
+        let Connection { socket, endpoint, handle, quic, batch, .. } = self;
+        let (now, peer, mut locked) = (Instant::now(), socket.peer(), None);
         let received = socket.receive(|packet| {
-            buffer.clear();
-            match endpoint.handle(now, peer, None, None, packet, buffer) {
-                Some(DatagramEvent::ConnectionEvent(_, event)) => quic.handle_event(event),
+            batch.contents.clear();
+            match endpoint.handle(now, peer, None, None, packet, &mut batch.contents) {
+                Some(DatagramEvent::ConnectionEvent(_, event)) => {
+                    locked.get_or_insert_with(|| quic.lock()).handle_event(event);
+                }
                 Some(DatagramEvent::NewConnection(incoming)) => endpoint.ignore(incoming),
                 Some(DatagramEvent::Response(_)) | None => {}
             }
         });
-        if quic.poll_timeout().is_some_and(|deadline| deadline <= now) {
+        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        let Some(mut quic) = locked.or_else(|| is_due(self.deadline).then(|| quic.lock())) else {
+            return Ok(received);
+        };
+        if is_due(quic.poll_timeout()) {
             quic.handle_timeout(now);
         }
         while let Some(event) = quic.poll_endpoint_events() {
@@ -218,54 +253,42 @@ impl Connection {
                 return Err(anyhow!(reason).context("QUIC failed"));
             }
         }
+        self.arrived.extend(std::iter::from_fn(|| quic.datagrams().recv()));
+        self.deadline = quic.poll_timeout();
+        self.datagram_bytes = quic.datagrams().max_size().unwrap_or(0);
         Ok(received)
     }
 
     pub fn next_datagram(&mut self) -> Option<Bytes> {
         loop {
-            if let Some(datagram) = self.halves.join(self.quic.datagrams().recv()?) {
+            if let Some(datagram) = self.halves.join(self.arrived.pop_front()?) {
                 return Some(datagram);
             }
         }
     }
 
     /// Queues a datagram for [`Self::flush`].
-    pub fn send(&mut self, datagram: Bytes) -> anyhow::Result<()> {
-        if datagram.len() <= self.datagram_bytes()? {
+    pub fn send(&mut self, datagram: Bytes) {
+        if datagram.len() <= self.datagram_bytes {
             self.unsent.push_back(datagram);
         } else {
             self.unsent.extend(self.halves.split(&datagram));
         }
-        Ok(())
     }
 
-    pub async fn flush(&mut self) -> anyhow::Result<()> {
-        let full = self.quic.datagrams().max_size().unwrap_or(0);
-        loop {
-            // QUIC would put short datagrams into one packet, where a piece and its parity would be
-            // lost together. So a short one ends what QUIC is given at a time.
-            while let Some(datagram) = self.unsent.pop_front() {
-                let is_short = datagram.len() < full;
-                self.quic.datagrams().send(datagram, true)?;
-                if is_short {
-                    break;
-                }
-            }
-            let now = Instant::now();
-            self.buffer.clear();
-            while let Some(transmit) =
-                self.quic.poll_transmit(now, self.socket.batch_max(), &mut self.buffer)
-            {
-                let contents = std::mem::take(&mut self.buffer);
-                let mut batch = Batch { contents, segment_size: transmit.segment_size };
-                batch.contents.truncate(transmit.size);
-                self.socket.send(&mut batch).await?;
-                self.buffer = batch.contents;
-                self.buffer.clear();
-            }
-            if self.unsent.is_empty() {
-                return Ok(());
-            }
+    pub async fn flush(&mut self) -> std::io::Result<()> {
+        let Connection { socket: Socket { sender, .. }, quic, courier, unsent, batch, .. } = self;
+        let is_heavy = unsent.len() >= HEAVY_DATAGRAMS && *HAS_SPARE_CORES;
+        if is_heavy && courier.is_none() {
+            *courier = Courier::start(quic.clone(), sender.clone()).ok();
         }
+        if let Some(courier) = courier.as_ref().filter(|courier| is_heavy || courier.is_busy()) {
+            return courier.send(unsent).await;
+        }
+        while courier::seal(&mut quic.lock(), unsent, sender.batch_max(), batch) {
+            sender.send(batch).await?;
+        }
+        self.deadline = quic.lock().poll_timeout();
+        Ok(())
     }
 }

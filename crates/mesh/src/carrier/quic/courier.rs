@@ -1,64 +1,91 @@
-//! A second thread that makes a busy link's system calls, which are a quarter of its sending work.
+//! A second thread that encrypts and sends for a busy link, which is over half of its sending work.
 
-use std::io::{self, ErrorKind};
+use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Instant;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-/// Batches that wait for the thread. They are a queue that pacing does not see.
-const BATCHES_MAX: usize = 8;
+use super::socket::{Batch, Sender};
 
-/// Packets of one size, but for the last.
-pub struct Batch {
-    pub contents: Vec<u8>,
-    pub segment_size: Option<usize>,
+/// Bundles that wait for the thread. They are a queue that pacing does not see.
+const BUNDLES_MAX: usize = 2;
+
+/// Makes the next packets out of what QUIC and `datagrams` have to send. Returns whether there are any.
+pub fn seal(
+    quic: &mut quinn_proto::Connection,
+    datagrams: &mut VecDeque<Bytes>,
+    packets_max: usize,
+    batch: &mut Batch,
+) -> bool {
+    let full = quic.datagrams().max_size().unwrap_or(0);
+    loop {
+        batch.contents.clear();
+        if let Some(transmit) = quic.poll_transmit(Instant::now(), packets_max, &mut batch.contents)
+        {
+            batch.contents.truncate(transmit.size);
+            batch.segment_size = transmit.segment_size;
+            return true;
+        }
+        if datagrams.is_empty() {
+            return false;
+        }
+        // QUIC would put short datagrams into one packet, where a piece and its parity would be
+        // lost together. So a short one ends what QUIC is given at a time.
+        while let Some(datagram) = datagrams.pop_front() {
+            let is_short = datagram.len() < full;
+            // One that the path has just become too narrow for is lost, like any other.
+            let _ = quic.datagrams().send(datagram, true);
+            if is_short {
+                break;
+            }
+        }
+    }
 }
 
 /// Its thread ends when it is dropped.
 pub struct Courier {
-    batches: mpsc::Sender<Batch>,
+    bundles: mpsc::Sender<VecDeque<Bytes>>,
     unsent: Arc<AtomicUsize>,
-    spent: mpsc::UnboundedReceiver<Vec<u8>>,
 }
 
 impl Courier {
-    /// `send` fails only while `socket` has no room.
-    pub fn start(
-        socket: socket2::Socket,
-        send: impl Fn(&socket2::Socket, &Batch) -> io::Result<()> + Send + 'static,
-    ) -> io::Result<Courier> {
-        let (batches, mut waiting) = mpsc::channel::<Batch>(BATCHES_MAX);
-        let (give_back, spent) = mpsc::unbounded_channel();
+    pub fn start(quic: Arc<Mutex<quinn_proto::Connection>>, sender: Sender) -> io::Result<Courier> {
+        let (bundles, mut waiting) = mpsc::channel(BUNDLES_MAX);
         let unsent = Arc::new(AtomicUsize::new(0));
-        let courier = Courier { batches, unsent: unsent.clone(), spent };
+        let courier = Courier { bundles, unsent: unsent.clone() };
         std::thread::Builder::new().name("courier".to_owned()).spawn(move || {
-            while let Some(batch) = waiting.blocking_recv() {
-                let is_full = |error: io::Error| error.kind() == ErrorKind::WouldBlock;
-                while send(&socket, &batch).is_err_and(is_full) && !waiting.is_closed() {
-                    let second = Timespec { tv_sec: 1, tv_nsec: 0 };
-                    let _ = poll(&mut [PollFd::new(&socket, PollFlags::OUT)], Some(&second));
+            let mut batch = Batch::default();
+            while let Some(mut datagrams) = waiting.blocking_recv() {
+                while seal(&mut quic.lock(), &mut datagrams, sender.batch_max(), &mut batch) {
+                    while sender.try_send(&batch).is_err() && !waiting.is_closed() {
+                        sender.wait_for_room();
+                    }
                 }
                 unsent.fetch_sub(1, Release);
-                let _ = give_back.send(batch.contents);
             }
         })?;
         Ok(courier)
     }
 
-    /// While it is, a packet that was sent some other way would pass those that it holds.
+    /// While it is, a datagram that was sent some other way would pass those that it holds.
     pub fn is_busy(&self) -> bool {
         self.unsent.load(Acquire) > 0
     }
 
-    /// Takes the batch's contents, and leaves a used buffer in their place.
-    pub async fn send(&mut self, batch: &mut Batch) -> io::Result<()> {
-        let spare = self.spent.try_recv().unwrap_or_default();
-        let contents = std::mem::replace(&mut batch.contents, spare);
+    /// Takes all of `datagrams`.
+    pub async fn send(&self, datagrams: &mut VecDeque<Bytes>) -> io::Result<()> {
+        if datagrams.is_empty() {
+            return Ok(());
+        }
         self.unsent.fetch_add(1, Relaxed);
-        let sent = self.batches.send(Batch { contents, ..*batch }).await;
+        let bundle = std::mem::replace(datagrams, VecDeque::with_capacity(datagrams.len()));
+        let sent = self.bundles.send(bundle).await;
         sent.map_err(|_| io::Error::other("the thread that sends has stopped"))
     }
 }

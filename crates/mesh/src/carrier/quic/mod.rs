@@ -42,7 +42,7 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 const PROBATION: Duration = Duration::from_secs(60);
 const DISTRUST_MAX: Duration = Duration::from_secs(3600);
 /// The most datagrams sent before arrivals get a turn.
-const SEND_BATCH: usize = 176;
+const SEND_BATCH: usize = 132;
 
 /// A hop's share of this carrier.
 #[derive(Default)]
@@ -187,18 +187,16 @@ async fn forward(
             while let Some(datagram) = connection.next_datagram() {
                 link.receive(datagram, waited, now)?;
             }
-            for outlet in outlets {
-                outlet.fill(&mut link).await?;
-            }
             busy = true;
         }
+        outlets.iter().try_for_each(|outlet| outlet.fill(&mut link))?;
         let (now, datagram_bytes) = (host.now(), connection.datagram_bytes()?);
         let mut source = |lane| hop.take(lane, Bearer::Quic);
         let mut sent = 0;
         while sent < SEND_BATCH
             && let Some(datagram) = link.poll_transmit(&mut source, datagram_bytes, now)
         {
-            connection.send(datagram)?;
+            connection.send(datagram);
             sent += 1;
         }
         connection.flush().await?;

@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use causeway_link::{Channel, Link, Violation};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -11,35 +12,31 @@ use tokio::sync::Notify;
 use crate::hop::Hop;
 use crate::host::Host;
 use crate::inbound::Inbound;
-use crate::packet;
 
-/// Past this the link waits, and the other end sees a queue in its socket and slows down.
-const WAITING_BYTES_MAX: usize = 2 << 20;
-/// What a buffer keeps of its capacity.
-const KEPT_BYTES_MAX: usize = 1 << 20;
+/// More stay in the link, where they close the other end's window. A repair releases a round trip of
+/// them at once, and the link must go on reading meanwhile.
+const WAITING_PIECES_MAX: usize = 1024;
+/// What is routed before other tasks get a turn.
+const TURN_BYTES: usize = 256 << 10;
 
 pub struct Outlet {
     channel: Channel,
-    waiting: Mutex<Vec<u8>>,
+    waiting: Mutex<Vec<Bytes>>,
     filled: Notify,
-    emptied: Notify,
 }
 
 impl Outlet {
     pub fn new(channel: Channel) -> Arc<Outlet> {
-        let (waiting, filled, emptied) = Default::default();
-        Arc::new(Outlet { channel, waiting, filled, emptied })
+        let (waiting, filled) = Default::default();
+        Arc::new(Outlet { channel, waiting, filled })
     }
 
-    /// Takes what the link has in order.
-    pub async fn fill(&self, link: &mut Link) -> Result<(), Violation> {
-        while self.waiting.lock().len() >= WAITING_BYTES_MAX {
-            self.emptied.notified().await;
-        }
+    /// Takes what the link has in order and there is room for. The hop's `ready` tells of more room.
+    pub fn fill(&self, link: &mut Link) -> Result<(), Violation> {
         let mut waiting = self.waiting.lock();
-        let was_empty = waiting.is_empty();
-        link.deliver(self.channel, |bytes| waiting.extend_from_slice(bytes))?;
-        if was_empty && !waiting.is_empty() {
+        let before = waiting.len();
+        link.deliver(self.channel, WAITING_PIECES_MAX - before, |piece| waiting.push(piece))?;
+        if before == 0 && !waiting.is_empty() {
             drop(waiting);
             self.filled.notify_one();
         }
@@ -52,24 +49,22 @@ impl Outlet {
         hop: Arc<Hop>,
     ) -> anyhow::Result<Infallible> {
         let mut inbound = Inbound::new(&host, &hop);
-        let (mut bytes, mut unfinished) = (Vec::new(), Vec::new());
+        let (mut pieces, mut bytes) = (Vec::new(), Vec::new());
         loop {
             self.filled.notified().await;
-            std::mem::swap(&mut bytes, &mut self.waiting.lock());
-            if bytes.len() >= WAITING_BYTES_MAX {
-                self.emptied.notify_one();
+            std::mem::swap(&mut pieces, &mut self.waiting.lock());
+            if pieces.len() == WAITING_PIECES_MAX {
+                hop.ready.notify_one();
             }
-            // Only the packet that the last batch began is copied to join its two parts.
-            let joining = packet::missing_bytes(&unfinished, &bytes);
-            unfinished.extend_from_slice(&bytes[..joining]);
-            inbound.drain_in_turn(&mut unfinished).await?;
-            let rest = &bytes[joining..];
-            let used = inbound.feed_in_turn(rest).await?;
-            unfinished.extend_from_slice(&rest[used..]);
-            bytes.clear();
-            bytes.shrink_to(KEPT_BYTES_MAX);
-            // The writers that this batch woke would otherwise wait behind the next.
-            tokio::task::yield_now().await;
+            let mut pieces = pieces.drain(..);
+            while let Some(piece) = pieces.next() {
+                bytes.extend_from_slice(&piece);
+                if bytes.len() >= TURN_BYTES || pieces.len() == 0 {
+                    inbound.drain_in_turn(&mut bytes).await?;
+                    // The writers that this batch woke would otherwise wait behind the next.
+                    tokio::task::yield_now().await;
+                }
+            }
         }
     }
 }

@@ -2,17 +2,17 @@
 
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::BytesMut;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
-use super::courier::{Batch, Courier};
 use crate::statistics::Gauges;
 
 /// The kernel grants at most `net.core.rmem_max` and `wmem_max`.
@@ -23,9 +23,6 @@ const COALESCED_BYTES_MAX: usize = 1 << 16;
 const HEADER_BYTES: usize = 28;
 /// As many full packets as fit in the 64 KiB of one call.
 const SEGMENTS_MAX: usize = 44;
-
-static HAS_SPARE_CORES: LazyLock<bool> =
-    LazyLock::new(|| std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 4));
 
 /// A socket at a relay's port, which the sockets of its hops share. The kernel gives a packet to
 /// the connected socket that matches it, and otherwise to the unconnected one.
@@ -55,28 +52,58 @@ pub fn receive_buffer_bytes() -> usize {
     measure().unwrap_or(0) / 2
 }
 
-/// Any failure but a full buffer is a lost packet: the hop's pings decide when to give up.
-fn try_send(
-    state: &UdpSocketState,
-    socket: &socket2::Socket,
-    destination: SocketAddr,
-    batch: &Batch,
-) -> io::Result<()> {
-    let (contents, segment_size) = (&batch.contents[..], batch.segment_size);
-    let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-    match state.try_send(socket.into(), &transmit) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Err(error),
-        _ => Ok(()),
+/// Packets of one size, but for the last.
+#[derive(Default)]
+pub struct Batch {
+    pub contents: Vec<u8>,
+    pub segment_size: Option<usize>,
+}
+
+/// Sends on a [`Socket`] from any thread.
+#[derive(Clone)]
+pub struct Sender {
+    socket: Arc<UdpSocket>,
+    state: Arc<UdpSocketState>,
+    peer: SocketAddr,
+    gauges: Arc<Gauges>,
+}
+
+impl Sender {
+    /// The most packets in one batch.
+    pub fn batch_max(&self) -> usize {
+        self.state.max_gso_segments().min(SEGMENTS_MAX)
+    }
+
+    /// Any failure but a full buffer is a lost packet: the hop's pings decide when to give up.
+    pub fn try_send(&self, batch: &Batch) -> io::Result<()> {
+        let (destination, contents, segment_size) =
+            (self.peer, &batch.contents[..], batch.segment_size);
+        let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+        match self.state.try_send((&*self.socket).into(), &transmit) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(error),
+            _ => {
+                let packets = segment_size.map_or(1, |size| contents.len().div_ceil(size));
+                let bytes = contents.len() + packets * HEADER_BYTES;
+                self.gauges.sent_bytes.fetch_add(bytes as u64, Relaxed);
+                Ok(())
+            }
+        }
+    }
+
+    /// Blocks the thread, for a second at most.
+    pub fn wait_for_room(&self) {
+        let second = Timespec { tv_sec: 1, tv_nsec: 0 };
+        let _ = poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&second));
+    }
+
+    pub async fn send(&self, batch: &Batch) -> io::Result<()> {
+        self.socket.async_io(Interest::WRITABLE, || self.try_send(batch)).await
     }
 }
 
 pub struct Socket {
-    socket: UdpSocket,
-    state: Arc<UdpSocketState>,
-    courier: Option<Courier>,
-    pub peer: SocketAddr,
+    pub sender: Sender,
     buffer: Vec<u8>,
-    gauges: Arc<Gauges>,
 }
 
 impl Socket {
@@ -86,49 +113,26 @@ impl Socket {
         options.connect(&peer.into())?;
         enlarge_buffers(&options)?;
         let state = Arc::new(UdpSocketState::new((&socket).into())?);
-        let buffer = vec![0; RECEIVE_BATCH * COALESCED_BYTES_MAX];
-        Ok(Socket { socket, state, courier: None, peer, buffer, gauges: gauges.clone() })
+        let sender = Sender { socket: Arc::new(socket), state, peer, gauges: gauges.clone() };
+        Ok(Socket { sender, buffer: vec![0; RECEIVE_BATCH * COALESCED_BYTES_MAX] })
     }
 
-    /// The most packets for one `send`.
-    pub fn batch_max(&self) -> usize {
-        self.state.max_gso_segments().min(SEGMENTS_MAX)
-    }
-
-    /// Leaves any bytes in the batch's place.
-    pub async fn send(&mut self, batch: &mut Batch) -> io::Result<()> {
-        let bytes = batch.contents.len();
-        let packets = batch.segment_size.map_or(1, |size| bytes.div_ceil(size));
-        self.gauges.sent_bytes.fetch_add((bytes + packets * HEADER_BYTES) as u64, Relaxed);
-        let is_heavy = packets >= SEGMENTS_MAX && *HAS_SPARE_CORES;
-        let (options, peer) = (socket2::SockRef::from(&self.socket), self.peer);
-        if is_heavy && self.courier.is_none() {
-            let state = self.state.clone();
-            let send = move |socket: &socket2::Socket, batch: &Batch| {
-                try_send(&state, socket, peer, batch)
-            };
-            self.courier = options.try_clone().and_then(|socket| Courier::start(socket, send)).ok();
-        }
-        match self.courier.as_mut().filter(|courier| is_heavy || courier.is_busy()) {
-            Some(courier) => courier.send(batch).await,
-            None => {
-                let send = || try_send(&self.state, &options, peer, batch);
-                self.socket.async_io(Interest::WRITABLE, send).await
-            }
-        }
+    pub fn peer(&self) -> SocketAddr {
+        self.sender.peer
     }
 
     pub async fn readable(&self) -> io::Result<()> {
-        self.socket.readable().await
+        self.sender.socket.readable().await
     }
 
     /// Hands `take` one batch of the packets that wait, and returns how long the last has waited.
     pub fn receive(&mut self, mut take: impl FnMut(BytesMut)) -> Option<Duration> {
+        let Sender { socket, state, gauges, .. } = &self.sender;
         let mut metas = [RecvMeta::default(); RECEIVE_BATCH];
         let mut slices: Vec<_> =
             self.buffer.chunks_mut(COALESCED_BYTES_MAX).map(IoSliceMut::new).collect();
-        let receive = || self.state.recv((&self.socket).into(), &mut slices, &mut metas);
-        let count = match self.socket.try_io(Interest::READABLE, receive) {
+        let receive = || state.recv((&**socket).into(), &mut slices, &mut metas);
+        let count = match socket.try_io(Interest::READABLE, receive) {
             Ok(count) => count,
             // Other errors only report an ICMP message, which anyone can forge.
             Err(error) => return (error.kind() != ErrorKind::WouldBlock).then_some(Duration::ZERO),
@@ -140,7 +144,7 @@ impl Socket {
             metas.iter().zip(&slices).take(count).filter(|(meta, _)| meta.stride > 0)
         {
             let bytes = meta.len + meta.len.div_ceil(meta.stride) * HEADER_BYTES;
-            self.gauges.received_bytes.fetch_add(bytes as u64, Relaxed);
+            gauges.received_bytes.fetch_add(bytes as u64, Relaxed);
             let mut packets = BytesMut::from(&slice[..meta.len]);
             while !packets.is_empty() {
                 take(packets.split_to(meta.stride.min(packets.len())));
