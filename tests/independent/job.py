@@ -66,6 +66,8 @@ class Plan:
         if len(DOMAINS) * nodes_each > SCATTERED_NODES and draws.random() < 0.8:
             plan.places = dict.fromkeys(DOMAINS, nodes_each)
             plan.murmurs = True
+            # A second thread would be waiting all the time.
+            plan.features = [feature for feature in plan.features if feature != "thread"]
         return plan
 
 

@@ -76,11 +76,10 @@ static struct head *compose(int lane, int rank, int bytes, int synchronous, int 
     return payload;
 }
 
-static int post_send_of(int bytes, int rank, int is_last) {
+static int post_send_of(int bytes, int synchronous, int rank, int is_last) {
     struct send *send = sends;
     while (send < sends + SENDS && send->payload) send++;
     if (send == sends + SENDS) return 0;
-    int synchronous = draw(12) == 0;
     send->payload = compose(0, rank, bytes, synchronous, is_last);
     int code = (synchronous ? MPI_Issend : MPI_Isend)(send->payload, bytes, MPI_BYTE, rank, send->payload->tag,
                                                       MPI_COMM_WORLD, &send->request);
@@ -92,7 +91,7 @@ static int post_send_of(int bytes, int rank, int is_last) {
     return 1;
 }
 
-static int post_send(int rank, int is_last) { return post_send_of(draw_size(), rank, is_last); }
+static int post_send(int rank, int is_last) { return post_send_of(draw_size(), draw(12) == 0, rank, is_last); }
 
 /* Gives the number still open. A finished send's buffer is overwritten, as a program's would be. */
 static int test_sends(void) {
@@ -215,12 +214,13 @@ void exchange_once(void) {
 }
 
 /* A little for every rank, and no waiting: what a node sends by way of a relay even inside its domain. Now and then
- * a long message or a burst puts the node back on its direct connections, past what is still on the way. */
+ * a burst, or a long or synchronous message, puts it back on its direct connections, past what is still on the way. */
 void murmur_once(void) {
-    int rank = draw(world.size), bursts = draw(1000) == 0;
+    static int turns;
+    int rank = turns++ % world.size, bursts = draw(1000) == 0;
     for (int count = bursts ? 400 : 1 + draw(2); count > 0; count--) {
         int bytes = bursts ? 1000 : draw(100) ? BYTES_MIN + (int)draw(200) : draw_size();
-        post_send_of(bytes < bytes_max ? bytes : bytes_max, rank, 0);
+        post_send_of(bytes < bytes_max ? bytes : bytes_max, draw(2000) == 0, rank, 0);
         test_sends();
     }
     test_receives();
