@@ -16,7 +16,7 @@ use causeway_mesh::{Mesh, Receiver};
 use causeway_segment::{Hub, Parcel};
 use causeway_wire::{HostId, JobId, Lane, MemberId, NodeId};
 use pace::{PAUSE, Pace};
-use scatter::Scatter;
+use scatter::{Scatter, Survey};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
@@ -41,6 +41,14 @@ struct Port {
     hub: Hub,
     job: Arc<Job>,
     _doorbell: AbortOnDropHandle<()>,
+}
+
+/// How much one visit to every segment found.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Round {
+    Empty,
+    Partial,
+    Full,
 }
 
 impl Switch {
@@ -115,31 +123,54 @@ impl Switch {
         let mut scatter = Scatter::new(Instant::now());
         loop {
             let now = Instant::now();
-            scatter.advance(now, || self.take_waits());
-            if self.drain(&mesh, &mut pace, &mut scatter) {
-                if scatter.pauses() {
-                    tokio::time::sleep(scatter::ROUND).await;
-                } else if pace.pauses(now) {
-                    tokio::time::sleep(PAUSE).await;
-                } else {
-                    tokio::task::yield_now().await;
+            scatter.advance(now, || self.survey(mesh.id()));
+            if scatter.is_on() {
+                let rounds = self.clone().go_round(mesh.clone(), scatter);
+                let Ok(after) = mesh.spawn_beside_gatherer(rounds).await else { return };
+                scatter = after;
+            } else if self.drain(&mesh, &mut pace, &mut scatter) == Round::Empty && self.rest() {
+                tokio::select! {
+                    () = self.0.rung.notified() => {}
+                    () = mesh.room() => {}
                 }
-                continue;
-            }
-            tokio::select! {
-                () = self.0.rung.notified() => {}
-                () = mesh.room() => {}
+            } else if pace.pauses(now) {
+                tokio::time::sleep(PAUSE).await;
+            } else {
+                tokio::task::yield_now().await;
             }
         }
     }
 
-    fn take_waits(&self) -> bool {
-        self.0.ports.lock().unwrap().values().filter(|port| port.hub.take_waits()).count() > 0
+    /// Drains at fixed times, with no doorbell, until the period ends or a rank waits.
+    async fn go_round(self, mesh: Mesh, mut scatter: Scatter) -> Scatter {
+        let mut pace = Pace::new(Instant::now());
+        while scatter.is_on() && !scatter.is_due(Instant::now()) {
+            if self.drain(&mesh, &mut pace, &mut scatter) == Round::Full || !scatter.is_on() {
+                tokio::task::yield_now().await;
+            } else {
+                tokio::time::sleep(scatter::ROUND).await;
+            }
+        }
+        scatter
     }
 
-    /// Sends a share of what the ranks have written, and says whether more may wait.
-    fn drain(&self, mesh: &Mesh, pace: &mut Pace, scatter: &mut Scatter) -> bool {
-        let mut busy = false;
+    fn survey(&self, own: HostId) -> Survey {
+        let mut survey = Survey::default();
+        for Port { hub, job, .. } in self.0.ports.lock().unwrap().values() {
+            survey.has_waited |= hub.take_waits();
+            survey.nodes += job.hosts().iter().filter(|at| at.domain() == own.domain()).count();
+        }
+        survey
+    }
+
+    /// Asks the ranks to ring, and says whether there is still nothing to do.
+    fn rest(&self) -> bool {
+        self.0.ports.lock().unwrap().values_mut().all(|port| port.hub.rest())
+    }
+
+    /// Sends a share of what the ranks have written.
+    fn drain(&self, mesh: &Mesh, pace: &mut Pace, scatter: &mut Scatter) -> Round {
+        let mut round = Round::Empty;
         for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
             let (number, mut bytes) = (job.id().0.to_le_bytes(), 0);
             if scatter.is_on() && hub.is_anyone_waiting() {
@@ -149,28 +180,42 @@ impl Switch {
                 // For a rank of this node that has not attached yet, the mesh loops back to the hub.
                 let Some(seat) = job.seat(parcel.address.to) else { return true };
                 let (node, lane) = (seat.node.0, parcel.address.lane);
+                let parts = [&number, parcel.bytes()];
                 pace.sent(node, lane);
-                bytes += parcel.bytes().len();
-                let (parts, stays) =
-                    ([&number, parcel.bytes()], node.domain() == mesh.id().domain());
+                let stays = node.domain() == mesh.id().domain();
                 // Probes multiply when frames are late, and must not pass for a load that is worth connections.
-                let load = if parcel.address.urgent { 0 } else { parcel.bytes().len() };
-                if lane == Lane::Small && scatter.takes(node, stays, load) {
-                    return mesh.try_send_unhurried(node, &parts).is_ok();
-                }
+                let load = if stays && !parcel.address.urgent { parcel.bytes().len() } else { 0 };
                 if lane == Lane::Bulk {
                     scatter.hurry();
                 }
-                mesh.try_send(node, lane, &parts).is_ok()
+                let sent = if lane == Lane::Small && scatter.takes(node, stays, load) {
+                    mesh.try_send_unhurried(node, &parts)
+                } else {
+                    mesh.try_send(node, lane, &parts)
+                };
+                bytes += parcel.bytes().len();
+                sent.is_ok()
             });
             hub.flush();
-            if taken > 0 && (bytes >= FULL_ROUND_BYTES || hub.is_anyone_waiting()) {
-                pace.hurry();
-                scatter.skip_pause();
+            if taken > 0 {
+                let is_full = bytes >= FULL_ROUND_BYTES;
+                round = round.max(if is_full { Round::Full } else { Round::Partial });
+                if is_full || hub.is_anyone_waiting() {
+                    pace.hurry();
+                }
             }
-            busy |= taken > 0 || !hub.rest();
         }
-        busy
+        round
+    }
+
+    fn deliver(&self, source: HostId, payload: &[u8], deliver: impl Fn(&mut Hub, Parcel<'_>)) {
+        let Some((&number, parcels)) = payload.split_first_chunk() else { return };
+        self.with_port(JobId(u32::from_le_bytes(number)), |port| {
+            // This also fences a node that the job has given up.
+            if port.job.hosts().contains(&NodeId(source)) {
+                Parcel::split(parcels).for_each(|parcel| deliver(&mut port.hub, parcel));
+            }
+        });
     }
 }
 
@@ -196,13 +241,11 @@ async fn address_toward(relay: &str) -> Option<IpAddr> {
 
 impl Receiver for Switch {
     fn receive(&self, source: HostId, _: Lane, payload: &[u8]) {
-        let Some((&number, parcels)) = payload.split_first_chunk() else { return };
-        self.with_port(JobId(u32::from_le_bytes(number)), |port| {
-            // This also fences a node that the job has given up.
-            if port.job.hosts().contains(&NodeId(source)) {
-                Parcel::split(parcels).for_each(|parcel| port.hub.deliver(parcel));
-            }
-        });
+        self.deliver(source, payload, Hub::deliver);
+    }
+
+    fn receive_unhurried(&self, source: HostId, payload: &[u8]) {
+        self.deliver(source, payload, Hub::deliver_unhurried);
     }
 
     fn end_of_batch(&self) {

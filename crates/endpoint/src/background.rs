@@ -59,6 +59,7 @@ impl<L: Layer> Background<L> {
                 return;
             };
             locked.endpoint.paths.rise(Sleeper::Background);
+            locked.endpoint.paths.port.iter().for_each(|port| port.set_ticking(false));
             locked.endpoint.paths.direct.heard = false;
             self.work(&mut locked);
             let busy =
@@ -77,6 +78,7 @@ impl<L: Layer> Background<L> {
             let ticking = locked.endpoint.delivery.needs_tick();
             self.tick_at = ticking.then(|| self.tick_at.unwrap_or(now + TICK));
             locked.endpoint.threads.ticking = ticking;
+            locked.endpoint.paths.port.iter().for_each(|port| port.set_ticking(ticking));
             MutexGuard::unlock_fair(locked);
 
             let connection = self.conversation.as_ref().and_then(|talk| talk.connection.as_ref());

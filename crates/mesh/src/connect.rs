@@ -10,6 +10,7 @@ use causeway_wire::Lane;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{Connection, Peer, Purpose, check_grant};
@@ -172,6 +173,7 @@ pub fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
 
 pub async fn run(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
     tune(&connection, hop.relation);
+    hop.runtime.get_or_init(Handle::current);
     if hop.relation == Relation::Uplink {
         host.spawn(hop.clone().release_batches());
     }

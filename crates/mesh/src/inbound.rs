@@ -105,7 +105,10 @@ impl Inbound {
             } else if header.kind == Kind::Segment {
                 host.streams.receive(&host, &header, payload, now);
             } else if let Some(receiver) = host.receiver.get() {
-                receiver.receive(source, lane, payload);
+                match header.kind {
+                    Kind::Unhurried => receiver.receive_unhurried(source, payload),
+                    _ => receiver.receive(source, lane, payload),
+                }
                 delivered = true;
             }
             if self.hop.relation == Relation::Member && !queued {

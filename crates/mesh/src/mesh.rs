@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use causeway_wire::{DomainId, HostId, Lane, Role};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::carrier::quic;
 use crate::cluster::{Cluster, Domain};
@@ -36,6 +38,11 @@ pub struct Full;
 pub trait Receiver: Send + Sync + 'static {
     /// `source` is authenticated.
     fn receive(&self, source: HostId, lane: Lane, payload: &[u8]);
+
+    /// For a datagram from [`Mesh::try_send_unhurried`].
+    fn receive_unhurried(&self, source: HostId, payload: &[u8]) {
+        self.receive(source, Lane::Small, payload);
+    }
 
     /// Follows each run of `receive` calls: the place to wake whoever was given something.
     fn end_of_batch(&self) {}
@@ -222,6 +229,18 @@ impl Mesh {
     /// the relays even to a neighbour, and takes some milliseconds more, but shares all its writes.
     pub fn try_send_unhurried(&self, to: HostId, parts: &[&[u8]]) -> Result<(), Full> {
         self.send(Kind::Unhurried, to, Lane::Small, parts)
+    }
+
+    /// Runs `task` on the thread that writes this host's unhurried datagrams, so that sending them
+    /// wakes no other. It must not block, since that thread also keeps the host alive in its relay's eyes.
+    pub fn spawn_beside_gatherer<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> AbortOnDropHandle<T> {
+        let routes = self.host.routes();
+        let uplink = routes.gatherer_of(self.host.id, self.host.id.domain());
+        let runtime = uplink.and_then(|hop| hop.runtime.get().cloned());
+        AbortOnDropHandle::new(runtime.unwrap_or_else(Handle::current).spawn(task))
     }
 
     fn send(&self, kind: Kind, to: HostId, lane: Lane, parts: &[&[u8]]) -> Result<(), Full> {

@@ -88,14 +88,19 @@ impl Routes {
         if header.kind != Kind::Unhurried || to == own {
             return None;
         }
-        let path = self.paths.get(&to.domain()).filter(|path| path.health > Health::Suspect)?;
-        let hash = |member: HostId, relay: HostId| mix(member.0 ^ relay.0);
-        let highest = |member| path.hops.iter().max_by_key(|hop| hash(member, hop.id));
         match own.role() {
             Role::Relay if to.domain() != own.domain() => None,
-            Role::Relay => highest(to).filter(|hop| hash(to, hop.id) > hash(to, own)),
-            _ => highest(own),
+            Role::Relay => self
+                .gatherer_of(to, to.domain())
+                .filter(|hop| affinity(to, hop.id) > affinity(to, own)),
+            _ => self.gatherer_of(own, to.domain()),
         }
+    }
+
+    /// Of the relays that lead from here to `domain`, the one that `member` prefers.
+    pub fn gatherer_of(&self, member: HostId, domain: DomainId) -> Option<&Arc<Hop>> {
+        let path = self.paths.get(&domain).filter(|path| path.health > Health::Suspect)?;
+        path.hops.iter().max_by_key(|hop| affinity(member, hop.id))
     }
 
     /// The next hop, or `None` if the packet must be dropped. May count a detour in `header`.
@@ -164,4 +169,8 @@ fn mix(value: u64) -> u64 {
     let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ value >> 31
+}
+
+fn affinity(member: HostId, relay: HostId) -> u64 {
+    mix(member.0 ^ relay.0)
 }

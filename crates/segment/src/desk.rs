@@ -15,6 +15,7 @@ const PARTIES_USED_AT: usize = 16;
 const BACKGROUND_AT: usize = 128;
 const ATTENDED_AT: usize = 144;
 const WAITED_AT: usize = 152;
+const TICKING_AT: usize = 160;
 const WATCHED_AT: usize = 256;
 const _: () = assert!(WATCHED_AT + PARTIES * OUTBOXES / 8 <= DESK_BYTES);
 
@@ -109,6 +110,15 @@ impl Desks {
     /// Whether the party has waited since this was last asked.
     pub fn take_wait(&self, party: usize) -> bool {
         self.word(party, WAITED_AT).swap(0, Relaxed) != 0
+    }
+
+    pub fn set_ticking(&self, party: usize, ticking: bool) {
+        self.word(party, TICKING_AT).store(ticking.into(), SeqCst);
+    }
+
+    /// Whether the party's background thread will soon wake by itself.
+    pub fn is_ticking(&self, party: usize) -> bool {
+        self.word(party, TICKING_AT).load(SeqCst) != 0
     }
 
     /// Whether a thread of the party is in a blocking call, and awake.

@@ -35,6 +35,8 @@ pub struct Hub {
     holders: Vec<Option<MemberId>>,
     /// Parcels for members that are not attached, oldest first.
     unclaimed: Vec<u8>,
+    /// Slots that were given an urgent parcel without hurry since the last flush.
+    due: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -64,6 +66,7 @@ impl Hub {
             inboxes: Inboxes::default(),
             holders: vec![None],
             unclaimed: Vec::new(),
+            due: Vec::new(),
         })
     }
 
@@ -138,6 +141,15 @@ impl Hub {
         }
     }
 
+    /// As [`Hub::deliver`], if the sender does not wait. An urgent parcel is then left to a background
+    /// thread's next tick, where one is coming.
+    pub fn deliver_unhurried(&mut self, mut parcel: Parcel<'_>) {
+        if std::mem::take(&mut parcel.address.urgent) {
+            self.due.extend(self.inboxes.slots.get(&parcel.address.to));
+        }
+        self.deliver(parcel);
+    }
+
     /// Whether any attached rank is in a blocking call.
     pub fn is_anyone_waiting(&self) -> bool {
         self.inboxes.slots.values().any(|&slot| self.desks.is_attended(slot))
@@ -157,6 +169,11 @@ impl Hub {
     pub fn flush(&mut self) {
         self.inboxes.outlets.flush(&mut self.desks);
         self.inboxes.outlets.nudge(&mut self.desks);
+        for slot in self.due.drain(..) {
+            if !self.desks.is_ticking(slot) {
+                self.desks.wake(slot, true);
+            }
+        }
         while !self.inboxes.outlets.stall() {
             self.inboxes.refill(&self.file);
             self.inboxes.outlets.flush(&mut self.desks);

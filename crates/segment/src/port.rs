@@ -41,6 +41,7 @@ impl Port {
         let desks = Desks::new(&file)?;
         desks.disarm(slot, Sleeper::Waiter);
         desks.set_attended(slot, false);
+        desks.set_ticking(slot, false);
         Ok(Self { slot, desks, inlets: Inlets::new(slot), outlets: Outlets::default(), file })
     }
 
@@ -142,6 +143,12 @@ impl Port {
     #[inline]
     pub fn note_wait(&self) {
         self.desks.note_wait(self.slot);
+    }
+
+    /// Says that the background thread will wake within a tick, so that no unhurried parcel wakes it.
+    /// The thread takes that back before it next looks at its rings.
+    pub fn set_ticking(&self, ticking: bool) {
+        self.desks.set_ticking(self.slot, ticking);
     }
 
     /// Hands over to the background thread. Returns `false` if parcels came first, which woke nobody.

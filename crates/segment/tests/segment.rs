@@ -126,6 +126,22 @@ fn only_an_urgent_parcel_wakes_a_rank_that_computes() {
 }
 
 #[test]
+fn an_unhurried_parcel_wakes_a_rank_only_if_no_tick_will() {
+    let mut hub = Hub::create().unwrap();
+    let ((mut port, _), bell) = (attach(&mut hub, 1), Bell::new().unwrap());
+    let mut bytes = [0; causeway_segment::HEADER_BYTES + 1];
+    Address { urgent: true, ..address(1, Lane::Small) }.write(&mut bytes);
+    for ticking in [true, false] {
+        assert!(port.rest(Sleeper::Background, &bell));
+        port.set_ticking(ticking);
+        hub.deliver_unhurried(Parcel::first(&bytes).unwrap());
+        hub.flush();
+        assert_eq!(rings(bell.as_fd(), 0), !ticking);
+        assert_eq!(received(&mut port), [[0]]);
+    }
+}
+
+#[test]
 fn a_parcel_waits_for_a_rank_that_has_not_attached() {
     let mut hub = Hub::create().unwrap();
     deliver(&mut hub, address(5, Lane::Small), b"early");

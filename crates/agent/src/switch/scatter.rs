@@ -12,17 +12,26 @@ pub const ROUND: Duration = Duration::from_millis(4);
 const PERIOD: Duration = Duration::from_millis(250);
 /// Frames are scattered if they go to this many nodes within one period.
 const NODES: usize = 16;
-/// The most that a node asks the relays to carry inside its domain in one period, in parcels, of which a
-/// large one counts several times. More than this goes straight to its nodes, since relays are few.
-const LOAD_MAX: usize = 1000;
+/// What all nodes together may ask the relays to carry inside their domain in a millisecond, in parcels, of
+/// which a large one counts several times. A node with more than its share sends it straight, since relays
+/// are few. So does one with a parcel a millisecond for every node, which fills writes by itself.
+const LOAD_MAX: usize = 2000;
 const LOAD_BYTES: usize = 256;
+
+/// How the node's jobs stand at the end of a period.
+#[derive(Default)]
+pub struct Survey {
+    /// A rank has waited since the last survey.
+    pub has_waited: bool,
+    /// The jobs' nodes in this domain.
+    pub nodes: usize,
+}
 
 pub struct Scatter {
     since: Instant,
     nodes: Vec<HostId>,
     load: usize,
     hurried: bool,
-    is_behind: bool,
     /// What the period before showed.
     was_scattered: bool,
     was_light: bool,
@@ -30,34 +39,26 @@ pub struct Scatter {
 
 impl Scatter {
     pub fn new(now: Instant) -> Self {
-        let [hurried, is_behind, was_scattered, was_light] = [false; 4];
-        Self {
-            since: now,
-            nodes: Vec::new(),
-            load: 0,
-            hurried,
-            is_behind,
-            was_scattered,
-            was_light,
+        let [hurried, was_scattered, was_light] = [false; 3];
+        Self { since: now, nodes: Vec::new(), load: 0, hurried, was_scattered, was_light }
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        now - self.since >= PERIOD
+    }
+
+    /// Begins the next period, if that is due.
+    pub fn advance(&mut self, now: Instant, survey: impl FnOnce() -> Survey) {
+        if self.is_due(now) {
+            let Survey { has_waited, nodes } = survey();
+            // A node that is short of processor time has long periods.
+            let ms = (now - self.since).as_millis() as usize;
+            *self = Self {
+                was_scattered: !has_waited && !self.hurried && self.nodes.len() >= NODES,
+                was_light: self.load <= (ms * LOAD_MAX / nodes.max(1)).min(ms * nodes),
+                ..Self::new(now)
+            };
         }
-    }
-
-    /// Call this before each round. `take_waits` says whether a rank has waited since it was last called.
-    pub fn advance(&mut self, now: Instant, take_waits: impl FnOnce() -> bool) {
-        self.is_behind = false;
-        if now - self.since >= PERIOD {
-            let was_scattered = !take_waits() && !self.hurried && self.nodes.len() >= NODES;
-            *self = Self { was_scattered, was_light: self.load <= LOAD_MAX, ..Self::new(now) };
-        }
-    }
-
-    /// The round may have left frames behind.
-    pub fn skip_pause(&mut self) {
-        self.is_behind = true;
-    }
-
-    pub fn pauses(&self) -> bool {
-        self.is_on() && !self.is_behind
     }
 
     /// A rank waits, or sends a long payload.
@@ -70,12 +71,12 @@ impl Scatter {
     }
 
     /// Counts a small parcel, and says whether it is unhurried. `stays` if it is for this domain.
-    pub fn takes(&mut self, node: HostId, stays: bool, bytes: usize) -> bool {
+    pub fn takes(&mut self, node: HostId, stays: bool, load_bytes: usize) -> bool {
         if self.nodes.len() < NODES && !self.nodes.contains(&node) {
             self.nodes.push(node);
         }
-        self.load += if stays { bytes.div_ceil(LOAD_BYTES) } else { 0 };
-        self.is_on() && (!stays || self.was_light && self.load <= LOAD_MAX)
+        self.load += load_bytes.div_ceil(LOAD_BYTES);
+        self.is_on() && (!stays || self.was_light)
     }
 }
 
@@ -83,24 +84,31 @@ impl Scatter {
 mod tests {
     use super::*;
 
-    /// Whether a parcel for this domain, and one for another, is unhurried after a period of such traffic.
-    fn takes_after(parcels: u64, nodes: u64, waits: bool) -> [bool; 2] {
+    /// Whether a parcel for this domain, and one for another, is unhurried after such traffic.
+    fn takes_after(parcels: u64, nodes: usize, periods: u32, has_waited: bool) -> [bool; 2] {
         let start = Instant::now();
         let mut scatter = Scatter::new(start);
-        assert!(!(0..parcels).any(|parcel| scatter.takes(HostId(parcel % nodes), true, 100)));
-        scatter.advance(start + PERIOD, || waits);
-        [true, false].map(|stays| scatter.takes(HostId(0), stays, 100))
+        assert!(!(0..parcels).any(|at| scatter.takes(HostId(at % nodes as u64), true, 100)));
+        scatter.advance(start + PERIOD * periods, || Survey { has_waited, nodes });
+        [true, false].map(|stays| scatter.takes(HostId(0), stays, 0))
     }
 
     #[test]
     fn only_a_scatter_that_nobody_waits_for_is_unhurried() {
-        assert_eq!(takes_after(50, 50, false), [true, true]);
-        assert_eq!(takes_after(50, 8, false), [false, false]);
-        assert_eq!(takes_after(50, 50, true), [false, false]);
+        assert_eq!(takes_after(50, 50, 1, false), [true, true]);
+        assert_eq!(takes_after(50, 8, 1, false), [false, false]);
+        assert_eq!(takes_after(50, 50, 1, true), [false, false]);
     }
 
     #[test]
     fn the_relays_are_spared_a_heavy_load_inside_the_domain() {
-        assert_eq!(takes_after(5000, 50, false), [false, true]);
+        assert_eq!(takes_after(5000, 50, 1, false), [true, true]);
+        assert_eq!(takes_after(5000, 500, 1, false), [false, true]);
+        assert_eq!(takes_after(5000, 16, 1, false), [false, true]);
+    }
+
+    #[test]
+    fn a_late_period_is_not_taken_for_a_heavy_one() {
+        assert_eq!(takes_after(5000, 500, 8, false), [true, true]);
     }
 }

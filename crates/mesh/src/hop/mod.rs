@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use causeway_wire::{DomainId, HostId, Lane, Role, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -144,6 +145,8 @@ pub struct Hop {
     pub dialled: bool,
     /// Empty while a direct connection is still being made.
     pub peer: OnceLock<Peer>,
+    /// Where its carrier runs, once it does.
+    pub runtime: OnceLock<Handle>,
     pub stop: CancellationToken,
     /// Wakes the carrier.
     pub ready: Notify,
@@ -190,6 +193,7 @@ impl Hop {
             relation,
             dialled,
             peer: OnceLock::new(),
+            runtime: OnceLock::new(),
             stop: CancellationToken::new(),
             ready: Notify::new(),
             batch_begun: Notify::new(),
@@ -295,7 +299,7 @@ impl Hop {
             let bytes = HEADER_BYTES + payload_bytes(parts);
             let now = || self.common.now();
             sending.outbox.append(header.lane, bytes, now, |out| header.write(parts, out));
-            self.grew(sending, header.lane, bytes);
+            self.grew(sending, header.lane, bytes, header.kind == Kind::Unhurried);
         }
     }
 
@@ -305,7 +309,7 @@ impl Hop {
         if !sending.closed {
             let bytes = chunk.bytes.len();
             sending.outbox.push(lane, chunk);
-            self.grew(&mut sending, lane, bytes);
+            self.grew(&mut sending, lane, bytes, false);
             self.mark_used();
         }
     }
@@ -340,10 +344,11 @@ impl Hop {
         queued == bytes
     }
 
-    fn grew(&self, sending: &mut Sending, lane: Lane, bytes: usize) {
+    /// An `unhurried` sender shares the carrier's thread, and so needs no help to fill a write.
+    fn grew(&self, sending: &mut Sending, lane: Lane, bytes: usize, unhurried: bool) {
         let was_untold = lane == Lane::Small && std::mem::take(&mut sending.gathers);
         if self.count(sending, lane, bytes) || was_untold {
-            let gathers = self.relation == Relation::Uplink && lane == Lane::Small;
+            let gathers = self.relation == Relation::Uplink && lane == Lane::Small && !unhurried;
             if gathers { &self.batch_begun } else { &self.ready }.notify_one();
         }
         if self.relation == Relation::Wide {
