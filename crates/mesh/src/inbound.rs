@@ -14,6 +14,8 @@ use crate::packet::{self, HEADER_BYTES, Header, Kind, Signal};
 
 /// Past this, a relay marks the streams in a queue that it cannot push back on.
 const CONGESTED_BYTES: usize = 4 << 20;
+/// Or past this in all its queues: behind a slow port of its own, each of hundreds stays short.
+const CONGESTED_RELAY_BYTES: usize = 24 << 20;
 /// But only if the queue stands. TCP releases megabytes at once when it has repaired a loss.
 const CONGESTED_DELAY: Duration = Duration::from_millis(40);
 /// Past this it drops: one slow host must not hold up a link that all others share.
@@ -21,7 +23,7 @@ pub const LANE_BYTES_MAX: usize = 32 << 20;
 /// A queue below this is not what fills a relay, and is spared when others do.
 const HEALTHY_BYTES: usize = 256 << 10;
 /// Past this in all its queues, a relay adds to no long queue.
-pub const RELAY_BYTES_MAX: usize = 160 << 20;
+pub const RELAY_BYTES_MAX: usize = 96 << 20;
 
 /// Whether `peer`, at the other end of a hop, may hand `own` a packet with these addresses.
 fn may_carry(own: HostId, peer: HostId, relation: Relation, header: &Header) -> bool {
@@ -158,13 +160,12 @@ impl Inbound {
         let credited = is_credited(&self.hop, next);
         if !credited {
             let queued = next.queued_bytes(lane);
-            let relay_full = self.host.common.queued_bytes.load(Relaxed) > RELAY_BYTES_MAX;
-            if queued > LANE_BYTES_MAX || relay_full && queued > HEALTHY_BYTES {
+            let in_all = self.host.common.queued_bytes.load(Relaxed);
+            if queued > LANE_BYTES_MAX || in_all > RELAY_BYTES_MAX && queued > HEALTHY_BYTES {
                 self.host.overflowed.fetch_add(1, Relaxed);
                 return false;
             }
-            header.congested |= queued > LANE_BYTES_MAX * 3 / 4
-                || queued > CONGESTED_BYTES && next.queue_delay() > CONGESTED_DELAY;
+            header.congested |= is_congested(queued, in_all, || next.queue_delay());
         }
         let key = (next.id, header.destination.domain(), lane);
         let ways = self.staged.len() + 1;
@@ -240,6 +241,12 @@ impl Inbound {
     }
 }
 
+/// Whether to mark what joins a queue, given the bytes in it and in all of the relay's, and its delay.
+fn is_congested(queued: usize, in_all: usize, delay: impl FnOnce() -> Duration) -> bool {
+    let is_long = queued > CONGESTED_BYTES || queued > 0 && in_all > CONGESTED_RELAY_BYTES;
+    queued > LANE_BYTES_MAX * 3 / 4 || is_long && delay() > CONGESTED_DELAY
+}
+
 /// Only wide-area queues push back. If a member's queue did, one stalled member would stop its
 /// senders from reaching all the others.
 fn is_credited(from: &Hop, to: &Hop) -> bool {
@@ -278,6 +285,15 @@ mod tests {
     fn carries(own: HostId, peer: HostId, source: HostId, destination: HostId) -> bool {
         let header = Header::new(Kind::Datagram, Lane::Small, source, destination);
         Relation::between(own, peer).is_some_and(|relation| may_carry(own, peer, relation, &header))
+    }
+
+    #[test]
+    fn many_short_queues_that_stand_are_marked_as_one_long_one_is() {
+        let marks = |queued_mb: usize, in_all_mb: usize, delay_ms| {
+            is_congested(queued_mb << 20, in_all_mb << 20, || Duration::from_millis(delay_ms))
+        };
+        assert!(marks(5, 5, 100) && marks(1, 100, 100));
+        assert!(!marks(1, 5, 100) && !marks(5, 100, 10) && !marks(0, 100, 100));
     }
 
     #[test]
