@@ -2,19 +2,24 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from causeway_lab import Lab
 
 
-def pin_daemons(lab: Lab, role: str, cores_of: Callable[[int], Sequence[int]]) -> None:
-    """Gives the nth daemon of a role, such as "relay", the cores `cores_of(n)`."""
-    pinned = 0
+def daemons(lab: Lab, role: str) -> Iterator[Path]:
+    """The folders in /proc of the lab's daemons of a role, such as "relay"."""
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             words = (process / "cmdline").read_text(errors="replace").split("\0")
             if role in words and any(word.startswith(f"{lab.directory}/") for word in words):
-                for thread in (process / "task").iterdir():
-                    os.sched_setaffinity(int(thread.name), cores_of(pinned))
-                pinned += 1
+                yield process
+
+
+def pin_daemons(lab: Lab, role: str, cores_of: Callable[[int], Sequence[int]]) -> None:
+    """Gives the nth daemon of a role the cores `cores_of(n)`."""
+    for at, process in enumerate(daemons(lab, role)):
+        with contextlib.suppress(OSError):
+            for thread in (process / "task").iterdir():
+                os.sched_setaffinity(int(thread.name), cores_of(at))

@@ -20,9 +20,10 @@ def describe(resize: Any) -> str:
 
 def report_traffic(rate: int, job: Job, ending: str) -> float:
     """Gives the p99 across domains, in milliseconds."""
-    within, across = (job.next_line(kind, seen=0)[1] for kind in ["within", "across"])
-    print(f"{rate} a second a rank: {ending.split()[-1]} a second in all; {within}; {across}")
-    return float(across.split()[4])
+    within, across, overall = (job.next_line(kind, seen=0)[1].split() for kind in ["within", "across", "overall"])
+    times = "; ".join(f"{words[0]} {words[2]}, {words[4]}" for words in [within, across, overall])
+    print(f"{rate} a second a rank: {ending.split()[-1]} in all; p50 and p99 in ms: {times}")
+    return float(across[4])
 
 
 def add_options(parser: argparse.ArgumentParser, ranks: int) -> None:

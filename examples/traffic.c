@@ -151,15 +151,15 @@ static int told_to_stop(Ending *ending, double seconds) {
 }
 
 static void report(double seconds) {
-    static uint64_t all[2][BUCKETS];
+    static uint64_t all[3][BUCKETS];
     uint64_t total;
     MPI_Reduce(latencies, all, 2 * BUCKETS, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
     MPI_Reduce(&received, &total, 1, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
     if (rank) return;
-    for (int crossing = 0; crossing < 2; crossing++)
-        printf("%s p50-ms %.2f p99-ms %.2f p99.9-ms %.2f max-ms %.2f\n", crossing ? "across" : "within",
-               quantile_ms(all[crossing], 0.5), quantile_ms(all[crossing], 0.99),
-               quantile_ms(all[crossing], 0.999), quantile_ms(all[crossing], 1));
+    for (int at = 0; at < BUCKETS; at++) all[2][at] = all[0][at] + all[1][at];
+    for (int kind = 0; kind < 3; kind++)
+        printf("%s p50-ms %.2f p99-ms %.2f p99.9-ms %.2f max-ms %.2f\n", (char *[]){"within", "across", "overall"}[kind],
+               quantile_ms(all[kind], 0.5), quantile_ms(all[kind], 0.99), quantile_ms(all[kind], 0.999), quantile_ms(all[kind], 1));
     printf("traffic: ok ranks %d messages %lu per-second %.0f\n", size, total, total / seconds);
 }
 

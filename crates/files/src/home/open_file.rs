@@ -50,13 +50,19 @@ impl OpenFile {
     pub fn read(&self, offset: u64, length: u32) -> io::Result<Answer> {
         let (mut bytes, mut filled) = (vec![0; u64::from(length).min(READ_BYTES_MAX) as usize], 0);
         let mut fill = || {
-            while let read @ 1.. = self.file.read_at(&mut bytes[filled..], offset + filled as u64)? {
+            while let read @ 1.. =
+                self.file.read_at(&mut bytes[filled..], offset + filled as u64)?
+            {
                 filled += read;
             }
             Ok(())
         };
         // Only a file that is changing is read in this way.
-        if self.nfs.is_some() { nfs::uncached(&self.file, fill)? } else { fill()? }
+        if self.nfs.is_some() {
+            nfs::uncached(&self.file, fill)?
+        } else {
+            fill()?
+        }
         bytes.truncate(filled);
         Ok(Answer::Bytes(bytes.into()))
     }
