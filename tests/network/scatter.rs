@@ -1,0 +1,31 @@
+//! Ranks that send a little to each of many nodes, whose frames go by way of the relays.
+
+use causeway_harness::{Lab, example};
+
+const NODES: usize = 20;
+
+#[test]
+fn scattered_traffic_opens_few_connections_and_outlives_relays_and_a_move() {
+    let lab = Lab::up(&format!("--domain home:{NODES} --domain east:2 --rtt-ms 20"));
+    let job = lab.run(&format!(
+        "--name job --history record --on home:{NODES},east:2 -n {} {} \
+         --domains {NODES},2 --rate 400 --peers 1000 --tick-ms 5 --stop-file stop",
+        NODES + 2,
+        example("traffic"),
+    ));
+    // By now each pair of nodes has passed several times the frames that would earn it a connection.
+    job.wait_for("second 8 ");
+    let connections = lab.exec("home-7", "ss -Htn state established").stdout.lines().count();
+    assert!(connections < NODES / 2, "a node has {connections} connections");
+
+    lab.kill("home-relay-0");
+    job.wait_for_more("second ", 2);
+    lab.pause("home-relay-1");
+    job.wait_for_more("second ", 2);
+    lab.resume("home-relay-1");
+    lab.resize("move job 1:east").done();
+    job.wait_for_more("second ", 1);
+    lab.write("stop", "");
+    job.wait().succeeded().said("traffic: ok");
+    lab.check("record").succeeded();
+}
