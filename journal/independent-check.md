@@ -35,6 +35,24 @@ That is nine. It missed confirming after the seal, never probing, not asking a d
 done early, evicting on one relay's word, and trusting a registrar's disk. It injects no fault at a job's start and restores no old disk, which
 explains two. A first round had missed three of the nine, because its seed drew only fixed-size jobs.
 
+## Reaching a path that it cannot see
+
+A record shows what a client got, and not which way it came. So each rule for a newer path was tried against a bug that was planted
+in that path, for one job.
+
+| Bug | Broke the rule that | Times |
+|---|---|---|
+| Recursive halving pairs ranks off from the top level down | Sums follow the documented tree | 52 |
+| `getrusage` forgets the time before a move | Clocks neither go back nor leap | 8 |
+| A served file's third block is its second | A file is read on at the same byte | 585 |
+| A remote node's own disk stays writable | Only that disk is read-only | 1,733 |
+| One bit flips in small frames that go through a relay inside a domain | What arrives was sent | 0 on 18 nodes; 19 and 364 on 24 |
+
+The last row showed that the first scattered traffic hardly took the path that it was written for. The agents' own decisions, printed
+for a trial, gave the reasons. One send in twelve was synchronous, and its payload goes on the bulk lane, which ends the detour. A second
+thread was always waiting. And with 18 nodes, two moves leave too few to scatter over. Without the first two, and on 24 nodes, 863 of
+about 2,000 periods of 250 ms qualified in a job's first half minute.
+
 ## What it found
 
 | Finding | Cause |
