@@ -43,6 +43,10 @@ can add only bytes that the same file has written since its last sync, and any o
 On version 4.2 the first run failed for another reason. The kernel took the three mounts for one client, so the server never recalled a delegation.
 Each mount now has a host name and a server address of its own.
 
+**Names are cached too.** Rank 0 deleted a file and made another of the same name, and the others' `MPI_File_open` failed with a stale handle, in one run of two. Their clients
+still took the name for the old file. Had somebody kept that open, they would have opened it without an error. Each rank now asks the server about the directory first, and
+the next 32 runs passed, on versions 3 and 4.2. It costs a served file two more round trips at the open. Asking first what kind of file system it is would cost the same.
+
 **A collective write ignores the visibility hint.** Other ranks carry out a rank's write, so under `causeway_visibility=sync` the rank then read its own old
 bytes from its node's cache, which MPI does not allow. The exchange now flushes before and after, and the next read syncs.
 

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use causeway_wire::Epoch;
-use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 
 use super::{CREATE, EXCLUSIVE, READ_ONLY, WRITE_ONLY};
 use crate::handle::locked;
@@ -66,6 +66,10 @@ pub fn failure(action: &str, path: &Path, cause: &io::Error) -> Error {
 
 impl Descriptor {
     pub fn open(path: &Path, mode: i32) -> Result<Descriptor> {
+        // Until it next looks at the directory, an NFS client may take the name for a file that another
+        // host has since replaced, or for none.
+        let directory = Path::new(".").join(path).with_file_name(".");
+        rustix::fs::statx(CWD, directory, AtFlags::STATX_FORCE_SYNC, StatxFlags::CTIME).ok();
         let file = OpenOptions::new()
             .read(mode & WRITE_ONLY == 0)
             .write(mode & READ_ONLY == 0)
