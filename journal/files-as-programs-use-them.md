@@ -81,4 +81,5 @@ file systems that a job has no reason to name. The cost is that a program which 
 ## Left as it is
 
 An `fstat` within 10 ms of `open` gives the size that the open saw. That is within close-to-open consistency, since the change came
-after the open, and asking again would add a round trip to every `fopen` and Fortran `open`.
+after the open, and asking again would add a round trip to every `fopen` and Fortran `open`. At first the answer was kept for the
+file, so one rank's `open` could answer another's `fstat`, even if that one had just heard of a change. This was found by reading, and it is now kept for the thread.

@@ -29,6 +29,7 @@ fn a_lock_has_gone_when_its_last_close_returns() {
 #[test]
 fn a_lock_lasts_as_long_as_any_of_the_ranks_processes_has_the_file() {
     holds("lock_with_children");
+    holds("lock_without_a_first_thread");
 }
 
 #[test]

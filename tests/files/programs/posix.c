@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <mpi.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/file.h>
@@ -90,6 +91,31 @@ static void lock_with_children(void) {
     if (rank == 1) REQUIRE(flock(file = open("orphan", O_RDWR), LOCK_EX | LOCK_NB) == -1);
     meet();
     REQUIRE(rank == 0 ? close(held[1]) == 0 : flock(file, LOCK_EX) == 0);
+}
+
+static pthread_t first_thread;
+
+static void *hold_until_closed(void *pipe_ends) {
+    int *ends = pipe_ends;
+    pthread_join(first_thread, NULL), close(ends[3]);
+    _exit(read(ends[0], ends, 1));
+}
+
+/* So does one whose first thread has ended. */
+static void lock_without_a_first_thread(void) {
+    static int ends[4];
+    int file = open("headless", O_RDWR | O_CREAT, 0644), byte;
+    if (rank == 0) REQUIRE(flock(file, LOCK_EX) == 0 && pipe(ends) == 0 && pipe(ends + 2) == 0);
+    if (rank == 0 && fork() == 0) {
+        pthread_t second;
+        first_thread = pthread_self(), close(ends[1]);
+        pthread_create(&second, NULL, hold_until_closed, ends), pthread_exit(NULL);
+    }
+    if (rank == 0) REQUIRE(close(ends[3]) == 0 && read(ends[2], &byte, 1) == 0 && close(file) == 0);
+    meet();
+    if (rank == 1) REQUIRE(flock(file, LOCK_EX | LOCK_NB) == -1);
+    meet();
+    REQUIRE(rank == 0 ? close(ends[1]) == 0 : flock(file, LOCK_EX) == 0);
 }
 
 /* One rank keeps replacing a file. Whichever version the other opens, it reads that one, whole. */
@@ -224,8 +250,8 @@ static void moved(void) {
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
-        CASE(record_locks), CASE(lock_in_turn), CASE(lock_with_children), CASE(replaced), CASE(watched),
-        CASE(directories), CASE(modes_and_space), CASE(mapped), CASE(full_disk), CASE(moved)};
+        CASE(record_locks), CASE(lock_in_turn), CASE(lock_with_children), CASE(lock_without_a_first_thread),
+        CASE(replaced), CASE(watched), CASE(directories), CASE(modes_and_space), CASE(mapped), CASE(full_disk), CASE(moved)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {

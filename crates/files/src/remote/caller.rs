@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -50,22 +51,36 @@ fn any_below(top: u32, test: &impl Fn(u32) -> io::Result<bool>) -> io::Result<bo
 
 /// A process that has ended holds nothing, and `/proc` refuses to say so.
 fn unless_ended<T: Default>(process: u32, answer: io::Result<T>) -> io::Result<T> {
-    answer.or_else(|error| match status(process, "State:") {
-        Ok(state) if !state.starts_with(['Z', 'X']) => Err(error),
+    answer.or_else(|error| match (status(process, "State:"), status(process, "Threads:")) {
+        (Ok(state), Ok(threads)) if !state.starts_with(['Z', 'X']) || threads != "1" => Err(error),
         _ => Ok(T::default()),
     })
 }
 
+/// A thread that has ended, even the first, shows no descriptors and no mappings. So this takes the
+/// word of one that has mappings after its descriptors were read.
 fn holds(process: u32, inode: u64) -> io::Result<bool> {
-    for descriptor in fs::read_dir(format!("/proc/{process}/fd"))? {
+    for task in fs::read_dir(format!("/proc/{process}/task"))? {
+        let task = task?.path();
+        let has_open = has_open(&task, inode);
+        let mappings = fs::read(task.join("maps"))?;
+        if !mappings.is_empty() {
+            let has_mapped = String::from_utf8_lossy(&mappings).contains(&format!(" {inode} "));
+            return Ok(has_open? || has_mapped);
+        }
+    }
+    Ok(false)
+}
+
+fn has_open(task: &Path, inode: u64) -> io::Result<bool> {
+    for descriptor in fs::read_dir(task.join("fd"))? {
         // Asking home about each file would cost a round trip.
         let flags = AtFlags::STATX_DONT_SYNC;
         if rustix::fs::statx(CWD, descriptor?.path(), flags, StatxFlags::INO)?.stx_ino == inode {
             return Ok(true);
         }
     }
-    let mappings = fs::read(format!("/proc/{process}/maps"))?;
-    Ok(String::from_utf8_lossy(&mappings).contains(&format!(" {inode} ")))
+    Ok(false)
 }
 
 fn children(process: u32) -> io::Result<Vec<u32>> {

@@ -51,12 +51,13 @@ impl Filesystem {
     }
 
     /// Makes a call whose answer describes the file at `path`.
-    fn entry(&self, path: PathBuf, request: Request, reply: ReplyEntry) {
-        self.call(request, |volume, outcome| entry(volume, path, outcome, reply));
+    fn entry(&self, caller: &Caller, path: PathBuf, request: Request, reply: ReplyEntry) {
+        let thread = caller.pid();
+        self.call(request, move |volume, outcome| entry(volume, thread, path, outcome, reply));
     }
 }
 
-fn entry(volume: &Volume, path: PathBuf, outcome: Outcome, reply: ReplyEntry) {
+fn entry(volume: &Volume, thread: u32, path: PathBuf, outcome: Outcome, reply: ReplyEntry) {
     // A rank must reach its agent's socket while home is cut off.
     let stays = volume.leads_to_local(&path);
     let stat = match outcome {
@@ -69,7 +70,7 @@ fn entry(volume: &Volume, path: PathBuf, outcome: Outcome, reply: ReplyEntry) {
         FileType::Directory => DIRECTORY_TRUST_TIME,
         _ => Duration::ZERO,
     };
-    let generation = volume.found(path, stat);
+    let generation = volume.found(thread, path, stat);
     reply.entry_with_ttls(&Duration::ZERO, &trust, &attributes(&stat), generation);
 }
 
@@ -90,8 +91,10 @@ impl fuser::Filesystem for Filesystem {
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let path = self.0.child(parent, name);
         match self.0.successor(caller.pid(), &path) {
-            Some(stat) => entry(&self.0, path, Ok(Answer::Stat(stat)), reply),
-            None => self.entry(path.clone(), Request::Stat(Target::Path(path.into())), reply),
+            Some(stat) => entry(&self.0, caller.pid(), path, Ok(Answer::Stat(stat)), reply),
+            None => {
+                self.entry(caller, path.clone(), Request::Stat(Target::Path(path.into())), reply)
+            }
         }
     }
 
@@ -99,8 +102,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.state().inodes.forget(ino, lookups);
     }
 
-    fn getattr(&self, _: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        if let Some(stat) = self.0.take_fresh(ino) {
+    fn getattr(&self, caller: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        if let Some(stat) = self.0.take_fresh(caller.pid(), ino) {
             return attr(reply, Ok(Answer::Stat(stat)));
         }
         self.call(Request::Stat(self.target(ino)), move |volume, outcome| {
@@ -155,7 +158,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn mkdir(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -166,6 +169,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let path = self.0.child(parent, name);
         self.entry(
+            caller,
             path.clone(),
             Request::MakeDirectory { path: path.into(), mode: new_mode(mode, umask) },
             reply,
@@ -189,7 +193,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn symlink(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         name: &OsStr,
         contents: &Path,
@@ -199,6 +203,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let path = self.0.child(parent, name);
         self.entry(
+            caller,
             path.clone(),
             Request::Symlink { path: path.into(), contents: contents.into() },
             reply,
@@ -235,7 +240,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn link(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         new_parent: INodeNo,
         new_name: &OsStr,
@@ -243,7 +248,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let from = self.0.state().inodes.get(ino).path.clone().into();
         let to = self.0.child(new_parent, new_name);
-        self.entry(to.clone(), Request::Link { from, to: to.into() }, reply);
+        self.entry(caller, to.clone(), Request::Link { from, to: to.into() }, reply);
     }
 
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {

@@ -2,11 +2,14 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 
 use crate::protocol::{BlobId, Handle, Stat, Target};
+
+/// How long the `stat` that follows a lookup or open may use its answer.
+pub const FRESH_TIME: Duration = Duration::from_millis(10);
 
 pub struct Inodes {
     by_number: HashMap<INodeNo, Inode>,
@@ -26,8 +29,9 @@ pub struct Inode {
     pub changes: u64,
     /// The contents as of the last open or look, if this node has not changed them since.
     pub snapshot: Option<Snapshot>,
-    /// What a lookup or open just learnt, for the `stat` that follows in the same breath.
-    pub fresh: Option<(Stat, Instant)>,
+    /// What each thread's lookup or open just learnt, for its `stat` in the same breath. Another
+    /// thread may already have heard of a later change.
+    pub fresh: HashMap<u32, (Stat, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +57,13 @@ impl Inode {
     pub fn change(&mut self) {
         self.changes += 1;
         self.snapshot = None;
-        self.fresh = None;
+        self.fresh.clear();
+    }
+
+    /// Replaces what `thread` has just learnt.
+    pub fn refresh(&mut self, thread: u32, stat: Option<Stat>) {
+        self.fresh.retain(|&other, (_, learnt)| other != thread && learnt.elapsed() < FRESH_TIME);
+        self.fresh.extend(stat.map(|stat| (thread, (stat, Instant::now()))));
     }
 
     pub fn target(&self) -> Target {

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{Generation, INodeNo};
 
@@ -70,7 +70,7 @@ impl Volume {
         stat: Stat,
         blob: Option<BlobId>,
     ) -> Generation {
-        let generation = self.found(path, stat);
+        let generation = self.found(thread, path, stat);
         let unchanged = self.state().inodes.get(INodeNo(stat.number())).handles.is_empty();
         self.opened(thread, handle, stat, blob, unchanged);
         generation
@@ -94,7 +94,7 @@ impl Volume {
         state.add_file(thread, number, handle);
         let inode = state.inodes.get(number);
         inode.snapshot = Snapshot::new(stat, blob).filter(|_| unchanged);
-        inode.fresh = unchanged.then(|| (stat, Instant::now()));
+        inode.refresh(thread, unchanged.then_some(stat));
     }
 
     fn keep(self: &Arc<Self>, thread: u32, successor: Successor) {

@@ -11,16 +11,12 @@ use fuser::{Generation, INodeNo};
 use futures::FutureExt;
 
 use super::caller;
-use super::inodes::{Inodes, Snapshot};
+use super::inodes::{FRESH_TIME, Inodes, Snapshot};
 use super::listing::Page;
 use super::opening::Successor;
 use super::reader::{ReadAhead, Reader};
 use super::session::Session;
 use crate::protocol::{Answer, Handle, Outcome, Request, Stat, Target};
-
-/// How long the `stat` that follows a lookup or open may use its answer. That is also less than
-/// a round trip, so that the rank cannot have asked another for a change and heard that it was made.
-const FRESH_TIME: Duration = Duration::from_millis(10);
 
 /// How long a snapshot is taken on trust. Later, a read at its end asks home, and any read renews it.
 const TRUST_TIME: Duration = Duration::from_secs(1);
@@ -102,15 +98,16 @@ impl Volume {
     }
 
     /// Counts a lookup.
-    pub fn found(&self, path: PathBuf, stat: Stat) -> Generation {
+    pub fn found(&self, thread: u32, path: PathBuf, stat: Stat) -> Generation {
         let inodes = &mut self.state().inodes;
         let inode = inodes.found(path, &stat);
-        inode.fresh = inode.handles.is_empty().then(|| (stat, Instant::now()));
+        inode.refresh(thread, inode.handles.is_empty().then_some(stat));
         Generation(inode.generation)
     }
 
-    pub fn take_fresh(&self, inode: INodeNo) -> Option<Stat> {
-        let (stat, learnt) = self.state().inodes.get(inode).fresh.take()?;
+    /// Gives an answer once, and only within half the time of a call to home.
+    pub fn take_fresh(&self, thread: u32, inode: INodeNo) -> Option<Stat> {
+        let (stat, learnt) = self.state().inodes.get(inode).fresh.remove(&thread)?;
         (learnt.elapsed() < FRESH_TIME.min(self.session.round_trip() / 2)).then_some(stat)
     }
 
@@ -133,7 +130,7 @@ impl Volume {
             let mut state = volume.state();
             if state.files.contains_key(&handle) {
                 let inode = state.inodes.get(inode);
-                inode.fresh = None;
+                inode.fresh.clear();
                 inode.snapshot = match outcome {
                     Ok(Answer::Opened(stat, blob)) if inode.changes == changes => {
                         Snapshot::new(stat, blob)
