@@ -158,6 +158,8 @@ impl Scope {
 
 /// Gives the error of `call` to the proper handler, and returns its code if the handler returns.
 pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
-    let code = error.code(call);
-    error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).invoke(code)
+    let scope = error.scope().cloned().or(object).unwrap_or_else(Scope::unattached);
+    // The standard names this very code, and programs compare with it. The statuses hold the details.
+    let is_bare = error.class() == Class::InStatus && !matches!(scope, Scope::Fatal);
+    scope.invoke(if is_bare { Class::InStatus as i32 } else { error.code(call) })
 }

@@ -73,6 +73,19 @@ static void errors_go_to_the_handler_that_the_call_names(void) {
     CHECK(class_of(MPI_Session_init(MPI_COMM_SELF, MPI_ERRORS_RETURN, &session)) == MPI_ERR_INFO);
 }
 
+static void a_failure_among_several_requests_gives_the_very_code_of_the_standard(void) {
+    MPI_Comm alone;
+    MPI_Request requests[2];
+    MPI_Status statuses[2];
+    int out[2] = {1, 2}, in;
+    MPI_Comm_dup(MPI_COMM_SELF, &alone), MPI_Comm_set_errhandler(alone, MPI_ERRORS_RETURN);
+    MPI_Isend(out, 2, MPI_INT, 0, 0, alone, &requests[0]);
+    MPI_Irecv(&in, 1, MPI_INT, 0, 0, alone, &requests[1]);
+    CHECK(MPI_Waitall(2, requests, statuses) == MPI_ERR_IN_STATUS);
+    CHECK(statuses[0].MPI_ERROR == MPI_SUCCESS && class_of(statuses[1].MPI_ERROR) == MPI_ERR_TRUNCATE);
+    MPI_Comm_free(&alone);
+}
+
 static void a_window_request_fails_once_and_on_its_window(void) {
     int value = 0, *memory;
     MPI_Win window;
@@ -311,6 +324,7 @@ int main(int count, char **words) {
         CASE(freeing_a_communicator_detaches_its_buffer),
         CASE(one_buffer_does_not_wait_for_another),
         CASE(names),
+        CASE(a_failure_among_several_requests_gives_the_very_code_of_the_standard),
         CASE(a_window_request_fails_once_and_on_its_window),
         CASE(a_windows_attributes_outlive_all_access),
         CASE(a_failed_duplicate_deletes_what_it_copied),
