@@ -125,9 +125,7 @@ pub struct Direct {
     /// Whose frames wait in the sealer.
     bundled_for: Option<MemberId>,
     spare: Vec<u8>,
-    /// A datagram has gone since the caller last cleared this.
-    pub expects: bool,
-    /// One has come since the caller last cleared this.
+    /// A datagram has come since the caller last cleared this.
     pub heard: bool,
     /// For the caller to send through the agent.
     pub handshakes: Vec<(MemberId, Handshake)>,
@@ -275,7 +273,6 @@ impl Direct {
             && let (Some(socket), Some(address)) = (&self.socket, session.address)
         {
             session.count += 1;
-            self.expects = true;
             socket.send(address, self.sealer.seal(self.member, &session.key, session.count));
         }
         self.sealer.clear();

@@ -18,13 +18,10 @@ const LOOKS_AT_ONE_RING: u32 = 256;
 const POLLS_A_WAIT: u32 = 16;
 /// After this many it is doing nothing else, and the agent is told.
 const POLLS_A_SPIN: u32 = 256;
-/// Sleeping costs tens of microseconds, so a rank with a core of its own first spins for this long.
+/// Sleeping costs tens of microseconds, so a rank whose core nobody else needs first spins for this long.
 const SPIN_MAX: Duration = Duration::from_micros(500);
 /// After this long, a spinning thread offers its core to others at each look.
 const SPIN_SELFISHLY: Duration = Duration::from_micros(10);
-/// A rank that shares its core sleeps at once, since each turn that it takes in vain costs a context switch.
-/// But one that has sent a datagram expects an answer, and is often the last awake. It yields this many times first.
-const YIELDS_MAX: u32 = 64;
 /// A wait this long halves the next spin, so that a rank that waits for the wide area hardly spins.
 const LONG_WAIT: Duration = Duration::from_millis(5);
 const HALVINGS_MAX: u32 = 6;
@@ -48,20 +45,22 @@ enum Pause {
 }
 
 impl Patience {
-    /// What a thread does after polls that found nothing.
-    fn pause(&self, wait: &mut Wait, spins: bool, expects: bool, now: Duration) -> Pause {
-        let idle = now - *wait.idle_since.get_or_insert(now);
-        let yields = if spins {
-            let spin = SPIN_MAX / (1 << self.halvings);
-            if idle < SPIN_SELFISHLY.min(spin) {
-                return Pause::Spin;
-            }
-            idle < spin && now >= self.crowded_until
+    /// What a thread does after polls that have found nothing for `idle`.
+    fn pause(
+        &self,
+        spins: bool,
+        has_core: impl FnOnce() -> bool,
+        idle: Duration,
+        now: Duration,
+    ) -> Pause {
+        let spin = SPIN_MAX / (1 << self.halvings);
+        if spins && idle < SPIN_SELFISHLY.min(spin) {
+            Pause::Spin
+        } else if idle < spin && if spins { now >= self.crowded_until } else { has_core() } {
+            Pause::Yield
         } else {
-            wait.leading && expects && wait.yields < YIELDS_MAX >> self.halvings
-        };
-        wait.yields += u32::from(yields);
-        if yields { Pause::Yield } else { Pause::Sleep }
+            Pause::Sleep
+        }
     }
 
     fn yielded(&mut self, during: Range<Duration>) {
@@ -77,7 +76,6 @@ struct Wait {
     leading: bool,
     slept: bool,
     polls: u64,
-    yields: u32,
     began: Option<Duration>,
     /// The first look at the clock since anything last happened.
     idle_since: Option<Duration>,
@@ -101,6 +99,15 @@ pub(crate) fn sleep_on<const N: usize>(
 impl<B> Endpoint<B> {
     pub(crate) fn set_ranks_on_node(&mut self, ranks: u32) {
         self.paths.shares_cores = ranks > self.membership.welcome.cores;
+    }
+
+    /// Whether the node's other ranks that are awake leave a core free. If they do not, each turn that
+    /// this one takes in vain costs a context switch. If they do, its sleep would idle a core, which wakes slowly.
+    fn has_spare_core(&self) -> bool {
+        let Some(port) = &self.paths.port else { return false };
+        let others = self.paths.neighbours.iter().filter(|&(&member, _)| member != self.member);
+        let cores = self.membership.welcome.cores as usize;
+        others.filter(|&(_, &slot)| !port.is_asleep(slot)).take(cores).count() < cores
     }
 
     /// One look, unless spinning has been paying and keeps no other thread from the lock.
@@ -175,7 +182,7 @@ impl<L: Layer> Guard<'_, L> {
         loop {
             wait.polls += 1;
             if self.locked.advance(false) {
-                (wait.idle_since, wait.yields) = (None, 0);
+                wait.idle_since = None;
                 self.locked.wake_waiters(self.turn);
                 // A stream of traffic must not keep the other threads from the lock.
                 return MutexGuard::bump(&mut self.locked);
@@ -190,8 +197,9 @@ impl<L: Layer> Guard<'_, L> {
             wait.began = Some(now);
             self.locked.endpoint.profiler.wait_began(now);
         }
-        let Endpoint { threads, paths, .. } = &self.locked.endpoint;
-        match threads.patience.pause(wait, spins, paths.direct.expects, now) {
+        let (endpoint, idle) = (&self.locked.endpoint, now - *wait.idle_since.get_or_insert(now));
+        let has_core = || wait.leading && endpoint.has_spare_core();
+        match endpoint.threads.patience.pause(spins, has_core, idle, now) {
             Pause::Spin => MutexGuard::bump(&mut self.locked),
             Pause::Yield => {
                 MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
@@ -246,7 +254,7 @@ impl<L: Layer> Guard<'_, L> {
                 if long { (threads.patience.halvings + 1).min(HALVINGS_MAX) } else { 0 };
         }
         if wait.leading {
-            (threads.led, paths.direct.expects) = (false, false);
+            threads.led = false;
             // What came while this thread attended woke nobody.
             if paths.port.as_mut().is_some_and(|port| !port.depart()) {
                 self.locked.advance(false);

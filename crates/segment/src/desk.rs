@@ -123,7 +123,11 @@ impl Desks {
 
     /// Whether a thread of the party is in a blocking call, and awake.
     pub fn is_polling(&self, party: usize) -> bool {
-        self.is_attended(party) && self.sleeper(party, Sleeper::Waiter).0.load(Relaxed) == 0
+        self.is_attended(party) && !self.is_asleep(party)
+    }
+
+    pub fn is_asleep(&self, party: usize) -> bool {
+        self.sleeper(party, Sleeper::Waiter).0.load(Relaxed) != 0
     }
 
     #[inline]

@@ -68,6 +68,11 @@ impl Port {
         self.outlets.streams() && (0..LOOKS).any(polls)
     }
 
+    /// Whether the neighbour in `slot` sleeps in a blocking call, and has not been rung.
+    pub fn is_asleep(&self, slot: u32) -> bool {
+        self.desks.is_asleep(slot as usize % PARTIES)
+    }
+
     /// Has `write` fill a frame of `length` bytes in place, unless the ring is full.
     /// The reader hears of it at the next [`Port::flush`].
     #[inline]

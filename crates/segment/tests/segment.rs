@@ -51,6 +51,17 @@ fn nap(port: &mut Port, bell: &Bell) {
 }
 
 #[test]
+fn a_neighbour_counts_as_asleep_from_its_rest_until_it_is_rung() {
+    let (mut hub, bell) = (Hub::create().unwrap(), Bell::new().unwrap());
+    let ((mut sleeper, hop), (mut other, _)) = (attach(&mut hub, 1), attach(&mut hub, 0));
+    let Hop::Neighbour(slot) = hop else { unreachable!() };
+    assert!(!other.is_asleep(slot));
+    assert!(sleeper.rest(Sleeper::Background, &bell) && !other.is_asleep(slot));
+    assert!(sleeper.rest(Sleeper::Waiter, &bell) && other.is_asleep(slot));
+    assert!(send(&mut other, hop, address(1, Lane::Small), b"up") && !other.is_asleep(slot));
+}
+
+#[test]
 fn writers_and_a_reader_that_sleep_at_every_chance_lose_nothing() {
     const WRITERS: u32 = 24;
     const FRAMES: usize = 1500;
