@@ -124,6 +124,13 @@ impl<B: Buffer> Endpoint<B> {
         completed
     }
 
+    /// The program has waited for a message that was there already. The slowest rank of an exchange
+    /// never has to wait longer, and its sends must not be taken for a burst.
+    #[inline]
+    pub fn note_turn(&mut self) {
+        self.paths.direct.turn();
+    }
+
     /// Only the sender's ring is read meanwhile, so what others send early stays where it is.
     #[inline]
     fn await_message(&mut self, pattern: Pattern, into: &mut [u8]) -> Option<Envelope> {

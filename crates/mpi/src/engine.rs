@@ -11,9 +11,8 @@ use causeway_history::rank as history;
 use causeway_history::{Fingerprint, Operation, SendOutcome};
 use causeway_wire::MemberId;
 
-use self::table::Traffic;
-pub(crate) use self::table::Work;
 pub use self::table::{Outcome, RequestId, Requests};
+pub(crate) use self::table::{Traffic, Work};
 use crate::{Buffer, Communicator, Error, Result, Status, UNDEFINED, returned};
 
 pub type Endpoint = causeway_endpoint::Endpoint<Payload>;

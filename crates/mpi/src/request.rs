@@ -5,7 +5,7 @@ use std::sync::Arc;
 use causeway_endpoint::Pattern;
 use smallvec::SmallVec;
 
-use crate::engine::{Engine, Outcome, RequestId, Requests, Work};
+use crate::engine::{Engine, Outcome, RequestId, Requests, Traffic, Work};
 use crate::partitioned::Partitions;
 use crate::runtime::{self, Library};
 use crate::{Error, Result, Status};
@@ -108,6 +108,9 @@ impl Engine<'_> {
             let request = &self.requests.table[id.0];
             match request.work {
                 _ if request.partner.is_some() => return None,
+                Work::Done(_) if matches!(request.traffic, Some(Traffic::From(_))) => {
+                    self.endpoint.note_turn()
+                }
                 Work::Done(_) => {}
                 Work::Receive { pattern: Pattern { source: Some(from), .. }, .. }
                     if awaited.len() < HEARD_MAX && self.endpoint.foresee_receive(from, 0) =>
