@@ -3,13 +3,16 @@
  *
  * Every call sends new values, and every receiver checks them: one word in each page of a buffer
  * and its last, so that checking costs little beside moving the bytes. With `fresh-` before its name,
- * a case rewrites every cache line that it sends, as a program that computes does. */
+ * a case rewrites every cache line that it sends, as a program that computes does. With `long-`, it
+ * computes for four times as long. */
 #include "../../examples/common.h"
+#include "compute.h"
 
 #define FRESH "fresh-"
+#define LONG "long-"
 #define WORLD MPI_COMM_WORLD
-enum { LINE_WORDS = 8, PAGE_WORDS = 512, WINDOW = 1000 };
-static int rank, size, words, fresh;
+enum { LINE_WORDS = 8, PAGE_WORDS = 512, WINDOW = 1000, LONGER = 4 };
+static int rank, size, words, fresh, lengthened;
 static double *out, *in, round_;
 static MPI_Datatype every_other;
 
@@ -90,11 +93,7 @@ static void step(void) {
     words = halo_words;
 }
 
-/* A fixed amount of arithmetic, of about 0.6 ms. */
-static void compute(void) {
-    volatile unsigned long state = round_;
-    for (int turn = 0; turn < 500000; turn++) state = state * 6364136223846793005u + 1;
-}
+static void compute(void) { compute_turns(COMPUTE_TURNS * (lengthened ? LONGER : 1)); }
 
 static void computed_step(void) {
     int halo_words = words;
@@ -152,7 +151,9 @@ static void measure(const char *label, double seconds) {
     int bytes, which = 0;
     CHECK(sscanf(label, "%31[^:]:%d", name, &bytes) == 2, "%s is not NAME:BYTES", label);
     fresh = strncmp(name, FRESH, strlen(FRESH)) == 0;
-    while (CALLS[which].name && strcmp(CALLS[which].name, name + fresh * strlen(FRESH))) which++;
+    lengthened = strncmp(name, LONG, strlen(LONG)) == 0;
+    const char *bare = name + fresh * strlen(FRESH) + lengthened * strlen(LONG);
+    while (CALLS[which].name && strcmp(CALLS[which].name, bare)) which++;
     CHECK(CALLS[which].name, "there is no case called %s", name);
     void (*call)(void) = CALLS[which].call;
     words = bytes < 8 ? 1 : bytes / 8;
