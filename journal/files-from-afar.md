@@ -48,7 +48,7 @@ which calls `fstat` for every line, and `fstat` asks home. `fprintf` with `fflus
 
 ## Once a domain, but only if nodes agree on the relay
 
-Each block belongs to one of the domain's relays, chosen by hash among those that answer. With 500 ranks
+Each block belongs to one of the domain's relays that answer, at first chosen by hash. With 500 ranks
 reading 64 MiB, the file crossed the link 1.5 times on an idle machine, where parity explains 1.13. Counting
 at home, on a busy machine with 200 readers, gave 137 reads for 65 blocks. The readers themselves made a
 relay slow enough to count as paused for a moment, and each node then asked another relay, which fetched
@@ -86,3 +86,19 @@ host that withheld some processor time. Other changes, to the relays' connection
 - **The route.** After those, one reader and ten got the same 54% with either window, and no thread was busy enough to explain it. Bulk data
   for a node crosses between paired relays, on three links. A block is addressed to a relay, and went straight to it from any of home's: nine links that
   competed, under one credit window. It now goes through that relay's partner (`9ac41c8`).
+
+## Blocks in turn
+
+A reader still got only 48 to 61%. Each of the three links has its own rate, and a hash gives one of them a run of blocks while the others idle, so the reader waited for the busiest.
+Blocks now go round the relays in turn. The price is that a relay's death moves most blocks to another cache, and not only its own third. With that, reading 96 MiB ahead did pay. In turn, on an idle machine:
+
+| Commit | Write | Read | 10 readers on a node |
+|---|---|---|---|
+| `3ed6337` | 72, 74, 72 | 61, 48, 59 | 42, 61, 77 |
+| `7d6b1d4` | 65, 73, 73 | 71, 55, 70 | 62, 71, 52 |
+
+Windows of 48, 96 and 160 MiB, and 2 or 8 blocks at once, all gave 54 to 70% on a shared machine, so they were left. The rate on the line, sampled five times a second, showed what remained:
+it holds 4.4 to 4.9 of 5 Gbit/s once it has settled, and the loss is in the first second and a half. See [the link](wide-area-link.md).
+
+The one write at 42% was not the link's fault. This virtual machine gives memory that it has never touched at 234 MB/s, and reused memory at 3.0 GB/s, and home's page cache needs 2 GB of it.
+`bench/files` now writes the file at home first, and prints that rate as a control: once it was 2.7 Gbit/s, against about 26.

@@ -52,3 +52,10 @@ wait stays under 20 ms and shares within 20% (`hop/credit.rs`).
 Credit stops at the wide area. Carrying it on to the receiving agent would let one stalled node block a link that all share. The relay marks streams that
 meet a long queue instead. At first that meant 4 MiB, and over TCP it held one stream to 0.4 to 0.8 Gbit/s: after a loss the connections release megabytes at once. With
 the queue also required to be 40 ms old, the same moves ran at 4.1 to 4.7 Gbit/s.
+
+## Who answers a mark
+
+At first the stream's receiver did, by giving a smaller window. But it cannot take back a window that it has given, so the sender went on, the marks went on, and the window fell to its
+least. A move then crawled for 3 s. Now the receiver only echoes the mark. The sender cuts what it has under way by a third, once a round trip, and grows it by an eighth
+(`stream/flight.rs`). In the same change, bulk acknowledgements are gathered, since one for each piece woke every thread on the way back. The two were not timed apart;
+[the moves](moves-at-link-speed.md) have the sum.
