@@ -11,9 +11,10 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::ensure;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 
 use self::packet::Packet;
@@ -22,6 +23,11 @@ use self::shaper::Shaper;
 /// Writing a packet does the receiving kernel's work too, which is more than one core has for 15 Gbit/s.
 /// Each sending host keeps to one writer, and so its packets keep their order.
 const WRITERS: usize = 3;
+/// Waking the reader is work for the sender, which a real link does not ask of it. So for a while
+/// after a large batch the reader looks for more at short intervals, as a network card's driver does.
+const LARGE_BATCH_BYTES: usize = 32 << 10;
+const POLLING_TIME: Duration = Duration::from_micros(500);
+const POLLING_INTERVAL: Duration = Duration::from_micros(20);
 
 /// What a link does to packets.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,12 +174,19 @@ fn take_in(mut from: File, shaper: &Mutex<Shaper>, writers: &[mpsc::Sender<(Inst
     let started = Instant::now();
     let mut buffer = vec![0; packet::BYTES_MAX];
     let mut runs = Vec::new();
+    let mut poll_until = started;
     loop {
+        while Instant::now() < poll_until && !is_readable(&from) {
+            thread::sleep(POLLING_INTERVAL);
+        }
         let length = match from.read(&mut buffer) {
             Ok(length) => length,
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
             Err(error) => return eprintln!("a delay line stopped: {error}"),
         };
+        if length >= LARGE_BATCH_BYTES {
+            poll_until = Instant::now() + POLLING_TIME;
+        }
         let Some(packet) = Packet::parse(&buffer[..length]) else { continue };
         lock(shaper).admit(started.elapsed(), packet.segment_sizes(), &mut runs);
         let writer = &writers[usize::from(packet.source_host()) % writers.len()];
@@ -181,6 +194,10 @@ fn take_in(mut from: File, shaper: &Mutex<Shaper>, writers: &[mpsc::Sender<(Inst
             let _ = writer.send((started + run.due, packet.extract(run.segments)));
         }
     }
+}
+
+fn is_readable(device: &File) -> bool {
+    poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
 }
 
 fn give_out(in_flight: &mpsc::Receiver<(Instant, Vec<u8>)>, mut to: File) {
