@@ -90,7 +90,7 @@ impl Liveness {
     /// Something has arrived, though not the answer: the hop is slow, and not cut. If only this
     /// direction works, the other end hears nothing and closes the hop.
     pub fn heard(&mut self) {
-        self.waited = self.waited.min(SUSPECT_AFTER + self.round_trip + TICK);
+        self.waited = self.waited.min(self.suspect_after() + TICK);
     }
 
     /// Something has arrived that shows both directions to work: the answer is only in a queue.
@@ -115,10 +115,15 @@ impl Liveness {
         self.round_trip
     }
 
+    /// Repairing a lost ping takes a second round trip, and a third is left for queues.
+    fn suspect_after(&self) -> Duration {
+        (self.round_trip * 3).clamp(SUSPECT_AFTER, SUSPECT_AFTER + self.round_trip)
+    }
+
     pub fn health(&self) -> Health {
         match self.waited {
             waited if waited >= self.down_after => Health::Down,
-            waited if waited >= SUSPECT_AFTER + self.round_trip => Health::Suspect,
+            waited if waited >= self.suspect_after() => Health::Suspect,
             _ => Health::Good,
         }
     }
@@ -147,6 +152,20 @@ mod tests {
         liveness.answered(TICK * 76);
         assert_eq!(liveness.health(), Health::Good);
         assert!(liveness.round_trip() < TICK);
+    }
+
+    #[test]
+    fn a_long_path_is_suspect_only_once_a_repair_would_have_come() {
+        let first_suspicion = |round_trip_ms| {
+            let mut liveness = Liveness::new(Duration::MAX, Duration::from_millis(round_trip_ms));
+            liveness.ask(Duration::ZERO);
+            (1..).map(Duration::from_millis).find(|now| {
+                liveness.look(*now);
+                liveness.health() == Health::Suspect
+            })
+        };
+        let expected = [180, 180, 240, 340].map(|ms| Some(Duration::from_millis(ms)));
+        assert_eq!([20, 60, 80, 160].map(first_suspicion), expected);
     }
 
     #[test]
