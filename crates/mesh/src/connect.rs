@@ -30,6 +30,9 @@ const HANDSHAKES_MAX: usize = 2048;
 /// Of those, from one address, so that one stranger cannot lock all others out.
 pub const HANDSHAKES_A_SOURCE_MAX: usize = 128;
 const LOCAL_BUFFER_BYTES: usize = 1 << 20;
+/// Between a relay and a member, where small messages wait behind what the buffer holds of bulk data.
+/// It is enough for 4 Gbit/s at a round trip of 0.5 ms, and a stream uses all of a domain's relays.
+const MEMBER_BUFFER_BYTES: usize = 256 << 10;
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 const HOPS_MAX: usize = 8192;
 /// Hosts start in any order, so a relay's absence is worth a warning only after this long.
@@ -197,12 +200,16 @@ pub fn tune(connection: &Connection, relation: Relation) {
     let wide = relation == Relation::Wide;
     // The same goes for the receiving kernel, whose buffer would grow to many milliseconds. A size
     // that is set no longer grows, so it is set only where the system allows all of it.
-    static MAY_FIX_BUFFER: LazyLock<bool> = LazyLock::new(|| {
+    static BUFFER_BYTES_MAX: LazyLock<usize> = LazyLock::new(|| {
         let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
-        limit.trim().parse().is_ok_and(|limit: usize| limit >= LOCAL_BUFFER_BYTES)
+        limit.trim().parse().unwrap_or(0)
     });
-    if !wide && *MAY_FIX_BUFFER {
-        let _ = socket.set_recv_buffer_size(LOCAL_BUFFER_BYTES);
+    let buffer_bytes = match relation {
+        Relation::Uplink | Relation::Member => MEMBER_BUFFER_BYTES,
+        _ => LOCAL_BUFFER_BYTES,
+    };
+    if !wide && buffer_bytes <= *BUFFER_BYTES_MAX {
+        let _ = socket.set_recv_buffer_size(buffer_bytes);
     }
     if !wide {
         // A host that was unplugged would otherwise stay silent all through TCP's back-off.
