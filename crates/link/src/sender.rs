@@ -22,9 +22,9 @@ pub const REORDERING: Duration = Duration::from_millis(1);
 /// takes the place of data and there is a queue anyway, so more risk is worth taking.
 const RISK: f64 = 1e-5;
 const RISK_WHEN_FULL: f64 = 1e-3;
-/// A repair holds up all bulk data for a round trip, so this is the most that a round trip's blocks
-/// risk together. A fast link has over a hundred of them.
-const BULK_RISK_A_ROUND: f64 = 5e-3;
+/// A repair holds up a channel for a round trip, and fills a fast link's window. So this is the most
+/// that a round trip's blocks risk together: such a link has over a hundred of them.
+const RISK_A_ROUND: f64 = 1e-2;
 const BACKLOG_AGE: Duration = Duration::from_millis(100);
 /// A backlog of bulk data is in no such hurry, and on a slow link short blocks would be a tenth parity.
 const BULK_BLOCK_AGE_MAX: Duration = Duration::from_millis(80);
@@ -108,11 +108,7 @@ impl Sender {
 
     fn risk(&self, now: Duration) -> f64 {
         let blocks = self.pieces.len() as f64 / SHARDS_MAX as f64;
-        match (self.is_backlogged(now), self.channel) {
-            (false, _) => RISK,
-            (true, Channel::Urgent) => RISK_WHEN_FULL,
-            (true, Channel::Bulk) => RISK_WHEN_FULL.min(BULK_RISK_A_ROUND / blocks),
-        }
+        if self.is_backlogged(now) { RISK_WHEN_FULL.min(RISK_A_ROUND / blocks) } else { RISK }
     }
 
     pub fn is_settled(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
@@ -11,6 +12,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, Type};
 use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::net::UdpSocket;
 
 use crate::statistics::Gauges;
@@ -32,6 +34,11 @@ pub fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     UdpSocket::from_std(socket.into())
+}
+
+#[allow(deprecated, reason = "it is unsound only for a descriptor that is not owned")]
+pub fn watch<T: AsRawFd + Into<OwnedFd>>(owned: T, interest: Interest) -> io::Result<AsyncFd<T>> {
+    AsyncFd::with_interest(owned, interest)
 }
 
 fn enlarge_buffers(socket: &socket2::Socket) -> io::Result<()> {
@@ -62,7 +69,8 @@ pub struct Batch {
 /// Sends on a [`Socket`] from any thread.
 #[derive(Clone)]
 pub struct Sender {
-    socket: Arc<UdpSocket>,
+    /// Watched only for arrivals. Each batch that leaves makes room, which would wake the link's thread.
+    socket: Arc<AsyncFd<std::net::UdpSocket>>,
     state: Arc<UdpSocketState>,
     peer: SocketAddr,
     gauges: Arc<Gauges>,
@@ -97,7 +105,11 @@ impl Sender {
     }
 
     pub async fn send(&self, batch: &Batch) -> io::Result<()> {
-        self.socket.async_io(Interest::WRITABLE, || self.try_send(batch)).await
+        if self.try_send(batch).is_err() {
+            let room = watch(self.socket.get_ref().try_clone()?, Interest::WRITABLE)?;
+            room.async_io(Interest::WRITABLE, |_| self.try_send(batch)).await?;
+        }
+        Ok(())
     }
 }
 
@@ -108,7 +120,7 @@ pub struct Socket {
 
 impl Socket {
     pub fn connect(own: SocketAddr, peer: SocketAddr, gauges: &Arc<Gauges>) -> io::Result<Socket> {
-        let socket = bind(own)?;
+        let socket = watch(bind(own)?.into_std()?, Interest::READABLE)?;
         let options = socket2::SockRef::from(&socket);
         options.connect(&peer.into())?;
         enlarge_buffers(&options)?;
@@ -122,7 +134,7 @@ impl Socket {
     }
 
     pub async fn readable(&self) -> io::Result<()> {
-        self.sender.socket.readable().await
+        self.sender.socket.readable().await.map(drop)
     }
 
     /// Hands `take` one batch of the packets that wait, and returns how long the last has waited.
@@ -131,7 +143,7 @@ impl Socket {
         let mut metas = [RecvMeta::default(); RECEIVE_BATCH];
         let mut slices: Vec<_> =
             self.buffer.chunks_mut(COALESCED_BYTES_MAX).map(IoSliceMut::new).collect();
-        let receive = || state.recv((&**socket).into(), &mut slices, &mut metas);
+        let receive = |_: &_| state.recv((&**socket).into(), &mut slices, &mut metas);
         let count = match socket.try_io(Interest::READABLE, receive) {
             Ok(count) => count,
             // Other errors only report an ICMP message, which anyone can forge.

@@ -8,20 +8,18 @@ use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, 
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::socket::watch;
+
 pub struct Timer {
     descriptor: AsyncFd<OwnedFd>,
     armed_for: Option<Instant>,
 }
 
 impl Timer {
-    #[allow(deprecated, reason = "it is unsound only for a descriptor that is not owned")]
     pub fn new() -> io::Result<Timer> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let descriptor = rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        Ok(Timer {
-            descriptor: AsyncFd::with_interest(descriptor, Interest::READABLE)?,
-            armed_for: None,
-        })
+        Ok(Timer { descriptor: watch(descriptor, Interest::READABLE)?, armed_for: None })
     }
 
     /// Returns at `deadline` or before: an earlier setting is left to run out, to save a system
