@@ -101,8 +101,8 @@ impl Inbound {
                 let chooses = self.hop.relation != Relation::Sibling;
                 let gatherer = routes.gatherer(host.id, &header).filter(|_| chooses);
                 let next = gatherer.or_else(|| routes.next(host.id, &mut header));
-                queued =
-                    next.is_some_and(|next| self.stage(next, header, payload, rest.len(), now));
+                queued = next
+                    .is_some_and(|next| self.stage(next, &mut header, payload, rest.len(), now));
                 host.count_forwarded(next.is_some());
             } else if header.kind == Kind::Segment {
                 host.streams.receive(&host, &header, payload, now);
@@ -151,7 +151,7 @@ impl Inbound {
     fn stage(
         &mut self,
         next: &Arc<Hop>,
-        mut header: Header,
+        header: &mut Header,
         payload: &[u8],
         bytes_to_come: usize,
         now: Duration,

@@ -50,6 +50,7 @@ impl Header {
     }
 
     /// Appends a packet whose payload is the concatenation of `parts`.
+    #[inline]
     pub fn write(&self, parts: &[&[u8]], out: &mut Vec<u8>) {
         let length = u16::try_from(payload_bytes(parts)).expect("senders bound their payloads");
         let mut header = [0; HEADER_BYTES];
@@ -71,6 +72,7 @@ pub fn payload_bytes(parts: &[&[u8]]) -> usize {
 }
 
 /// Takes the first packet off `bytes`, if all of it is there.
+#[inline(always)] // A header that comes back through memory stalls the loop that forwards it.
 pub fn take<'a>(bytes: &mut &'a [u8]) -> anyhow::Result<Option<(Header, &'a [u8])>> {
     let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let length = u16::from_le_bytes([header[0], header[1]]);
