@@ -22,9 +22,10 @@ pub const REORDERING: Duration = Duration::from_millis(1);
 /// takes the place of data and there is a queue anyway, so more risk is worth taking.
 const RISK: f64 = 1e-5;
 const RISK_WHEN_FULL: f64 = 1e-3;
-/// A repair holds up a channel for a round trip, and fills a fast link's window. So this is the most
-/// that a round trip's blocks risk together: such a link has over a hundred of them.
+/// A repair holds up a channel for a round trip, and a fast link has over a hundred blocks in one. So
+/// these are the most that they risk together, which is about the share of the time spent waiting.
 const RISK_A_ROUND: f64 = 1e-2;
+const PROMPT_RISK_A_ROUND: f64 = 2e-4;
 const BACKLOG_AGE: Duration = Duration::from_millis(100);
 /// A backlog of bulk data is in no such hurry, and on a slow link short blocks would be a tenth parity.
 const BULK_BLOCK_AGE_MAX: Duration = Duration::from_millis(80);
@@ -108,7 +109,11 @@ impl Sender {
 
     fn risk(&self, now: Duration) -> f64 {
         let blocks = self.pieces.len() as f64 / SHARDS_MAX as f64;
-        if self.is_backlogged(now) { RISK_WHEN_FULL.min(RISK_A_ROUND / blocks) } else { RISK }
+        match (self.is_backlogged(now), self.channel) {
+            (true, _) => RISK_WHEN_FULL.min(RISK_A_ROUND / blocks),
+            (false, Channel::Urgent) => RISK.min(PROMPT_RISK_A_ROUND / blocks),
+            (false, Channel::Bulk) => RISK,
+        }
     }
 
     pub fn is_settled(&self) -> bool {
