@@ -245,9 +245,12 @@ impl Congestion {
     fn capacity(&self, stretch: &Stretch) -> f64 {
         let busy = self.limited.iter().all(|limited| *limited > self.round() / 2);
         // A heavy sender that the pacer does not hold back is held by a window, and fills a queue
-        // with it. A second look at the same queue rules out a passing stall.
-        let window_bound = (self.cuts > 1 || stretch.delivery_rate < self.rate * 0.5)
-            && stretch.delivery_rate > RATE_FIRST / 2.0;
+        // with it. A second look at the same queue rules out a passing stall. One look will do for a
+        // rate that is far above its use, unless a recent cut has measured it: then this is a lull.
+        let is_unproven =
+            self.rounds_grown > CAUTIOUS_ROUNDS && stretch.delivery_rate < self.rate * 0.5;
+        let window_bound =
+            (self.cuts > 1 || is_unproven) && stretch.delivery_rate > RATE_FIRST / 2.0;
         let floor = match (busy, stretch.keeping_up < 0.7) {
             _ if window_bound => 0.1,
             (true, true) => 0.1,
