@@ -185,10 +185,10 @@ impl Switch {
                 let stays = node.domain() == mesh.id().domain();
                 // Probes multiply when frames are late, and must not pass for a load that is worth connections.
                 let load = if stays && !parcel.address.urgent { parcel.bytes().len() } else { 0 };
-                if lane == Lane::Bulk {
+                if lane == Lane::Bulk && parcel.bytes().len() > scatter::BULK_BYTES_MAX {
                     scatter.hurry();
                 }
-                let sent = if lane == Lane::Small && scatter.takes(node, stays, load) {
+                let sent = if lane != Lane::Control && scatter.takes(node, stays, load) {
                     mesh.try_send_unhurried(node, &parts)
                 } else {
                     mesh.try_send(node, lane, &parts)

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use causeway_wire::HostId;
 
 pub const ROUND: Duration = Duration::from_millis(4);
+/// A small payload takes the bulk lane if its sender has run out of credit, as in an overloaded job.
+pub const BULK_BYTES_MAX: usize = 1 << 10;
 const PERIOD: Duration = Duration::from_millis(250);
 /// Frames are scattered if they go to this many nodes within one period.
 const NODES: usize = 16;
