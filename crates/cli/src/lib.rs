@@ -117,6 +117,14 @@ fn keep_freed_memory() {
     }
 }
 
+/// A daemon's buffers are made on one thread and freed on another. By default each thread has a heap,
+/// and each heap keeps its own peak, which together are twice what was ever in use.
+#[allow(unsafe_code)]
+fn share_one_heap() {
+    // SAFETY: this only sets one of the allocator's numbers, and no other thread exists yet.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+}
+
 fn start_logging() {
     let filter = tracing_subscriber::EnvFilter::builder()
         .with_default_directive(tracing::Level::WARN.into())
