@@ -1,6 +1,7 @@
 //! The `causeway` command: argument parsing, and what each command prints.
 
 mod check;
+mod heap;
 mod inspect;
 mod lab;
 mod node;
@@ -75,7 +76,7 @@ pub fn main() -> ExitCode {
     let Arguments { globals, command } =
         Arguments::parse_from(run::as_mpiexec(std::env::args_os().collect()));
     start_logging();
-    keep_freed_memory();
+    heap::keep_freed_memory();
     let result = match command {
         Command::Run(command) => run::execute(command, &globals),
         Command::Resize(command) => resize::execute(command, &globals),
@@ -104,25 +105,6 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
 fn raise_descriptor_limit() -> rustix::io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-}
-
-/// Bulk data passes through in pieces of some 60 kB. By default glibc gives the heap's end back after
-/// every few, and faulting it in again takes a quarter of a daemon's time.
-#[allow(unsafe_code)]
-fn keep_freed_memory() {
-    // SAFETY: these only set two of the allocator's numbers, and no other thread exists yet.
-    unsafe {
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 16 << 20);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
-    }
-}
-
-/// A daemon's buffers are made on one thread and freed on another. By default each thread has a heap,
-/// and each heap keeps its own peak, which together are twice what was ever in use.
-#[allow(unsafe_code)]
-fn share_one_heap() {
-    // SAFETY: this only sets one of the allocator's numbers, and no other thread exists yet.
-    unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
 }
 
 fn start_logging() {

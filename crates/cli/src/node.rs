@@ -67,7 +67,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
 impl Agent {
     fn run(self, globals: &Globals) -> anyhow::Result<()> {
         crate::raise_descriptor_limit()?;
-        crate::share_one_heap();
+        crate::heap::share_one_heap();
         let cluster = Cluster::load(globals.cluster_file()?)?;
         let options = causeway_agent::Options {
             domain: cluster.domain_named(&self.domain)?.id,

@@ -64,7 +64,7 @@ fn relay(arguments: RelayArguments, globals: &Globals) -> anyhow::Result<()> {
     let domain = cluster.domain_named(&domain)?.id;
     std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
     crate::raise_descriptor_limit()?;
-    crate::share_one_heap();
+    crate::heap::trim_when_large()?;
     causeway_relay::runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let relay = Relay::start(&cluster, domain, &name, tcp_only).await?;
