@@ -286,11 +286,11 @@ impl Direct {
         };
         let mut frames = 0;
         for _ in 0..READS_A_POLL {
-            let (pieces, more) = socket.receive();
-            for piece in pieces {
-                let (from, count) = (piece.from, piece.count);
+            let (stretches, more) = socket.receive();
+            for stretch in stretches {
+                let (from, count) = (stretch.first.from, stretch.first.count);
                 let Some((session, opener)) = self.inbound.get_mut(&from) else { continue };
-                opener.open(piece, &mut self.spare, |frame| {
+                opener.open(stretch, &mut self.spare, |frame| {
                     if count == TRIAL {
                         return self
                             .handshakes
