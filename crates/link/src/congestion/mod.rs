@@ -96,6 +96,8 @@ pub struct Congestion {
     losses_unwarned: u32,
     /// The queue at the last of them, which is about all that the path holds.
     queue_at_loss: f64,
+    /// The queue at the end of the last rest, which is others' or only the drift between the clocks.
+    queue_at_rest: f64,
     /// When the current round began, and the pacer's count at that time.
     round: (Duration, Duration),
     /// How long the pacer held data back in each of the last two rounds, latest first.
@@ -121,6 +123,7 @@ impl Congestion {
             cuts: 0,
             losses_unwarned: 0,
             queue_at_loss: 0.0,
+            queue_at_rest: 0.0,
             first_cut_rate: RATE_FIRST,
             queue_at_cut: 0.0,
             round: (now, Duration::ZERO),
@@ -190,12 +193,16 @@ impl Congestion {
         }
         // A link that only stands by is not the cause, and would never win back what it gave up.
         let is_idle = longer.delivery_rate < IDLE_RATE * longer.keeping_up;
+        if now < self.rest_until {
+            self.queue_at_rest = recent.queue_min;
+        }
+        let room = (self.queue_at_loss - self.queue_at_rest).max(QUEUE_AT_LOSS);
         // The fastest link is the last to see a shallow queue's losses, and would take all if it
         // waited for them.
         let has_filled = self.losses_unwarned > 0
             && now >= self.rest_until
             && self.queue_at_loss < BURST_QUEUE
-            && recent.queue_min > self.queue_at_loss * 0.75 + noise;
+            && recent.queue_min > self.queue_at_rest + room * 0.75 + noise;
         if (self.path.take_excess_loss() && self.is_congestive(&longer) || has_filled) && !is_idle {
             self.cut_for_loss(&longer, &recent, now);
         } else if recent.queue_min >= QUEUE_MAX + self.spare() + noise

@@ -64,6 +64,16 @@ fn bulk_data_finds_the_rate_of_a_shallow_queue() {
 }
 
 #[test]
+fn drift_between_the_clocks_is_not_taken_for_a_queue() {
+    let rest =
+        Setting { mbit: 200.0, loss: 0.001, bulk: true, seconds: 180, warm_up: 120, ..QUIET };
+    let paths =
+        [(0.5, 30.0), (0.5, 45.0), (0.5, 100.0), (20.0, 45.0), (20.0, 100.0), (20.0, 200.0)];
+    let settings = paths.map(|(queue_ms, drift_ppm)| Setting { queue_ms, drift_ppm, ..rest });
+    check(settings, |_, outcome| outcome.goodput > 0.7 && outcome.p99 < 10.0);
+}
+
+#[test]
 fn a_tcp_flow_keeps_half_its_share_and_the_link_is_not_starved() {
     let mut settings = Vec::new();
     for queue_ms in [2.0, 20.0, 100.0] {

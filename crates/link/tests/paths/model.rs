@@ -29,6 +29,8 @@ pub struct Setting {
     pub tcp_from: Option<u64>,
     /// What the way out grows by after one second.
     pub detour_ms: u64,
+    /// Millionths by which the far clock runs fast, so that the way out seems to keep growing.
+    pub drift_ppm: f64,
     /// The longest time for which the path stands still, which it does about half of the time.
     pub stall_ms: u64,
     /// What another flow adds to the queue at once, twice a second.
@@ -50,6 +52,7 @@ pub const QUIET: Setting = Setting {
     bulk: false,
     tcp_from: None,
     detour_ms: 0,
+    drift_ppm: 0.0,
     stall_ms: 0,
     burst_ms: 0,
     starved_ms: 0,
@@ -145,6 +148,7 @@ pub fn run(setting: Setting) -> Outcome {
     let mut run_from = [zero; 2];
     while now < Duration::from_secs(setting.seconds) {
         now += STEP;
+        let drift = now.mul_f64(setting.drift_ppm / 1e6);
         let runs = run_from.each_mut().map(|from| {
             if setting.starved_ms > 0 && now > *from + TIME_SLICE {
                 *from = now + TIME_SLICE * random.random_range(0..setting.starved_ms as u32);
@@ -169,7 +173,7 @@ pub fn run(setting: Setting) -> Outcome {
             take(&mut ends[1], datagram, now - stalled_until.max(due), now, sink).unwrap();
             for message in unread.chunks_exact(MESSAGE_BYTES).filter(|_| counts == 1) {
                 let due = f64::from_le_bytes(message[..8].try_into().unwrap());
-                latencies.push(((now - delay).as_secs_f64() - due) * 1e3);
+                latencies.push(((now - delay - drift).as_secs_f64() - due) * 1e3);
             }
             unread.drain(..unread.len() / MESSAGE_BYTES * MESSAGE_BYTES);
         }
@@ -179,7 +183,8 @@ pub fn run(setting: Setting) -> Outcome {
             let flow: &mut Flow = &mut flows[at as usize];
             flow.ends[0].receive(datagram, now - due, now).unwrap();
         }
-        let detour = Duration::from_millis(if now.as_secs() >= 1 { setting.detour_ms } else { 0 });
+        let detour =
+            Duration::from_millis(if now.as_secs() >= 1 { setting.detour_ms } else { 0 }) + drift;
         let mut offered = Vec::new();
         for (at, Flow { ends, messages_sent, .. }) in flows.iter_mut().enumerate() {
             let mut source = |lane| match lane {
