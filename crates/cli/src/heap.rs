@@ -12,6 +12,8 @@ const RESIDENT_BYTES_MAX: usize = 176 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A trim holds up the threads whose heap it walks, so a pause of this many times its length follows.
 const PAUSE_PER_TRIM: u32 = 10;
+/// A trim seems to take longer if the relay was stopped meanwhile.
+const PAUSE_MAX: Duration = Duration::from_secs(5);
 
 /// Bulk data passes through in pieces of some 60 kB. By default glibc gives the heap's end back after
 /// every few, and faulting it in again takes a quarter of a daemon's time.
@@ -38,7 +40,7 @@ pub fn trim_when_large() -> std::io::Result<()> {
                 // SAFETY: it touches only memory that is free.
                 unsafe { libc::malloc_trim(0) };
             }
-            std::thread::sleep(LOOK_EVERY.max(began.elapsed() * PAUSE_PER_TRIM));
+            std::thread::sleep((began.elapsed() * PAUSE_PER_TRIM).clamp(LOOK_EVERY, PAUSE_MAX));
         }
     };
     std::thread::Builder::new().name("trim".to_owned()).spawn(watch).map(drop)
