@@ -38,6 +38,14 @@ fn all_three_fortran_interfaces_work_in_an_mpmd_job() {
 }
 
 #[test]
+fn a_fortran_program_runs_behind_a_script_that_resets_the_preloads() {
+    let (lab, bindings) = (three_domains(), program("bindings.f90"));
+    let bindings = format!("env -u LD_PRELOAD {bindings}");
+    let job = lab.run(&format!("--on home:1,east:1,west:1 -n 1 {bindings} : -n 2 {bindings}"));
+    job.wait().succeeded().said("bindings: ok");
+}
+
+#[test]
 fn spawned_children_run_in_their_domain_and_free_its_nodes_when_they_disconnect() {
     let lab = three_domains();
     let job = lab.run(&format!("--name j -n 2 {} east west", program("family.c")));

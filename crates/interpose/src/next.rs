@@ -31,7 +31,14 @@ fn find(found: &AtomicPtr<c_void>, name: &str) -> *mut c_void {
     let mut address = found.load(Ordering::Relaxed);
     if address.is_null() {
         // SAFETY: the name ends in a zero.
-        address = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr().cast()) };
+        let look_in = |library| unsafe { libc::dlsym(library, name.as_ptr().cast()) };
+        address = look_in(libc::RTLD_NEXT);
+        if address.is_null() {
+            // Loaded through another library, and not preloaded, we come after the C library.
+            let flags = libc::RTLD_LAZY | libc::RTLD_NOLOAD;
+            // SAFETY: this loads nothing.
+            address = look_in(unsafe { libc::dlopen(c"libc.so.6".as_ptr(), flags) });
+        }
         assert!(!address.is_null(), "the C library has no {name}");
         found.store(address, Ordering::Relaxed);
     }

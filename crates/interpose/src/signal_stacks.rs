@@ -6,6 +6,7 @@
 use std::ffi::{c_int, c_ulong, c_void};
 use std::ptr;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use libc::{pthread_attr_t, pthread_key_t, pthread_t, stack_t};
 
@@ -19,6 +20,28 @@ const NONE: stack_t = stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISAB
 
 /// Holds the start of each thread's stack.
 static KEY: OnceLock<Option<pthread_key_t>> = OnceLock::new();
+
+/// The starts of the program's own stacks that are in use. Signal handlers may change it, so it has no lock.
+static CLAIMS: [AtomicUsize; 1024] = [const { AtomicUsize::new(0) }; 1024];
+
+fn replace_claim(old: usize, new: usize) -> bool {
+    CLAIMS.iter().any(|claim| claim.compare_exchange(old, new, SeqCst, SeqCst).is_ok())
+}
+
+/// Fails if another thread has the stack. That works for a crash, but a move signals all threads at once.
+fn claim(stack: stack_t) -> bool {
+    let start = stack.ss_sp.addr();
+    let is_alone = replace_claim(0, start)
+        && CLAIMS.iter().filter(|claim| claim.load(SeqCst) == start).count() == 1;
+    if !is_alone {
+        release(stack);
+    }
+    is_alone
+}
+
+fn release(stack: stack_t) {
+    replace_claim(stack.ss_sp.addr(), 0);
+}
 
 fn stack_at(start: *mut c_void) -> stack_t {
     stack_t { ss_sp: start, ss_flags: 0, ss_size: STACK_BYTES }
@@ -66,6 +89,7 @@ pub fn equip() {
 
 /// Runs as a thread ends.
 unsafe extern "C" fn remove(start: *mut c_void) {
+    release(current());
     // SAFETY: `equip` made the mapping, and it goes only once the kernel has stopped using it.
     unsafe {
         if current().ss_sp != start || next::sigaltstack()(&NONE, ptr::null_mut()) == 0 {
@@ -74,15 +98,19 @@ unsafe extern "C" fn remove(start: *mut c_void) {
     }
 }
 
-/// Ours serves in place of none, and of one that is too small for a signal's frame.
+/// Ours serves in place of none, of one that is too small for a signal's frame, and of another thread's.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigaltstack(new: *const stack_t, old: *mut stack_t) -> c_int {
     // SAFETY: these are the caller's arguments, and `old` is read only after the call wrote it.
     unsafe {
+        let before = current();
         let result = next::sigaltstack()(new, old);
         if let Some(ours) = ours().filter(|_| result == 0) {
-            if !new.is_null() && current().ss_size < causeway_snapshot::signal_bytes() {
-                next::sigaltstack()(&ours, ptr::null_mut());
+            if !new.is_null() {
+                release(before);
+                if current().ss_size < causeway_snapshot::signal_bytes() || !claim(current()) {
+                    next::sigaltstack()(&ours, ptr::null_mut());
+                }
             }
             if let Some(old) = old.as_mut().filter(|old| old.ss_sp == ours.ss_sp) {
                 *old = NONE;

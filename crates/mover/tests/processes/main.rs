@@ -78,6 +78,11 @@ async fn threads_that_compute_at_the_end_of_their_stacks_move() {
 }
 
 #[tokio::test]
+async fn threads_that_share_a_signal_stack_keep_their_own_registers() {
+    survives_moves("one_signal_stack.c").await;
+}
+
+#[tokio::test]
 async fn processor_time_goes_on() {
     survives_moves("spending.c").await;
 }
