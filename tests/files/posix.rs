@@ -33,6 +33,11 @@ fn a_lock_lasts_as_long_as_any_of_the_ranks_processes_has_the_file() {
 }
 
 #[test]
+fn a_lock_goes_with_its_close_though_the_thread_that_opened_it_has_ended() {
+    holds("lock_without_its_opener");
+}
+
+#[test]
 fn a_file_that_is_replaced_or_removed_during_its_open_still_opens() {
     holds("replaced");
 }

@@ -93,6 +93,18 @@ static void lock_with_children(void) {
     REQUIRE(rank == 0 ? close(held[1]) == 0 : flock(file, LOCK_EX) == 0);
 }
 
+static void *open_turns(void *file) { return *(int *)file = open("turns", O_RDWR | O_CREAT, 0644), NULL; }
+
+/* The thread that opened the file has ended, as it has for every file after a move. */
+static void lock_without_its_opener(void) {
+    for (int turn = 0, file; turn < 100; turn++, meet()) {
+        pthread_t opener;
+        if (turn % 2 != rank) continue;
+        REQUIRE(pthread_create(&opener, NULL, open_turns, &file) == 0 && pthread_join(opener, NULL) == 0);
+        REQUIRE(flock(file, LOCK_EX | LOCK_NB) == 0 && close(file) == 0);
+    }
+}
+
 static pthread_t first_thread;
 
 static void *hold_until_closed(void *pipe_ends) {
@@ -251,6 +263,7 @@ int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(record_locks), CASE(lock_in_turn), CASE(lock_with_children), CASE(lock_without_a_first_thread),
+        CASE(lock_without_its_opener),
         CASE(replaced), CASE(watched), CASE(directories), CASE(modes_and_space), CASE(mapped), CASE(full_disk), CASE(moved)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -16,7 +16,7 @@ use fuser::{
 };
 
 use super::replies::{attr, attributes, conflict, data, done, errno, kind, space, waypoint};
-use super::volume::Volume;
+use super::volume::{Closer, Volume};
 use crate::protocol::{Answer, Handle, Lock, NewMode, Outcome, Records, Request, Target, Time};
 
 /// How long the kernel may pass through a directory without asking. It asks about files every time.
@@ -357,13 +357,14 @@ impl fuser::Filesystem for Filesystem {
 
     fn flush(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        self.0.flush(ino, Handle(handle.0), Some(owner.0), |outcome| done(reply, outcome));
+        let closer = Closer { thread: caller.pid(), lock_owner: owner.0 };
+        self.0.flush(ino, Handle(handle.0), Some(closer), |outcome| done(reply, outcome));
     }
 
     fn release(

@@ -36,7 +36,7 @@ impl Volume {
         match state.successors.remove(&thread) {
             Some(kept) if (kept.stat.number(), kept.flags) == (number.0, flags) => {
                 state.inodes.get(number).change();
-                state.add_file(thread, number, kept.handle);
+                state.add_file(number, kept.handle);
                 return then(Ok(kept.handle));
             }
             Some(kept) => self.session.call(Request::Close(kept.handle), drop),
@@ -91,7 +91,7 @@ impl Volume {
         unchanged: bool,
     ) {
         let (mut state, number) = (self.state(), INodeNo(stat.number()));
-        state.add_file(thread, number, handle);
+        state.add_file(number, handle);
         let inode = state.inodes.get(number);
         inode.snapshot = Snapshot::new(stat, blob).filter(|_| unchanged);
         inode.refresh(thread, unchanged.then_some(stat));

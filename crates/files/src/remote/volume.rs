@@ -42,11 +42,17 @@ pub struct State {
     pub lock_waiters: HashSet<u64>,
 }
 
+/// Who closes a descriptor.
+#[derive(Clone, Copy)]
+pub struct Closer {
+    pub thread: u32,
+    /// The owner of its process's record locks.
+    pub lock_owner: u64,
+}
+
 #[derive(Default)]
 pub struct OpenFile {
     path: PathBuf,
-    /// The thread that opened it.
-    opener: u32,
     /// How many writes were sent, and how many of them a flush or sync has confirmed.
     written: u64,
     flushed: u64,
@@ -58,11 +64,10 @@ pub struct OpenFile {
 }
 
 impl State {
-    pub fn add_file(&mut self, opener: u32, inode: INodeNo, handle: Handle) {
+    pub fn add_file(&mut self, inode: INodeNo, handle: Handle) {
         let inode = self.inodes.get(inode);
         inode.handles.push(handle);
-        self.files
-            .insert(handle, OpenFile { path: inode.path.clone(), opener, ..OpenFile::default() });
+        self.files.insert(handle, OpenFile { path: inode.path.clone(), ..OpenFile::default() });
     }
 }
 
@@ -207,13 +212,12 @@ impl Volume {
         Ok(())
     }
 
-    /// Runs `then` once the file's writes can be seen at home, or have failed. A `closer` is the owner of
-    /// the record locks of a process that closes a descriptor.
+    /// Runs `then` once the file's writes can be seen at home, or have failed.
     pub fn flush(
         self: &Arc<Self>,
         inode: INodeNo,
         handle: Handle,
-        closer: Option<u64>,
+        closer: Option<Closer>,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
         let mut state = self.state();
@@ -224,12 +228,12 @@ impl Volume {
         }
         // The kernel tells of a last close only after it has returned. By then the rank may have told
         // another to go ahead, which would find the file still locked.
-        let opener = (file.has_locked && closer.is_some()).then_some(file.opener);
+        let thread = closer.filter(|_| file.has_locked).map(|closer| closer.thread);
         drop(state);
-        let (volume, owner) = (self.clone(), closer.unwrap_or(0));
+        let (volume, owner) = (self.clone(), closer.map_or(0, |closer| closer.lock_owner));
         let flush =
             move |last| volume.confirm(handle, Request::Flush { handle, owner, last }, then);
-        match opener {
+        match thread {
             Some(thread) => {
                 drop(self.runtime.spawn(caller::has_let_go(thread, inode.0).map(flush)))
             }
