@@ -24,8 +24,7 @@ fn frames_of(opener: &mut Opener, mut pieces: Vec<u8>, joined: usize) -> Vec<Vec
 }
 
 fn opened(opener: &mut Opener, pieces: Vec<u8>) -> Option<Vec<u8>> {
-    let joined = [1, 2, PIECES_MAX].map(|joined| frames_of(opener, pieces.clone(), joined).pop());
-    joined.into_iter().flatten().next()
+    frames_of(opener, pieces, 1).pop()
 }
 
 #[test]
@@ -56,10 +55,14 @@ fn one_read_may_hold_the_end_of_a_bundle_and_the_start_of_the_next() {
 
 #[test]
 fn a_frame_is_unreadable_on_its_way_and_is_dropped_if_changed() {
-    [Cipher::Narrow, Cipher::Wide].into_iter().for_each(|cipher| tamper(Key { cipher, ..KEY }));
+    for cipher in [Cipher::Narrow, Cipher::Wide] {
+        for joined in [1, 2, PIECES_MAX] {
+            tamper(Key { cipher, ..KEY }, joined);
+        }
+    }
 }
 
-fn tamper(key: Key) {
+fn tamper(key: Key, joined: usize) {
     let (mut random, mut opener) = (StdRng::seed_from_u64(0), Opener::new(key));
     for length in [0, 40, 1322, 1323, 5000, FRAME_BYTES_MAX] {
         let pieces = sealed(key, 1, length);
@@ -72,14 +75,14 @@ fn tamper(key: Key) {
                 changed.truncate(at);
             }
             // Only the header's fields that find the session and join the pieces are not sealed.
-            match opened(&mut opener, changed) {
+            match frames_of(&mut opener, changed, joined).pop() {
                 Some(frame) => {
                     assert!(at % PIECE_BYTES < HEADER_BYTES && frame == vec![b'x'; length])
                 }
                 None => assert!(opener.partial.len() <= CUT_BYTES_MAX),
             }
         }
-        assert_eq!(opened(&mut opener, pieces), Some(vec![b'x'; length]));
+        assert_eq!(frames_of(&mut opener, pieces, joined), [vec![b'x'; length]]);
     }
 }
 
