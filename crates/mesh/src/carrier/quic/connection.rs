@@ -255,7 +255,10 @@ impl Connection {
         }
         self.arrived.extend(std::iter::from_fn(|| quic.datagrams().recv()));
         self.deadline = quic.poll_timeout();
-        self.datagram_bytes = quic.datagrams().max_size().unwrap_or(0);
+        let datagram_bytes = quic.datagrams().max_size().unwrap_or(0);
+        if datagram_bytes < std::mem::replace(&mut self.datagram_bytes, datagram_bytes) {
+            tracing::debug!("datagrams to {peer} have shrunk to {datagram_bytes} bytes");
+        }
         Ok(received)
     }
 
@@ -269,11 +272,7 @@ impl Connection {
 
     /// Queues a datagram for [`Self::flush`].
     pub fn send(&mut self, datagram: Bytes) {
-        if datagram.len() <= self.datagram_bytes {
-            self.unsent.push_back(datagram);
-        } else {
-            self.unsent.extend(self.halves.split(&datagram));
-        }
+        self.unsent.push_back(datagram);
     }
 
     pub async fn flush(&mut self) -> std::io::Result<()> {

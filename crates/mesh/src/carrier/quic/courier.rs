@@ -8,9 +8,11 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Instant;
 
 use bytes::Bytes;
+use causeway_link::DATAGRAM_BYTES_MIN;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use super::halves;
 use super::socket::{Batch, Sender};
 
 /// Bundles that wait for the thread. They are a queue that pacing does not see.
@@ -35,12 +37,18 @@ pub fn seal(
         if datagrams.is_empty() {
             return false;
         }
-        // QUIC would put short datagrams into one packet, where a piece and its parity would be
-        // lost together. So a short one ends what QUIC is given at a time.
-        while let Some(datagram) = datagrams.pop_front() {
+        // QUIC drops what it holds when the MTU shrinks, as a few chance losses can make it do. So
+        // it is given one batch at a time.
+        for _ in 0..packets_max {
+            let Some(mut datagram) = datagrams.pop_front() else { break };
+            if datagram.len() > full && full >= DATAGRAM_BYTES_MIN {
+                let [front, back] = halves::split(&datagram);
+                datagram = front;
+                datagrams.push_front(back);
+            }
             let is_short = datagram.len() < full;
-            // One that the path has just become too narrow for is lost, like any other.
             let _ = quic.datagrams().send(datagram, true);
+            // QUIC would put short ones into one packet, where a piece and its parity would be lost together.
             if is_short {
                 break;
             }

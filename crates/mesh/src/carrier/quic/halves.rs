@@ -7,20 +7,18 @@ const FRONT: u8 = 0xfe;
 const BACK: u8 = 0xff;
 const HEADER_BYTES: usize = 9;
 
+pub fn split(datagram: &[u8]) -> [Bytes; 2] {
+    let (id, (front, back)) = (rand::random::<u64>(), datagram.split_at(datagram.len() / 2));
+    [(FRONT, front), (BACK, back)]
+        .map(|(kind, half)| [&[kind][..], &id.to_le_bytes(), half].concat().into())
+}
+
 #[derive(Default)]
 pub struct Halves {
-    split: u64,
     front: Option<Bytes>,
 }
 
 impl Halves {
-    pub fn split(&mut self, datagram: &[u8]) -> [Bytes; 2] {
-        self.split += 1;
-        let (front, back) = datagram.split_at(datagram.len() / 2);
-        [(FRONT, front), (BACK, back)]
-            .map(|(kind, half)| [&[kind][..], &self.split.to_le_bytes(), half].concat().into())
-    }
-
     /// The whole datagram that this arrival is or completes. A half on its own counts as a loss.
     pub fn join(&mut self, arrival: Bytes) -> Option<Bytes> {
         match arrival.first() {
@@ -45,7 +43,7 @@ mod tests {
     #[test]
     fn only_the_two_halves_of_one_datagram_join() {
         let mut halves = Halves::default();
-        let ([front, back], [_, other]) = (halves.split(b"datagram!"), halves.split(b"different"));
+        let ([front, back], [_, other]) = (split(b"datagram!"), split(b"different"));
         for stray in [other, Bytes::from_static(&[BACK])] {
             assert_eq!((halves.join(front.clone()), halves.join(stray)), (None, None));
         }
