@@ -8,8 +8,8 @@ limit: it limits links between domains, and a relay's way to its nodes is a memo
 
 At 12 machines the burst ran at 0.081 steps a second, against 0.304 at home. The recorder flushed when its last flush had *begun*
 over 100 ms ago, and a flush from afar takes three round trips, so every record was flushed alone. It now waits nine times as long as the
-last flush took, and the burst ran at 0.532. With 2,000 coupled ranks, some rank is still always flushing. Sending records to the console
-without waiting would cure that, and is not built.
+last flush took, and the burst ran at 0.532. With 2,000 coupled ranks, some rank was still always flushing. The three round trips were an `open` and a `close`,
+so the file now stays open (`24c81fa`).
 
 ## A relay sent a library to 336 nodes at once
 
@@ -36,7 +36,7 @@ queues of 8 s, and most were down. TCP does not slow a connection that has one p
 | The relay watches its round trip to the other relays, and tells its members a gap | Built (`7ecfd6a`): 17,000 to 24,000 packets a second, all links up, p99 133 ms |
 
 It is one run each way, and the 10 ms threshold and 64 ms limit were not tuned. At 300 a second, p99 is 3 s. Sending all of an agent's small
-frames through one relay would cut its connections in use to a third, and is the next thing to try.
+frames through one relay came [next](scattered-frames.md).
 
 A wrong turn: with the gap in, a `grow` was refused again, and the turns in which nodes send their images were suspected. The
 registrars had been left on the older build, which does not know the new signal. With them restarted, the same `grow` was done.
@@ -53,7 +53,7 @@ If few messages share a packet between two nodes, three connections to relays wo
 | 3,000 | 19, 87; 19, 98 | 10, 62; 9.7, 55 |
 
 It helps a node whose packets are dear, and doubles the median when they are not. It also gives the relays four times the traffic, and
-at 1,000 machines they are the bound. So frames still go straight.
+at 1,000 machines they are the bound. So frames went straight, until [an agent could tell the two cases apart](scattered-frames.md).
 
 ## Clocks
 

@@ -80,12 +80,31 @@ The 4 MB allreduce became slower, which the shared machine had not shown (3,493 
 that eight ranks which all stream at once run short of memory bandwidth, but have not measured that. The 8 KB round trip gained nothing
 here: its old times are those of cores that share a cache.
 
+## The next round
+
+| Tried | Verdict |
+|---|---|
+| A wait for a few neighbours watches their rings alone; all-to-all and allgather keep their plans, and a long call its scratch | Kept (`2118e74`) |
+| Streaming only from 6 KiB | Kept. At 1 KB it doubled the time between cores that share a cache |
+| Fetching a neighbour's ring for writing when a receive from it is posted | Kept (`8f9a6c1`) |
+| Four ranks a round in an allreduce (`cf6a2b3`) | No gain at 8 B, and a third slower at 16 KB |
+| Reading exchanged payloads from the sender (`1ef9c0a`) | Won only on memory that had not changed |
+
+In turn, as above:
+
+| 8 ranks on one node | 3ed6337 | 862f1c7 |
+|---|---|---|
+| Allreduce, 8 B | 2.00, 2.39, 2.14 | 2.49, 2.25, 2.12 |
+| Allreduce, 64 KB | 64.1, 60.7, 55.7 | 49.2, 44.5, 49.5 |
+| Allreduce, 4 MB | 8,296; 5,969; 4,987 | 5,931; 5,640; 5,318 |
+| Alltoall, 256 B | 5.28, 5.60, 4.87 | 3.63, 4.07, 4.09 |
+| Ring halo, 8 B | 2.37, 2.36, 2.37 | 1.78, 1.71, 1.56 |
+| Ring halo, 128 KB | 145, 134, 136 | 107, 121, 113 |
+
+The shortest and longest allreduces did not change. They now beat the peers in the published table only because that was taken on another day's cores, which is why every table has the peers beside it.
+
 ## What still loses
 
-- A halo of a few bytes, which still has requests: 1.3 to 1.8 µs against Open MPI's 0.7 to 0.9. We blamed the fence after each
-  send, which checks whether the receiver sleeps. But a bare exchange of two lines takes 0.34 µs without it and 0.40 with it, and
-  prefetching the line at `MPI_Irecv` changed nothing that we could measure. In a profile a quarter of the samples lie in posting and
-  ending the four requests, in no function above 2.5%, and each rank waits for its neighbours to do the same.
-- A short all-to-all, which builds its plan anew in each call. Prefetching the lines of consecutive sends and receives took
-  one of 8 B from 5.5 to 4.1 µs, against Open MPI's 3.1.
+- A halo of a few bytes, which still has requests. We blamed the fence after each send, which checks whether the receiver sleeps. But a bare exchange of two lines
+  takes 0.34 µs without it and 0.40 with it. In a profile a quarter of the samples lay in posting and ending the four requests, in no function above 2.5%.
 - A long halo of unchanged memory, for the reason above.

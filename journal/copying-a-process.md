@@ -134,5 +134,8 @@ For the stacks there were five options. Only the last was built.
 A program's own alternate stack is often 8 KiB, which is less than the handler used. So the handler moves at once to a stack of its own. The kernel
 reads the converted registers from there as the handler returns, so that stack is freed only at the next stop.
 
+Reading this change later found two faults that it had brought. Threads that share one buffer for a crash handler all had their frames written there, and woke with the same registers; now only the first keeps it.
+And `RTLD_NEXT` finds nothing when our library is loaded after the C library, as it is for a Fortran program whose script resets `LD_PRELOAD`, so that program aborted at load.
+
 The TLS-descriptor case of glibc 2.40 stays a documented limit. Its save area is sized once, in the dynamic linker's private data, and this
 machine's glibc is older, so no repair could be tested.

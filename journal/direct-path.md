@@ -75,7 +75,27 @@ A scenario that pushes back at each chunk in turn hangs without that fix. The se
 A program of 16 ranks on two nodes, whose pairs send long payloads just as their sessions open, hung in 8 jobs of 8 without the fix, in none of 8 with
 `CAUSEWAY_DIRECT=off`, and in none of 128 with the fix. `status` did not release it. The first job's record does not hold the pair's state, so that it hung for the same reason is inferred.
 
-## What still loses
+## The 64 KB halo
 
-In a profile of the 64 KB halo, the kernel took 68% of the ranks' time. Clearing fresh pages for the datagrams alone took 19%, the cipher 7% and
-our own copies 7%. The peers encrypt nothing, and make one system call where we make two and a confirmation.
+It took 2.3 times the peers' time. In a profile the kernel had 68% of the ranks' time, of which clearing fresh pages for the datagrams took 19%, and the cipher and our own copies had 7% each. The peers
+encrypt nothing, and made one system call where we made two and a confirmation.
+
+| Change | Why |
+|---|---|
+| Two chunks share a system call, and a confirmation rides with the next payload the other way (`1ef9c0a`) | A call costs more than the bytes in it |
+| AEGIS-128X4 where the rank's first processor has VAES and the job names no baseline (`9578c2c`) | Such a rank only moves to processors that have it too, so the objection above does not hold |
+| The slowest rank of an exchange stays on the direct path (`fbe6d72`) | Its messages had always arrived, so it never waited. Its sends then counted as a burst and went through the agents, which made it slower still |
+| Headers displace sealed bytes to the bundle's end, which spares a copy at each end (`84ab7e9`) | In turn, five runs: 169, 168, 184, 181, 180 µs without, and 157, 154, 183, 162, 169 with |
+| Allreduces of 32 to 128 KiB halve their vectors (`cf6a2b3`) | Slices cost a message to every other node |
+
+All together, in turn, microseconds:
+
+| 8 nodes | 3ed6337 | 862f1c7 |
+|---|---|---|
+| Halo, 64 KB | 251, 262, 290 | 184, 167, 177 |
+| Allreduce, 64 KB | 328, 347, 323 | 223, 196, 209 |
+| Round trip, 4 MB | 4,247; 5,504; 5,816 | 3,247; 2,586; 2,593 |
+| Allreduce, 8 B | 45.9, 50.3, 45.5 | 62.0, 47.8, 37.0 |
+| Halo, 8 KB | 42.8, 47.7, 43.1 | 44.2, 49.5, 50.9 |
+
+The halo still loses to tuned Open MPI. Dropping the cipher is not an option: these ports are open to the whole domain.

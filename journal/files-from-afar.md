@@ -98,7 +98,7 @@ Blocks now go round the relays in turn. The price is that a relay's death moves 
 | `7d6b1d4` | 65, 73, 73 | 71, 55, 70 | 62, 71, 52 |
 
 Windows of 48, 96 and 160 MiB, and 2 or 8 blocks at once, all gave 54 to 70% on a shared machine, so they were left. The rate on the line, sampled five times a second, showed what remained:
-it holds 4.4 to 4.9 of 5 Gbit/s once it has settled, and the loss is in the first second and a half. See [the link](wide-area-link.md).
+it holds 4.4 to 4.9 of 5 Gbit/s once it has settled, and the loss is in the first second and a half. With [the link's second cut mended](wide-area-link.md#a-fast-link-on-real-threads), `84ab7e9` read at 76, 77 and 77%, in turn with 66, 57 and 61% for `3ed6337`.
 
 The one write at 42% was not the link's fault. This virtual machine gives memory that it has never touched at 234 MB/s, and reused memory at 3.0 GB/s, and home's page cache needs 2 GB of it.
 `bench/files` now writes the file at home first, and prints that rate as a control: once it was 2.7 Gbit/s, against about 26.

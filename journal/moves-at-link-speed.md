@@ -38,7 +38,7 @@ its stream idle for 250 ms passes its turn on, or images whose pages had gone ah
 
 The two commits were run in turn, three times. The host withheld 6 to 15 cores during the first two rounds: the old commit did not finish either, for a reason that was not
 recorded, and the new one took 12.9 to 22.4 s. In the quiet round the old took 16.8 and 16.7 s, and the new 13.0 and 13.7 s with 15% less processor time.
-That still misses 12 s.
+That still missed 12 s.
 
 ## UDP blocked: a burst taken for a queue
 
@@ -46,8 +46,27 @@ On a shared machine 1 GB took 10 to 24 s. The relays' queues were empty and near
 the bound. When TCP repairs a loss, the relay releases megabytes in order at once. Its queue to the target passed 4 MB for an instant, which
 told the stream to slow down, again and again. Marking only a queue that has stood for 40 ms gave 2.1 to 2.6 s on the same cores.
 
-## Not explained
+## A crawl half-way
 
-In the final runs 4 × 1 GB took 4.5 to 7.1 s, where it had taken about 4.1. Between the two lie changes to the link's rate control, the later marking above, and a
-hash of each arriving page. One rank alone became faster, which speaks against the hash, and on a shared machine the relays dropped nothing, which speaks
-against the marking.
+At `54c5947`, 4 × 1 GB took 4.5 to 7.1 s, where it had taken about 4.1. We suspected the link's rate control and a new hash of each page, and ruled out the marks above because
+the relays dropped nothing. It was the marks: [the wrong end answered them](streams-over-relays.md#who-answers-a-mark), and the stream's window fell to its least for 3 s.
+
+## Round trips after the last page
+
+With a served directory, a restorer entered the directory, named its program and opened its files only once its pages were in: four round trips, with the link idle. It now does those on other threads
+while the pages arrive (`3f32376`). On the way home the image no longer waits for the rank's output and writes either. And a restorer faults its memory in only when its turn has come, since 500 that all
+did so at once took the cores from the 64 that were receiving.
+
+## The sum
+
+With those and [the link's changes](wide-area-link.md), in turn on a machine that ran nothing else. Stalls out and back, in seconds:
+
+| | `3ed6337` | `84ab7e9` |
+|---|---|---|
+| 4 × 1 GB | 6.97, 4.51; 5.21, 4.86; 4.38, 5.36 | 4.32, 4.52; 3.83, 3.89; 3.94, 3.99 |
+| 500 × 20 MB | 19.1, 14.5; 12.7, 12.3; 11.5, 11.9 | 12.0, 12.9; 10.3, 10.5; 10.9, 10.9 |
+| 16 × 20 MB | 0.42, 0.54; 0.42, 0.47; 0.42, 0.47 | 0.62, 0.54; 0.40, 0.47; 0.40, 0.59 |
+| 1 × 1 GB, UDP blocked | 2.19, 2.31; 2.19, 2.19; 2.09, 1.99 | 1.95, 1.98; 1.92, 2.14; 1.94, 1.95 |
+
+Small moves gained nothing, and two of six were worse. For TCP we tried 72 connections in place of 24, which changed nothing. Then a control with no Causeway in it (`bench/cold-tcp`) got the same rate as
+a move, so we stopped there.

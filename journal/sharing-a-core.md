@@ -39,3 +39,10 @@ A profile shows why neither is enough. Of the cores' time, 8% is the kernel on t
 library and its copies; and 4% is idle, while the last rank's value makes its way through the allreduce. A halo and an allreduce with no compute between
 them take 0.4 ms a core together, and the step pays 0.8 to 1.1 ms. We take the rest to be cold caches and the wait for the slowest
 core, but have not separated those.
+
+## Who is the last one awake
+
+Having sent a datagram proved a poor sign: such ranks also yielded while others had work. Now the last ranks awake on a crowded node yield (`aa44430`). In turn, the step took 6.20, 6.13 and 6.11 ms before, and 6.38, 6.95
+and 6.40 after. But the benchmark's compute loop changed too, from 5.1 to 5.2 ms alone to 5.6 to 6.0, so those runs show neither a gain nor a loss.
+
+A control with futexes and shared memory only (`bench/programs/crowd.c`) pays 3 to 6%. So the floor is well below the aim, and the rest is the network between nodes, the doorbell and the library.

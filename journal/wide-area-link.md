@@ -91,13 +91,45 @@ taking that one into use. It was dropped, which ended the link. It now waits, an
 - **A longer path.** When the round trip rises from 20 to 400 ms, Linux's BBR keeps its old minimum for 10 s and all but stops. Three fault tests failed that way with UDP blocked.
   A link whose pings have grown fivefold is now dialled again while the old one still works. All 194 fault tests then passed with UDP blocked.
 - **A paused relay** delayed messages by 557 to 680 ms, against 410 on QUIC. Its partner's other connections were idle, and had to start slowly. Spreading small messages over all of them gave 459 to 479 ms
-  on a busier machine. The published runs, at 479 to 606 ms, still miss the aim in two of three.
+  on a busier machine. An idle machine still gave 479 to 606 ms. Suspecting a silent hop after three round trips took 60 ms off, and gave 451 to 532.
+
+## A fast link on real threads
+
+The model's hosts take no time, so all of these were found on the lab. They went in together, and only their sum was timed on an idle machine.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Small messages beside bulk data stalled for 40 ms, which we first put down to a busy machine | The link's thread took 10 to 47 ms to pass on the 11 to 38 MB that one repair releases | A bounded amount each turn, without a copy (`4dc84e4`) |
+| Repairs were frequent at all | Parity was sized for one block, and a fast link has over a hundred in a round trip | It is sized for a round trip's blocks together (`4dc84e4`, `4306e85`) |
+| A host that stood still cost a cut | It looks like a queue | A cut is undone if the queue goes before the cut can have reached it |
+| A cold link fell to a quarter of its share | Its second cut took the lull after the first for the path's rate | A recent measurement stands (`fe9505f`) |
+| The sending thread was full | Encryption, and a wake-up for each batch that left | The second thread encrypts, and nobody watches for room until it is short (`b5f0231`) |
+| Three relays carried about twice what one does | Partly the lab: one thread wrote for all, and waking the line's reader was an eighth of a relay's sending | Three writers, and a reader that polls (`ad57d39`, `402fa91`) |
+
+Bulk data went from 7.9 to 8.6 Gbit/s to 9.0 to 9.1, and small messages' p99 beside it from 63 to 77 ms to 36 to 40.
+
+### Losses that no path made
+
+One relay at 2.5 M messages a second then got worse: a p99 of 69, 175 and 81 ms, where it had been 33. Nearly every run's trace had one cut for a loss of 120 to 360 datagrams in a row, and neither
+the delay line nor any socket had dropped them. We guessed reordering by the line's new writers, then QUIC's window for duplicates, then its send buffer. A log ruled out each.
+
+It was QUIC's detector of a shrunken MTU. Four chance losses in one acknowledgement can set it off, which at this rate happens every few seconds. Datagrams of the old size were cut in halves as they were queued, but
+those already waiting for the second thread were dropped as too large. They are now cut as they are sealed (`862f1c7`). Twelve runs then gave 32.2 to 33.6 ms, three of them with a false alarm in the log. Acknowledging every 128 or 64
+packets, in place of 512, made no difference that those runs could show.
+
+### Clocks that drift
+
+On a queue of 0.5 ms the fastest link is the last to see losses, and took all. So a link also cuts when the delay nears that of its last loss. But clocks that differ by 30 to 45 ppm show 0.3 to 0.9 ms of standing "queue", and
+the link was cut after every rest, down to 22% of the path. The lab's clocks have only an offset, and the model had no drift; it was found by reading.
+
+| At 30 to 45 ppm, in the model | Share of the path |
+|---|---|
+| No such rule | 84%, and unfair between links |
+| Only once the last cut is regained | 67% |
+| **Only for a rise since the end of the rest** (chosen) | 78 to 84% |
 
 ## What is still weak
 
-- **A repair of bulk data stalls small messages too**, which is why bulk data still adds more than 10 ms to their p99. The stalls of 40 ms above were first put down to a busy machine, but they came on
-  an idle one as well. A timer around the hand-over showed the link's thread taking 10 to 47 ms to pass on the 11 to 38 MB that one repair releases, and as long again waiting for them to be routed. The model
-  cannot show it, since its hosts take no time. Handing over a bounded amount each turn, without waiting on the bulk channel, should cure it and has not been built.
 - A receiving host that is short of time closes its TCP window, over 1,000 times in 6 s with one stream on 8 cores, and small messages then wait behind bulk data on that connection.
 - Beside Cubic on a deep queue with no loss, the model gives the link 9 to 15%, since Cubic grows too slowly to be told from a shrinking
   link. Ignoring the queue instead gave about 27% on a 100 ms buffer, and still 11% on a 20 ms one. Competing harder means filling the queue, which is what small messages
