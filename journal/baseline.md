@@ -15,7 +15,7 @@ placement is the best by hand, and its restart files travel by Causeway's own fi
 
 ## The baseline
 
-Commit `a06cbdf`, tagged `baseline`: the first on which the main job ran from start to finish. One run of
+Commit `a06cbdf` is the baseline: the first on which the main job ran from start to finish. One run of
 `bench/burst` on an otherwise idle machine of 32 AMD EPYC virtual cores.
 
 | | Steps an hour | |

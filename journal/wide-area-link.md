@@ -106,7 +106,7 @@ The model's hosts take no time, so all of these were found on the lab. They went
 | The sending thread was full | Encryption, and a wake-up for each batch that left | The second thread encrypts, and nobody watches for room until it is short (`b5f0231`) |
 | Three relays carried about twice what one does | Partly the lab: one thread wrote for all, and waking the line's reader was an eighth of a relay's sending | Three writers, and a reader that polls (`ad57d39`, `402fa91`) |
 
-Bulk data went from 7.9 to 8.6 Gbit/s to 9.0 to 9.1, and small messages' p99 beside it from 63 to 77 ms to 36 to 40.
+Bulk data went from 7.9 to 8.6 Gbit/s to 9.0 to 9.1, and small messages' p99 beside it from 63 to 77 ms to 36 to 40, in three runs on a calm host. Later runs had outliers again.
 
 ### Losses that no path made
 
@@ -115,7 +115,7 @@ the delay line nor any socket had dropped them. We guessed reordering by the lin
 
 It was QUIC's detector of a shrunken MTU. Four chance losses in one acknowledgement can set it off, which at this rate happens every few seconds. Datagrams of the old size were cut in halves as they were queued, but
 those already waiting for the second thread were dropped as too large. They are now cut as they are sealed (`862f1c7`). Twelve runs then gave 32.2 to 33.6 ms, three of them with a false alarm in the log. Acknowledging every 128 or 64
-packets, in place of 512, made no difference that those runs could show.
+packets, in place of 512, made no difference that those runs could show. In turn on another machine it was 35, 34, 209 and 79 ms before, and 114, 34, 37 and 38 after, so a rarer cause remains.
 
 ### Clocks that drift
 
@@ -131,11 +131,11 @@ the link was cut after every rest, down to 22% of the path. The lab's clocks hav
 ## What is still weak
 
 - A receiving host that is short of time closes its TCP window, over 1,000 times in 6 s with one stream on 8 cores, and small messages then wait behind bulk data on that connection.
-- Beside Cubic on a deep queue with no loss, the model gives the link 9 to 15%, since Cubic grows too slowly to be told from a shrinking
+- Beside Cubic on a deep queue with no loss, the model gives the link 14 to 18%, since Cubic grows too slowly to be told from a shrinking
   link. Ignoring the queue instead gave about 27% on a 100 ms buffer, and still 11% on a 20 ms one. Competing harder means filling the queue, which is what small messages
   cannot afford.
-- On a queue of 0.5 ms three links get 72 to 79% of the rate, and the test asks for 70%.
-- Cubic's share beside three links on a shallow queue is close to the limit of 25%. Over eight seeds it was 21 to 37%, and the test's seed gives 32 and 34%.
+- On a queue of 0.5 ms three links get 75 to 80% of the rate, and the test asks for 70%.
+- Cubic's share beside three links on a shallow queue is close to the limit of 25%. Over eight seeds it was 21 to 37%, and the test's seed now gives 31 and 26%.
 - Halving or quartering the allowance for jitter, to lower the latency beside bulk data, made no difference that a busy machine could show.
 - It needs large UDP buffers, which only root can allow. With them held to 208 kB, on a machine with a load average over 100, bulk data got 0.7 Gbit/s
   where it had got 3, and a million messages a second fell to a quarter. Reporting the receiver's stalls, so that their losses start no rest, doubled
