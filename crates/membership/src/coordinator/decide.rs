@@ -13,6 +13,8 @@ use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase};
 
 /// The most characters of a node's own words that go into the log.
 const REASON_LENGTH_MAX: usize = 1000;
+/// A cloud that has only just heard of another says that it cannot reach it, until it has dialled.
+const DIALLING_TIME: Duration = Duration::from_secs(3);
 
 /// What the leader times for one job.
 #[derive(Debug)]
@@ -123,12 +125,14 @@ impl Coordinator {
         timers: &Timers,
         cut: Option<Cut>,
     ) -> Option<Event> {
-        if let Some(cut) = cut.filter(|_| !attempt.is_decided()) {
-            return attempt.spawn.is_none().then(|| Event::Abort(self.describe_cut(cut)));
-        }
         let deadline = attempt.resize.deadline;
-        let is_late =
-            timers.attempt.as_ref().is_some_and(|at| self.vigil.watched(at.since) > deadline);
+        let age = timers.attempt.as_ref().map_or(Duration::ZERO, |at| self.vigil.watched(at.since));
+        if let Some(cut) = cut.filter(|_| !attempt.is_decided()) {
+            let may_pass = matches!(cut, Cut::Between(..)) && age < DIALLING_TIME.min(deadline);
+            let waits = may_pass || attempt.spawn.is_some();
+            return (!waits).then(|| Event::Abort(self.describe_cut(cut)));
+        }
+        let is_late = age > deadline;
         next_of_attempt(job, ballot, timers.stall()).or_else(|| {
             (is_late && !attempt.is_decided()).then(|| {
                 let (seconds, waits) = (deadline.as_secs_f64(), self.waits(job).join("; "));
