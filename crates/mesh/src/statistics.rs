@@ -39,9 +39,9 @@ pub struct LinkStatistics {
     pub loss: f64,
     /// What it sent over about the last second.
     pub bytes_per_second: u64,
-    /// The highest such rate since the relay started, or the highest that it has held for a while.
+    /// The highest rate at which bytes have arrived from the other end.
     pub bytes_per_second_peak: u64,
-    /// Whether it has ever had more to send than it could for a second, so that the peak is its capacity.
+    /// Whether it has ever had more to send than it could for a second, so that the other end's peak is its capacity.
     pub has_been_full: bool,
     pub queue_bytes: u64,
     /// How long the oldest queued packet has waited.
@@ -86,6 +86,8 @@ pub struct Gauges {
 #[derive(Default)]
 struct Rate {
     sent_bytes: u64,
+    received_bytes: u64,
+    /// Of sending. The rest is of arrivals, since a cold link sends more than gets through.
     recent: u64,
     peak: u64,
     latest: [u64; 4],
@@ -96,7 +98,7 @@ struct Rate {
 
 impl Rate {
     fn add(&mut self, sample: u64) {
-        (self.recent, self.peak) = (sample, self.peak.max(sample));
+        self.peak = self.peak.max(sample);
         self.latest.rotate_left(1);
         self.latest[3] = sample;
         let mut sorted = self.latest;
@@ -106,7 +108,7 @@ impl Rate {
         }
     }
 
-    /// A cold link briefly sends more than the path can carry. So the peak counts only if no
+    /// What waited in a queue arrives faster than the path can carry. So the peak counts only if no
     /// transfer of about that rate has lasted.
     fn best(&self) -> u64 {
         if self.held * ALIKE_RATIO >= self.peak { self.held } else { self.peak }
@@ -167,9 +169,11 @@ pub async fn sample(host: Arc<Host>) {
                     && hop.queue_delay() > FULL_DELAY
             });
             let (mut rate, sent) = (gauges.rate.lock(), gauges.sent_bytes.load(Relaxed));
-            let sample = (sent - rate.sent_bytes) as f64 / (now - before).as_secs_f64();
-            rate.sent_bytes = sent;
-            rate.add(sample as u64);
+            let received = gauges.received_bytes.load(Relaxed);
+            let a_second = |bytes: u64| (bytes as f64 / (now - before).as_secs_f64()) as u64;
+            rate.recent = a_second(sent - std::mem::replace(&mut rate.sent_bytes, sent));
+            let arrived = received - std::mem::replace(&mut rate.received_bytes, received);
+            rate.add(a_second(arrived));
             if rate.backlogs < FULL_SAMPLES {
                 rate.backlogs = if backlog && rate.recent > 0 { rate.backlogs + 1 } else { 0 };
             }

@@ -130,9 +130,13 @@ impl<'a> Scene<'a> {
         let assumed = given.unwrap_or(unknown.bytes_per_second);
         let mut links = Links::new(Link { bytes_per_second: assumed, ..unknown });
         for (&(from, to), &(link, full)) in &seen {
-            let (back, back_full) = seen.get(&(to, from)).copied().unwrap_or((link, full));
+            // One end knows that a link was full, and the other what got through.
+            let (back, is_known) = match seen.get(&(to, from)) {
+                Some(&(back, back_full)) => (back, full || back_full),
+                None => (link, false),
+            };
             let peak = link.bytes_per_second.max(back.bytes_per_second);
-            let measured = if full || back_full { peak } else { peak.max(assumed) };
+            let measured = if is_known { peak } else { peak.max(assumed) };
             links.insert(from, to, Link { bytes_per_second: given.unwrap_or(measured), ..link });
         }
         links
