@@ -87,3 +87,21 @@ fn non_blocking_and_persistent_calls_cross_once_again_after_a_move() {
     job.wait().succeeded();
     lab.check("history");
 }
+
+#[test]
+fn blocking_calls_that_agree_on_nothing_cross_once_again_after_a_move() {
+    const CALL_BYTES: u64 = 4096 * 8;
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 4");
+    let job = lab.run(&format!("--name job -n 8 {}", program("broadcasts")));
+    job.wait_for_lines("batch 0", 8);
+    lab.resize("move job 1-7:east").done();
+    let [early, late] = [1, 2].map(|number: u32| {
+        let before = lab.wide_area_bytes();
+        lab.write(&(number - 1).to_string(), "");
+        job.wait_for_lines(&format!("batch {number}"), 8);
+        lab.wide_area_bytes() - before
+    });
+    assert!(late < 2 * 100 * CALL_BYTES, "300 calls took {early} bytes, and the next 100 {late}");
+    lab.write("2", "");
+    job.wait().succeeded();
+}

@@ -64,6 +64,17 @@ fn a_job_can_be_cancelled_during_a_cut_and_is_cleared_when_that_heals() {
 }
 
 #[test]
+fn a_forced_cancel_closes_a_job_during_a_cut_and_its_far_ranks_end_when_that_heals() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    lab.cut("east");
+    lab.causeway("cancel --force job").succeeded();
+    witness.job.wait().exited(143);
+    lab.heal();
+    lab.wait_until_nodes_are_empty();
+}
+
+#[test]
 #[ignore = "long"]
 fn a_rank_that_dies_beyond_a_cut_is_mourned_when_that_heals() {
     let lab = cluster::lab();

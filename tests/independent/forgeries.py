@@ -36,6 +36,11 @@ def change(kind: str, word: int, text: str) -> Forgery:
     return forge
 
 
+def turn_a_trial_round(record: Record) -> None:
+    """A write that worked meets a read-only disk, or the reverse."""
+    change("tried", 2, "0" if first(record, "tried").words[2] == "30" else "30")(record)
+
+
 def invent(*lines: str) -> Forgery:
     def forge(record: Record) -> None:
         for kind, *words in map(str.split, lines):
@@ -160,8 +165,8 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (processes.clocks_neither_go_back_nor_leap, change("clocks", 4, "1e9")),
     (processes.clocks_neither_go_back_nor_leap, change("clocks", 2, "-1000")),
     (processes.memory_stays_as_it_was_left, change("memory", 1, "-1")),
-    (processes.only_a_remote_nodes_own_disk_is_read_only, change("tried", 2, "30")),
-    (processes.only_a_remote_nodes_own_disk_is_read_only, lambda record: record.account.update(has_private_files=True)),
+    (processes.only_a_remote_nodes_own_disk_is_read_only, turn_a_trial_round),
+    (processes.only_a_remote_nodes_own_disk_is_read_only, lambda record: record.account.update(has_private_files=not record.account["has_private_files"])),
     (endings.nothing_hangs, lambda record: last_done(record, "leave").update(status=4)),
     (endings.no_daemon_crashes, lambda record: record.account["crashed"].append("home-0")),
     (endings.nobody_dies_without_cause, call_a_leave_a_death),
