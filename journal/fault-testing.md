@@ -99,6 +99,12 @@ commands and timed deaths.
 
 Those two ran out of their 120 s of patience on ten cores that also carried the four soaks and five other labs. In one, `causeway check` itself was still reading. The
 other was the flood, whose links were moving a few Mbit/s. It failed again on its own, and then on 54c5947 and 12bdcc7 side by side, so no later change
-caused it. With the soaks alone beside them, both passed on d2990bc, in 34 and 31 s. No limit was changed. Why a starved host's links fall that far was not traced.
+caused it. With the soaks alone beside them, both passed on d2990bc, in 34 and 31 s. No limit was changed. Why a starved host's links fell that far was traced later: they took each wait for a processor for a queue (`9e5ae01`).
 
 The clean soak did not find the hang in 54c5947 that [the independent check](independent-check.md) did, and was not repeated after its fix, 87b2cef.
+
+## Two cores find other races
+
+At `862f1c7` all 246 cluster and fault tests passed, on QUIC and with UDP blocked. The ordinary tests then failed twice in 550 when held to two cores, and both were the system's fault.
+One was [a link's rate](placement-by-counters.md#what-is-not-known-beforehand). In the other a cloud heard of a new domain just after a move into it had been admitted, and reported that it could not reach it, which was true
+until it had dialled. A request waits 3 s for a cut to pass, but an attempt did not. It now does, for a cut between clouds. Both tests then passed 52 times in 52 on two cores; how often they had failed before was not measured.
