@@ -65,7 +65,8 @@ The test of that failed once on a 40 Mbit/s link. The guess was that the backlog
 sent 4.2 MB/s for half a second, where the three together could carry 5, and the sum of those peaks was taken for the capacity. A rate that lasted now takes the peak's place.
 
 It failed again on two cores, with a forecast of 1.4 s for a move that needs over 4. We did not catch the samples, and infer that the overshoot had lasted for two of them. Any count of what is sent
-has that flaw, so the rate is now counted where it arrives.
+has that flaw, so the rate is now counted where it arrives. That put the two facts in different relays: after the far ones restarted, the near ones still called the link full, and a
+move of 5 s was forecast at 21. A new connection now forgets that the link was full.
 
 **Waits for files.** A rank at home opens files for nothing, and a round trip each afterwards. The kernel keeps no count of a process's opens,
 inotify names no process and misses `stat`, and wrapping the C library's calls would touch every program for the sake of a forecast. So the forecast

@@ -67,6 +67,23 @@ fn a_slow_link_is_learnt_from_a_move_and_a_deadline_is_then_refused_at_once() {
 }
 
 #[test]
+fn relays_that_restart_do_not_make_a_link_seem_slow() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 20 --mbit 40");
+    let model = format!("-n 2 {} --work 4 --memory 20", example("coupled"));
+    let job = lab.run(&format!("--name model {model} --stop-file stop"));
+    job.wait_for("step 3");
+    lab.resize("move model 1:east --link-mbit 40").done();
+    for relay in ["east-relay-0", "east-relay-1", "east-relay-2"] {
+        lab.kill(relay);
+        lab.start(relay);
+        lab.wait_until_ready();
+    }
+    job.wait_for_more("step ", 3);
+    lab.resize("shrink model east --deadline 15").done();
+    assert_same_bits(&lab, &job, &model);
+}
+
+#[test]
 fn ranks_join_and_leave_by_domain_and_by_number() {
     let lab = Lab::up("--domain home:1 --domain east:2 --domain west:1 --rtt-ms 20");
     let job =

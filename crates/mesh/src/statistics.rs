@@ -1,9 +1,9 @@
 //! What relays measure of their wide-area links, and how other hosts ask for it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use causeway_wire::{HostId, Lane};
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::carrier::quic;
 use crate::connect;
+use crate::hop::Hop;
 use crate::hop::liveness::Health;
 use crate::host::Host;
 use crate::stream::{Listener, Stream};
@@ -41,7 +42,7 @@ pub struct LinkStatistics {
     pub bytes_per_second: u64,
     /// The highest rate at which bytes have arrived from the other end.
     pub bytes_per_second_peak: u64,
-    /// Whether it has ever had more to send than it could for a second, so that the other end's peak is its capacity.
+    /// Whether this connection has had more to send than it could for a second, so that the other end's peak is its capacity.
     pub has_been_full: bool,
     pub queue_bytes: u64,
     /// How long the oldest queued packet has waited.
@@ -94,6 +95,8 @@ struct Rate {
     held: u64,
     /// How many samples in a row have found a backlog, until that is enough.
     backlogs: u32,
+    /// The connection on which they did. The end of a new one may have restarted, and know no rate.
+    hop: Weak<Hop>,
 }
 
 impl Rate {
@@ -134,7 +137,7 @@ pub fn links(host: &Host) -> Vec<LinkStatistics> {
             loss: 0.0,
             bytes_per_second: rate.recent,
             bytes_per_second_peak: rate.best(),
-            has_been_full: rate.backlogs == FULL_SAMPLES,
+            has_been_full: false,
             queue_bytes: 0,
             queue_delay: Duration::ZERO,
             sent_bytes: gauges.sent_bytes.load(Relaxed),
@@ -142,6 +145,8 @@ pub fn links(host: &Host) -> Vec<LinkStatistics> {
         };
         if let Some(hop) = host.hop(to) {
             link.up = hop.health() == Health::Good;
+            link.has_been_full =
+                rate.backlogs == FULL_SAMPLES && rate.hop.as_ptr() == Arc::as_ptr(&hop);
             link.round_trip = hop.liveness.lock().round_trip();
             link.queue_bytes = Lane::ALL.iter().map(|lane| hop.queued_bytes(*lane) as u64).sum();
             link.queue_delay = hop.queue_delay();
@@ -163,7 +168,8 @@ pub async fn sample(host: Arc<Host>) {
         let now = host.now();
         let all = host.gauges.lock().clone();
         for (to, gauges) in all {
-            let backlog = host.hop(to).is_some_and(|hop| {
+            let hop = host.hop(to);
+            let backlog = hop.as_ref().is_some_and(|hop| {
                 hop.health() == Health::Good
                     && hop.queued_bytes(Lane::Bulk) > 0
                     && hop.queue_delay() > FULL_DELAY
@@ -174,6 +180,10 @@ pub async fn sample(host: Arc<Host>) {
             rate.recent = a_second(sent - std::mem::replace(&mut rate.sent_bytes, sent));
             let arrived = received - std::mem::replace(&mut rate.received_bytes, received);
             rate.add(a_second(arrived));
+            let hop = hop.as_ref().map_or_else(Weak::new, Arc::downgrade);
+            if !hop.ptr_eq(&rate.hop) {
+                (rate.hop, rate.backlogs) = (hop, 0);
+            }
             if rate.backlogs < FULL_SAMPLES {
                 rate.backlogs = if backlog && rate.recent > 0 { rate.backlogs + 1 } else { 0 };
             }
