@@ -124,6 +124,8 @@ impl LocalJob {
                 () = self.unreviewed.notified() => {}
                 () = tokio::time::sleep(REPEAT_DELAY), if repeat => {}
             }
+            // A review can ask for the next one. The tasks that change its facts share this thread.
+            tokio::task::yield_now().await;
         }
         // What a joiner printed before it failed may be the only clue to why.
         let last_words = self.until(|| {
@@ -211,8 +213,10 @@ impl LocalJob {
                 let mut processes = self.processes.borrow_mut();
                 let process =
                     processes.get_mut(&copy).expect("the review names only listed processes");
+                let had_ended = process.has_ended();
                 process.kill();
-                if !process.finished {
+                // Only news may ask for a review, or reviews would never end.
+                if process.has_ended() == had_ended {
                     return false;
                 }
             }

@@ -38,6 +38,7 @@ pub struct Process {
     keeper: Option<Keeper>,
     pub pid: Option<u32>,
     ending: Option<Exit>,
+    killed: bool,
     /// Nothing of it runs, and the console has its output.
     pub finished: bool,
     /// The job no longer cares for it. It stays only until it has finished.
@@ -104,7 +105,11 @@ impl Process {
         self.questions.clear();
     }
 
+    /// Every review asks again until it has an exit, and only the first time counts.
     pub fn kill(&mut self) {
+        if std::mem::replace(&mut self.killed, true) {
+            return;
+        }
         match &self.keeper {
             Some(keeper) => keeper.send(ToKeeper::Kill),
             None => self.end(Exit::Signal(libc::SIGKILL)),
