@@ -18,12 +18,18 @@ def describe(resize: Any) -> str:
     return f"{resize['seconds']:.2f} s{stalled}, {resize['wide_area_bytes'] / 1e6:.1f} MB across"
 
 
-def report_traffic(rate: int, job: Job, ending: str) -> float:
-    """Gives the p99 across domains, in milliseconds."""
-    within, across, overall = (job.next_line(kind, seen=0)[1].split() for kind in ["within", "across", "overall"])
-    times = "; ".join(f"{words[0]} {words[2]}, {words[4]}" for words in [within, across, overall])
-    print(f"{rate} a second a rank: {ending.split()[-1]} in all; p50 and p99 in ms: {times}")
-    return float(across[4])
+def thirds(ranks: int) -> list[int]:
+    """A quarter at home, and the rest in the clouds."""
+    cloud = ranks * 3 // 8
+    return [ranks - 2 * cloud, cloud, cloud]
+
+
+def report_traffic(rate: int, job: Job, ending: str) -> bool:
+    """Gives whether the rate was held."""
+    *kinds, verdict = (job.next_line(kind, seen=0)[1].split() for kind in ["within p50", "across p50", "steps p50", "verdict "])
+    times = "; ".join(f"{words[0]} {words[2]}, {words[4]}, {words[8]}" for words in kinds)
+    print(f"{rate} a second a rank: {ending.split()[-1]} in all, {' '.join(verdict[1:])}; p50, p99 and worst in ms: {times}")
+    return verdict[1] == "held"
 
 
 def add_options(parser: argparse.ArgumentParser, ranks: int) -> None:
@@ -33,6 +39,8 @@ def add_options(parser: argparse.ArgumentParser, ranks: int) -> None:
     parser.add_argument("--ranks", type=int, default=ranks, help="the job's full size (%(default)s)")
     parser.add_argument("--rates", type=numbers, default="30,100,300,1000,3000,10000", help="messages a second a rank (%(default)s)")
     parser.add_argument("--tick-ms", type=float, help="the traffic example's sleep between polls (0.5; on a lab, 1 for each 200 ranks)")
+    parser.add_argument("--traffic-seconds", type=int, default=60, help="how long each rate runs (%(default)s)")
+    parser.add_argument("--busiest", type=float, default=8, help="the busiest receivers' share, over the mean (%(default)s)")
     parser.add_argument("--work", type=float, default=200, help="the model's compute time, in ms a rank a step (200)")
     parser.add_argument("--memory", type=float, default=20, help="the model's memory, in MB a rank (20)")
     parser.add_argument("--history", action="store_true", help="record and check each job's history")
@@ -49,16 +57,13 @@ class Scenarios:
         self.rates: list[int] = settings.rates
         # Ranks that share one machine cannot all wake twice a millisecond.
         self.tick_ms: float = settings.tick_ms or max(0.5, self.ranks / 200 * isinstance(site, Lab))
+        self.traffic_seconds: int = settings.traffic_seconds
+        self.busiest: float = settings.busiest
         self.work: float = settings.work
         self.memory: float = settings.memory
         self.history: bool = settings.history
         self.jobs = 0
         self.name = ""
-
-    def thirds(self, ranks: int) -> list[int]:
-        """A quarter at home, and the rest in the clouds."""
-        cloud = ranks * 3 // 8
-        return [ranks - 2 * cloud, cloud, cloud]
 
     def run(self, counts: Sequence[int], *words: str | int | float) -> Job:
         self.jobs += 1
@@ -95,14 +100,14 @@ class Scenarios:
     def start(self) -> None:
         seconds = []
         for _ in range(3):
-            job = self.run(self.thirds(self.ranks), "./elastic", "--steps", 1)
+            job = self.run(thirds(self.ranks), "./elastic", "--steps", 1)
             seconds.append(job.first_step() - job.began)
             self.finish(job)
         print(f"start {self.ranks} ranks, to the end of the first barrier: " + ", ".join(f"{s:.2f} s" for s in seconds))
 
     def join(self) -> None:
         each = self.ranks // 8
-        job = self.run_until_stopped(self.thirds(self.ranks - 2 * each), "--elastic", "./elastic")
+        job = self.run_until_stopped(thirds(self.ranks - 2 * each), "--elastic", "./elastic")
         job.first_step()
         print(f"{self.ranks - 2 * each} elastic ranks: {job.pace(3):.1f} steps a second")
         took: dict[str, float] = {}
@@ -127,21 +132,21 @@ class Scenarios:
         self.stop(job)
 
     def traffic_words(self, rate: int) -> list[str]:
-        domains = ",".join(map(str, self.thirds(self.ranks)))
+        domains = ",".join(map(str, thirds(self.ranks)))
         timing = f"--tick-ms {self.tick_ms} --clock-probes {0 if isinstance(self.site, Lab) else 12}"
-        return f"./traffic --rate {rate} --domains {domains} --warm-up {WARM_UP_SECONDS} {timing}".split()
+        return f"./traffic --rate {rate} --domains {domains} --busiest {self.busiest} --warm-up {WARM_UP_SECONDS} {timing}".split()
 
     def traffic(self) -> None:
         """Raises the rate until the latency shows that it is not held."""
         for rate in self.rates:
-            job = self.run(self.thirds(self.ranks), *self.traffic_words(rate), "--seconds", WARM_UP_SECONDS + 5)
-            if report_traffic(rate, job, self.finish(job)) > 500:
+            job = self.run(thirds(self.ranks), *self.traffic_words(rate), "--seconds", WARM_UP_SECONDS + self.traffic_seconds)
+            if not report_traffic(rate, job, self.finish(job)):
                 break
 
     def loaded(self) -> None:
         """A move under the highest rate of traffic, with a relay killed in the middle."""
         rate, moved = self.rates[-1], f"0-{self.ranks // 16}"
-        job = self.run_until_stopped(self.thirds(self.ranks), *self.traffic_words(rate))
+        job = self.run_until_stopped(thirds(self.ranks), *self.traffic_words(rate))
         job.next_line(f"second {WARM_UP_SECONDS} ", seen=0)
         out = self.resize("move", f"{moved}:east")
         back = self.resize("move", f"{moved}:home", struck_after=out["seconds"] / 2)
@@ -150,7 +155,7 @@ class Scenarios:
         report_traffic(rate, job, self.stop(job))
 
     def communicators(self) -> None:
-        job = self.run(self.thirds(self.ranks), "./communicators")
+        job = self.run(thirds(self.ranks), "./communicators")
         self.finish(job)
         print(f"over {self.ranks} ranks: " + ", ".join(line for _, line in job.lines if "-ms" in line))
 

@@ -13,7 +13,7 @@ $(OUT)/coupled: $(MODEL)
 	mkdir -p $(OUT)/modules
 	$(MPIFORT) $(FFLAGS) -J $(OUT)/modules -o $@ $(MODEL)
 
-$(OUT)/%: %.c common.h ../include/causeway.h
+$(OUT)/%: %.c common.h latency.h ../include/causeway.h
 	mkdir -p $(OUT)
 	$(MPICC) $(CFLAGS) -I../include -o $@ $<
 

@@ -1,56 +1,47 @@
-/* An open-loop traffic generator. Each rank sends small messages at a steady rate to a fixed set of peers,
- * of which a few are far busier than the rest. Every message is checked for content, order and count.
+/* An open-loop traffic generator. Each rank sends small messages at a steady rate to all other ranks, of which a few
+ * are far busier than the rest. A rare message is long. Receivers probe for those and for some of the others. Halo
+ * exchanges and reductions go on throughout. Every message is checked for content, order and count.
  *
  * Latency runs from when a message was due, not from when it was sent, so a sender that falls behind
  * counts against the result. It is read from the wall clock: on several machines, use --clock-probes. */
+#include <signal.h>
+
 #include "common.h"
+#include "latency.h"
 
 enum {
-    WORDS_MIN = 4, WORDS_MAX = 34, /* 32 to 272 bytes, 152 on average */
-    SENDS = 4096, RECEIVES = 64,
-    HOT_EVERY = 16, HOT_WEIGHT = 8,
-    BUCKETS_AN_OCTAVE = 64, BUCKETS = 32 * BUCKETS_AN_OCTAVE,
-    DATA = 0, STOP = 1, CLOCK = 2,
-    FAN_OUT = 32,
+    WORDS_MIN = 4, WORDS_MAX = 32, LONG_OCTAVES = 7, /* 32 to 256 bytes, or up to 32 KB: 151 on average */
+    LONG_WORDS_MAX = WORDS_MAX << LONG_OCTAVES, LONG_EVERY = 1000,
+    SENDS = 8192, RECEIVES = 64,
+    TAKEN_A_ROUND = 1024, /* keeps a busy receiver sending */
+    BUSY_EVERY = 32,
+    NEIGHBOURS = 4, HALO_WORDS = 512,
+    JUDGED_SECONDS = 10, STOPPED_SECONDS = 5,
 };
-typedef uint64_t Message[WORDS_MAX]; /* sequence number, time due, whether it crosses, then filling */
+enum { POSTED, PROBED, HALO };  /* tags */
+enum { WITHIN, ACROSS, STEP, KINDS }; /* of latency */
 
 static int rank, size;
-static uint64_t *sent_to, *received_from, received;
-static uint64_t latencies[2][BUCKETS]; /* within a domain and across, in microseconds */
+static double probed = 0.25;
+static uint64_t start_us;
+/* For each peer and each of the first two tags. */
+static uint64_t (*sent_to)[2], (*received_from)[2], received;
 
-static int64_t clock_offset_us;
+/* Latencies, by the second in which the message or step was due. */
+static Histogram (*latencies)[KINDS];
+static int seconds_held;
 
-static uint64_t wall_us(void) {
-    struct timespec time;
-    clock_gettime(CLOCK_REALTIME, &time);
-    return time.tv_sec * 1000000ull + time.tv_nsec / 1000 + clock_offset_us;
+static void hold_seconds(int seconds) {
+    if (seconds <= seconds_held) return;
+    CHECK((latencies = realloc(latencies, seconds * sizeof *latencies)), "out of memory");
+    memset(latencies + seconds_held, 0, (seconds - seconds_held) * sizeof *latencies);
+    seconds_held = seconds;
 }
 
-/* Each rank sets its clock by the quickest of some round trips to its parent, and then serves its children. */
-static void align_clocks(int probes) {
-    uint64_t quickest_us = UINT64_MAX, theirs_us;
-    MPI_Request request;
-    for (int probe = 0; rank && probe < probes; probe++) {
-        uint64_t asked_us = wall_us();
-        MPI_Isend(NULL, 0, MPI_BYTE, (rank - 1) / FAN_OUT, CLOCK, MPI_COMM_WORLD, &request);
-        MPI_Recv(&theirs_us, 1, MPI_UINT64_T, (rank - 1) / FAN_OUT, CLOCK, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-        uint64_t took_us = wall_us() - asked_us;
-        if (took_us < quickest_us) quickest_us = took_us, clock_offset_us += theirs_us - (asked_us + took_us / 2);
-        MPI_Wait(&request, MPI_STATUS_IGNORE);
-    }
-    int children = 0;
-    while (children < FAN_OUT && FAN_OUT * rank + 1 + children < size) children++;
-    uint64_t *answers = allocate(children * probes + 1, sizeof *answers);
-    MPI_Request *requests = allocate(children * probes + 1, sizeof *requests);
-    for (int at = 0; at < children * probes; at++) {
-        MPI_Status status;
-        MPI_Recv(NULL, 0, MPI_BYTE, MPI_ANY_SOURCE, CLOCK, MPI_COMM_WORLD, &status);
-        answers[at] = wall_us();
-        MPI_Isend(&answers[at], 1, MPI_UINT64_T, status.MPI_SOURCE, CLOCK, MPI_COMM_WORLD, &requests[at]);
-    }
-    for (int at = 0; at < children * probes; at++) MPI_Wait(&requests[at], MPI_STATUS_IGNORE);
-    free(answers), free(requests);
+static void record(int kind, uint64_t due_us, uint64_t now_us) {
+    int second = (due_us - start_us) / 1000000;
+    hold_seconds(second + 1);
+    latencies[second][kind][bucket_of(now_us > due_us ? now_us - due_us : 0)]++;
 }
 
 static uint64_t draw(void) {
@@ -58,114 +49,212 @@ static uint64_t draw(void) {
     return mix((uint64_t)rank << 40 | draws++);
 }
 
-static int bucket_of(uint64_t us) {
-    int shift = 0;
-    while (us >> shift >= 2 * BUCKETS_AN_OCTAVE) shift++;
-    int bucket = shift * BUCKETS_AN_OCTAVE + (int)(us >> shift);
-    return bucket < BUCKETS ? bucket : BUCKETS - 1;
-}
+static int happens(double chance) { return draw() >> 11 < chance * (1ull << 53); }
 
-/* The upper edge of the bucket that holds a quantile. */
-static double quantile_ms(const uint64_t *buckets, double quantile) {
-    uint64_t count = 0, seen = 0;
-    for (int at = 0; at < BUCKETS; at++) count += buckets[at];
-    for (int at = 0; at < BUCKETS && count; at++) {
-        if ((seen += buckets[at]) < quantile * count) continue;
-        int shift = at < 2 * BUCKETS_AN_OCTAVE ? 0 : at / BUCKETS_AN_OCTAVE - 1;
-        return ((uint64_t)(at - shift * BUCKETS_AN_OCTAVE + 1) << shift) / 1e3;
-    }
-    return 0;
-}
+/* The other ranks of this domain, or those of the others: the usual ones, and the busy ones. */
+typedef struct {
+    int *ranks[2], count[2];
+    double busy_share;
+} Peers;
 
-/* Draws `count` peers from the ranks inside [first, end), or from those outside it. */
-static int *draw_peers(int count, int first, int end, int outside) {
-    int *peers = allocate(count, sizeof *peers), choices = outside ? size - (end - first) : end - first;
-    for (int at = 0; at < count;) {
-        int choice = choices ? (int)(draw() % choices) : 0;
-        int peer = !choices ? rank : !outside ? first + choice : choice < first ? choice : choice + end - first;
-        if (peer == rank && choices > 1) continue;
-        if (peer % HOT_EVERY == 1 || draw() % HOT_WEIGHT == 0) peers[at++] = peer;
+static Peers peers_of(int first, int end, int outside, double busiest) {
+    Peers peers = {.ranks = {allocate(size, sizeof(int)), allocate(size, sizeof(int))}};
+    for (int peer = 0; peer < size; peer++) {
+        int busy = peer % BUSY_EVERY == 1;
+        if (peer != rank && (peer < first || peer >= end) == outside) peers.ranks[busy][peers.count[busy]++] = peer;
     }
+    if (!peers.count[0]) peers.ranks[0][peers.count[0]++] = rank;
+    peers.busy_share = busiest * peers.count[1] / (peers.count[0] + peers.count[1]);
+    if (peers.busy_share > 0.5) peers.busy_share = 0.5;
     return peers;
 }
 
+static int draw_peer(const Peers *peers) {
+    int busy = happens(peers->busy_share);
+    return peers->ranks[busy][(draw() >> 32) * peers->count[busy] >> 32];
+}
+
+/* A message is its sequence number, its time due, whether it crosses and its length, and then filling. */
 static uint64_t key_of(int sender, uint64_t sequence) { return mix((uint64_t)sender << 40 | sequence); }
-static int words_of(uint64_t key) { return WORDS_MIN + key % (WORDS_MAX - WORDS_MIN + 1); }
 
 /* Sends and receives each wait in a ring, and are collected oldest first. */
-static Message outgoing[SENDS], incoming[RECEIVES];
+static uint64_t outgoing[SENDS][WORDS_MAX], *outgoing_long[SENDS], incoming[RECEIVES][WORDS_MAX];
 static MPI_Request sends[SENDS], receives[RECEIVES];
 static uint64_t posted, completed;
 
-static void send_one(int peer, uint64_t due_us, int crossing) {
-    uint64_t *message = outgoing[posted % SENDS], key = key_of(rank, sent_to[peer]);
-    message[0] = sent_to[peer]++, message[1] = due_us, message[2] = crossing;
-    for (int at = 3; at < words_of(key); at++) message[at] = key * at + due_us;
-    MPI_Isend(message, words_of(key), MPI_UINT64_T, peer, DATA, MPI_COMM_WORLD, &sends[posted++ % SENDS]);
+static void send_one(int peer, uint64_t due_us, int crosses) {
+    int words = WORDS_MIN + draw() % (WORDS_MAX - WORDS_MIN + 1), tag = happens(probed) ? PROBED : POSTED;
+    uint64_t *message = outgoing[posted % SENDS];
+    if (draw() % LONG_EVERY == 0) {
+        int least = WORDS_MAX << draw() % LONG_OCTAVES;
+        words = least + 1 + draw() % least, tag = PROBED;
+        message = outgoing_long[posted % SENDS] = allocate(words, sizeof *message);
+    }
+    uint64_t key = key_of(rank, sent_to[peer][tag]);
+    message[0] = sent_to[peer][tag]++, message[1] = due_us, message[2] = 2 * words + crosses;
+    for (int at = 3; at < words; at++) message[at] = key * at + due_us;
+    MPI_Isend(message, words, MPI_UINT64_T, peer, tag, MPI_COMM_WORLD, &sends[posted++ % SENDS]);
 }
 
 static void collect_sends(void) {
-    for (int done = 1; done && completed < posted; completed += done)
+    for (int done; completed < posted; completed++) {
         MPI_Test(&sends[completed % SENDS], &done, MPI_STATUS_IGNORE);
+        if (!done) return;
+        if (outgoing_long[completed % SENDS]) free(outgoing_long[completed % SENDS]), outgoing_long[completed % SENDS] = NULL;
+    }
 }
 
 static void post_receive(int slot) {
-    MPI_Irecv(incoming[slot], WORDS_MAX, MPI_UINT64_T, MPI_ANY_SOURCE, DATA, MPI_COMM_WORLD, &receives[slot]);
+    MPI_Irecv(incoming[slot], WORDS_MAX, MPI_UINT64_T, MPI_ANY_SOURCE, POSTED, MPI_COMM_WORLD, &receives[slot]);
 }
 
-/* Checks what has arrived, up to a bound that keeps a busy receiver sending. Returns whether more may wait. */
-static int collect_receives(uint64_t timed_from_us) {
-    for (int round = 0; round < 1024; round++) {
-        int slot = received % RECEIVES, done, words;
-        MPI_Status status;
-        MPI_Test(&receives[slot], &done, &status);
-        if (!done) return 0;
-        MPI_Get_count(&status, MPI_UINT64_T, &words);
-        uint64_t *message = incoming[slot], expected = received_from[status.MPI_SOURCE]++;
-        uint64_t key = key_of(status.MPI_SOURCE, expected), now_us = wall_us(), due_us = message[1];
-        CHECK(message[0] == expected, "rank %d got message %lu from %d, not %lu", rank, message[0], status.MPI_SOURCE, expected);
-        int whole = words == words_of(key) && message[2] < 2;
-        for (int at = 3; at < words; at++) whole &= message[at] == key * at + due_us;
-        CHECK(whole, "rank %d got a damaged message from %d", rank, status.MPI_SOURCE);
-        if (due_us >= timed_from_us) latencies[message[2]][bucket_of(now_us > due_us ? now_us - due_us : 0)]++;
-        received++;
-        post_receive(slot);
-    }
+static void check_message(const uint64_t *message, const MPI_Status *status) {
+    int words, source = status->MPI_SOURCE;
+    MPI_Get_count(status, MPI_UINT64_T, &words);
+    uint64_t expected = received_from[source][status->MPI_TAG]++, key = key_of(source, expected), due_us = message[1];
+    CHECK(message[0] == expected, "rank %d got message %lu from %d, not %lu", rank, message[0], source, expected);
+    int whole = words >= WORDS_MIN && message[2] / 2 == (uint64_t)words;
+    for (int at = 3; at < words; at++) whole &= message[at] == key * at + due_us;
+    CHECK(whole, "rank %d got a damaged message from %d", rank, source);
+    record(message[2] % 2 ? ACROSS : WITHIN, due_us, wall_us());
+    received++;
+}
+
+/* Each of these takes one message, if one has come. */
+static int take_posted(void) {
+    static uint64_t taken;
+    int slot = taken % RECEIVES, done;
+    MPI_Status status;
+    MPI_Test(&receives[slot], &done, &status);
+    if (!done) return 0;
+    check_message(incoming[slot], &status);
+    post_receive(slot), taken++;
     return 1;
 }
 
-/* Rank 0 watches the stop file, and the word spreads down a wide tree. */
-static int told_to_stop(Ending *ending, double seconds) {
-    int stop = 0;
-    if (!ending->stop_file) return 0;
-    if (rank == 0) stop = stop_file_exists(ending, seconds) || (ending->seconds && seconds >= ending->seconds);
-    else MPI_Iprobe((rank - 1) / FAN_OUT, STOP, MPI_COMM_WORLD, &stop, MPI_STATUS_IGNORE);
-    if (!stop) return 0;
-    if (rank) MPI_Recv(NULL, 0, MPI_BYTE, (rank - 1) / FAN_OUT, STOP, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-    for (int child = FAN_OUT * rank + 1; child <= FAN_OUT * (rank + 1) && child < size; child++) {
-        MPI_Request request;
-        MPI_Isend(NULL, 0, MPI_BYTE, child, STOP, MPI_COMM_WORLD, &request);
-        MPI_Request_free(&request);
-    }
+static int take_probed(void) {
+    static uint64_t message[LONG_WORDS_MAX];
+    int found;
+    MPI_Status status;
+    MPI_Iprobe(MPI_ANY_SOURCE, PROBED, MPI_COMM_WORLD, &found, &status);
+    if (!found) return 0;
+    MPI_Recv(message, LONG_WORDS_MAX, MPI_UINT64_T, status.MPI_SOURCE, PROBED, MPI_COMM_WORLD, &status);
+    check_message(message, &status);
     return 1;
 }
 
-static void report(double seconds) {
-    static uint64_t all[3][BUCKETS];
-    uint64_t total;
-    MPI_Reduce(latencies, all, 2 * BUCKETS, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
-    MPI_Reduce(&received, &total, 1, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
+/* Returns whether more may wait. */
+static int collect_receives(void) {
+    int left[2] = {TAKEN_A_ROUND, TAKEN_A_ROUND};
+    while (left[POSTED] && take_posted()) left[POSTED]--;
+    while (left[PROBED] && take_probed()) left[PROBED]--;
+    return !left[POSTED] || !left[PROBED];
+}
+
+/* A step is a halo exchange on a torus, and then a reduction, which also carries rank 0's word to stop. */
+static struct {
+    enum { RESTING, EXCHANGING, REDUCING, ENDED } phase;
+    uint64_t number, due_us, halos[2][NEIGHBOURS][HALO_WORDS], sums[2];
+    MPI_Request requests[2 * NEIGHBOURS];
+} step;
+
+static int neighbour(int side) {
+    int width = 1;
+    while (width * width < size) width++;
+    return (rank + size + (side < 2 ? 1 : width) * (side % 2 ? -1 : 1)) % size;
+}
+
+static uint64_t halo_word(int sender, int side, int at) { return key_of(sender, step.number) * (at + 1) + side; }
+
+static int step_has_completed(int count, int blocks) {
+    int done = 1;
+    MPI_Status statuses[2 * NEIGHBOURS];
+    if (blocks) MPI_Waitall(count, step.requests, statuses);
+    else MPI_Testall(count, step.requests, &done, statuses);
+    return done;
+}
+
+static void advance_step(uint64_t period_us, int blocks, int stop) {
+    if (step.phase == RESTING && wall_us() >= step.due_us) {
+        for (int side = 0; side < NEIGHBOURS; side++) {
+            for (int at = 0; at < HALO_WORDS; at++) step.halos[0][side][at] = halo_word(rank, side, at);
+            MPI_Irecv(step.halos[1][side], HALO_WORDS, MPI_UINT64_T, neighbour(side ^ 1), HALO + side, MPI_COMM_WORLD, &step.requests[side]);
+            MPI_Isend(step.halos[0][side], HALO_WORDS, MPI_UINT64_T, neighbour(side), HALO + side, MPI_COMM_WORLD, &step.requests[NEIGHBOURS + side]);
+        }
+        step.phase = EXCHANGING;
+    }
+    if (step.phase == EXCHANGING && step_has_completed(2 * NEIGHBOURS, blocks)) {
+        for (int side = 0; side < NEIGHBOURS; side++)
+            for (int at = 0, sender = neighbour(side ^ 1); at < HALO_WORDS; at++)
+                CHECK(step.halos[1][side][at] == halo_word(sender, side, at), "rank %d got a damaged halo from %d", rank, sender);
+        step.sums[0] = rank + step.number, step.sums[1] = stop;
+        MPI_Iallreduce(MPI_IN_PLACE, step.sums, 2, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD, step.requests);
+        step.phase = REDUCING;
+    }
+    if (step.phase == REDUCING && step_has_completed(1, blocks)) {
+        CHECK(step.sums[0] == (uint64_t)size * (size - 1) / 2 + size * step.number, "rank %d got a wrong sum", rank);
+        uint64_t now_us = wall_us();
+        record(STEP, step.due_us, now_us);
+        /* Steps that a long one has overrun are left out. */
+        step.due_us += period_us * ((now_us - step.due_us) / period_us + 1);
+        step.number++, step.phase = step.sums[1] ? ENDED : RESTING;
+    }
+}
+
+/* Stops every thread of this rank, until a timer continues it. */
+static void stop_for_a_while(void) {
+    timer_t timer;
+    CHECK(!timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGCONT}, &timer), "no timer");
+    timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_sec = STOPPED_SECONDS}, NULL);
+    raise(SIGSTOP);
+}
+
+/* The sum of the histograms of some kinds and seconds. It lasts until the next call. */
+static const uint64_t *sum_of(int first_kind, int last_kind, int from, int to) {
+    static uint64_t sum[BUCKETS];
+    memset(sum, 0, sizeof sum);
+    for (int second = from; second < to; second++)
+        for (int kind = first_kind; kind <= last_kind; kind++)
+            for (int at = 0; at < BUCKETS; at++) sum[at] += latencies[second][kind][at];
+    return sum;
+}
+
+static void print_quantiles(const char *name, const uint64_t *sum) {
+    printf("%s p50-ms %.2f p99-ms %.2f p99.9-ms %.2f max-ms %.2f\n", name, quantile_ms(sum, 0.5), quantile_ms(sum, 0.99),
+           quantile_ms(sum, 0.999), quantile_ms(sum, 1));
+}
+
+static void report(double seconds, int warm_up, uint64_t shed) {
+    int end;
+    uint64_t counts[2] = {received, shed}, totals[2];
+    MPI_Allreduce(&seconds_held, &end, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+    hold_seconds(end);
+    MPI_Reduce(rank ? latencies : MPI_IN_PLACE, latencies, end * KINDS * BUCKETS, MPI_UINT32_T, MPI_SUM, 0, MPI_COMM_WORLD);
+    MPI_Reduce(counts, totals, 2, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
     if (rank) return;
-    for (int at = 0; at < BUCKETS; at++) all[2][at] = all[0][at] + all[1][at];
-    for (int kind = 0; kind < 3; kind++)
-        printf("%s p50-ms %.2f p99-ms %.2f p99.9-ms %.2f max-ms %.2f\n", (char *[]){"within", "across", "overall"}[kind],
-               quantile_ms(all[kind], 0.5), quantile_ms(all[kind], 0.99), quantile_ms(all[kind], 0.999), quantile_ms(all[kind], 1));
-    printf("traffic: ok ranks %d messages %lu per-second %.0f\n", size, total, total / seconds);
+    while (end > 1 && !count_of(sum_of(WITHIN, ACROSS, end - 1, end))) end--;
+    for (int second = 0; second < end; second++) {
+        printf("due-in %d messages %lu", second, count_of(sum_of(WITHIN, ACROSS, second, second + 1)));
+        printf(" p99-ms %.2f", quantile_ms(sum_of(WITHIN, WITHIN, second, second + 1), 0.99));
+        printf(" %.2f\n", quantile_ms(sum_of(ACROSS, ACROSS, second, second + 1), 0.99));
+    }
+    if (warm_up >= end) warm_up = 0;
+    print_quantiles("within", sum_of(WITHIN, WITHIN, warm_up, end));
+    print_quantiles("across", sum_of(ACROSS, ACROSS, warm_up, end));
+    print_quantiles("overall", sum_of(WITHIN, ACROSS, warm_up, end));
+    print_quantiles("steps", sum_of(STEP, STEP, warm_up, end));
+    int judged = end - warm_up < 2 * JUDGED_SECONDS ? (end - warm_up + 1) / 2 : JUDGED_SECONDS;
+    double first_ms = quantile_ms(sum_of(WITHIN, ACROSS, warm_up, warm_up + judged), 0.99);
+    double last_ms = quantile_ms(sum_of(WITHIN, ACROSS, end - judged, end), 0.99);
+    int held = !totals[1] && last_ms <= 1.25 * first_ms + 5 && last_ms < 1000;
+    printf("verdict %s first-p99-ms %.2f last-p99-ms %.2f shed %lu\n", held ? "held" : "not-held", first_ms, last_ms, totals[1]);
+    printf("traffic: ok ranks %d messages %lu per-second %.0f\n", size, totals[0], totals[0] / seconds);
 }
 
 int main(int count, char **words) {
     Ending ending = {0};
-    double rate = 10000, crossing = 0.25, peers = 32, tick_ms = 0.5, warm_up = 0, clock_probes = 0;
+    double rate = 10000, crossing = 0.25, busiest = 8, step_ms = 200, blocks = 0, tick_ms = 0.5, warm_up = 0, clock_probes = 0;
+    double shed_ms = 0, surge_rate = 0, surge_from = 0, surge_seconds = 60, stop_at = 0;
     const char *domains = "";
     MPI_Init(&count, &words);
     read_options(count, words, (Option[]){
@@ -173,13 +262,21 @@ int main(int count, char **words) {
         {"--rate", "N     messages a second a rank (10000)", &rate, NULL},
         {"--domains", "A,B,C ranks in each domain, in rank order (one domain)", NULL, &domains},
         {"--crossing", "F     the share of messages that go to other domains (0.25)", &crossing, NULL},
-        {"--peers", "N     peers drawn within the domain, and as many outside (32)", &peers, NULL},
+        {"--busiest", "F     one rank in 32 gets F times the mean (8)", &busiest, NULL},
+        {"--probed", "F     the share of short messages that a probe finds (0.25)", &probed, NULL},
+        {"--step-ms", "MS    the period of the halo exchanges and reductions (200)", &step_ms, NULL},
+        {"--blocking", "0|1   wait for them, and neither send nor receive meanwhile (0)", &blocks, NULL},
         {"--tick-ms", "MS    sleep when there is nothing to do (0.5)", &tick_ms, NULL},
+        {"--shed-ms", "MS    leave out messages that cannot be posted within MS (never)", &shed_ms, NULL},
+        {"--surge-rate", "N     another rate, from --surge-from", &surge_rate, NULL},
+        {"--surge-from", "S     (0)", &surge_from, NULL},
+        {"--surge-seconds", "S     (60)", &surge_seconds, NULL},
+        {"--stop-at", "S     stop a busy receiver for 5 s at second S (never)", &stop_at, NULL},
         {"--warm-up", "S     leave the first S seconds out of the latencies (0)", &warm_up, NULL},
         {"--clock-probes", "N     align the ranks' clocks by the best of N round trips (0)", &clock_probes, NULL},
         {0}});
-    if (!ending.seconds && !ending.stop_file) ending.seconds = 5;
-    CHECK(rate > 0 && peers >= 1, "--rate and --peers must be positive");
+    if (!ending.seconds && !ending.stop_file) ending.seconds = 60;
+    CHECK(rate > 0 && step_ms >= 0.001, "--rate and --step-ms must be positive");
     setvbuf(stdout, NULL, _IOLBF, 0);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -191,44 +288,51 @@ int main(int count, char **words) {
         CHECK(end > first && end <= size, "--domains must add up to the %d ranks", size);
     }
     if (end - first == size) crossing = 0;
-    int *near = draw_peers(peers, first, end, 0), *far = draw_peers(peers, first, end, 1);
+    Peers peers[2] = {peers_of(first, end, 0, busiest), peers_of(first, end, 1, busiest)};
     sent_to = allocate(size, sizeof *sent_to), received_from = allocate(size, sizeof *received_from);
     for (int slot = 0; slot < RECEIVES; slot++) post_receive(slot);
 
-    align_clocks(clock_probes);
+    align_clocks(rank, size, clock_probes);
     MPI_Barrier(MPI_COMM_WORLD);
-    uint64_t start_us = wall_us() + 300000;
+    start_us = wall_us() + 300000;
     MPI_Bcast(&start_us, 1, MPI_UINT64_T, 0, MPI_COMM_WORLD);
-    uint64_t timed_from_us = start_us + warm_up * 1e6;
-    double seconds, phase = draw() % 1000 / 1000.0;
-    for (int printed = 0;;) {
-        seconds = (int64_t)(wall_us() - start_us) / 1e6;
-        if (ending.stop_file ? told_to_stop(&ending, seconds) : seconds >= ending.seconds) break;
-        if (rank == 0 && seconds >= printed)
-            printf("second %d sent %lu received %lu\n", printed++, posted, received);
+    step.due_us = start_us;
+    uint64_t shed = 0;
+    double due = draw() % 1000 / 1000.0 / rate, sent_until = ending.seconds ? ending.seconds : 1e9;
+    for (int printed = 0, stop = 0; step.phase != ENDED || due < sent_until;) {
+        double seconds = (int64_t)(wall_us() - start_us) / 1e6;
+        if (rank == 0 && seconds >= printed) printf("second %d sent %lu received %lu\n", printed++, posted, received);
+        if (rank == 0) stop |= seconds >= sent_until || stop_file_exists(&ending, seconds);
+        if (rank == 1 && stop_at && seconds >= stop_at) stop_for_a_while(), stop_at = 0;
+        if (step.phase == ENDED && seconds < sent_until) sent_until = seconds;
         collect_sends();
-        while ((posted + phase) / rate <= seconds && posted - completed < SENDS) {
-            int crosses = draw() % 1000 < crossing * 1000;
-            send_one((crosses ? far : near)[draw() % (int)peers], start_us + (posted + phase) / rate * 1e6, crosses);
+        while (due <= seconds && due < sent_until) {
+            int crosses = happens(crossing);
+            if (shed_ms && due < seconds - shed_ms / 1e3) shed++;
+            else if (posted - completed == SENDS) break;
+            else send_one(draw_peer(&peers[crosses]), start_us + (uint64_t)(due * 1e6), crosses);
+            due += 1 / (surge_rate && due >= surge_from && due < surge_from + surge_seconds ? surge_rate : rate);
         }
-        if (!collect_receives(timed_from_us)) pause_for(tick_ms / 1e3);
+        advance_step(step_ms * 1e3, blocks, stop);
+        if (!collect_receives()) pause_for(tick_ms / 1e3);
     }
 
-    /* What is still in flight is timed before the closing collective can delay it. */
-    for (uint64_t until_us = wall_us() + 500000; wall_us() < until_us; collect_sends())
-        if (!collect_receives(timed_from_us)) pause_for(tick_ms / 1e3);
-    uint64_t expected;
-    MPI_Reduce_scatter_block(sent_to, &expected, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
-    for (; received < expected || completed < posted; collect_sends())
-        if (!collect_receives(timed_from_us)) pause_for(tick_ms / 1e3);
+    /* What is still in flight is timed while the ledger is drawn up. */
+    uint64_t expected[2];
+    MPI_Request ledger;
+    MPI_Ireduce_scatter_block(sent_to, expected, 2, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD, &ledger);
+    for (int drawn = 0; !drawn || received < expected[0] + expected[1] || completed < posted; collect_sends()) {
+        if (!drawn) MPI_Test(&ledger, &drawn, MPI_STATUS_IGNORE);
+        if (!collect_receives()) pause_for(tick_ms / 1e3);
+    }
     MPI_Barrier(MPI_COMM_WORLD);
-    collect_receives(timed_from_us);
-    CHECK(received == expected, "rank %d got %lu messages, but %lu were sent to it", rank, received, expected);
+    collect_receives();
+    CHECK(received == expected[0] + expected[1], "rank %d got %lu messages, but %lu were sent to it", rank, received, expected[0] + expected[1]);
     for (int slot = 0; slot < RECEIVES; slot++) {
         MPI_Cancel(&receives[slot]);
         MPI_Wait(&receives[slot], MPI_STATUS_IGNORE);
     }
-    report(seconds);
+    report(sent_until, warm_up, shed);
     MPI_Finalize();
     return 0;
 }

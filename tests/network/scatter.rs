@@ -9,7 +9,7 @@ fn scattered_traffic_opens_few_connections_and_outlives_relays_and_a_move() {
     let lab = Lab::up(&format!("--domain home:{NODES} --domain east:2 --rtt-ms 20"));
     let job = lab.run(&format!(
         "--name job --history record --on home:{NODES},east:2 -n {} {} \
-         --domains {NODES},2 --rate 400 --peers 1000 --tick-ms 5 --stop-file stop",
+         --domains {NODES},2 --rate 400 --tick-ms 5 --stop-file stop",
         NODES + 2,
         example("traffic"),
     ));
