@@ -188,6 +188,7 @@ impl LocalJob {
             cores: self.node.cores,
             program_number,
             origin,
+            timeline: job.timeline(),
         };
         link.send(ToRank::Welcome(welcome), Some(segment));
         if let Some(address) = self.node.switch.address() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{anyhow, bail};
-use causeway_membership::messages::{Reply, Request};
+use causeway_membership::messages::{ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
     DomainView, History, Job, Outcome, Overview, Requester, Resize, Token, Unanswered,
@@ -107,7 +107,26 @@ impl Client {
 
     /// Submits a change and waits for its outcome, which comes in bounded time.
     pub async fn resize(&self, job: JobId, resize: Resize) -> Outcome {
-        match self.call(Request::Resize(job, resize)).await {
+        self.outcome(Request::Resize(job, resize)).await
+    }
+
+    /// Takes a snapshot, and waits until it is safe.
+    pub async fn snapshot(&self, job: JobId) -> Outcome {
+        self.outcome(Request::Protect(job, ProtectionRequest::Snapshot)).await
+    }
+
+    /// Gives a domain up, and waits until the job runs without it.
+    pub async fn abandon_domain(&self, job: JobId, domain: DomainId) -> Outcome {
+        self.outcome(Request::Protect(job, ProtectionRequest::Abandon(domain))).await
+    }
+
+    /// Returns once the log has a new policy or the console's word, or no longer needs it.
+    pub async fn protect(&self, job: JobId, request: ProtectionRequest) -> anyhow::Result<()> {
+        self.ask(Request::Protect(job, request)).await.map(drop)
+    }
+
+    async fn outcome(&self, request: Request) -> Outcome {
+        match self.call(request).await {
             Ok(Reply::Outcome(outcome)) => outcome,
             Err(Unanswered { was_sent: false }) => Outcome::Refused(NoLeader.to_string()),
             Err(_) => Outcome::Pending { epoch: None, reason: NoLeader.to_string() },

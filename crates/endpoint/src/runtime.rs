@@ -133,6 +133,7 @@ fn alone<B: Buffer>() -> Endpoint<B> {
     let (member, node_name) = (MemberId(0), host_name());
     let node = NodeId::new(DomainId::HOME, &node_name);
     let welcome = Welcome {
+        timeline: Default::default(),
         settings: RankSettings::default(),
         slot: 0,
         node_name,

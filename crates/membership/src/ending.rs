@@ -105,6 +105,7 @@ impl Job {
         match self.ending() {
             Some(Ending::Cancelled) => 128 | SIGTERM as u8,
             Some(Ending::ConsoleLost) => 1,
+            _ if self.recovery_failure().is_some() => 1,
             _ => code.unwrap_or(0),
         }
     }
@@ -114,6 +115,7 @@ impl Job {
         match self.ending() {
             Some(Ending::Cancelled) => return Some("it was cancelled".into()),
             Some(Ending::ConsoleLost) => return Some("its `run` command stopped answering".into()),
+            _ if let Some(reason) = self.recovery_failure() => return Some(reason.into()),
             _ => {}
         }
         let fatal: Vec<_> = self.deaths().filter(|death| !death.forgiven).collect();

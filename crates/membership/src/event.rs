@@ -11,8 +11,8 @@ use causeway_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Cause, Death, Ending, Job, Leaver, Life, MEMBERS_MAX, NodeEntry, Phase, Resize, Spawn,
-    Token, Verdict,
+    Attempt, Cause, Death, Ending, Job, Leaver, Life, MEMBERS_MAX, NodeEntry, Phase, Protect,
+    Resize, Snapshot, Spawn, Token, Verdict,
 };
 
 /// A job remembers how this many requests ended.
@@ -60,6 +60,9 @@ pub enum Event {
     },
     /// Every host has reported on the version before. The job forgets what no member needs.
     Tidy,
+    Protect(Protect),
+    /// As `Lost`, for a command that gives up a domain in which the job has no rank.
+    Abandon(Token, Vec<NodeId>),
 }
 
 /// Why an event cannot follow a job's log.
@@ -99,7 +102,9 @@ impl Job {
             (Event::Begin { token, resize, spawn, nodes }, _) => {
                 self.begin(*token, resize, spawn, nodes)?;
             }
-            (Event::Prepare(site), Some(Phase::Staging)) => self.enter(Phase::Preparing(*site)),
+            (Event::Prepare(site), Some(Phase::Staging)) if !self.stands_still() => {
+                self.enter(Phase::Preparing(*site))
+            }
             (Event::Commit, Some(Phase::Staging | Phase::Preparing(_))) => self.commit()?,
             (Event::Abort(reason), Some(Phase::Staging | Phase::Preparing(_))) => {
                 self.abort(reason)
@@ -127,6 +132,11 @@ impl Job {
             (Event::Departed(epoch), _) if *epoch <= self.drained => self.forget_leavers(*epoch),
             (Event::Died(deaths), _) => self.bury(deaths.iter().cloned().collect())?,
             (Event::Lost(nodes), _) => self.lose(&nodes.iter().copied().collect())?,
+            (Event::Abandon(token, nodes), _) => {
+                self.lose(&nodes.iter().copied().collect())?;
+                self.record(*token, Verdict::Done { epoch: self.epoch(), stall: None });
+            }
+            (Event::Protect(event), _) => self.protect(event)?,
             (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),
             (Event::End(ending), _) if !self.is_doomed() => self.end(*ending),
             (Event::Close, _) if !running => self.close(),
@@ -188,7 +198,7 @@ impl Job {
             return Err(Misfit::Ending);
         } else if changes_size && !self.spec.settings.elastic {
             return Err(Misfit::NotElastic);
-        } else if self.attempt.is_some() {
+        } else if self.attempt.is_some() || self.stands_still() {
             return Err(Misfit::Busy);
         } else if resize.base != map.epoch() {
             return Err(Misfit::Stale(map.epoch()));
@@ -272,7 +282,7 @@ impl Job {
 
     /// Aborts the attempt, if one is undecided. Nobody waits for its targets: a node that is no
     /// longer a host kills what it holds whenever it learns so.
-    fn abort(&mut self, reason: &str) {
+    pub(crate) fn abort(&mut self, reason: &str) {
         let Some(attempt) = self.undecided() else { return };
         if let Some(spawn) = attempt.spawn.clone() {
             self.answer_spawn(spawn.parent, spawn.serial, Err(reason.into()));
@@ -282,6 +292,8 @@ impl Job {
     }
 
     fn settle(&mut self, epoch: Epoch, stall: Option<Duration>) {
+        let released = self.attempt.iter().flat_map(|attempt| &attempt.resize.release);
+        self.strike_holders(&released.copied().collect());
         self.conclude(Verdict::Done { epoch, stall });
         self.forget_leavers(epoch);
     }
@@ -292,14 +304,14 @@ impl Job {
         }
     }
 
-    fn record(&mut self, token: Token, verdict: Verdict) {
+    pub(crate) fn record(&mut self, token: Token, verdict: Verdict) {
         let verdicts = Arc::make_mut(&mut self.verdicts);
         verdicts.push((token, verdict));
         verdicts.drain(..verdicts.len().saturating_sub(VERDICTS_MAX));
     }
 
     /// Makes the next epoch.
-    fn advance(&mut self, change: Change) -> Result<(), Misfit> {
+    pub(crate) fn advance(&mut self, change: Change) -> Result<(), Misfit> {
         let before = self.map().clone();
         let map = before.apply(&change)?;
         if let Change::Leave(members) = &change {
@@ -307,9 +319,13 @@ impl Job {
             Arc::make_mut(&mut self.leavers)
                 .extend(seats.map(|&seat| (seat.member, Leaver { seat, epoch: map.epoch() })));
         }
+        if !matches!(change, Change::Move(_)) {
+            self.drop_snapshots("the job's ranks changed");
+        }
         self.kept_bytes += codec::encode(&change).len();
         self.changes.push(Arc::new(change));
         self.latest = Some(Arc::new(map));
+        self.arm();
         self.extend_drained();
         Ok(())
     }
@@ -333,24 +349,26 @@ impl Job {
         Arc::make_mut(&mut self.copies).remove(&member);
     }
 
-    /// Lets go of nodes with no seat. An attempt's sources and targets stay for as long as it does.
-    fn prune_hosts(&mut self) {
+    /// Lets go of nodes with no seat and no image. An attempt's sources and targets stay for as long as it does.
+    pub(crate) fn prune_hosts(&mut self) {
         if self.attempt.is_none() {
             let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
             let mut used: Vec<_> = seats.map(|seat| seat.node).collect();
             used.dedup();
+            used.extend(self.snapshots().iter().flat_map(Snapshot::holders));
             self.hosts =
                 Arc::new(used.into_iter().filter(|node| self.hosts.contains(node)).collect());
         }
     }
 
-    fn lose(&mut self, nodes: &BTreeSet<NodeId>) -> Result<(), Misfit> {
+    pub(crate) fn lose(&mut self, nodes: &BTreeSet<NodeId>) -> Result<(), Misfit> {
         let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
         let lost = seats.filter(|seat| nodes.contains(&seat.node));
         self.bury(lost.map(|seat| (seat.member, Cause::NodeLost)).collect())?;
         if let Some(&node) = nodes.first() {
             self.abort(&format!("{} stopped answering", self.node_name(node)));
         }
+        self.strike_holders(nodes);
         Arc::make_mut(&mut self.hosts).retain(|node| !nodes.contains(node));
         Arc::make_mut(&mut self.offered).retain(|node| !nodes.contains(node));
         Ok(())
@@ -392,8 +410,9 @@ impl Job {
         Ok(())
     }
 
-    fn end(&mut self, ending: Ending) {
+    pub(crate) fn end(&mut self, ending: Ending) {
         self.abort("the job ended");
+        self.drop_snapshots("the job ended");
         self.life = Life::Ending(ending);
         if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt()
             && self.is_doomed()

@@ -26,11 +26,16 @@ impl Job {
     /// Call this only when no process has or needs an earlier epoch.
     pub(crate) fn forget_history(&mut self) {
         self.tidy();
-        let changes = self.changes.drain(..).map(|change| codec::encode(&change).len()).sum();
-        self.kept_bytes = self.kept_bytes.saturating_sub(changes);
-        if let Some(latest) = self.latest.take() {
+        // A rank that is restored needs every epoch since its snapshot.
+        let kept = self.snapshots().first().map_or(self.epoch(), |snapshot| snapshot.epoch);
+        let count = kept.index() - self.first.epoch().index();
+        if let Some(latest) = self.latest.take_if(|latest| latest.epoch() == kept) {
             self.first = latest;
+        } else if let Some(first) = { self.maps().nth(count) } {
+            self.first = Arc::new(first);
         }
+        let changes = self.changes.drain(..count).map(|change| codec::encode(&change).len()).sum();
+        self.kept_bytes = self.kept_bytes.saturating_sub(changes);
         // Every founder has been started.
         self.founders = Arc::default();
         let graves: BTreeSet<_> = self.deaths().map(|death| death.node).collect();

@@ -12,7 +12,10 @@ use crate::fold::Fold;
 use crate::job::span;
 use crate::messages::{FromAgent, FromHerald, Link, Post, ToAgent, ToHerald};
 use crate::replica::Replica;
-use crate::timing::{BUSY_TIMEOUTS_MAX, NODE_SUSPECT, NODE_TIMEOUT, Vigil, WITNESS_SILENCE};
+use crate::timing::{
+    BEAT, BUSY_TIMEOUTS_MAX, NODE_SUSPECT, NODE_TIMEOUT, PROTECTED_TIMEOUT_PERCENT, Vigil,
+    WITNESS_SILENCE,
+};
 use crate::{Fanout, Feed, Item, Job, NodeInfo, Position, Rejection, Report};
 
 /// The most jobs on which one node may have a report.
@@ -184,15 +187,20 @@ impl Herald {
         let jobs = self.replica.jobs();
         let is_host =
             |node| jobs.is_some_and(|all| all.values().any(|at| at.hosts().contains(node)));
+        let timeout = |node| {
+            let mut own =
+                jobs.iter().flat_map(|all| all.values()).filter(|at| at.hosts().contains(node));
+            let is_protected = own.all(|job| job.outlives(*node));
+            self.node_timeout * if is_protected { PROTECTED_TIMEOUT_PERCENT } else { 100 } / 100
+        };
         let (mut suspect, mut silent, mut gone) = (Vec::new(), BTreeSet::new(), Vec::new());
         for (node, agent) in &self.agents {
             let silence = self.vigil.watched(agent.heard);
             if silence > NODE_SUSPECT {
                 suspect.push(*node);
             }
-            if self.vigil.watched(agent.heard.max(self.witness_since)) > self.node_timeout
-                && is_host(node)
-            {
+            let witnessed = self.vigil.watched(agent.heard.max(self.witness_since));
+            if witnessed > 2 * BEAT && witnessed > timeout(node) && is_host(node) {
                 silent.insert(*node);
             } else if silence > self.node_timeout.max(NODE_SUSPECT) && !is_host(node) {
                 gone.push(*node);

@@ -42,10 +42,12 @@ impl History {
         self.bytes
     }
 
-    /// Adds the epochs of `job`, whose earliest is the last one here.
+    /// Adds the epochs of `job` that follow the last one here.
     pub(crate) fn extend(&mut self, job: &Job) {
-        self.bytes += job.changes.iter().map(size).sum::<usize>();
-        self.changes.extend_from_slice(&job.changes);
+        let last = self.first.epoch().index() + self.changes.len();
+        let changes = &job.changes[last.saturating_sub(job.first.epoch().index())..];
+        self.bytes += changes.iter().map(size).sum::<usize>();
+        self.changes.extend_from_slice(changes);
         for (&node, name) in job.names.iter() {
             self.names.entry(node).or_insert_with(|| {
                 self.bytes += size(name);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use causeway_wire::{
     AttemptId, Change, DomainId, Epoch, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
-    RankMap, Seat, WorldId, codec,
+    RankMap, Seat, WorldId, codec, stored,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ use crate::forgetting::SpawnAnswer;
 use crate::history::replay;
 use crate::numbered::Numbered;
 use crate::planted::{Bug, planted};
+use crate::protection::Protection;
 use crate::{Attempt, Death, Ending, Incarnation, Mark, Misfit, NodeEntry, Token, Verdict};
 
 /// The most members that a job holds at once.
@@ -55,7 +56,7 @@ pub struct Job {
     pub(crate) latest: Option<Arc<RankMap>>,
     pub(crate) founders: Arc<BTreeMap<NodeId, Incarnation>>,
     pub(crate) names: Arc<BTreeMap<NodeId, String>>,
-    /// The nodes that hold, or may hold, a process that matters. They all report.
+    /// The nodes that hold, or may hold, a process or an image that matters. They all report.
     pub(crate) hosts: Arc<BTreeSet<NodeId>>,
     pub(crate) offered: Arc<BTreeSet<NodeId>>,
     /// The attempt that made each member's living copy. Founders that never moved are absent.
@@ -73,6 +74,8 @@ pub struct Job {
     pub(crate) verdicts: Arc<Vec<(Token, Verdict)>>,
     pub(crate) signals: Vec<(Token, i32)>,
     pub(crate) deaths: Arc<Numbered<Death>>,
+    #[serde(deserialize_with = "stored::since_4")]
+    pub(crate) protection: Protection,
 }
 
 impl Job {
@@ -100,7 +103,7 @@ impl Job {
             return Err(Misfit::Seat(seat.member));
         }
         let first = RankMap::first(seats)?;
-        Ok(Self {
+        let mut job = Self {
             id,
             token,
             life: Life::Running,
@@ -126,7 +129,10 @@ impl Job {
             verdicts: Arc::default(),
             signals: Vec::new(),
             deaths: Arc::default(),
-        })
+            protection: Protection::default(),
+        };
+        job.arm();
+        Ok(job)
     }
 
     pub fn id(&self) -> JobId {
@@ -203,7 +209,7 @@ impl Job {
         self.names.get(&node).map_or(UNKNOWN_NODE, String::as_str)
     }
 
-    /// The nodes that hold, or may hold, one of the job's processes.
+    /// The nodes that hold, or may hold, one of the job's processes or an image that it needs.
     pub fn hosts(&self) -> &BTreeSet<NodeId> {
         &self.hosts
     }
@@ -233,9 +239,9 @@ impl Job {
         self.attempt.as_ref().filter(|attempt| !attempt.is_decided())
     }
 
-    /// Every attempt up to this one is decided.
+    /// Every resize up to this attempt is decided.
     pub fn decided(&self) -> AttemptId {
-        AttemptId(self.attempts.0 - u32::from(self.undecided().is_some()))
+        self.undecided().map_or(self.attempts, |attempt| AttemptId(attempt.id.0 - 1))
     }
 
     /// How each request ended, oldest first.

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{Digest, DomainId, HostId, JobId, JobSpec, NodeId, Seat};
+use causeway_wire::{
+    Digest, DomainId, HostId, JobId, JobSpec, NodeId, Seat, SnapshotId, SnapshotPolicy, Timeline,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -146,6 +148,20 @@ pub enum Request {
     /// Stops waiting for a cancelled job's nodes in domains that are cut off.
     Abandon(JobId),
     Signal(JobId, i32),
+    Protect(JobId, ProtectionRequest),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ProtectionRequest {
+    SetPolicy(SnapshotPolicy),
+    /// Takes a snapshot now. The reply is an outcome.
+    Snapshot,
+    /// Gives a domain up, and rolls back if it has ranks. The reply is an outcome.
+    Abandon(DomainId),
+    /// From the console: it has noted how far the files and streams are, or why it cannot.
+    Marked(SnapshotId, Result<(), String>),
+    /// From the console: it has taken them back for this timeline, or why it cannot.
+    Undone(Timeline, Result<(), String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -26,6 +26,10 @@ pub enum Bug {
     ForgetTooSoon,
     /// A restarted registrar believes its own disk.
     TrustOwnDisk,
+    /// A snapshot counts as safe before its holders have their images.
+    SavedTooSoon,
+    /// Files are taken back while a rank of the old timeline may still write.
+    UndoBesideOldRanks,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

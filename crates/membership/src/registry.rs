@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use causeway_wire::{JobId, JobSpec, Seat};
+use causeway_wire::{JobId, JobSpec, Seat, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::{Event, History, Job, Jobs, Life, NodeEntry, Token};
@@ -52,6 +52,7 @@ pub struct Registry {
     live: Jobs,
     ended: VecDeque<Arc<Job>>,
     /// For each job that has forgotten epochs, the newest of those.
+    #[serde(deserialize_with = "stored::since_2")]
     pasts: BTreeMap<JobId, History>,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use causeway_wire::local::{CallSite, SpawnRequest};
-use causeway_wire::{Epoch, MemberId, WorldId};
+use causeway_wire::{Epoch, MemberId, NodeId, SnapshotId, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::Cause;
@@ -48,6 +48,19 @@ pub enum Finding {
     Death(MemberId, Cause),
     /// A member's [`SpawnRequest`], encoded.
     Spawn(MemberId, Vec<u8>),
+    /// A rank cannot be frozen yet: it does not run in the current epoch, or waits for a spawn.
+    Unsettled,
+    /// The current step of this snapshot, or its way home, is not complete.
+    Unsaved(SnapshotId),
+    /// Nor will it be, for this reason.
+    Spoilt(SnapshotId, String),
+    /// A rank has not been rebuilt from the rollback's snapshot.
+    Unrestored,
+    Unrestorable {
+        node: NodeId,
+        lacks_image: bool,
+        reason: String,
+    },
 }
 
 impl Finding {
@@ -57,6 +70,13 @@ impl Finding {
 
     /// Whether one node's word is enough to act on.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Refusal(_) | Self::Death(..) | Self::Spawn(..))
+        matches!(
+            self,
+            Self::Refusal(_)
+                | Self::Death(..)
+                | Self::Spawn(..)
+                | Self::Spoilt(..)
+                | Self::Unrestorable { .. }
+        )
     }
 }

@@ -17,6 +17,12 @@ pub const NODE_SUSPECT: Duration = Duration::from_secs(4);
 /// By default, a node that no live relay of its domain has heard for this long is lost.
 pub const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A wrong guess costs a job with a snapshot only a rollback, so its nodes get this part of the time-out.
+pub const PROTECTED_TIMEOUT_PERCENT: u32 = 35;
+
+/// A snapshot is dropped if its ranks have stood still for this long. A thread may take 10 s to stop.
+pub const FREEZE_TIME_MAX: Duration = Duration::from_secs(15);
+
 /// For this many node time-outs, a live connection speaks for an agent that is too busy to beat.
 pub const BUSY_TIMEOUTS_MAX: u32 = 6;
 

@@ -6,8 +6,14 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 
-/// A write is durable when it returns `Ok`. After an error, only `replace` is called.
+/// Enough to finish every resize that has begun, and to end every job: such a record has under 100
+/// bytes, or about 1,000 with a reason.
+const RESERVE_BYTES: u64 = 2 << 20;
+
+/// A write is durable when it returns `Ok`. After a failed `append`, only `replace` is called.
 pub trait Disk {
     /// Everything, which is nothing on a new disk.
     fn read(&mut self) -> io::Result<Vec<u8>>;
@@ -15,8 +21,12 @@ pub trait Disk {
     /// A crash may leave any prefix of `bytes`.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
 
-    /// A crash leaves the old contents or the new.
+    /// A crash leaves the old contents or the new. After an error, an `append` follows the old
+    /// contents or fails.
     fn replace(&mut self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Sets room aside, so that appends of [`RESERVE_BYTES`] succeed even if the disk fills.
+    fn reserve(&mut self) -> io::Result<()>;
 }
 
 /// The file `log` in a directory, which is locked against a second registrar.
@@ -56,22 +66,43 @@ impl Disk for Directory {
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let log = self.log.as_mut().ok_or(io::ErrorKind::NotFound)?;
-        log.write_all(bytes)?;
-        log.sync_data()
+        let written = log.write_all(bytes).and_then(|()| log.sync_data());
+        written.inspect_err(|_| self.log = None)
     }
 
     fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.log = None;
         let draft = self.path.with_extension("new");
         let mut log =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        if let Err(error) = log.write_all(bytes).and_then(|()| log.sync_all()) {
+        // A log that is in use gives up its reserve only for another.
+        let in_use = self.log.is_some();
+        let written =
+            log.write_all(bytes).and_then(|()| if in_use { reserve(&log) } else { Ok(()) });
+        if let Err(error) = written.and_then(|()| log.sync_all()) {
             fs::remove_file(&draft).ok();
             return Err(error);
         }
+        self.log = None;
         fs::rename(&draft, &self.path)?;
         self.directory.sync_all()?;
         self.log = Some(log);
         Ok(())
+    }
+
+    fn reserve(&mut self) -> io::Result<()> {
+        reserve(self.log.as_ref().ok_or(io::ErrorKind::NotFound)?)
+    }
+}
+
+fn reserve(log: &File) -> io::Result<()> {
+    let end = log.metadata()?.len();
+    match rustix::fs::fallocate(log, FallocateFlags::KEEP_SIZE, end, RESERVE_BYTES) {
+        // NFS before 4.2 and ZFS can only say how much is free.
+        Err(Errno::OPNOTSUPP) => {
+            let disk = rustix::fs::fstatvfs(log)?;
+            let has_room = disk.f_bavail.saturating_mul(disk.f_frsize) >= RESERVE_BYTES;
+            if has_room { Ok(()) } else { Err(Errno::NOSPC.into()) }
+        }
+        reserved => Ok(reserved?),
     }
 }

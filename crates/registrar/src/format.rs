@@ -6,17 +6,18 @@
 //! ```
 //!
 //! Numbers are little-endian. Any change to a type inside a frame (records, events, jobs) needs a
-//! new version and a way to read the old one; `tests/samples` holds a log of each version.
+//! new version and a way to read the old one ([`stored`]); `tests/samples` holds a log of each version.
 
 use anyhow::{Context, ensure};
-use causeway_wire::codec;
+use causeway_membership::{Record, Registry};
+use causeway_wire::{codec, stored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::log::{Amendment, Log};
 
 const MAGIC: &[u8; 12] = b"causeway-log";
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = stored::FORMAT;
 const CHECK_BYTES: usize = 8;
 
 pub fn whole(log: &Log) -> Vec<u8> {
@@ -46,16 +47,25 @@ pub fn parse(bytes: &[u8]) -> anyhow::Result<(Log, usize)> {
     let mut log: Log = take(&mut rest).filter(Log::is_sound).context(
         "its first part is damaged. If the other registrars run, move it away and start again",
     )?;
-    if version == 1 && log.base.index > 0 {
-        // Its registry lacks the last field, a map that is empty until a job forgets an epoch.
-        log.base.registry.push(0);
-    }
     let mut unread = rest.len();
     while take::<Amendment>(&mut rest).is_some_and(|amendment| log.amend(amendment)) {
         unread = rest.len();
     }
     ensure!(log.is_sound(), "it commits entries that it does not hold");
+    if version < VERSION {
+        upgrade(&mut log, version).context("it holds an unreadable record")?;
+    }
     Ok((log, unread))
+}
+
+fn upgrade(log: &mut Log, version: u32) -> std::io::Result<()> {
+    if log.base.index > 0 {
+        log.base.registry = stored::upgrade::<Registry>(version, &log.base.registry)?;
+    }
+    for entry in log.entries.iter_mut().filter(|entry| !entry.record.is_empty()) {
+        entry.record = stored::upgrade::<Record>(version, &entry.record)?;
+    }
+    Ok(())
 }
 
 /// Whether what [`parse`] passed over ends in a whole frame, which a torn write does not.

@@ -149,7 +149,7 @@ impl Member {
             }
         }
         if self.applied != applied_before {
-            self.compact(disk).context("it cannot compact its log")?;
+            self.compact(disk);
         }
         Ok(records)
     }
@@ -202,14 +202,16 @@ impl Member {
         Ok(())
     }
 
-    fn compact(&mut self, disk: &mut impl Disk) -> anyhow::Result<()> {
+    /// If the shorter file does not fit, the longer one serves on: later writes follow either.
+    fn compact(&mut self, disk: &mut impl Disk) {
         let log = self.node.mut_store();
         let bytes: usize = log.entries.iter().map(|entry| entry.record.len()).sum();
         if log.entries.len() >= self.entries_max || bytes >= ENTRY_BYTES_MAX {
             log.compact(self.applied.0, codec::encode(&self.registry));
-            disk.replace(&format::whole(log))?;
+            if let Err(error) = disk.replace(&format::whole(log)) {
+                tracing::warn!("cannot compact the log: {error}");
+            }
         }
-        Ok(())
     }
 }
 

@@ -43,8 +43,18 @@ pub struct Config {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
     Raft(Vec<u8>),
-    Ask { nonce: u64, at: Duration },
-    Tell { nonce: u64, asked: Duration, standing: Standing, log: Log },
+    Ask {
+        nonce: u64,
+        at: Duration,
+    },
+    Tell {
+        nonce: u64,
+        asked: Duration,
+        standing: Standing,
+        log: Log,
+    },
+    /// The sender is using up its disk's reserve. It repeats this for as long as that is so.
+    Full,
 }
 
 #[derive(Debug, Default)]
@@ -72,6 +82,8 @@ pub struct Registrar<D> {
     heralds: BTreeSet<HostId>,
     commands: BTreeSet<HostId>,
     heard: BTreeMap<HostId, Duration>,
+    /// When each registrar, this one included, was last known to have a full disk.
+    full: BTreeMap<HostId, Duration>,
     told: BTreeMap<HostId, (u64, Duration)>,
     vigil: Vigil,
     next_round: Duration,
@@ -110,6 +122,7 @@ impl<D: Disk> Registrar<D> {
             heralds: BTreeSet::new(),
             commands: BTreeSet::new(),
             heard: BTreeMap::new(),
+            full: BTreeMap::new(),
             told: BTreeMap::new(),
             vigil: Vigil::new(now),
             next_round: now,
@@ -161,6 +174,7 @@ impl<D: Disk> Registrar<D> {
                     self.withdraw(&error, now);
                 }
             }
+            (PeerMessage::Full, _) => drop(self.full.insert(from, now)),
             (PeerMessage::Tell { .. } | PeerMessage::Raft(_), _) => {}
         }
     }
@@ -183,6 +197,7 @@ impl<D: Disk> Registrar<D> {
         self.observe(now);
         if let State::Member(member) = &mut self.state {
             member.tick();
+            self.check_room(now);
         }
         if let Some(coordinator) = self.coordinator.as_mut().filter(|_| now >= self.next_round) {
             self.next_round = now + TICK - RAFT_TICK / 2;
@@ -197,6 +212,22 @@ impl<D: Disk> Registrar<D> {
             self.withdraw(&error, now);
         }
         std::mem::take(&mut self.output)
+    }
+
+    /// Tops the reserve up. Unless a majority can, no job or resize begins, so that the reserves are
+    /// left for those that have: a rank that is stopped must get its decision.
+    fn check_room(&mut self, now: Duration) {
+        self.full.retain(|_, &mut at| now < at + PEER_SILENCE);
+        if let Err(error) = self.disk.reserve() {
+            if self.full.insert(self.config.own, now).is_none() {
+                tracing::error!("the log has only its reserve left; free some space: {error}");
+            }
+            self.output.to_peers.extend(self.config.others().map(|to| (to, PeerMessage::Full)));
+        }
+        let roll_call = self.config.roll_call(&self.heard, now);
+        let roomy = roll_call.iter().filter(|(id, is_up)| *is_up && !self.full.contains_key(id));
+        let is_full = !self.full.is_empty() && roomy.count() * 2 <= roll_call.len();
+        self.coordinator.iter_mut().for_each(|coordinator| coordinator.set_disks_full(is_full));
     }
 
     fn observe(&mut self, now: Duration) {
@@ -236,6 +267,7 @@ impl<D: Disk> Registrar<D> {
             self.disk.replace(&format::whole(&log))?;
             tracing::info!(term = log.ballot.term, index = log.last_index(), "caught up");
             self.state = State::Member(Box::new(Member::new(&self.config, log)?));
+            self.check_room(now);
         }
         Ok(())
     }

@@ -82,6 +82,7 @@ impl Site {
         let follower = Follower::start(&agent, capacity, self.state.path()).unwrap();
         let client = patiently(|| Client::connect(&self.loopback.cluster)).await;
         let spec = JobSpec {
+            snapshots: Default::default(),
             name: "job".into(),
             console: client.mesh().id(),
             programs: vec![Program {

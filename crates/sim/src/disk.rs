@@ -39,4 +39,8 @@ impl causeway_registrar::Disk for Disk {
         platter.bytes = bytes.to_vec();
         Ok(())
     }
+
+    fn reserve(&mut self) -> io::Result<()> {
+        if self.0.borrow().is_failing { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
 }

@@ -49,6 +49,14 @@ number!(
     AttemptId(u32), "a"
 );
 number!(
+    /// A copy of a whole job at one instant. It has the number of the attempt that froze the ranks.
+    SnapshotId(u32), "s"
+);
+number!(
+    /// Counts a job's rollbacks. Whatever was sent on an earlier timeline is dropped.
+    Timeline(u32), "t"
+);
+number!(
     /// One `MPI_COMM_WORLD`: zero for the ranks that `run` starts, and a new one for each spawn.
     WorldId(u32), "w"
 );
@@ -60,6 +68,12 @@ number!(
     /// A domain, as its credentials name it.
     DomainId(u8), "d"
 );
+
+impl SnapshotId {
+    pub fn attempt(self) -> AttemptId {
+        AttemptId(self.0)
+    }
+}
 
 impl DomainId {
     pub const HOME: DomainId = DomainId(0);

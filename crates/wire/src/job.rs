@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::HostId;
+use crate::{HostId, stored};
 
 /// The part of a job that never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -18,6 +18,20 @@ pub struct JobSpec {
     /// The parts of the command line, between colons.
     pub programs: Vec<Program>,
     pub settings: RankSettings,
+    /// The policy that it starts with.
+    #[serde(deserialize_with = "stored::since_4")]
+    pub snapshots: SnapshotPolicy,
+}
+
+/// When a fixed-size job is copied, so that it can outlive its nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SnapshotPolicy {
+    #[default]
+    Off,
+    /// From when it first has a rank outside home, at a period that costs under 1% of its time.
+    Auto,
+    /// From its start, with this long between one snapshot and the next.
+    Every(Duration),
 }
 
 /// One command that ranks run.

@@ -7,15 +7,17 @@ mod identity;
 pub mod inquiry;
 mod job;
 pub mod local;
+pub mod stored;
 
 pub use epoch::{Change, ChangeError, Digest, RankMap, Seat};
 pub use identity::{
-    AttemptId, DomainId, Epoch, HostId, JobId, MemberId, NodeId, ProgramId, Rank, Role, WorldId,
+    AttemptId, DomainId, Epoch, HostId, JobId, MemberId, NodeId, ProgramId, Rank, Role, SnapshotId,
+    Timeline, WorldId,
 };
-pub use job::{JobSpec, Program, RankSettings, SendMode};
+pub use job::{JobSpec, Program, RankSettings, SendMode, SnapshotPolicy};
 
 /// The version of every protocol between two Causeway processes. Peers must match exactly.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// The most bytes in one frame from a rank to a rank, its delivery header included.
 pub const FRAME_BYTES_MAX: usize = 32 * 1024;

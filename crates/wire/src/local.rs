@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, Change, DomainId, Epoch, JobId, MemberId, Program, RankMap, RankSettings, WorldId,
+    AttemptId, Change, DomainId, Epoch, JobId, MemberId, Program, RankMap, RankSettings, Timeline,
+    WorldId,
 };
 
 /// The environment variable that holds a process's [`Ticket`], as [`Ticket::to_text`] writes it.
@@ -159,6 +160,7 @@ pub struct Welcome {
     /// The value of `MPI_APPNUM`.
     pub program_number: u32,
     pub origin: Origin,
+    pub timeline: Timeline,
 }
 
 /// How a rank came into its job.

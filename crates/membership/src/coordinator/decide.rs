@@ -8,8 +8,10 @@ use causeway_wire::{AttemptId, Change, DomainId};
 use super::Coordinator;
 use super::ballot::Ballot;
 use super::domains::Cut;
+use super::rollbacks::{self, next_of_rollback};
+use super::snapshots::{Schedule, is_needed_by_resize};
 use crate::planted::{Bug, planted};
-use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase};
+use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase, Protect};
 
 /// The most characters of a node's own words that go into the log.
 const REASON_LENGTH_MAX: usize = 1000;
@@ -21,6 +23,7 @@ const DIALLING_TIME: Duration = Duration::from_secs(3);
 pub(super) struct Timers {
     pub console_heard: Duration,
     pub attempt: Option<AttemptTimers>,
+    snapshots: Schedule,
 }
 
 #[derive(Debug)]
@@ -34,11 +37,15 @@ pub(super) struct AttemptTimers {
 
 impl Timers {
     pub fn new(now: Duration) -> Self {
-        Self { console_heard: now, attempt: None }
+        Self { console_heard: now, attempt: None, snapshots: Schedule::new(now) }
     }
 
     fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
-        self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id));
+        if let Some(ended) =
+            self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id))
+        {
+            self.snapshots.count_transfer(ended.since, now);
+        }
         let Some(attempt) = attempt else { return };
         let fresh = AttemptTimers { id: attempt.id, since: now, stalls: BTreeMap::new() };
         let stalls = &mut self.attempt.get_or_insert(fresh).stalls;
@@ -67,6 +74,7 @@ impl Coordinator {
         let cut = self.domains.cut(&domains, &self.vigil);
         let ballot = self.ballot(job, &domains);
         timers.observe(job.attempt(), &ballot, now);
+        timers.snapshots.observe(job, now);
         // A command reaches the leader through home's relays, so without them its silence says nothing.
         if !self.domains.is_live(DomainId::HOME, now) {
             timers.console_heard = now;
@@ -79,17 +87,38 @@ impl Coordinator {
             attempt.since = now;
         }
         let event = self.after_faults(job, &ballot, &timers).or_else(|| {
+            if job.rollback().is_some() {
+                return next_of_rollback(job, &ballot).map(Event::Protect);
+            }
+            let snapshot = self.step_snapshots(job, &ballot, &timers.snapshots).map(Event::Protect);
+            if job.stands_still() {
+                return snapshot;
+            }
             let step = job.attempt().and_then(|at| self.step(job, at, &ballot, &timers, cut));
-            step.or_else(|| next_of_life(job, &ballot)).or_else(|| {
+            step.or(snapshot).or_else(|| next_of_life(job, &ballot)).or_else(|| {
                 // Spawns wait for this, or a loop of refused ones might never leave it a gap.
                 if job.is_cluttered() {
                     return ballot.is_clear(|_| false).then_some(Event::Tidy);
                 }
-                self.next_spawn(job, &ballot)
+                let due = || self.start_due(job, &ballot, &timers.snapshots).map(Event::Protect);
+                self.next_spawn(job, &ballot).or_else(due)
             })
         });
         self.timers.insert(job.id(), timers);
         event
+    }
+
+    /// Holds a resize's next step back for the snapshot that it needs, and begins that. One try is
+    /// enough: a job that cannot be protected runs on.
+    fn after_snapshot(&self, job: &Job, ballot: &Ballot, step: Event) -> Option<Event> {
+        let settles = matches!(step, Event::Settle { .. } | Event::SettleAndForget { .. });
+        if !(settles || matches!(step, Event::Prepare(_))) || !is_needed_by_resize(job) {
+            return Some(step);
+        } else if job.unsafe_snapshot().is_some() {
+            return (!settles).then_some(step);
+        }
+        let freeze = (!job.has_tried_snapshot()).then(|| self.freeze(job, ballot, None)).flatten();
+        Some(freeze.map_or(step, Event::Protect))
     }
 
     pub(super) fn ballot(&self, job: &Job, domains: &BTreeSet<DomainId>) -> Ballot<'_> {
@@ -112,7 +141,14 @@ impl Coordinator {
         let lost: Vec<_> =
             self.domains.lost(&self.vigil).filter(|at| job.hosts().contains(at)).collect();
         let console_lost = self.vigil.watched(timers.console_heard) > self.settings.console_timeout;
-        deaths(job, ballot)
+        let deaths = deaths(job, ballot);
+        let dead = if let Some(Event::Died(dead)) = &deaths { &dead[..] } else { &[] };
+        let plan =
+            rollbacks::loss(job, ballot, &lost, dead).map(|loss| self.plan_rollback(job, loss));
+        let recovery = plan.map(|plan| plan.map_or_else(Protect::GiveUp, Protect::RollBack));
+        recovery
+            .map(Event::Protect)
+            .or(deaths)
             .or((!lost.is_empty()).then_some(Event::Lost(lost)))
             .or((console_lost && !job.is_doomed()).then_some(Event::End(Ending::ConsoleLost)))
     }
@@ -133,7 +169,8 @@ impl Coordinator {
             return (!waits).then(|| Event::Abort(self.describe_cut(cut)));
         }
         let is_late = age > deadline;
-        next_of_attempt(job, ballot, timers.stall()).or_else(|| {
+        let step = next_of_attempt(job, ballot, timers.stall());
+        step.and_then(|step| self.after_snapshot(job, ballot, step)).or_else(|| {
             (is_late && !attempt.is_decided()).then(|| {
                 let (seconds, waits) = (deadline.as_secs_f64(), self.waits(job).join("; "));
                 Event::Abort(format!("its deadline of {seconds:.1} s passed: {waits}"))
@@ -142,7 +179,7 @@ impl Coordinator {
     }
 }
 
-fn clip(reason: &str) -> String {
+pub(super) fn clip(reason: &str) -> String {
     reason.chars().take(REASON_LENGTH_MAX).collect()
 }
 

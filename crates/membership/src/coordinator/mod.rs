@@ -7,7 +7,10 @@ mod decide;
 mod domains;
 #[cfg(test)]
 mod model;
+mod protecting;
 mod requests;
+mod rollbacks;
+mod snapshots;
 mod spawn;
 mod views;
 
@@ -63,6 +66,7 @@ pub struct Coordinator {
     vigil: Vigil,
     domains: Domains,
     registrars: Vec<(HostId, bool)>,
+    disks_full: bool,
     /// Each connected command, and the jobs that it watches.
     commands: BTreeMap<HostId, BTreeSet<JobId>>,
     held: Vec<Held>,
@@ -93,6 +97,7 @@ impl Coordinator {
             vigil: Vigil::new(now),
             domains: Domains::default(),
             registrars: Vec::new(),
+            disks_full: false,
             commands: BTreeMap::new(),
             held: Vec::new(),
             appending: BTreeSet::new(),
@@ -113,6 +118,17 @@ impl Coordinator {
     /// Sets what an overview says of the registrars.
     pub fn set_registrars(&mut self, registrars: Vec<(HostId, bool)>) {
         self.registrars = registrars;
+    }
+
+    /// Sets whether the registrars have room only for what has already begun.
+    pub fn set_disks_full(&mut self, disks_full: bool) {
+        self.disks_full = disks_full;
+    }
+
+    /// Why no job, resize or snapshot may begin, if that is so.
+    fn overflow(&self) -> Option<String> {
+        let full = || "the registrars' disks are full; free some space there".to_owned();
+        self.disks_full.then(full).or_else(|| self.registry.overflow())
     }
 
     pub fn handle_herald(&mut self, herald: HostId, link: Link<FromHerald>, now: Duration) {

@@ -89,6 +89,9 @@ impl Coordinator {
                 let nodes: Vec<_> = job.hosts().iter().filter(is_cut_off).copied().collect();
                 this.log_unless(nodes.is_empty() || !job.is_doomed(), job, Event::Lost(nodes))
             }),
+            Request::Protect(id, request) => {
+                self.with_job(*id, |this, job| this.protect(held, job, request))
+            }
             Request::Signal(id, signal) => self.with_job(*id, |this, job| {
                 let is_logged = job.signals.contains(&(held.token, *signal));
                 if !is_logged && job.signals.len() >= SIGNALS_MAX {
@@ -130,7 +133,7 @@ impl Coordinator {
         })
     }
 
-    fn is_overdue(&self, held: &Held) -> bool {
+    pub(super) fn is_overdue(&self, held: &Held) -> bool {
         self.vigil.watched(held.since) > REQUEST_HOLD
     }
 
@@ -172,7 +175,7 @@ impl Coordinator {
         } else if codec::encode(spec).len() > SPEC_BYTES_MAX {
             Some(format!("a job's command line has at most {SPEC_BYTES_MAX} bytes"))
         } else {
-            self.registry.overflow()
+            self.overflow()
         };
         problem.map_or(Ok(()), |problem| Err(Obstacle::Lasting(problem)))?;
         let nodes =
@@ -212,17 +215,19 @@ impl Coordinator {
         } else if self.appending.contains(&job.id()) {
             return None;
         }
-        let event = match self.beginning(held.token, job, resize) {
-            Ok(event) => event,
-            Err(obstacle) => {
-                let reason = self.give_up(held, obstacle)?;
-                if !held.repeated || job.is_closed() {
-                    return Some(Outcome::Refused(reason));
-                }
-                Event::Refuse(held.token, reason)
-            }
-        };
-        self.append(job, event);
+        match self.beginning(held.token, job, resize) {
+            Ok(event) => self.append(job, event),
+            Err(obstacle) => return self.refuse(held, job, self.give_up(held, obstacle)?),
+        }
+        None
+    }
+
+    /// Another copy of a repeated request may still be on its way, so its refusal goes into the log.
+    pub(super) fn refuse(&mut self, held: &Held, job: &Job, reason: String) -> Option<Outcome> {
+        if !held.repeated || job.is_closed() {
+            return Some(Outcome::Refused(reason));
+        }
+        self.append(job, Event::Refuse(held.token, reason));
         None
     }
 
@@ -246,16 +251,18 @@ impl Coordinator {
             Change::Leave(_) | Change::Failure(_) => {}
         }
         job.check(&resize, None).map_err(|misfit| match misfit {
+            // A snapshot lets its ranks go within a time of its own.
+            Misfit::Busy if job.attempt().is_none() && job.rollback().is_none() => Obstacle::Unsure,
             Misfit::Busy if resize.base == job.epoch() => Obstacle::Passing(misfit.to_string()),
             _ => Obstacle::Lasting(misfit.to_string()),
         })?;
-        self.registry.overflow().map_or(Ok(()), |reason| Err(Obstacle::Lasting(reason)))?;
+        self.overflow().map_or(Ok(()), |reason| Err(Obstacle::Lasting(reason)))?;
         let nodes = self.enlist(job.domains(), nodes, Some(job))?;
         Ok(Event::Begin { token, resize: Arc::new(resize), spawn: None, nodes })
     }
 
     /// The outcome of a request that is in the log, once there is one to give.
-    fn outcome(&self, held: &Held, job: &Job) -> Option<Outcome> {
+    pub(super) fn outcome(&self, held: &Held, job: &Job) -> Option<Outcome> {
         if let Some(verdict) = job.verdict(held.token) {
             return Some(match verdict.clone() {
                 Verdict::Done { epoch, stall } => Outcome::Done { epoch, stall },

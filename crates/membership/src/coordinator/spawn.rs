@@ -23,7 +23,7 @@ impl Coordinator {
             (is_own && job.spawned(*parent, request.serial).is_none())
                 .then_some((*parent, domain, request))
         })?;
-        if job.attempt().is_some() || job.life() != Life::Running {
+        if job.attempt().is_some() || job.stands_still() || job.life() != Life::Running {
             return None;
         }
         let serial = request.serial;
@@ -45,7 +45,7 @@ impl Coordinator {
         if codec::encode(&request).len() > REQUEST_BYTES_MAX {
             return Err(format!("a spawn request has at most {REQUEST_BYTES_MAX} bytes"));
         }
-        self.registry.overflow().map_or(Ok(()), Err)?;
+        self.overflow().map_or(Ok(()), Err)?;
         let mut loads: BTreeMap<NodeId, u64> = BTreeMap::new();
         for seat in self.registry.live().values().flat_map(|job| job.map().seats()) {
             *loads.entry(seat.node).or_default() += 1;

@@ -4,7 +4,9 @@ use causeway_wire::{Change, DomainId};
 
 use super::Coordinator;
 use super::decide::blocks;
-use crate::{Attempt, DomainView, EndedJob, Finding, Job, JobView, Life, Overview, Phase};
+use crate::{
+    Attempt, DomainView, EndedJob, Finding, Job, JobView, Life, Overview, Phase, RollbackStep,
+};
 
 impl Coordinator {
     pub(super) fn overview(&self) -> Overview {
@@ -45,10 +47,23 @@ impl Coordinator {
         self.settings.domain_names.iter().map(view).collect()
     }
 
-    /// What a job's attempt, or else its ending, waits for in each domain.
+    /// What a job's rollback, its attempt, or else its ending, waits for in each domain.
     pub(super) fn waits(&self, job: &Job) -> Vec<String> {
         let ballot = self.ballot(job, &job.domains());
         let (holdouts, step): (Vec<_>, _) = match job.attempt() {
+            _ if let Some(rollback) = job.rollback() => match rollback.step {
+                RollbackStep::Stopping => (
+                    ballot.holdouts(|at| *at == Finding::Residue).collect(),
+                    "old ranks have not exited",
+                ),
+                RollbackStep::Undoing => {
+                    return vec!["the console is taking the job's files back".into()];
+                }
+                RollbackStep::Restoring => (
+                    ballot.holdouts(|at| *at == Finding::Unrestored).collect(),
+                    "ranks are still being restored",
+                ),
+            },
             Some(attempt) => {
                 (ballot.holdouts(|at| blocks(attempt, at)).collect(), awaited(attempt))
             }

@@ -177,6 +177,7 @@ impl Model for Protocol {
             Program { path: "p".into(), arguments: vec![], directory: "/".into(), number: 0 };
         let settings = RankSettings { elastic: self.is_elastic, ..RankSettings::default() };
         let spec = JobSpec {
+            snapshots: Default::default(),
             name: "job".into(),
             console: state.nodes[0].id.0,
             programs: vec![program],

@@ -1,0 +1,134 @@
+//! Commands' requests about snapshots and rollbacks, and the console's part in them.
+
+use std::collections::BTreeSet;
+
+use causeway_wire::DomainId;
+
+use super::Coordinator;
+use super::decide::clip;
+use super::requests::Held;
+use super::rollbacks::Loss;
+use crate::job::span;
+use crate::messages::{ProtectionRequest, Reply};
+use crate::timing::FREEZE_TIME_MAX;
+use crate::{Event, Job, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep};
+
+const ELASTIC: &str =
+    "an --elastic job has no snapshots: it goes on without the ranks that it loses";
+
+impl Coordinator {
+    pub(super) fn protect(
+        &mut self,
+        held: &Held,
+        job: &Job,
+        request: &ProtectionRequest,
+    ) -> Option<Reply> {
+        let step = match request {
+            ProtectionRequest::Snapshot => return self.for_outcome(held, job, Self::snapshot_now),
+            &ProtectionRequest::Abandon(domain) => {
+                return self
+                    .for_outcome(held, job, |this, held, job| this.abandon(held, job, domain));
+            }
+            ProtectionRequest::SetPolicy(_) if job.life() != Life::Running => {
+                return Some(Reply::Error(Misfit::Ending.to_string()));
+            }
+            ProtectionRequest::SetPolicy(_) if job.spec().settings.elastic => {
+                return Some(Reply::Error(ELASTIC.into()));
+            }
+            ProtectionRequest::SetPolicy(_) if job.rollback().is_some() => return None,
+            &ProtectionRequest::SetPolicy(policy) => {
+                (policy != job.snapshot_policy()).then_some(Protect::SetPolicy(policy))
+            }
+            ProtectionRequest::Marked(id, outcome) => {
+                let is_due = job.snapshot(*id).is_some_and(|at| at.step == SnapshotStep::Marking);
+                is_due.then(|| {
+                    outcome
+                        .as_ref()
+                        .map_or_else(|why| Protect::Spoil(clip(why)), |()| Protect::Marked)
+                })
+            }
+            ProtectionRequest::Undone(timeline, outcome) => {
+                let is_due = job.timeline() == *timeline
+                    && job
+                        .rollback()
+                        .is_some_and(|rollback| rollback.step == RollbackStep::Undoing);
+                let cause = job.recoveries().last().map_or("", |recovery| &recovery.cause);
+                let give_up = |why: &String| {
+                    Protect::GiveUp(format!("{cause}, and it cannot roll back: {}", clip(why)))
+                };
+                is_due.then(|| outcome.as_ref().map_or_else(give_up, |()| Protect::Undone))
+            }
+        };
+        let Some(step) = step else { return Some(Reply::Logged) };
+        self.append(job, Event::Protect(step));
+        None
+    }
+
+    /// Serves a request that ends as a resize does. `begin` gives its first event, or nothing yet.
+    fn for_outcome(
+        &mut self,
+        held: &Held,
+        job: &Job,
+        begin: impl Fn(&Self, &Held, &Job) -> Result<Option<Event>, String>,
+    ) -> Option<Reply> {
+        if job.protects_for(held.token) {
+            let cut =
+                self.domains.cut(&job.domains(), &self.vigil).filter(|_| job.rollback().is_some());
+            let (epoch, reason) = (Some(job.epoch()), self.describe_cut(cut?));
+            return Some(Reply::Outcome(Outcome::Pending { epoch, reason }));
+        } else if job.knows(held.token) {
+            return self.outcome(held, job).map(Reply::Outcome);
+        } else if self.appending.contains(&job.id()) {
+            return None;
+        }
+        let begun = match job.life() {
+            _ if job.spec().settings.elastic => Err(ELASTIC.into()),
+            Life::Running => begin(self, held, job),
+            _ => Err(Misfit::Ending.to_string()),
+        };
+        match begun {
+            Ok(event) => self.append(job, event?),
+            Err(reason) => return self.refuse(held, job, reason).map(Reply::Outcome),
+        }
+        None
+    }
+
+    fn snapshot_now(&self, held: &Held, job: &Job) -> Result<Option<Event>, String> {
+        self.overflow().map_or(Ok(()), Err)?;
+        let domains = job.domains();
+        if let Some(freeze) = self.freeze(job, &self.ballot(job, &domains), Some(held.token)) {
+            return Ok(Some(Event::Protect(freeze)));
+        }
+        match self.domains.cut(&domains, &self.vigil) {
+            Some(cut) if self.is_overdue(held) => Err(self.describe_cut(cut)),
+            // A resize, snapshot or rollback that is in its way ends by itself.
+            None if job.can_freeze() && self.vigil.watched(held.since) > FREEZE_TIME_MAX => {
+                Err("a node does not answer, or a rank has not called MPI_Init or has exited"
+                    .into())
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn abandon(&self, held: &Held, job: &Job, domain: DomainId) -> Result<Option<Event>, String> {
+        let name = self.settings.domain_name(domain);
+        let nodes = [job.hosts(), job.offered()].map(|nodes| nodes.range(span(domain)).copied());
+        let lost: BTreeSet<_> = nodes.into_iter().flatten().collect();
+        if domain == DomainId::HOME {
+            return Err("home cannot be abandoned".into());
+        } else if job.rollback().is_none()
+            && job.map().seats().iter().all(|at| !lost.contains(&at.node))
+        {
+            return Ok(Some(Event::Abandon(held.token, lost.into_iter().collect())));
+        } else if !self.domains.is_live(DomainId::HOME, self.vigil.now()) && !self.is_overdue(held)
+        {
+            return Ok(None);
+        }
+        let cause = format!("domain {name} was abandoned");
+        let loss = Loss { lost, cause: cause.clone(), token: Some(held.token), ..Loss::default() };
+        let plan = self.plan_rollback(job, loss).map_err(|reason| {
+            reason.replacen(&format!("{cause}, and"), &format!("without {name},"), 1)
+        })?;
+        Ok(Some(Event::Protect(Protect::RollBack(plan))))
+    }
+}

@@ -1,0 +1,247 @@
+//! When a job's next snapshot is taken, who holds it, and its steps.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_wire::{DomainId, MemberId, NodeId, SnapshotId, SnapshotPolicy};
+
+use super::Coordinator;
+use super::ballot::Ballot;
+use super::decide::clip;
+use crate::timing::FREEZE_TIME_MAX;
+use crate::{
+    Finding, HomeCopy, ImageSet, Job, NodeEntry, NodeInfo, Phase, Protect, Snapshot, SnapshotStep,
+    Token,
+};
+
+/// An image is on its owner and two neighbours, so that it outlives any two nodes.
+const HOLDERS: usize = 3;
+/// Home's copy is the second line of defence, and outlives one of home's nodes.
+const HOME_HOLDERS: usize = 2;
+/// Home gives more nodes to a job that has fewer than one there for this many in the clouds.
+const SETS_PER_HOME_NODE: usize = 4;
+
+/// The next snapshot waits this many times the cost of the last, which keeps that cost under 1%.
+const PERIOD_PER_COST: u32 = 125;
+/// The ranks run while images are copied, and lose about this part of that time to it.
+const COPYING_PER_COST: u32 = 4;
+/// More frequent snapshots of a small job would save it next to nothing.
+const PERIOD_MIN: Duration = Duration::from_secs(15);
+/// Home's copy has the link for one part of the time in this many, which is 5%.
+const TIME_PER_HOME_TRANSFER: u32 = 20;
+
+/// What the leader times of one job's snapshots.
+#[derive(Debug)]
+pub(super) struct Schedule {
+    /// The snapshot that is being taken, when it began, and when its ranks were let go.
+    taking: Option<(SnapshotId, Duration, Option<Duration>)>,
+    /// When the last one ended, and how long the next waits by default.
+    last: (Duration, Duration),
+    sending_since: Option<Duration>,
+    next_sending: Duration,
+}
+
+impl Schedule {
+    pub fn new(now: Duration) -> Self {
+        Self { taking: None, last: (now, PERIOD_MIN), sending_since: None, next_sending: now }
+    }
+
+    /// A move takes about as long as sending the images that it moves.
+    pub fn count_transfer(&mut self, began: Duration, now: Duration) {
+        let due = began + now.saturating_sub(began) * TIME_PER_HOME_TRANSFER;
+        self.next_sending = self.next_sending.max(due);
+    }
+
+    pub fn observe(&mut self, job: &Job, now: Duration) {
+        let current = job.unsafe_snapshot();
+        let is_over = |taking: &mut (SnapshotId, _, _)| current.is_none_or(|at| at.id != taking.0);
+        if let Some((id, began, thawed)) = self.taking.take_if(is_over) {
+            let thawed = thawed.unwrap_or(now);
+            let cost = (thawed - began) + (now - thawed) / COPYING_PER_COST;
+            // One that failed may have waited for a fault, which says nothing of the next one's cost.
+            let period =
+                if job.snapshot(id).is_some() { cost * PERIOD_PER_COST } else { self.last.1 };
+            self.last = (now, period.max(PERIOD_MIN).max(cost * TIME_PER_HOME_TRANSFER));
+        }
+        if let Some(snapshot) = current {
+            let (_, _, thawed) = self.taking.get_or_insert((snapshot.id, now, None));
+            *thawed = thawed.or((!snapshot.is_frozen()).then_some(now));
+        }
+        if sending(job).is_some() {
+            self.sending_since.get_or_insert(now);
+        } else if let Some(began) = self.sending_since.take() {
+            self.count_transfer(began, now);
+            self.next_sending = self.next_sending.max(now + PERIOD_MIN);
+        }
+    }
+
+    fn is_due(&self, job: &Job, now: Duration) -> bool {
+        let period = match job.snapshot_policy() {
+            SnapshotPolicy::Every(period) if job.snapshot_trouble().is_none() => period,
+            _ => self.last.1,
+        };
+        !job.has_tried_snapshot() || now >= self.last.0 + period
+    }
+}
+
+fn sending(job: &Job) -> Option<&Snapshot> {
+    job.snapshots().iter().find(|snapshot| snapshot.home == HomeCopy::Sending)
+}
+
+fn spoilt(ballot: &Ballot, snapshot: &Snapshot) -> Option<String> {
+    ballot.findings().find_map(|(_, finding)| match finding {
+        Finding::Spoilt(id, reason) if *id == snapshot.id => Some(clip(reason)),
+        _ => None,
+    })
+}
+
+/// The step that the votes call for, of a snapshot or of its way home.
+pub(super) fn next_of_snapshots(job: &Job, ballot: &Ballot) -> Option<Protect> {
+    let is_in = |at: &Snapshot| ballot.is_clear(|finding| *finding == Finding::Unsaved(at.id));
+    let taking = job.unsafe_snapshot().and_then(|snapshot| match snapshot.step {
+        _ if let Some(reason) = spoilt(ballot, snapshot) => Some(Protect::Spoil(reason)),
+        SnapshotStep::Freezing if is_in(snapshot) => Some(Protect::Frozen),
+        SnapshotStep::Copying if is_in(snapshot) => Some(Protect::Saved),
+        _ => None,
+    });
+    taking.or_else(|| {
+        let snapshot = sending(job)?;
+        let failure = spoilt(ballot, snapshot).map(Protect::NotSentHome);
+        failure.or(is_in(snapshot).then_some(Protect::SentHome))
+    })
+}
+
+/// Whether the resize's next step must wait for a snapshot: a job is protected before its ranks first
+/// leave home and when a resize is done, and a released node holds no copy that it needs.
+pub(super) fn is_needed_by_resize(job: &Job) -> bool {
+    let Some(attempt) = job.attempt().filter(|attempt| attempt.spawn.is_none()) else {
+        return false;
+    };
+    let release: BTreeSet<_> = attempt.resize.release.iter().collect();
+    match (attempt.phase, job.safe_snapshot()) {
+        (Phase::Preparing(_), _) | (Phase::Staging, Some(_)) => false,
+        (_, None) => job.takes_snapshots(),
+        (_, Some(snapshot)) => snapshot.holders().any(|node| release.contains(&node)),
+    }
+}
+
+impl Coordinator {
+    pub(super) fn step_snapshots(
+        &self,
+        job: &Job,
+        ballot: &Ballot,
+        schedule: &Schedule,
+    ) -> Option<Protect> {
+        next_of_snapshots(job, ballot).or_else(|| {
+            let snapshot = job.unsafe_snapshot()?;
+            let cut = self.domains.cut(&job.domains(), &self.vigil).map(|cut| self.describe_cut(cut));
+            let is_late = snapshot.is_frozen()
+                && schedule.taking.is_some_and(|(_, began, _)| self.vigil.watched(began) > FREEZE_TIME_MAX);
+            let late = || format!("the ranks, their output and their writes were not still within {FREEZE_TIME_MAX:?}");
+            cut.or(is_late.then(late)).map(Protect::Spoil)
+        })
+    }
+
+    /// What the clock calls for, when no resize is in progress.
+    pub(super) fn start_due(
+        &self,
+        job: &Job,
+        ballot: &Ballot,
+        schedule: &Schedule,
+    ) -> Option<Protect> {
+        let now = self.vigil.now();
+        if job.attempt().is_some() || self.overflow().is_some() {
+            return None;
+        } else if job.takes_snapshots() && schedule.is_due(job, now) {
+            return self.freeze(job, ballot, None);
+        }
+        let has_none = job.snapshots().iter().all(|snapshot| snapshot.home == HomeCopy::Absent);
+        let is_due = now >= schedule.next_sending || (has_none && job.snapshot_trouble().is_none());
+        let newest = job.safe_snapshot().filter(|snapshot| snapshot.home == HomeCopy::Absent);
+        self.send_home(job, newest.filter(|_| is_due && sending(job).is_none())?)
+    }
+
+    /// Begins a snapshot, if every rank runs in the current epoch and every node answers.
+    pub(super) fn freeze(
+        &self,
+        job: &Job,
+        ballot: &Ballot,
+        token: Option<Token>,
+    ) -> Option<Protect> {
+        let is_ready = job.can_freeze()
+            && ballot.is_clear(|finding| *finding == Finding::Unsettled)
+            && self.domains.cut(&job.domains(), &self.vigil).is_none();
+        if !is_ready {
+            return None;
+        }
+        let mut owners: BTreeMap<DomainId, BTreeMap<NodeId, Vec<MemberId>>> = BTreeMap::new();
+        for seat in job.map().seats() {
+            let nodes = owners.entry(seat.node.domain()).or_default();
+            nodes.entry(seat.node).or_default().push(seat.member);
+        }
+        let (mut sets, mut spares) = (Vec::new(), Vec::new());
+        for (domain, owners) in owners {
+            let mut ring: Vec<_> = owners.keys().copied().collect();
+            if ring.len() < HOLDERS {
+                let others = self.usable(job, domain).filter(|node| !owners.contains_key(&node.id));
+                for node in others.take(HOLDERS - ring.len()) {
+                    ring.push(node.id);
+                    spares.push(NodeEntry::from(node));
+                }
+            }
+            for (at, (owner, members)) in owners.into_iter().enumerate() {
+                let incarnation = self.domains.node(owner, self.vigil.now())?.incarnation;
+                let holders = following(&ring, at, HOLDERS);
+                sets.push(ImageSet {
+                    members,
+                    owner,
+                    incarnation,
+                    holders,
+                    home_holders: Vec::new(),
+                });
+            }
+        }
+        Some(Protect::Freeze { token, sets: Arc::new(sets), spares })
+    }
+
+    fn send_home(&self, job: &Job, snapshot: &Snapshot) -> Option<Protect> {
+        let away = snapshot.sets.iter().filter(|set| !set.is_at_home()).count();
+        let wanted = away.div_ceil(SETS_PER_HOME_NODE).max(HOME_HOLDERS);
+        let is_host = |node: &NodeInfo| job.hosts().contains(&node.id);
+        let nodes = self.usable(job, DomainId::HOME).enumerate();
+        let nodes: Vec<_> =
+            nodes.take_while(|&(at, node)| at < wanted || is_host(node)).map(|at| at.1).collect();
+        let ring: Vec<_> = nodes.iter().map(|node| node.id).collect();
+        let holders =
+            snapshot.sets.iter().enumerate().map(|(at, set)| {
+                following(&ring, at, if set.is_at_home() { 0 } else { HOME_HOLDERS })
+            });
+        let spares = nodes.into_iter().filter(|node| !is_host(node)).map(NodeEntry::from).collect();
+        (!ring.is_empty()).then(|| Protect::SendHome { holders: holders.collect(), spares })
+    }
+
+    /// The nodes of a domain that can take the job's ranks or images now. Its hosts come first.
+    pub(super) fn usable(
+        &self,
+        job: &Job,
+        domain: DomainId,
+    ) -> impl Iterator<Item = &NodeInfo> + use<'_> {
+        let released = job.attempt().into_iter().flat_map(|attempt| &attempt.resize.release);
+        let released: BTreeSet<_> = released.collect();
+        let mut nodes = self.domains.nodes(domain, self.vigil.now());
+        nodes.retain(|node| {
+            !released.contains(&node.id)
+                && (domain == DomainId::HOME
+                    || job.offered().contains(&node.id)
+                    || job.hosts().contains(&node.id))
+        });
+        nodes.sort_by_key(|node| !job.hosts().contains(&node.id));
+        nodes.into_iter()
+    }
+}
+
+/// Up to `count` different nodes of a ring, from position `at` on.
+fn following(ring: &[NodeId], at: usize, count: usize) -> Vec<NodeId> {
+    (0..count.min(ring.len())).map(|step| ring[(at + step) % ring.len()]).collect()
+}

@@ -1,0 +1,445 @@
+//! What lets a fixed-size job outlive its nodes: its snapshots, and its rollbacks to them.
+//!
+//! ```text
+//! snapshot: Freeze ─▶ Frozen ─▶ Marked ─▶ Saved [─▶ SendHome ─▶ SentHome]      or Spoil
+//! rollback: RollBack ─▶ Stopped ─▶ Undone ─▶ Resume               or RollBack again, or GiveUp
+//! ```
+//!
+//! `Marked` and `Undone` are the console's word. Every other step is the nodes' vote.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use causeway_wire::{
+    AttemptId, Change, DomainId, Epoch, MemberId, NodeId, SnapshotId, SnapshotPolicy, Timeline,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::snapshot::{HomeCopy, ImageSet, Snapshot, SnapshotStep};
+use crate::{Ending, Job, Life, Misfit, NodeEntry, Token, Verdict};
+
+/// A job remembers this many of its rollbacks.
+const RECOVERIES_MAX: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Protection {
+    /// Present once it differs from the policy that the job started with.
+    policy: Option<SnapshotPolicy>,
+    /// Whether the job has had a rank outside home, or a snapshot.
+    is_armed: bool,
+    /// Oldest first. Only the last may be unsafe.
+    snapshots: Vec<Snapshot>,
+    /// The epoch in which a snapshot was last begun, unless a holder has been lost since.
+    tried_in: Option<Epoch>,
+    /// Why the last snapshot failed, if it did.
+    trouble: Option<String>,
+    timeline: Timeline,
+    /// The attempt that made every rank's first copy on this timeline.
+    timeline_began: AttemptId,
+    rollback: Option<Rollback>,
+    recoveries: Arc<Vec<Recovery>>,
+    /// Why the job could not be saved.
+    failure: Option<String>,
+}
+
+/// The rollback in progress.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rollback {
+    pub snapshot: SnapshotId,
+    pub step: RollbackStep,
+    /// How often this snapshot has been tried in a row.
+    pub(crate) tries: u32,
+    /// The members that this rollback, or one that it replaced, has given another node.
+    pub(crate) displaced: Arc<BTreeSet<MemberId>>,
+    /// The nodes that could not restore a rank meanwhile.
+    pub(crate) failed: Vec<NodeId>,
+    tokens: Vec<Token>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RollbackStep {
+    /// Nodes kill the ranks of earlier timelines.
+    Stopping,
+    /// The console takes the files and streams back.
+    Undoing,
+    /// Nodes rebuild the ranks, and hold them until all are ready.
+    Restoring,
+}
+
+/// A rollback, for people to read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The epoch that it made.
+    pub epoch: Epoch,
+    pub timeline: Timeline,
+    pub snapshot: SnapshotId,
+    /// A clause, such as `east-3 stopped answering`.
+    pub cause: String,
+}
+
+/// Opens a rollback, in place of any that is in progress.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RollbackPlan {
+    /// Newer snapshots are dropped.
+    pub snapshot: SnapshotId,
+    pub lost: Vec<NodeId>,
+    /// The node that could not do its part in the rollback before.
+    pub failed: Option<NodeId>,
+    pub moves: Vec<(MemberId, NodeId)>,
+    pub targets: Vec<NodeEntry>,
+    pub cause: String,
+    pub token: Option<Token>,
+}
+
+/// The entries of a job's log that concern its protection.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Protect {
+    SetPolicy(SnapshotPolicy),
+    /// `spares` describes the holders that run none of the job's ranks.
+    Freeze {
+        token: Option<Token>,
+        sets: Arc<Vec<ImageSet>>,
+        spares: Vec<NodeEntry>,
+    },
+    Frozen,
+    Marked,
+    Saved,
+    /// Drops the unsafe snapshot, for this reason.
+    Spoil(String),
+    /// Gives each set of the newest safe snapshot its holders at home.
+    SendHome {
+        holders: Vec<Vec<NodeId>>,
+        spares: Vec<NodeEntry>,
+    },
+    SentHome,
+    NotSentHome(String),
+    RollBack(RollbackPlan),
+    Stopped,
+    Undone,
+    Resume,
+    /// Ends the job, which cannot be saved for this reason.
+    GiveUp(String),
+}
+
+impl Job {
+    pub fn snapshot_policy(&self) -> SnapshotPolicy {
+        self.protection.policy.unwrap_or(self.spec.snapshots)
+    }
+
+    /// Whether snapshots are taken unasked. An elastic job outlives its nodes by failure epochs instead.
+    pub fn takes_snapshots(&self) -> bool {
+        let is_wanted = match self.snapshot_policy() {
+            SnapshotPolicy::Off => false,
+            SnapshotPolicy::Auto => self.protection.is_armed || self.is_leaving_home(),
+            SnapshotPolicy::Every(_) => true,
+        };
+        is_wanted && self.can_have_snapshots()
+    }
+
+    pub(crate) fn can_have_snapshots(&self) -> bool {
+        !self.spec.settings.elastic && self.life == Life::Running
+    }
+
+    fn is_leaving_home(&self) -> bool {
+        match self.attempt.as_ref().map(|attempt| &attempt.resize.change) {
+            Some(Change::Move(moves)) => moves.iter().any(|(_, to)| to.domain() != DomainId::HOME),
+            _ => false,
+        }
+    }
+
+    /// The snapshots that are needed, oldest first. Whatever was kept for another can be dropped.
+    pub fn snapshots(&self) -> &[Snapshot] {
+        &self.protection.snapshots
+    }
+
+    pub fn snapshot(&self, id: SnapshotId) -> Option<&Snapshot> {
+        self.snapshots().iter().find(|snapshot| snapshot.id == id)
+    }
+
+    /// The snapshot that is being taken.
+    pub fn unsafe_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshots().last().filter(|snapshot| !snapshot.is_safe())
+    }
+
+    /// The snapshot that a rollback would go to.
+    pub fn safe_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshots().iter().rfind(|snapshot| snapshot.is_safe())
+    }
+
+    /// Whether a rollback would mend the loss of this node.
+    pub(crate) fn outlives(&self, node: NodeId) -> bool {
+        self.snapshots().iter().any(|snapshot| snapshot.survives(|other| other == node))
+    }
+
+    /// Why the last snapshot could not be taken, or not sent home.
+    pub fn snapshot_trouble(&self) -> Option<&str> {
+        self.protection.trouble.as_deref()
+    }
+
+    /// Whether a snapshot has been begun since the job last changed its nodes.
+    pub(crate) fn has_tried_snapshot(&self) -> bool {
+        self.protection.tried_in == Some(self.epoch())
+    }
+
+    pub fn timeline(&self) -> Timeline {
+        self.protection.timeline
+    }
+
+    /// Whether a copy that this attempt made belongs to the present timeline.
+    pub fn is_of_timeline(&self, made_by: AttemptId) -> bool {
+        made_by >= self.protection.timeline_began
+    }
+
+    pub fn rollback(&self) -> Option<&Rollback> {
+        self.protection.rollback.as_ref()
+    }
+
+    /// Its latest rollbacks, oldest first. One that is in progress is the last.
+    pub fn recoveries(&self) -> &[Recovery] {
+        &self.protection.recoveries
+    }
+
+    pub(crate) fn recovery_failure(&self) -> Option<&str> {
+        self.protection.failure.as_deref()
+    }
+
+    /// Whether every rank stands still for a snapshot or a rollback.
+    pub fn stands_still(&self) -> bool {
+        self.rollback().is_some() || self.unsafe_snapshot().is_some_and(Snapshot::is_frozen)
+    }
+
+    /// Whether a copy that was stopped for this attempt must stay stopped.
+    pub fn keeps_stopped(&self, attempt: AttemptId) -> bool {
+        let frozen = self.unsafe_snapshot().filter(|snapshot| snapshot.is_frozen());
+        attempt > self.attempts
+            || self.undecided().is_some_and(|open| open.id == attempt)
+            || frozen.is_some_and(|snapshot| snapshot.id.attempt() == attempt)
+            || self.rollback().is_some()
+    }
+
+    /// Whether a snapshot could begin, as far as the log can tell.
+    pub(crate) fn can_freeze(&self) -> bool {
+        let is_preparing = self.undecided().is_some_and(|attempt| {
+            attempt.phase != crate::Phase::Staging || attempt.spawn.is_some()
+        });
+        self.can_have_snapshots()
+            && !is_preparing
+            && self.leavers.is_empty()
+            && self.unsafe_snapshot().is_none()
+            && self.rollback().is_none()
+    }
+
+    /// Whether a snapshot or rollback that is in progress answers the request with this token.
+    pub(crate) fn protects_for(&self, token: Token) -> bool {
+        self.unsafe_snapshot().is_some_and(|snapshot| snapshot.token == Some(token))
+            || self.rollback().is_some_and(|rollback| rollback.tokens.contains(&token))
+    }
+
+    pub(crate) fn protect(&mut self, event: &Protect) -> Result<(), Misfit> {
+        use {RollbackStep::*, SnapshotStep::*};
+        let taking = self.unsafe_snapshot().map(|snapshot| snapshot.step);
+        let sending = self.snapshots().iter().position(|at| at.home == HomeCopy::Sending);
+        match (event, taking, self.rollback().map(|rollback| rollback.step), sending) {
+            _ if self.life != Life::Running => return Err(Misfit::Ending),
+            (Protect::SetPolicy(policy), _, None, _) => {
+                self.protection.policy = Some(*policy);
+                self.protection.tried_in = None;
+                if *policy == SnapshotPolicy::Off {
+                    self.drop_snapshots("snapshots were switched off");
+                }
+            }
+            (Protect::Freeze { token, sets, spares }, ..) if self.can_freeze() => {
+                self.freeze(*token, sets, spares);
+            }
+            (Protect::Frozen, Some(Freezing), ..) => self.enter_snapshot_step(Marking),
+            (Protect::Marked, Some(Marking), ..) => self.enter_snapshot_step(Copying),
+            (Protect::Saved, Some(Copying), ..) => self.save(),
+            (Protect::Spoil(reason), Some(_), ..) => {
+                self.spoil(reason);
+                self.protection.trouble = Some(reason.clone());
+            }
+            (Protect::SendHome { holders, spares }, _, None, None) => {
+                self.send_home(holders, spares)?;
+            }
+            (Protect::SentHome, .., Some(at)) => {
+                self.protection.snapshots[at].home = HomeCopy::Held
+            }
+            (Protect::NotSentHome(reason), .., Some(at)) => {
+                self.protection.snapshots[at].stop_sending_home();
+                self.protection.trouble = Some(reason.clone());
+            }
+            (Protect::RollBack(plan), ..) => self.roll_back(plan)?,
+            (Protect::Stopped, _, Some(Stopping), _) => self.enter_rollback_step(Undoing),
+            (Protect::Undone, _, Some(Undoing), _) => self.enter_rollback_step(Restoring),
+            (Protect::Resume, _, Some(Restoring), _) => {
+                self.end_rollback(Verdict::Done { epoch: self.epoch(), stall: None });
+            }
+            (Protect::GiveUp(reason), ..) => {
+                self.protection.failure = Some(reason.clone());
+                self.end(Ending::Failed);
+            }
+            _ => return Err(Misfit::Step),
+        }
+        self.prune_snapshots();
+        Ok(())
+    }
+
+    fn freeze(&mut self, token: Option<Token>, sets: &Arc<Vec<ImageSet>>, spares: &[NodeEntry]) {
+        self.enrol(spares);
+        self.attempts = self.attempts.next();
+        let is_all_home = sets.iter().all(ImageSet::is_at_home);
+        self.protection.snapshots.push(Snapshot {
+            id: SnapshotId(self.attempts.0),
+            token,
+            epoch: self.epoch(),
+            step: SnapshotStep::Freezing,
+            home: if is_all_home { HomeCopy::Held } else { HomeCopy::Absent },
+            sets: sets.clone(),
+        });
+        self.protection.is_armed = true;
+        self.protection.tried_in = Some(self.epoch());
+    }
+
+    /// Makes nodes hosts of the job.
+    fn enrol(&mut self, nodes: &[NodeEntry]) {
+        for node in nodes {
+            Arc::make_mut(&mut self.names).insert(node.id, node.name.clone());
+            Arc::make_mut(&mut self.hosts).insert(node.id);
+        }
+    }
+
+    fn enter_snapshot_step(&mut self, step: SnapshotStep) {
+        self.protection.snapshots.last_mut().expect("a snapshot is being taken").step = step;
+    }
+
+    fn save(&mut self) {
+        if let Some(token) = self.unsafe_snapshot().and_then(|snapshot| snapshot.token) {
+            self.record(token, Verdict::Done { epoch: self.epoch(), stall: None });
+        }
+        self.enter_snapshot_step(SnapshotStep::Safe);
+        self.protection.trouble = None;
+    }
+
+    /// Drops the unsafe snapshot, if there is one.
+    fn spoil(&mut self, reason: &str) {
+        let spoilt = self.protection.snapshots.pop_if(|snapshot| !snapshot.is_safe());
+        if let Some(token) = spoilt.and_then(|snapshot| snapshot.token) {
+            self.record(token, Verdict::Refused(reason.into()));
+        }
+    }
+
+    fn send_home(&mut self, holders: &[Vec<NodeId>], spares: &[NodeEntry]) -> Result<(), Misfit> {
+        let newest = self.protection.snapshots.iter_mut().rfind(|snapshot| snapshot.is_safe());
+        let fits =
+            |at: &&mut Snapshot| at.home == HomeCopy::Absent && at.sets.len() == holders.len();
+        let snapshot = newest.filter(fits).ok_or(Misfit::Step)?;
+        snapshot.home = HomeCopy::Sending;
+        for (set, holders) in Arc::make_mut(&mut snapshot.sets).iter_mut().zip(holders) {
+            set.home_holders.clone_from(holders);
+        }
+        self.enrol(spares);
+        Ok(())
+    }
+
+    fn roll_back(&mut self, plan: &RollbackPlan) -> Result<(), Misfit> {
+        let lost: BTreeSet<_> = plan.lost.iter().copied().collect();
+        let change = Change::Move(plan.moves.clone());
+        let is_stranded =
+            self.map().apply(&change)?.seats().iter().any(|at| lost.contains(&at.node));
+        let snapshot = self.snapshot(plan.snapshot).ok_or(Misfit::Step)?;
+        if is_stranded || !snapshot.survives(|node| lost.contains(&node)) {
+            return Err(Misfit::Step);
+        }
+
+        let reason = format!("the job rolled back, since {}", plan.cause);
+        self.abort(&reason);
+        self.spoil(&reason);
+        self.protection.snapshots.retain(|snapshot| snapshot.id <= plan.snapshot);
+        self.enrol(&plan.targets);
+        self.advance(change)?;
+        self.attempts = self.attempts.next();
+        self.copies =
+            Arc::new(self.map().seats().iter().map(|at| (at.member, self.attempts)).collect());
+        // A spawn that failed since the snapshot has yet to be asked for.
+        self.spawns.retain(|_, answer| answer.is_ok());
+
+        let epoch = self.epoch();
+        let protection = &mut self.protection;
+        (protection.timeline, protection.timeline_began) =
+            (protection.timeline.next(), self.attempts);
+        let rollback = protection.rollback.get_or_insert_with(|| Rollback {
+            snapshot: plan.snapshot,
+            step: RollbackStep::Stopping,
+            tries: 0,
+            displaced: Arc::default(),
+            failed: Vec::new(),
+            tokens: Vec::new(),
+        });
+        let tries = if rollback.snapshot == plan.snapshot { rollback.tries } else { 0 };
+        rollback.tries = tries + u32::from(plan.failed.is_some());
+        (rollback.snapshot, rollback.step) = (plan.snapshot, RollbackStep::Stopping);
+        Arc::make_mut(&mut rollback.displaced).extend(plan.moves.iter().map(|&(member, _)| member));
+        rollback.failed.extend(plan.failed);
+        rollback.tokens.extend(plan.token);
+        let recoveries = Arc::make_mut(&mut protection.recoveries);
+        let (timeline, cause) = (protection.timeline, plan.cause.clone());
+        recoveries.push(Recovery { epoch, timeline, snapshot: plan.snapshot, cause });
+        recoveries.drain(..recoveries.len().saturating_sub(RECOVERIES_MAX));
+        self.lose(&lost)
+    }
+
+    fn enter_rollback_step(&mut self, step: RollbackStep) {
+        self.protection.rollback.as_mut().expect("a rollback is in progress").step = step;
+    }
+
+    fn end_rollback(&mut self, verdict: Verdict) {
+        for token in self.protection.rollback.take().into_iter().flat_map(|at| at.tokens) {
+            self.record(token, verdict.clone());
+        }
+    }
+
+    /// Notes that the job has a rank outside home, if it has.
+    pub(crate) fn arm(&mut self) {
+        let is_away = self.map().seats().iter().any(|seat| seat.node.domain() != DomainId::HOME);
+        self.protection.is_armed |= is_away;
+    }
+
+    /// For when they no longer describe the job's members, or the job is over.
+    pub(crate) fn drop_snapshots(&mut self, reason: &str) {
+        self.spoil(reason);
+        self.protection.snapshots.clear();
+        self.end_rollback(Verdict::Overtaken(self.epoch()));
+    }
+
+    /// Stops counting on nodes that are lost or released.
+    pub(crate) fn strike_holders(&mut self, gone: &BTreeSet<NodeId>) {
+        let is_gone = |node| gone.contains(&node);
+        if !self.snapshots().iter().flat_map(Snapshot::holders).any(is_gone) {
+            return;
+        }
+        if self.unsafe_snapshot().is_some_and(|snapshot| snapshot.holders().any(is_gone)) {
+            self.spoil("one of its nodes has gone");
+        }
+        if self.safe_snapshot().is_some_and(|snapshot| snapshot.holders().any(is_gone)) {
+            self.protection.tried_in = None;
+        }
+        self.protection.snapshots.iter_mut().for_each(|snapshot| snapshot.strike(is_gone));
+        self.protection.snapshots.retain(|at| !at.is_safe() || at.survives(|_| false));
+        self.prune_snapshots();
+    }
+
+    /// Keeps the newest safe snapshot, home's copy, and those that are on their way to being either.
+    fn prune_snapshots(&mut self) {
+        let safe = || self.snapshots().iter().filter(|snapshot| snapshot.is_safe());
+        let newest = safe().next_back().map(|snapshot| snapshot.id);
+        let at_home = safe().rfind(|at| at.home == HomeCopy::Held).map(|snapshot| snapshot.id);
+        self.protection.snapshots.retain_mut(|snapshot| {
+            let id = Some(snapshot.id);
+            if id < newest && id == at_home {
+                snapshot.thin();
+            }
+            id >= newest || id == at_home || (id > at_home && snapshot.home == HomeCopy::Sending)
+        });
+        self.prune_hosts();
+    }
+}

@@ -1,0 +1,155 @@
+//! One snapshot of a whole job: how far it has come, and which nodes hold its images.
+
+use std::sync::Arc;
+
+use causeway_wire::{DomainId, Epoch, MemberId, NodeId, SnapshotId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, Token};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    /// The request for it, if a command made one.
+    pub(crate) token: Option<Token>,
+    /// The epoch that every rank in it has.
+    pub epoch: Epoch,
+    pub step: SnapshotStep,
+    pub home: HomeCopy,
+    pub(crate) sets: Arc<Vec<ImageSet>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SnapshotStep {
+    /// Ranks stop and are copied to their own nodes, which send their writes and output home.
+    Freezing,
+    /// Every rank stands still, and the console notes how far the files and streams are.
+    Marking,
+    /// The ranks run again, and their images go to the other holders.
+    Copying,
+    Safe,
+}
+
+/// Whether home has every image, so that the snapshot outlives the loss of a whole cloud.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum HomeCopy {
+    Absent,
+    Sending,
+    Held,
+}
+
+/// The images of the ranks that one node ran. They are kept together.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ImageSet {
+    pub members: Vec<MemberId>,
+    pub owner: NodeId,
+    /// A later life of the owner's agent cannot tell whether the ranks have stood still all along.
+    pub incarnation: Incarnation,
+    /// Nodes of the owner's domain. The owner is first, for as long as it lives.
+    pub holders: Vec<NodeId>,
+    /// For an owner outside home. The first takes the images across the link, and passes them on.
+    pub home_holders: Vec<NodeId>,
+}
+
+/// One rank's image in one snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ImageId {
+    pub snapshot: SnapshotId,
+    pub member: MemberId,
+}
+
+/// A node from which an image can be had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Supplier {
+    pub node: NodeId,
+    /// It may still be getting the image itself. Waits only lead toward the owner, so none is circular.
+    pub is_awaited: bool,
+}
+
+impl ImageSet {
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.holders.iter().chain(&self.home_holders).copied()
+    }
+
+    pub(crate) fn is_at_home(&self) -> bool {
+        self.owner.domain() == DomainId::HOME
+    }
+}
+
+impl Snapshot {
+    pub fn is_safe(&self) -> bool {
+        self.step == SnapshotStep::Safe
+    }
+
+    /// Whether the ranks stand still for it.
+    pub fn is_frozen(&self) -> bool {
+        self.step < SnapshotStep::Copying
+    }
+
+    /// Every node that holds some of its images, or is to. A node may come more than once.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.sets.iter().flat_map(ImageSet::nodes)
+    }
+
+    /// The nodes that are known to have a set's images.
+    pub(crate) fn confirmed<'a>(&self, set: &'a ImageSet) -> impl Iterator<Item = NodeId> + 'a {
+        let at_home = if self.home == HomeCopy::Held { &set.home_holders[..] } else { &[] };
+        set.holders.iter().chain(at_home).copied()
+    }
+
+    /// Whether a job could go back to it without the nodes that are `gone`.
+    pub(crate) fn survives(&self, gone: impl Fn(NodeId) -> bool) -> bool {
+        self.is_safe() && self.sets.iter().all(|set| self.confirmed(set).any(|node| !gone(node)))
+    }
+
+    /// Where `node` should ask for a member's image, best first.
+    pub fn suppliers(&self, member: MemberId, node: NodeId) -> Vec<Supplier> {
+        let Some(set) = self.sets.iter().find(|set| set.members.contains(&member)) else {
+            return Vec::new();
+        };
+        let awaited = match set.home_holders.split_first() {
+            _ if !self.is_safe() => Some(set.owner),
+            Some((&first, rest)) if self.home == HomeCopy::Sending && rest.contains(&node) => {
+                Some(first)
+            }
+            _ => None,
+        };
+        if let Some(node) = awaited {
+            return vec![Supplier { node, is_awaited: true }];
+        }
+        let mut nodes: Vec<_> = self.confirmed(set).filter(|&other| other != node).collect();
+        nodes.sort_by_key(|other| other.domain() != node.domain());
+        nodes.into_iter().map(|node| Supplier { node, is_awaited: false }).collect()
+    }
+
+    /// Takes nodes off every list of holders.
+    pub(crate) fn strike(&mut self, gone: impl Fn(NodeId) -> bool) {
+        if !self.holders().any(&gone) {
+            return;
+        }
+        for set in Arc::make_mut(&mut self.sets) {
+            set.holders.retain(|&node| !gone(node));
+            set.home_holders.retain(|&node| !gone(node));
+        }
+        let is_home = |set: &ImageSet| set.is_at_home() || !set.home_holders.is_empty();
+        if !self.sets.iter().all(is_home) {
+            self.stop_sending_home();
+        }
+    }
+
+    pub(crate) fn stop_sending_home(&mut self) {
+        self.home = HomeCopy::Absent;
+        Arc::make_mut(&mut self.sets).iter_mut().for_each(|set| set.home_holders.clear());
+    }
+
+    /// Once a newer snapshot is safe, this one is kept only as home's copy. An owner's image then
+    /// still saves a transfer, and its neighbours' do not.
+    pub(crate) fn thin(&mut self) {
+        let is_spare = |set: &ImageSet, node| !set.is_at_home() && node != set.owner;
+        if self.sets.iter().any(|set| set.holders.iter().any(|&node| is_spare(set, node))) {
+            for set in Arc::make_mut(&mut self.sets).iter_mut().filter(|set| !set.is_at_home()) {
+                set.holders.retain(|&node| node == set.owner);
+            }
+        }
+    }
+}

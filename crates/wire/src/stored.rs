@@ -1,0 +1,47 @@
+//! Reads what an earlier release stored, whose types lack the fields that were added since.
+//!
+//! Postcard writes no field names, so a missing field cannot be seen. A field that format 4 of the
+//! registrars' log added is therefore marked `#[serde(deserialize_with = "stored::since_4")]`. It
+//! takes its default, and no bytes, while [`upgrade`] reads an older format.
+
+use std::cell::Cell;
+use std::io;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::codec;
+
+/// The format in which the registrars' log is written.
+pub const FORMAT: u32 = 4;
+
+thread_local! {
+    static READING: Cell<u32> = const { Cell::new(FORMAT) };
+}
+
+/// Turns a `T` that was encoded in `format` into today's encoding.
+pub fn upgrade<T: Serialize + DeserializeOwned>(format: u32, bytes: &[u8]) -> io::Result<Vec<u8>> {
+    READING.set(format);
+    let value = codec::decode::<T>(bytes);
+    READING.set(FORMAT);
+    Ok(codec::encode(&value?))
+}
+
+pub fn since_2<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    since(2, input)
+}
+
+pub fn since_4<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    since(4, input)
+}
+
+fn since<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    format: u32,
+    input: D,
+) -> Result<T, D::Error> {
+    if READING.get() < format { Ok(T::default()) } else { T::deserialize(input) }
+}
