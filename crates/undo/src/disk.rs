@@ -1,0 +1,123 @@
+//! File operations that are atomic, durable, or careful of links.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
+
+use causeway_watch::Found;
+use rustix::fs::{CWD, FileType, Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
+use tempfile::NamedTempFile;
+
+/// ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS and F2FS, as `statfs` names them.
+const LOCAL_FILE_SYSTEMS: [i64; 7] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0x2fc1_2fc1, 0xf2f5_2010];
+
+/// Whether one kernel serves all who use this path. It then has no stale caches, and loses no writes
+/// with a writer. Any other file system is taken to be a network's.
+pub fn is_local(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|system| LOCAL_FILE_SYSTEMS.contains(&system.f_type))
+}
+
+/// Takes an error of this kind for success.
+pub fn tolerate(kind: io::ErrorKind, result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == kind { Ok(()) } else { Err(error) })
+}
+
+pub fn explain(what: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("cannot {what} {}: {error}", path.display()))
+}
+
+/// A copy that has no name yet, so that nobody can find a part of it.
+pub struct Draft(NamedTempFile);
+
+impl Draft {
+    pub fn of(source: &Path, bytes: Range<u64>, directory: &Path) -> io::Result<Self> {
+        let (mut source, mut copy) = (File::open(source)?, NamedTempFile::new_in(directory)?);
+        source.seek(SeekFrom::Start(bytes.start))?;
+        // This shares blocks, or copies on the server, where the file system can.
+        io::copy(&mut source.take(bytes.end.saturating_sub(bytes.start)), copy.as_file_mut())?;
+        Ok(Self(copy))
+    }
+
+    pub fn file(&self) -> &File {
+        self.0.as_file()
+    }
+
+    /// Gives it a name, unless another file has that already.
+    pub fn publish(self, name: &Path) -> io::Result<()> {
+        let named = self.0.persist_noclobber(name).map(drop).map_err(|lost| lost.error);
+        tolerate(io::ErrorKind::AlreadyExists, named)
+    }
+}
+
+/// Gives a file a second name, or where that cannot be, puts a copy there. A name that is taken stays.
+pub fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+    let Err(refusal) = tolerate(io::ErrorKind::AlreadyExists, std::fs::hard_link(from, to)) else {
+        return Ok(());
+    };
+    match Found::named(from.into())?.kind() {
+        FileType::RegularFile => {
+            let (copy, old) = (Draft::of(from, 0..u64::MAX, parent(to))?, from.metadata()?);
+            copy.file().set_permissions(old.permissions())?;
+            copy.file().set_modified(old.modified()?)?;
+            copy.file().sync_all()?;
+            copy.publish(to)
+        }
+        FileType::Symlink => tolerate(
+            io::ErrorKind::AlreadyExists,
+            std::os::unix::fs::symlink(from.read_link()?, to),
+        ),
+        _ => Err(refusal),
+    }
+}
+
+pub fn parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// A name in a directory that was reached through no link. A rank outside home can put a link in the
+/// place of a directory, and a rollback must not follow it out of the job's files.
+pub struct Entry {
+    _directory: OwnedFd,
+    pub path: PathBuf,
+}
+
+impl Entry {
+    /// Nothing, if the name's directory is not there.
+    pub fn at(name: &Path) -> io::Result<Option<Self>> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        match rustix::fs::openat2(
+            CWD,
+            parent(name),
+            flags,
+            Mode::empty(),
+            ResolveFlags::NO_SYMLINKS,
+        ) {
+            Ok(directory) => {
+                let path = Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd()))
+                    .join(name.file_name().unwrap_or_default());
+                Ok(Some(Self { _directory: directory, path }))
+            }
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
+            Err(error) => Err(explain("reach", name)(error.into())),
+        }
+    }
+
+    /// The entry and what it holds, if anything has that name.
+    pub fn taken(name: &Path) -> io::Result<Option<(Self, Found)>> {
+        let Some(entry) = Self::at(name)? else { return Ok(None) };
+        Ok(look(&entry.path).map_err(explain("look at", name))?.map(|found| (entry, found)))
+    }
+}
+
+/// What has this name, if anything.
+pub fn look(name: &Path) -> io::Result<Option<Found>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match Found::named(name.into()) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        found => found.map(Some),
+    }
+}

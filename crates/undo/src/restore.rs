@@ -1,0 +1,186 @@
+//! Making the files what a [`Past`] says. Every step may be repeated, or stop at any instant.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Component, Path, PathBuf};
+use std::time::SystemTime;
+
+use causeway_watch::Found;
+use rustix::fs::FileType;
+
+use crate::disk::{self, Draft, Entry, explain, tolerate};
+use crate::past::{OldFile, Past, Whereabouts};
+use crate::record::{BLOCK_BYTES, FileId, Shape, Was};
+
+/// A file is set aside whole if that takes at most this many times the bytes that are undone in it.
+/// Otherwise a rollback would take time for all that the job has ever written.
+const WHOLE_COPY_RATIO_MAX: u64 = 4;
+
+/// Files that are restored at once. Each waits for a disk or a server most of the time.
+const THREADS: usize = 16;
+
+/// Where a rollback puts what it takes away: each file under its own name.
+pub struct Aside<'a> {
+    pub directory: PathBuf,
+    pub root: &'a Path,
+}
+
+impl Aside<'_> {
+    fn place(&self, name: &Path, suffix: &str) -> io::Result<PathBuf> {
+        let inner = name.strip_prefix(self.root).unwrap_or(name).components();
+        let mut place = self.directory.clone();
+        let mut parts = inner.filter(|part| matches!(part, Component::Normal(_))).peekable();
+        while let Some(part) = parts.next() {
+            tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&place))?;
+            place.push(part);
+            // A name may have been a file's and a directory's in turn, and no link may be followed.
+            let wants_directory = parts.peek().is_some();
+            let is_unfit = |found: Found| (found.kind() == FileType::Directory) != wants_directory;
+            while disk::look(&place)?.is_some_and(is_unfit) {
+                place.as_mut_os_string().push("~");
+            }
+        }
+        place.as_mut_os_string().push(suffix);
+        Ok(place)
+    }
+
+    fn copy(&self, file: &Path, bytes: Range<u64>, name: &Path, suffix: &str) -> io::Result<()> {
+        let place = self.place(name, suffix)?;
+        let draft = Draft::of(file, bytes, disk::parent(&place))?;
+        draft.file().sync_data()?;
+        draft.publish(&place)
+    }
+
+    /// Takes a file from its name.
+    fn take(&self, entry: &Entry, name: &Path) -> io::Result<()> {
+        let mut place = self.place(name, "")?;
+        while disk::look(&place)?.is_some() {
+            place.as_mut_os_string().push("~");
+        }
+        disk::link_or_copy(&entry.path, &place)?;
+        std::fs::remove_file(&entry.path)
+    }
+}
+
+pub fn restore(past: &Past, aside: &Aside) -> io::Result<()> {
+    let files: Vec<_> = past.files.iter().collect();
+    in_parallel(&files, |&(&id, old)| {
+        restore_file(past, id, old, aside).map_err(explain("restore", &old.name))
+    })?;
+    let (directories, others): (Vec<_>, Vec<_>) = past.names.iter().partition(|(name, _)| {
+        Entry::taken(name)
+            .is_ok_and(|taken| taken.is_some_and(|(_, found)| found.kind() == FileType::Directory))
+    });
+    let clear = |&(name, &was): &(&PathBuf, &Was)| {
+        clear(past, name, was, aside).map_err(explain("set aside", name))
+    };
+    in_parallel(&others, clear)?;
+    directories.iter().rev().try_for_each(clear)?;
+    past.names
+        .iter()
+        .try_for_each(|(name, &was)| fill(past, name, was).map_err(explain("restore", name)))
+}
+
+fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> io::Result<()> + Sync) -> io::Result<()> {
+    std::thread::scope(|scope| {
+        let shares = items.chunks(items.len().div_ceil(THREADS).max(1));
+        let threads: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(&work))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("restoring does not panic"))
+    })
+}
+
+fn restore_file(past: &Past, id: FileId, old: &OldFile, aside: &Aside) -> io::Result<()> {
+    let whereabouts = past.locate(id)?;
+    let path = match &whereabouts {
+        Whereabouts::Kept(path) => *path,
+        Whereabouts::InPlace(entry) => &entry.path,
+        Whereabouts::New | Whereabouts::Gone => return Ok(()),
+    };
+    let found = Found::named(path.into())?;
+    let now = Shape::of(&found);
+    let has_old_bytes = old.whole.is_some() || !old.blocks.is_empty();
+    if found.kind() != FileType::RegularFile {
+        return Ok(());
+    }
+    if has_old_bytes || now.size != old.shape.size {
+        if now.mode & 0o600 != 0o600 {
+            // This fails for another user's file, which the job can have written only if it needs none.
+            let _ = std::fs::set_permissions(path, Permissions::from_mode(now.mode | 0o600));
+        }
+        set_bytes_aside(path, now.size, old, aside)?;
+        put_bytes_back(path, old)?;
+    }
+    // Only a file's owner can set these, and only its owner can have changed its mode.
+    let modified = SystemTime::UNIX_EPOCH + old.shape.modified;
+    let _ = File::open(path).and_then(|file| file.set_modified(modified));
+    let mode = std::fs::set_permissions(path, Permissions::from_mode(old.shape.mode));
+    tolerate(io::ErrorKind::PermissionDenied, mode)
+}
+
+fn set_bytes_aside(path: &Path, size: u64, old: &OldFile, aside: &Aside) -> io::Result<()> {
+    let blocks = old.blocks.keys().map(|index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES);
+    let mut pieces: Vec<Range<u64>> = Vec::new();
+    for piece in blocks.chain(std::iter::once(old.shape.size..size)) {
+        match pieces.last_mut() {
+            _ if piece.start >= size => {}
+            Some(last) if last.end >= piece.start => last.end = last.end.max(piece.end),
+            _ => pieces.push(piece),
+        }
+    }
+    let undone: u64 = pieces.iter().map(|piece| piece.end - piece.start).sum();
+    if old.whole.is_some() || size <= BLOCK_BYTES.max(undone * WHOLE_COPY_RATIO_MAX) {
+        return aside.copy(path, 0..size, &old.name, "");
+    }
+    pieces.into_iter().try_for_each(|piece| {
+        let suffix = format!(".from-byte-{}", piece.start);
+        aside.copy(path, piece, &old.name, &suffix)
+    })
+}
+
+fn put_bytes_back(path: &Path, old: &OldFile) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    let blocks = old.blocks.iter().map(|(index, saved)| (index * BLOCK_BYTES, saved));
+    for (offset, saved) in old.whole.iter().map(|saved| (0, saved)).chain(blocks) {
+        file.seek(SeekFrom::Start(offset))?;
+        io::copy(&mut File::open(saved)?.take(old.shape.size.saturating_sub(offset)), &mut file)?;
+    }
+    file.set_len(old.shape.size)?;
+    // The saved bytes are about to be discarded, and `fsync` may once have confirmed them.
+    file.sync_data()
+}
+
+/// Frees a name that stands for something else than it did.
+fn clear(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<()> {
+    let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
+    let is_it = |kept: &PathBuf| {
+        Found::named(kept.clone()).is_ok_and(|kept| {
+            (kept.device(), kept.stat.stx_ino) == (found.device(), found.stat.stx_ino)
+        })
+    };
+    match (found.kind(), was) {
+        (FileType::Directory, Was::Directory { .. }) => Ok(()),
+        (FileType::Directory, _) => std::fs::remove_dir(&entry.path),
+        (_, Was::File(id)) if is_it(&past.kept[&id]) => Ok(()),
+        _ => aside.take(&entry, name),
+    }
+}
+
+fn fill(past: &Past, name: &Path, was: Was) -> io::Result<()> {
+    let entry = || {
+        Entry::at(name)?
+            .ok_or_else(|| io::Error::other("another process has removed its directory"))
+    };
+    match was {
+        Was::Absent => Ok(()),
+        Was::File(id) => disk::link_or_copy(&past.kept[&id], &entry()?.path),
+        Was::Directory { mode } => {
+            let entry = entry()?;
+            tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&entry.path))?;
+            let mode = std::fs::set_permissions(&entry.path, Permissions::from_mode(mode));
+            tolerate(io::ErrorKind::PermissionDenied, mode)
+        }
+    }
+}

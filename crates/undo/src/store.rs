@@ -1,0 +1,121 @@
+//! A job's hidden directory: its intervals, and the file that tells writers which one is open.
+
+use std::ffi::OsString;
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use causeway_wire::{SnapshotId, Timeline};
+
+use crate::disk::tolerate;
+use crate::interval::Interval;
+
+/// How the name of every job's store begins. No rank may reach one, since the console acts on its records.
+pub const STORE_PREFIX: &str = ".causeway-job-";
+
+/// How long a writer on a network's file system goes by a [`Notice`] that it has read. Reading it takes
+/// a round trip to the server, and a rollback waits this long for writers that were given up.
+pub const NOTICE_AGE_MAX: Duration = Duration::from_millis(100);
+
+const NOTICE: &str = "notice";
+const ASIDE_PREFIX: &str = "undone-";
+
+/// What the console tells writers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// Writers of older timelines must stop.
+    pub timeline: Timeline,
+    /// The snapshot that began the open interval. With none, nothing is recorded.
+    pub snapshot: Option<SnapshotId>,
+}
+
+impl Notice {
+    /// Nothing, while the file is still being made.
+    pub fn read(file: &File) -> io::Result<Option<Self>> {
+        let mut bytes = [0; 12];
+        let length = file.read_at(&mut bytes, 0)?;
+        let [timeline, is_open, snapshot] =
+            std::array::from_fn(|at| u32::from_le_bytes(bytes.as_chunks().0[at]));
+        let snapshot = (is_open != 0).then_some(SnapshotId(snapshot));
+        Ok((length == bytes.len()).then_some(Self { timeline: Timeline(timeline), snapshot }))
+    }
+}
+
+#[derive(Clone)]
+pub struct Store {
+    pub directory: PathBuf,
+}
+
+impl Store {
+    pub fn make(&self) -> io::Result<()> {
+        tolerate(
+            io::ErrorKind::AlreadyExists,
+            DirBuilder::new().mode(0o700).create(&self.directory),
+        )
+    }
+
+    pub fn root(&self) -> &Path {
+        crate::disk::parent(&self.directory)
+    }
+
+    pub fn notice_path(&self) -> PathBuf {
+        self.directory.join(NOTICE)
+    }
+
+    /// Writes in place and closes, which is what every network's file system shows to the next `open`.
+    pub fn post(&self, Notice { timeline, snapshot }: Notice) -> io::Result<()> {
+        let words = [timeline.0, snapshot.is_some().into(), snapshot.map_or(0, |id| id.0)];
+        let file =
+            File::options().write(true).create(true).truncate(false).open(self.notice_path())?;
+        file.write_all_at(words.map(u32::to_le_bytes).as_flattened(), 0)
+    }
+
+    pub fn interval(&self, timeline: Timeline, snapshot: SnapshotId) -> Interval {
+        Interval::new(&self.directory, timeline, snapshot)
+    }
+
+    /// Opens an interval. For a rollback this is the commit: it ends those that were undone.
+    pub fn begin(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
+        let made = std::fs::create_dir(self.interval(timeline, snapshot).directory);
+        tolerate(io::ErrorKind::AlreadyExists, made)?;
+        self.post(Notice { timeline, snapshot: Some(snapshot) })
+    }
+
+    /// The intervals that count, oldest first, and those that were undone.
+    pub fn intervals(&self) -> io::Result<(Vec<Interval>, Vec<Interval>)> {
+        let parse = |name: &OsString| Interval::parse(&self.directory, name);
+        let mut all: Vec<_> = self.names()?.iter().filter_map(parse).collect();
+        all.sort();
+        let counts = |interval: &Interval| {
+            let mut later = all.iter().filter(|other| other.timeline > interval.timeline);
+            later.all(|other| other.snapshot > interval.snapshot)
+        };
+        Ok(all.iter().cloned().partition(counts))
+    }
+
+    /// Removes an interval, at once as far as any reader can tell.
+    pub fn discard(&self, interval: &Interval) -> io::Result<()> {
+        let trash = self.directory.join("trash");
+        tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(&trash))?;
+        std::fs::rename(&interval.directory, &trash)?;
+        std::fs::remove_dir_all(trash)
+    }
+
+    /// Where a rollback puts what it takes away.
+    pub fn aside(&self, timeline: Timeline) -> PathBuf {
+        self.directory.join(format!("{ASIDE_PREFIX}{}", timeline.0))
+    }
+
+    pub fn asides(&self) -> io::Result<Vec<PathBuf>> {
+        let mut names = self.names()?;
+        names.retain(|name| name.as_encoded_bytes().starts_with(ASIDE_PREFIX.as_bytes()));
+        names.sort();
+        Ok(names.iter().map(|name| self.directory.join(name)).collect())
+    }
+
+    fn names(&self) -> io::Result<Vec<OsString>> {
+        self.directory.read_dir()?.map(|entry| Ok(entry?.file_name())).collect()
+    }
+}

@@ -1,0 +1,282 @@
+//! Real commands change files under a real filter, and the journal takes the changes back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
+
+use causeway_undo::{Journal, Places, Recorder, Refusal, STORE_PREFIX};
+use causeway_watch::{Watched, Watcher};
+use causeway_wire::{SnapshotId, Timeline};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+struct Job {
+    directory: tempfile::TempDir,
+    places: Places,
+    journal: Journal,
+    timeline: Timeline,
+}
+
+/// Each name's mode, and its bytes or link.
+type Tree = BTreeMap<PathBuf, (u32, blake3::Hash)>;
+
+impl Job {
+    fn new(setup: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let places = Places {
+            store: format!("{STORE_PREFIX}test"),
+            roots: vec![directory.path().into()],
+            exempt: vec!["/tmp".into(), "/dev".into()],
+            boot_id: Places::own_boot_id(),
+        };
+        let job = Self { journal: Journal::new(&places), directory, places, timeline: Timeline(0) };
+        job.outside(setup);
+        job.mark(1);
+        job
+    }
+
+    fn shell(&self, script: &str) -> Command {
+        let mut shell = Command::new("bash");
+        shell.args(["-c", script]).current_dir(&self.directory).stderr(Stdio::null());
+        shell
+    }
+
+    fn outside(&self, script: &str) {
+        assert!(self.shell(script).status().unwrap().success(), "{script}");
+    }
+
+    /// Runs a script as one writer of the job, and returns what its recorder refused.
+    #[allow(unsafe_code)]
+    fn run(&self, script: &str) -> Vec<Refusal> {
+        let (name, refusals) = (rand::random(), Arc::new(Mutex::new(Vec::new())));
+        let mut recorder = Recorder::new(self.places.clone(), Some(self.timeline));
+        let (watcher, noted) = (Watcher::bind(name).unwrap(), refusals.clone());
+        std::thread::spawn(move || {
+            watcher.serve(Watched::Changes, move |call| {
+                noted.lock().unwrap().extend(recorder.before(call).err())
+            })
+        });
+        let mut shell = self.shell(script);
+        // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.
+        unsafe {
+            shell.pre_exec(move || {
+                let mut is_watched = false;
+                // The other scripts of this process may not have come so far.
+                let verdict = causeway_watch::submit(name, || is_watched = true);
+                if is_watched { Ok(()) } else { verdict }
+            })
+        };
+        shell.status().unwrap();
+        std::mem::take(&mut refusals.lock().unwrap())
+    }
+
+    fn mark(&self, snapshot: u32) {
+        self.journal.mark(self.timeline, SnapshotId(snapshot)).unwrap();
+    }
+
+    fn roll_back(&mut self, snapshot: u32) -> Result<(), String> {
+        self.timeline.0 += 1;
+        let undone = self.journal.roll_back(self.timeline, SnapshotId(snapshot));
+        undone.map(drop).map_err(|error| error.to_string())
+    }
+
+    fn at(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn tree(&self) -> Tree {
+        fn add(directory: &Path, tree: &mut Tree) {
+            for entry in directory.read_dir().unwrap().map(Result::unwrap) {
+                let (path, found) = (entry.path(), entry.metadata().unwrap());
+                let bytes = if entry.file_name().to_string_lossy().starts_with(STORE_PREFIX) {
+                    continue;
+                } else if found.is_dir() {
+                    add(&path, tree);
+                    Vec::new()
+                } else if found.is_symlink() {
+                    path.read_link().unwrap().into_os_string().into_encoded_bytes()
+                } else {
+                    fs::read(&path).unwrap()
+                };
+                tree.insert(path, (found.mode(), blake3::hash(&bytes)));
+            }
+        }
+        let mut tree = Tree::new();
+        add(self.directory.path(), &mut tree);
+        tree
+    }
+}
+
+const SETUP: &str =
+    "echo one > a; seq 400000 > b; mkdir -p d/e; echo two > d/a; seq 9 > d/e/a; ln -s b l; ln a c";
+
+fn random_script(random: &mut StdRng) -> String {
+    let names = ["a", "b", "c", "d", "l", "n", "d/a", "d/e", "d/e/a", "n/a", "n/e"];
+    let step = |random: &mut StdRng| {
+        let [one, other] = [(); 2].map(|()| *names.choose(random).unwrap());
+        let (size, salt) = (random.random_range(0..3_000_000), random.random::<u16>());
+        let steps = [
+            format!("echo {salt} >> {one}"),
+            format!("echo {salt} > {one}"),
+            format!("(set -C; echo {salt} > {one})"),
+            format!("seq {salt} | dd of={one} seek={size} oflag=seek_bytes bs=64K conv=notrunc"),
+            format!("truncate -s {size} {one}"),
+            format!("fallocate -p -o {size} -l {salt} {one}"),
+            format!("sed -i --follow-symlinks s/1/{salt}/ {one}"),
+            format!("cp -T {one} {other}"),
+            format!("mv -T {one} {other}"),
+            format!("ln -T {one} {other}"),
+            format!("ln -sT {} {other}", ["a", "b", "n"].choose(random).unwrap()),
+            format!("rm -r {one}"),
+            format!("mkdir {one}"),
+            format!("chmod 7{}0 {one}", salt % 8),
+            format!(
+                "(test -f {one} && exec 3<>{one} && mv -T {one} {other} && rm {other} && echo {salt} >&3)"
+            ),
+        ];
+        steps.choose(random).unwrap().clone()
+    };
+    (0..6).map(|_| step(random)).collect::<Vec<_>>().join("; ")
+}
+
+#[test]
+fn any_changes_go_back_to_any_needed_snapshot() {
+    for seed in 0..std::env::var("SEEDS").map_or(12, |count| count.parse().unwrap()) {
+        let (mut random, mut job) = (StdRng::seed_from_u64(seed), Job::new(SETUP));
+        let (mut trees, mut story) = (BTreeMap::from([(1, job.tree())]), String::new());
+        for snapshot in 2..12 {
+            let scripts = [(); 2].map(|()| random_script(&mut random));
+            story += &format!("{scripts:#?}\n");
+            scripts.iter().for_each(|script| assert_eq!(job.run(script), []));
+            if random.random_bool(0.4) || snapshot == 11 {
+                let earlier: Vec<_> = trees.keys().copied().collect();
+                let target = *earlier.choose(&mut random).unwrap();
+                story += &format!("back to {target}\n");
+                assert_eq!(job.roll_back(target), Ok(()), "seed {seed}: {story}");
+                trees.retain(|&snapshot, _| snapshot <= target);
+                assert_eq!(job.tree(), trees[&target], "seed {seed}: {story}");
+            } else {
+                job.mark(snapshot);
+                trees.retain(|_, _| random.random_bool(0.7));
+                trees.insert(snapshot, job.tree());
+                let needed: BTreeSet<_> = trees.keys().copied().map(SnapshotId).collect();
+                story += &format!("mark {snapshot}, keep {needed:?}\n");
+                job.journal.keep_only(&needed).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn writers_that_race_each_other_and_spoilt_snapshots_leave_the_old_bytes_in_the_journal() {
+    let mut job = Job::new("seq 3000000 > shared; seq 100 > log");
+    let before = job.tree();
+    let script = "for at in $(seq 0 19); do echo $$ | dd of=shared bs=1M seek=$at conv=notrunc; \
+        echo $$ >> log; echo $$ > new.$$; mv new.$$ latest; done; : > shared";
+    std::thread::scope(|scope| {
+        let writers = [(); 4].map(|()| scope.spawn(|| assert_eq!(job.run(script), [])));
+        for snapshot in (2..200).take_while(|_| !writers[0].is_finished()) {
+            job.mark(snapshot);
+            std::thread::sleep(std::time::Duration::from_millis(2));
+        }
+    });
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+}
+
+#[test]
+fn a_shared_mapping_and_a_very_long_path_are_undone() {
+    let mut job = Job::new(SETUP);
+    let before = job.tree();
+    job.run("python3 -c \"import mmap; f = open('b', 'r+b'); mmap.mmap(f.fileno(), 0)[2000000:2000003] = b'new'\"");
+    assert_ne!(job.tree(), before);
+    job.run(&format!("mkdir -p {}", format!("{}/", "x".repeat(200)).repeat(8)));
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+}
+
+#[test]
+fn files_keep_their_identity_and_what_is_undone_stays_until_the_job_succeeds() {
+    for has_succeeded in [false, true] {
+        let mut job = Job::new(SETUP);
+        let inode = job.at("d/a").metadata().unwrap().ino();
+        job.run("echo newer > new; mv new d/a; echo more >> a; echo tail >> b");
+        job.roll_back(1).unwrap();
+        assert_eq!(job.at("d/a").metadata().unwrap().ino(), inode);
+        let staying = job.journal.close(has_succeeded).unwrap();
+        assert_eq!(job.at(&job.places.store).exists(), !has_succeeded);
+        for aside in staying {
+            let read = |name: &str| fs::read_to_string(aside.join(name)).unwrap();
+            let tail = format!("b.from-byte-{}", job.at("b").metadata().unwrap().len());
+            assert_eq!([read("d/a"), read("a"), read(&tail)], ["newer\n", "one\nmore\n", "tail\n"]);
+        }
+    }
+}
+
+#[test]
+fn other_writers_files_stay() {
+    let mut job = Job::new(SETUP);
+    job.outside("echo before >> a");
+    job.run("rm -f STOP; echo ours >> a; touch -c STOP");
+    job.outside("touch STOP; echo theirs >> d/a");
+    job.roll_back(1).unwrap();
+    let read = |name| fs::read_to_string(job.at(name)).unwrap();
+    assert_eq!(["STOP", "a", "d/a"].map(read), ["", "one\nbefore\n", "two\ntheirs\n"]);
+}
+
+#[test]
+fn a_clash_stops_the_rollback_before_it_changes_anything() {
+    let clashes = [
+        ("echo ours >> b", "echo theirs >> b", "/b holds more"),
+        ("echo ours > new", "echo theirs >> new", "/new holds more"),
+        ("echo ours >> b", "mv b archived", "/b has been moved"),
+        ("rm b", "echo theirs > b", "/b holds more"),
+        ("mkdir out", "touch out/theirs", "/out/theirs has been put"),
+        ("echo ours >> b", "touch -d '1 minute' b", "/b was changed"),
+    ];
+    for (ours, theirs, cause) in clashes {
+        let mut job = Job::new(SETUP);
+        job.run(&format!("echo more >> a; {ours}"));
+        job.outside(theirs);
+        let before = job.tree();
+        let refusal = job.roll_back(1).unwrap_err();
+        assert!(refusal.contains(cause), "{refusal}");
+        assert_eq!(job.tree(), before);
+    }
+}
+
+#[test]
+fn a_rollback_that_stops_half_way_is_finished_by_the_next() {
+    let mut job = Job::new(SETUP);
+    let before = job.tree();
+    job.run("echo more >> b; mv a moved; rm d/a; echo new > n");
+    job.outside("mv d away");
+    assert!(job.roll_back(1).unwrap_err().contains("removed its directory"));
+    job.outside("mv away d");
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+
+    job.run("echo later >> a");
+    let later = job.tree();
+    job.journal.roll_back(job.timeline, SnapshotId(1)).unwrap();
+    assert_eq!(job.tree(), later, "a rollback that is done must not run again");
+}
+
+#[test]
+fn a_writer_of_an_old_timeline_is_fenced() {
+    let mut job = Job::new(SETUP);
+    job.roll_back(1).unwrap();
+    job.timeline = Timeline(0);
+    assert_eq!(job.run("echo late >> a"), [Refusal::Fenced]);
+}
+
+#[test]
+fn a_link_in_the_place_of_a_directory_is_not_followed() {
+    let (mut job, elsewhere) = (Job::new(SETUP), Job::new("echo key > new"));
+    let before = [job.tree(), elsewhere.tree()];
+    job.run(&format!("echo new > d/new; rm -r d; ln -s {} d", elsewhere.at("").display()));
+    job.roll_back(1).unwrap();
+    assert_eq!([job.tree(), elsewhere.tree()], before);
+}

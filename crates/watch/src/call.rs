@@ -1,0 +1,89 @@
+//! What a system call is about to do to files.
+
+use std::io;
+use std::path::PathBuf;
+
+use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
+
+/// One effect of a call, which may yet fail. A name is an absolute path with no link before its last part.
+#[derive(Debug)]
+pub enum Call {
+    /// Reads a file or asks about it. The path may hold links, and may begin in `/proc`.
+    Look(PathBuf),
+    /// Makes something under a name, unless the name is taken.
+    Create(PathBuf),
+    Remove(PathBuf),
+    /// Also one half of an exchange.
+    Rename {
+        from: PathBuf,
+        to: PathBuf,
+    },
+    /// Gives a file one more name.
+    Link {
+        file: Found,
+        to: PathBuf,
+    },
+    Edit(Found, Edit),
+    /// Runs this command line.
+    Execute(String),
+    /// The watcher cannot tell, for this reason.
+    Hidden(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Edit {
+    Write {
+        offset: u64,
+        length: u64,
+    },
+    Append {
+        length: u64,
+    },
+    /// Cuts or extends the file to this size.
+    Resize(u64),
+    /// Maps bytes in such a way that they may change at any later time, with no call.
+    Map {
+        offset: u64,
+        length: u64,
+    },
+    /// Changes its mode or times.
+    Attributes,
+}
+
+/// A file that exists.
+#[derive(Clone, Debug)]
+pub struct Found {
+    /// Leads to it, perhaps through a descriptor in `/proc`.
+    pub path: PathBuf,
+    /// As this host last saw it, which on a network's file system may be out of date.
+    pub stat: Statx,
+}
+
+impl Found {
+    pub fn at(path: PathBuf) -> io::Result<Self> {
+        Self::with(path, AtFlags::STATX_DONT_SYNC)
+    }
+
+    /// Asks the file's server, if it has one.
+    pub fn afresh(&self) -> io::Result<Self> {
+        Self::with(self.path.clone(), AtFlags::STATX_FORCE_SYNC)
+    }
+
+    /// What a name itself stands for, be it a link.
+    pub fn named(path: PathBuf) -> io::Result<Self> {
+        Self::with(path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC)
+    }
+
+    fn with(path: PathBuf, flags: AtFlags) -> io::Result<Self> {
+        let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
+        Ok(Self { stat: rustix::fs::statx(CWD, &path, flags, wanted)?, path })
+    }
+
+    pub fn kind(&self) -> FileType {
+        FileType::from_raw_mode(self.stat.stx_mode.into())
+    }
+
+    pub fn device(&self) -> u64 {
+        rustix::fs::makedev(self.stat.stx_dev_major, self.stat.stx_dev_minor)
+    }
+}

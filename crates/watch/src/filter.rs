@@ -1,0 +1,147 @@
+//! The seccomp program that chooses the calls to show.
+
+use std::io;
+use std::os::fd::{FromRawFd, OwnedFd};
+
+use libc::{
+    BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W, SECCOMP_RET_ALLOW,
+    SECCOMP_RET_ERRNO, SECCOMP_RET_USER_NOTIF, c_long, sock_filter,
+};
+use serde::{Deserialize, Serialize};
+
+/// The calls to show. Each level has those of the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Watched {
+    Commands = 1,
+    Changes,
+    Lookups,
+}
+
+/// `AUDIT_ARCH_X86_64`.
+pub const ARCHITECTURE: u32 = 0xc000_003e;
+
+/// Calls from this number on are those of the x32 ABI.
+pub const FOREIGN_CALLS: u32 = 0x4000_0000;
+
+// Offsets in `struct seccomp_data`.
+const NUMBER_AT: u32 = 0;
+const ARCHITECTURE_AT: u32 = 4;
+const ARGUMENTS_AT: u32 = 16;
+
+const COMMANDS: [c_long; 2] = [libc::SYS_execve, libc::SYS_execveat];
+
+const CHANGES: [c_long; 35] = [
+    libc::SYS_write,
+    libc::SYS_writev,
+    libc::SYS_pwrite64,
+    libc::SYS_pwritev,
+    libc::SYS_pwritev2,
+    libc::SYS_sendfile,
+    libc::SYS_splice,
+    libc::SYS_copy_file_range,
+    libc::SYS_fallocate,
+    libc::SYS_truncate,
+    libc::SYS_ftruncate,
+    libc::SYS_creat,
+    libc::SYS_openat2,
+    libc::SYS_mkdir,
+    libc::SYS_mkdirat,
+    libc::SYS_mknod,
+    libc::SYS_mknodat,
+    libc::SYS_symlink,
+    libc::SYS_symlinkat,
+    libc::SYS_link,
+    libc::SYS_linkat,
+    libc::SYS_unlink,
+    libc::SYS_unlinkat,
+    libc::SYS_rmdir,
+    libc::SYS_rename,
+    libc::SYS_renameat,
+    libc::SYS_renameat2,
+    libc::SYS_chmod,
+    libc::SYS_fchmod,
+    libc::SYS_fchmodat,
+    libc::SYS_fchmodat2,
+    libc::SYS_utime,
+    libc::SYS_utimes,
+    libc::SYS_futimesat,
+    libc::SYS_utimensat,
+];
+
+const LOOKUPS: [c_long; 12] = [
+    libc::SYS_open,
+    libc::SYS_openat,
+    libc::SYS_stat,
+    libc::SYS_lstat,
+    libc::SYS_newfstatat,
+    libc::SYS_statx,
+    libc::SYS_access,
+    libc::SYS_faccessat,
+    libc::SYS_faccessat2,
+    libc::SYS_readlink,
+    libc::SYS_readlinkat,
+    libc::SYS_chdir,
+];
+
+/// These change files only if an argument, given by its place, has one of some bits.
+const CHANGES_BY_FLAG: [(c_long, u32, i32); 3] = [
+    (libc::SYS_open, 1, libc::O_CREAT | libc::O_TRUNC),
+    (libc::SYS_openat, 2, libc::O_CREAT | libc::O_TRUNC),
+    (libc::SYS_mmap, 3, libc::MAP_SHARED),
+];
+
+/// Their queues would carry writes past the filter. Libraries fall back to plain calls without them.
+const WITHHELD: [c_long; 2] = [libc::SYS_io_uring_setup, libc::SYS_io_setup];
+
+fn program(watched: Watched) -> Vec<sock_filter> {
+    let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
+    let load = |offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
+    let answer = |action| step(BPF_RET, action, 0, 0);
+    let unless = |test, value, skipped| step(BPF_JMP | test, value, 0, skipped);
+    let (show, allow) = (answer(SECCOMP_RET_USER_NOTIF), answer(SECCOMP_RET_ALLOW));
+    let each = |calls: &[c_long], action| -> Vec<_> {
+        calls.iter().flat_map(|&call| [unless(BPF_JEQ, call as u32, 1), action]).collect()
+    };
+
+    let mut program =
+        vec![load(ARCHITECTURE_AT), step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 1, 0), show];
+    program.extend([load(NUMBER_AT), unless(BPF_JGE, FOREIGN_CALLS, 1), show]);
+    program.extend(each(&COMMANDS, show));
+    if watched >= Watched::Lookups {
+        program.extend(each(&LOOKUPS, show));
+    }
+    if watched >= Watched::Changes {
+        program.extend(each(&CHANGES, show));
+        program.extend(each(&WITHHELD, answer(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)));
+        for (call, place, bits) in CHANGES_BY_FLAG {
+            program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * place)]);
+            program.extend([unless(BPF_JSET, bits as u32, 1), show, allow]);
+        }
+    }
+    program.push(allow);
+    program
+}
+
+/// Puts the filter on every thread of this process, for good, and returns its listener.
+#[allow(unsafe_code)]
+pub fn install(watched: Watched) -> io::Result<OwnedFd> {
+    rustix::thread::set_no_new_privs(true)?;
+    let mut steps = program(watched);
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    // Without SPEC_ALLOW, older kernels would slow the program's arithmetic against speculation.
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
+        | libc::SECCOMP_FILTER_FLAG_TSYNC
+        | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH
+        | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    let install = |flags: libc::c_ulong| {
+        // SAFETY: the kernel copies the program, and the descriptor that it returns is new.
+        unsafe {
+            match libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) {
+                -1 => Err(io::Error::last_os_error()),
+                listener => Ok(OwnedFd::from_raw_fd(listener as i32)),
+            }
+        }
+    };
+    // From Linux 5.19, a signal need not interrupt a call that the watcher is looking at.
+    install(flags | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV).or_else(|_| install(flags))
+}

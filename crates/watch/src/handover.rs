@@ -1,0 +1,131 @@
+//! How a process gives its filter's listener to the watcher, over a socket with an abstract name.
+//!
+//! The watcher sends one byte, which says which calls it wants or is zero, and the process sends a listener. The
+//! watcher then closes the connection, after saying why if some of its descendants go unwatched.
+
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags,
+};
+
+use crate::call::Call;
+use crate::filter::{self, Watched};
+use crate::listener;
+
+fn address(name: u64) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("causeway-watcher-{name:016x}"))
+}
+
+/// Has the watcher of this name see this process's calls from now on, unless it does already. Calls
+/// `installed` if that took a filter. Succeeds only if none of the watcher's descendants goes unwatched.
+pub fn submit(name: u64, installed: impl FnOnce()) -> io::Result<()> {
+    let mut watcher = UnixStream::connect_addr(&address(name)?)?;
+    let mut wish = [0];
+    watcher.read_exact(&mut wish)?;
+    let levels = [Watched::Commands, Watched::Changes, Watched::Lookups];
+    if let Some(watched) = levels.into_iter().find(|&level| wish == [level as u8]) {
+        let listener = filter::install(watched).map_err(|error| {
+            io::Error::other(format!(
+                "the kernel refuses a seccomp filter with a listener: {error}"
+            ))
+        })?;
+        installed();
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut ancillary, descriptors) =
+            (SendAncillaryBuffer::new(&mut space), [listener.as_fd()]);
+        ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
+        rustix::net::sendmsg(
+            &watcher,
+            &[IoSlice::new(&wish)],
+            &mut ancillary,
+            SendFlags::NOSIGNAL,
+        )?;
+    }
+    let mut objection = String::new();
+    watcher.read_to_string(&mut objection)?;
+    if objection.is_empty() { Ok(()) } else { Err(io::Error::other(objection)) }
+}
+
+/// Watches the descendants of this process, once one of them has called [`submit`].
+pub struct Watcher(UnixListener);
+
+impl Watcher {
+    pub fn bind(name: u64) -> io::Result<Self> {
+        UnixListener::bind_addr(&address(name)?).map(Self)
+    }
+
+    /// Never returns. `before` runs on a thread of its own, and each call waits for it.
+    pub fn serve(self, watched: Watched, before: impl FnMut(&Call) + Send + 'static) {
+        let mut before = Some(before);
+        for mut caller in self.0.incoming().flatten() {
+            let mut answer = || {
+                let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
+                let pid = credentials.pid.as_raw_pid() as u32;
+                let refusal = match descendants().contains(&pid) {
+                    true => std::fs::File::open(format!("/proc/{pid}/mem")).err(),
+                    false => Some(io::ErrorKind::PermissionDenied.into()),
+                };
+                let is_wanted = before.is_some() && refusal.is_none();
+                caller.write_all(&[if is_wanted { watched as u8 } else { 0 }])?;
+                if let Some(refusal) = refusal {
+                    return write!(caller, "its keeper may not read its memory: {refusal}");
+                }
+                if is_wanted {
+                    let (listener, before) = (receive(&caller)?, before.take().expect("wanted"));
+                    // If this fails, the listener closes and the calls fail, so none goes unseen.
+                    std::thread::Builder::new()
+                        .spawn(move || listener::listen(&listener, before))?;
+                }
+                unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))
+            };
+            // The caller has the error too, or has gone.
+            let _ = answer();
+        }
+    }
+}
+
+fn receive(caller: &UnixStream) -> io::Result<OwnedFd> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::CMSG_CLOEXEC;
+    rustix::net::recvmsg(caller, &mut [IoSliceMut::new(&mut [0])], &mut ancillary, flags)?;
+    let descriptor = ancillary.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    descriptor.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+}
+
+fn descendants() -> Vec<u32> {
+    let (mut found, mut next) = (vec![std::process::id()], 0);
+    while let Some(&pid) = found.get(next) {
+        for thread in std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten()
+        {
+            let children = std::fs::read_to_string(thread.path().join("children"));
+            found.extend(
+                children.unwrap_or_default().split_whitespace().flat_map(str::parse::<u32>),
+            );
+        }
+        next += 1;
+    }
+    found.split_off(1)
+}
+
+/// The name of a living descendant that has no more filters than this process.
+fn unwatched() -> Option<String> {
+    let describe = |pid: u32| {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+        field("State:").filter(|state| !state.starts_with('Z'))?;
+        Some((field("Seccomp_filters:")?.parse::<u32>().ok()?, field("Name:")?.to_owned()))
+    };
+    let (own, _) = describe(std::process::id())?;
+    let mut all = descendants().into_iter().filter_map(describe);
+    all.find(|(filters, _)| *filters <= own).map(|(_, name)| name)
+}

@@ -1,0 +1,17 @@
+//! Shows a keeper each file call of its rank, and of whatever the rank starts, before the call runs.
+//!
+//! The rank puts a seccomp filter on itself ([`submit`]) and hands the filter's listener to its keeper
+//! ([`Watcher`]). The kernel then holds each chosen system call until the keeper has looked at it. The
+//! call itself runs in the rank, so no data passes through the keeper. This is no sandbox: a program
+//! that changes a path while the call waits is not caught. See `journal/seeing-file-calls.md`.
+
+mod call;
+mod decode;
+mod filter;
+mod handover;
+mod listener;
+mod thread;
+
+pub use call::{Call, Edit, Found};
+pub use filter::Watched;
+pub use handover::{Watcher, submit};

@@ -1,0 +1,43 @@
+//! The watcher's end of a filter.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use rustix::event::{PollFd, PollFlags, poll};
+
+use crate::call::Call;
+use crate::decode::Decoder;
+
+/// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
+const ON_CALLERS_CORE: usize = 1;
+
+/// Shows `before` each call, and then lets it run, until no process has the filter.
+#[allow(unsafe_code)]
+pub fn listen(listener: &OwnedFd, mut before: impl FnMut(&Call)) -> io::Result<()> {
+    let (number, mut decoder) = (listener.as_raw_fd(), Decoder::default());
+    // SAFETY: this request takes a plain number.
+    unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, ON_CALLERS_CORE) };
+    loop {
+        // SAFETY: the notice is plain data, which the kernel wants zeroed and then fills.
+        let (received, notice) = unsafe {
+            let mut notice: libc::seccomp_notif = std::mem::zeroed();
+            (libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_RECV, &mut notice), notice)
+        };
+        if received < 0 {
+            let error = io::Error::last_os_error();
+            if !matches!(error.raw_os_error(), Some(libc::EINTR | libc::ENOENT)) {
+                return Err(error);
+            }
+            let mut polled = [PollFd::new(listener, PollFlags::IN)];
+            if poll(&mut polled, None).is_ok() && polled[0].revents().contains(PollFlags::HUP) {
+                return Ok(());
+            }
+            continue;
+        }
+        decoder.decode(notice.pid, &notice.data).iter().for_each(&mut before);
+        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
+        let answer = libc::seccomp_notif_resp { id: notice.id, val: 0, error: 0, flags };
+        // SAFETY: the kernel only reads the answer. It fails if the caller has given up, which is harmless.
+        unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
+    }
+}

@@ -1,0 +1,138 @@
+//! Reading the memory, descriptors and paths of a thread that waits in a call.
+
+use std::ffi::OsString;
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Mode, OFlags};
+
+const PAGE_BYTES: u64 = 4096;
+
+/// Linux follows no more links in one path.
+const LINKS_MAX: usize = 40;
+
+/// Names whose meaning depends on who asks, and what they mean in a process's directory in `/proc`.
+const OWN_NAMES: [(&str, &str); 5] = [
+    ("/proc/self", "."),
+    ("/proc/thread-self", "."),
+    ("/dev/fd", "fd"),
+    ("/dev/stdout", "fd/1"),
+    ("/dev/stderr", "fd/2"),
+];
+
+#[derive(Clone, Copy)]
+pub struct Thread(pub u32);
+
+/// Why a call was not understood.
+pub enum Unread {
+    /// The call will fail for the same reason, or its thread has gone.
+    Futile,
+    /// The thread runs a program that its user may not examine.
+    Forbidden,
+}
+
+impl From<io::Error> for Unread {
+    fn from(_: io::Error) -> Self {
+        Self::Futile
+    }
+}
+
+impl Unread {
+    /// For an error that comes from looking into the thread itself.
+    pub fn of_thread(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::PermissionDenied { Self::Forbidden } else { Self::Futile }
+    }
+}
+
+/// How a descriptor was opened, and where it stands.
+pub struct Opening {
+    pub position: u64,
+    pub flags: OFlags,
+}
+
+impl Thread {
+    #[allow(unsafe_code)]
+    fn read(self, address: u64, length: usize) -> Result<Vec<u8>, Unread> {
+        let mut bytes = vec![0u8; length];
+        let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: length };
+        let theirs = libc::iovec { iov_base: address as *mut _, iov_len: length };
+        // SAFETY: the kernel writes at most `length` bytes, to `bytes`.
+        match unsafe { libc::process_vm_readv(self.0 as i32, &ours, 1, &theirs, 1, 0) } {
+            -1 => Err(Unread::of_thread(io::Error::last_os_error())),
+            read if read as usize == length => Ok(bytes),
+            _ => Err(Unread::Futile),
+        }
+    }
+
+    pub fn words(self, address: u64, count: usize) -> Result<Vec<u64>, Unread> {
+        let bytes = self.read(address, 8 * count)?;
+        Ok(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
+    }
+
+    /// A C string, or as much of it as any path can have.
+    pub fn text(self, mut address: u64) -> Result<OsString, Unread> {
+        let mut text = Vec::new();
+        while text.len() < libc::PATH_MAX as usize && !text.contains(&0) {
+            // The next page may not be mapped.
+            let length = PAGE_BYTES - address % PAGE_BYTES;
+            text.extend(self.read(address, length as usize)?);
+            address += length;
+        }
+        text.truncate(text.iter().position(|&byte| byte == 0).unwrap_or(text.len()));
+        Ok(OsString::from_vec(text))
+    }
+
+    pub fn descriptor(self, number: u64) -> PathBuf {
+        match number as i32 {
+            libc::AT_FDCWD => format!("/proc/{}/cwd", self.0).into(),
+            number => format!("/proc/{}/fd/{number}", self.0).into(),
+        }
+    }
+
+    pub fn opening(self, number: u64) -> Result<Opening, Unread> {
+        let mut file = std::fs::File::open(format!("/proc/{}/fdinfo/{}", self.0, number as i32))?;
+        // The first two lines are the position and the flags.
+        let mut start = [0; 64];
+        let length = file.read(&mut start)?;
+        let text = String::from_utf8_lossy(&start[..length]);
+        let field = |at, radix| u64::from_str_radix(text.split_whitespace().nth(at)?, radix).ok();
+        let (position, flags) = field(1, 10).zip(field(3, 8)).ok_or(Unread::Futile)?;
+        Ok(Opening { position, flags: OFlags::from_bits_retain(flags as u32) })
+    }
+
+    /// A path that means to this process what a call's directory and path mean to the thread.
+    pub fn path(self, directory: u64, address: u64) -> Result<PathBuf, Unread> {
+        let given = if address == 0 { PathBuf::new() } else { self.text(address)?.into() };
+        let own = OWN_NAMES.iter().find_map(|(name, meaning)| {
+            let base = Path::new(&format!("/proc/{}", self.0)).join(meaning);
+            Some(join(base, given.strip_prefix(name).ok()?))
+        });
+        Ok(own.unwrap_or_else(|| join(self.descriptor(directory), &given)))
+    }
+}
+
+/// Adds no slash for an empty path, since `base` need not be a directory.
+fn join(base: PathBuf, rest: &Path) -> PathBuf {
+    if rest.as_os_str().is_empty() { base } else { base.join(rest) }
+}
+
+/// Resolves all of a path but its last part.
+pub fn name(path: &Path) -> Result<PathBuf, Unread> {
+    let (parent, last) = path.parent().zip(path.file_name()).ok_or(Unread::Futile)?;
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let parent = rustix::fs::open(parent, flags, Mode::empty()).map_err(io::Error::from)?;
+    Ok(std::fs::read_link(format!("/proc/self/fd/{}", parent.as_raw_fd()))?.join(last))
+}
+
+/// The name under which opening a path would create a file, which a link that leads nowhere chooses.
+pub fn name_to_create(path: &Path) -> Result<PathBuf, Unread> {
+    let mut found = name(path)?;
+    for _ in 0..LINKS_MAX {
+        let Ok(target) = found.read_link() else { return Ok(found) };
+        found.pop();
+        found = name(&found.join(target))?;
+    }
+    Err(Unread::Futile)
+}
