@@ -1,5 +1,6 @@
 //! A job's files and programs on nodes that do not share home's disk.
 
+mod order;
 mod posix;
 
 use std::fs;
@@ -132,16 +133,6 @@ fn a_domain_fetches_an_input_once_and_sees_a_new_version_at_the_next_open() {
     fs::write(lab.path("input"), &input).unwrap();
     lab.run("--on east:2 -n 2 sh script").wait().succeeded();
     assert!((0..2).all(|rank| fs::read(lab.path(format!("copy-{rank}"))).unwrap() == input));
-}
-
-#[test]
-fn a_write_that_fails_at_home_fails_the_job_even_if_the_rank_ignores_it() {
-    let lab = Lab::up(LAB);
-    fs::create_dir(lab.path("small")).unwrap();
-    let line = "mount -t tmpfs -o size=64k none small && cd small && \
-                causeway run --on east:1 -n 1 sh -c \"head -c 100000 /dev/zero > big; echo status \\$?\"";
-    let finished = lab.exec("home-login", &format!("unshare -m sh -c '{line}'"));
-    assert_eq!(finished.exited(1).said("No space left").stdout, "status 1\n");
 }
 
 #[test]

@@ -167,6 +167,7 @@ impl LocalJob {
     /// Does what the log asks for and reports. Says whether to come back even if nothing changes.
     fn reconcile(self: &Rc<Self>, job: &Arc<Job>) -> bool {
         self.node.switch.route(job);
+        self.doubt_files();
         let mut processes = self.processes.borrow_mut();
         for (copy, process) in
             processes.extract_if(.., |_, process| process.forgotten && process.finished)

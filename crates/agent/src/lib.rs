@@ -6,6 +6,7 @@
 //! successor finds them there.
 
 pub mod console;
+mod fence;
 mod gauges;
 mod inquiry;
 mod job;

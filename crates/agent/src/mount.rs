@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, anyhow};
+use causeway_fence::Fence;
 use causeway_files::{MountRequest, SESSION_SERVICE, write_block};
 use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
 use causeway_mesh::MessageReader;
@@ -24,6 +25,7 @@ type SyncRequest = oneshot::Sender<Result<(), String>>;
 
 pub struct Mount {
     keeper: Keeper,
+    fence: Rc<Fence>,
     status: watch::Sender<Status>,
 }
 
@@ -61,6 +63,8 @@ impl LocalJob {
         let node = &self.node;
         let mut arguments: Vec<OsString> =
             vec!["mount".into(), self.id.0.to_string().into(), node.state.mount_socket().into()];
+        let fence = Fence::create(&node.state.fence(self.id))?;
+        arguments.push(node.state.fence(self.id).into());
         for local in [node.state.directory(), &node.library_directory] {
             arguments.extend(["--local".into(), local.into()]);
         }
@@ -73,17 +77,21 @@ impl LocalJob {
             ..Launch::default()
         };
         let socket = node.state.keeper_socket(self.id, Kept::Mount);
-        self.adopt_mount(|listener| Ok(Keeper::start(&socket, launch, None, listener)?))
+        self.adopt_mount(fence, |listener| Ok(Keeper::start(&socket, launch, None, listener)?))
     }
 
     pub fn recover_mount(self: &Rc<Self>) -> anyhow::Result<()> {
-        self.adopt_mount(|listener| {
+        // Only a node that has started again lacks it, and then the mount has gone too.
+        let path = self.node.state.fence(self.id);
+        let fence = Fence::open(&path).or_else(|_| Fence::create(&path))?;
+        self.adopt_mount(fence, |listener| {
             Ok(Keeper::find(self.node.state.keeper_socket(self.id, Kept::Mount), listener))
         })
     }
 
     fn adopt_mount(
         self: &Rc<Self>,
+        fence: Fence,
         keep: impl FnOnce(Box<dyn Fn(Report)>) -> anyhow::Result<Keeper>,
     ) -> anyhow::Result<()> {
         let status = watch::Sender::<Status>::default();
@@ -95,7 +103,7 @@ impl LocalJob {
                 job.lose_mount();
             }
         }))?;
-        self.mount.replace(Some(Mount { keeper, status }));
+        self.mount.replace(Some(Mount { keeper, fence: Rc::new(fence), status }));
         // Whether the console still answers decides when to give up on unwritten files.
         self.open_terminal();
         Ok(())
@@ -103,6 +111,7 @@ impl LocalJob {
 
     /// Writes that ranks believe done may have died with the mount, so those ranks must not succeed.
     fn lose_mount(&self) {
+        self.fence().inspect(|fence| fence.fail());
         let mut processes = self.processes.borrow_mut();
         processes
             .values_mut()
@@ -111,9 +120,15 @@ impl LocalJob {
         self.touch();
     }
 
+    pub fn fence(&self) -> Option<Rc<Fence>> {
+        self.mount.borrow().as_ref().map(|mount| mount.fence.clone())
+    }
+
     pub fn stop_mount(&self) {
         if let Some(mount) = self.mount.take() {
             mount.keeper.send(ToKeeper::Quit);
+            mount.fence.fail();
+            let _ = std::fs::remove_file(self.node.state.fence(self.id));
             let _ = std::fs::remove_file(self.node.state.keeper_socket(self.id, Kept::Mount));
         }
     }

@@ -70,6 +70,10 @@ impl State {
         self.directory.join("mounts")
     }
 
+    pub fn fence(&self, job: JobId) -> PathBuf {
+        causeway_fence::Fence::path(&self.directory, job)
+    }
+
     pub fn keeper_socket(&self, job: JobId, kept: Kept) -> PathBuf {
         self.directory.join("k").join(match kept {
             Kept::Rank(copy) => format!("{}-{}-{}", job.0, copy.member.0, copy.made_by.0),

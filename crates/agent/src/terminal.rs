@@ -11,13 +11,14 @@ use causeway_wire::Lane;
 use tokio::sync::mpsc;
 
 use crate::console::{FromConsole, TERMINAL_SERVICE, ToConsole};
+use crate::fence::Changes;
 use crate::job::LocalJob;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 /// The way to the console. Its queue is bounded by what the keepers may have unconfirmed.
 pub struct Terminal {
-    outgoing: mpsc::UnboundedSender<ToConsole>,
+    outgoing: mpsc::UnboundedSender<(ToConsole, Changes)>,
     contact: Rc<RefCell<Contact>>,
 }
 
@@ -38,11 +39,11 @@ impl Terminal {
 
 impl LocalJob {
     pub fn tell_console(self: &Rc<Self>, message: ToConsole) {
-        let _ = self.open_terminal().send(message);
+        let _ = self.open_terminal().send((message, self.changes_so_far()));
     }
 
     /// Connects to the console, unless that is done.
-    pub fn open_terminal(self: &Rc<Self>) -> mpsc::UnboundedSender<ToConsole> {
+    pub fn open_terminal(self: &Rc<Self>) -> mpsc::UnboundedSender<(ToConsole, Changes)> {
         let mut terminal = self.terminal.borrow_mut();
         let terminal = terminal.get_or_insert_with(|| {
             let (outgoing, queue) = mpsc::unbounded_channel();
@@ -55,7 +56,7 @@ impl LocalJob {
 
     async fn keep_terminal(
         self: Rc<Self>,
-        mut queue: mpsc::UnboundedReceiver<ToConsole>,
+        mut queue: mpsc::UnboundedReceiver<(ToConsole, Changes)>,
         contact: Rc<RefCell<Contact>>,
     ) {
         let console = self.replica().await.spec().console;
@@ -64,7 +65,13 @@ impl LocalJob {
             contact.borrow_mut().stream = Some(stream.clone());
             let (mut reader, mut writer) = stream.clone().messages();
             let send = async {
-                while let Some(message) = queue.recv().await {
+                while let Some((mut message, changes)) = queue.recv().await {
+                    // A line such as "checkpoint saved" must not be seen unless it is true.
+                    if let ToConsole::Output(_, chunk) = &mut message
+                        && !changes.settled().await
+                    {
+                        chunk.bytes.clear();
+                    }
                     writer.send(&message).await?;
                 }
                 io::Result::Ok(())
@@ -90,7 +97,10 @@ impl LocalJob {
     fn hear_console(&self, message: FromConsole) {
         let (copy, message) = match message {
             FromConsole::Taken(copy, before) => (copy, ToKeeper::Taken(before)),
-            FromConsole::Input(copy, input) => (copy, ToKeeper::Input(input)),
+            FromConsole::Input(copy, input) => {
+                self.doubt_files();
+                (copy, ToKeeper::Input(input))
+            }
         };
         if let Some(process) = self.processes.borrow().get(&copy) {
             process.send(message);

@@ -23,6 +23,7 @@ pub enum Command {
     Mount {
         job: u32,
         agent_socket: PathBuf,
+        fence: PathBuf,
         roots: Vec<PathBuf>,
         #[arg(long)]
         local: Vec<PathBuf>,
@@ -56,9 +57,9 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     match command {
         Command::Agent(agent) => agent.run(globals)?,
         Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
-        Command::Mount { job, agent_socket, roots, local, writable } => {
+        Command::Mount { job, agent_socket, fence, roots, local, writable } => {
             let job = JobId(job);
-            causeway_files::mount(MountPlan { job, agent_socket, roots, local, writable })?;
+            causeway_files::mount(MountPlan { job, agent_socket, fence, roots, local, writable })?;
         }
     }
     Ok(ExitCode::SUCCESS)

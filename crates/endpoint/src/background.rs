@@ -12,6 +12,7 @@ use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use parking_lot::MutexGuard;
 
 use crate::conversation::{Conversation, Request};
+use crate::paths::fenced;
 use crate::runtime::Bells;
 use crate::waiting::sleep_on;
 use crate::{Layer, Locked, Runtime, moving, now};
@@ -69,6 +70,9 @@ impl<L: Layer> Background<L> {
                 // Whatever comes from now on rings. If the program is in the library too, it does the rest.
                 self.work(&mut locked);
                 timeout = Some(if busy { TICK } else { Duration::ZERO });
+            }
+            if locked.endpoint.paths.is_holding() {
+                timeout = timeout.into_iter().chain([fenced::LOOK_PERIOD]).min();
             }
             self.calls = locked.endpoint.threads.calls;
             // A payload that has begun to flow goes on while the program computes, with no more nudges.
@@ -144,10 +148,15 @@ impl<L: Layer> Background<L> {
             self.runtime.turn.wait(locked);
         }
         locked.endpoint.paths.detach();
+        locked.endpoint.paths.fenced = None;
         locked.endpoint.paths.direct.set_address(None);
         conversation.hang_up(&mut locked.endpoint);
         if let Some(ticket) = moving::freeze(attempt, image) {
             conversation.ticket = ticket;
+        }
+        match fenced::Fenced::find(&conversation.ticket) {
+            Ok(fenced) => locked.endpoint.paths.fenced = fenced,
+            Err(error) => locked.endpoint.die(error),
         }
         conversation.reconnect_at = Duration::ZERO;
         locked.endpoint.paths.void_loans();

@@ -10,6 +10,7 @@ use causeway_wire::local::{Origin, Question, RankState, Ticket, ToAgent, ToRank,
 use causeway_wire::{AttemptId, codec};
 
 use crate::connection::{self, Connection};
+use crate::paths::fenced::Fenced;
 use crate::waiting::sleep_on;
 use crate::{Endpoint, Layer, Locked, clock, direct, moving, now};
 
@@ -60,6 +61,7 @@ impl Conversation {
         let joiner = matches!(welcome.origin, Origin::Joiner { .. });
         let mut endpoint = Endpoint::new(ticket.member, welcome.clone());
         endpoint.membership.agent = Some(connection.stream.clone());
+        endpoint.paths.fenced = Fenced::find(&ticket)?;
         attach(&mut endpoint, welcome, &mut connection)?;
         while !joiner && endpoint.map().is_none() {
             obey(&mut endpoint, wait(&mut connection)?, &mut connection)?;
@@ -103,8 +105,9 @@ impl Conversation {
         let threads = &endpoint.threads;
         let answer = match question {
             Question::Survey => {
-                let (mut descriptors, ranges) =
+                let (mut descriptors, mut ranges) =
                     endpoint.paths.port.as_ref().map(Port::footprint).unwrap_or_default();
+                ranges.extend(endpoint.paths.fenced.as_ref().map(Fenced::range));
                 let bells =
                     threads.bells.iter().flat_map(|bells| [&bells.waiter, &bells.background]);
                 descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));

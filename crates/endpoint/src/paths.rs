@@ -1,10 +1,13 @@
 //! The ways out of a rank: to itself, to a neighbour's ring, straight to another node, or to the agent.
 
+pub mod fenced;
+
 use causeway_delivery::{Loan, Network, Route};
 use causeway_segment::{Address, Bell, HEADER_BYTES, Hop, Parcel, Port, Sleeper};
 use causeway_wire::{DomainId, Lane, MemberId, codec};
 use rustc_hash::FxHashMap;
 
+use self::fenced::Fenced;
 use crate::direct::{Direct, Handshake};
 use crate::loan::{self, Mark};
 
@@ -19,6 +22,7 @@ pub struct Paths {
     /// The job has more ranks on this node than the node has cores.
     pub shares_cores: bool,
     pub direct: Direct,
+    pub fenced: Option<Fenced>,
     mark: Option<Mark>,
     /// The process number of each neighbour that has lent a payload, while its memory can be read.
     lenders: FxHashMap<MemberId, Option<i32>>,
@@ -35,6 +39,7 @@ impl Paths {
             neighbours: FxHashMap::default(),
             shares_cores: false,
             direct: Direct::new(member, None),
+            fenced: None,
             mark: Mark::new(),
             lenders: FxHashMap::default(),
             loopback: Vec::new(),
@@ -60,8 +65,10 @@ impl Paths {
     /// Passes on the frames that have come for this rank, and counts them.
     #[inline]
     pub fn receive(&mut self, mut take: impl FnMut(MemberId, &[u8])) -> usize {
+        self.release();
         // Datagrams go first, so that a probe that came through the agent does not call them lost.
         let mut parcels = self.direct.receive(&mut take);
+        let (is_fenced, mut came_from_afar) = (self.fenced.is_some(), parcels > 0);
         let mut take = |parcel: Parcel<'_>| match parcel.address {
             Address { to, .. } if to != self.member => {}
             Address { from, lane: Lane::Control, .. } => {
@@ -69,12 +76,18 @@ impl Paths {
                     self.direct.on_handshake(from, handshake);
                 }
             }
-            Address { from, .. } => take(from, parcel.frame()),
+            Address { from, .. } => {
+                came_from_afar |= is_fenced && !self.neighbours.contains_key(&from);
+                take(from, parcel.frame());
+            }
         };
         parcels += self.port.as_mut().map_or(0, |port| port.receive(&mut take));
         if !self.loopback.is_empty() {
             parcels += Parcel::split(&self.loopback).map(take).count();
             self.loopback.clear();
+        }
+        if let Some(fenced) = self.fenced.as_ref().filter(|_| came_from_afar) {
+            fenced.hear();
         }
         if !self.direct.handshakes.is_empty() {
             self.send_handshakes();
@@ -102,6 +115,23 @@ impl Paths {
                 take(parcel.frame());
             }
         })
+    }
+
+    #[inline]
+    pub fn is_holding(&self) -> bool {
+        self.fenced.as_ref().is_some_and(Fenced::is_holding)
+    }
+
+    /// Sends the held frames whose files are home.
+    #[inline]
+    fn release(&mut self) {
+        if let Some(mut fenced) = self.fenced.take_if(|fenced| fenced.is_holding()) {
+            fenced.release(|held| {
+                self.send(held.route, held.frame.len(), |room| room.copy_from_slice(&held.frame))
+            });
+            self.fenced = Some(fenced);
+            self.flush();
+        }
     }
 
     /// One that finds no room is dropped, and its session is tried again later.
@@ -156,6 +186,11 @@ impl Network for Paths {
         }
         let hop = match self.neighbours.get(&to) {
             Some(&slot) => Hop::Neighbour(slot),
+            None if let Some(fenced) = &mut self.fenced
+                && let Some(mark) = fenced.obstacle() =>
+            {
+                return fenced.hold(mark, route, length, write);
+            }
             None if self.direct.takes(route) => {
                 self.direct.send(to, length, write);
                 return true;

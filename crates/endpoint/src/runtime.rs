@@ -11,6 +11,7 @@ use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::conversation::Conversation;
+use crate::paths::fenced::Fenced;
 use crate::waiting::Patience;
 use crate::{Endpoint, background};
 
@@ -195,9 +196,9 @@ impl<L: Layer> Locked<L> {
 
     #[inline]
     pub(crate) fn keep_ticking(&mut self) {
-        let Endpoint { threads, delivery, .. } = &mut self.endpoint;
-        if !threads.ticking
-            && delivery.needs_tick()
+        let Endpoint { threads, delivery, paths, .. } = &mut self.endpoint;
+        let began_to_hold = paths.fenced.as_mut().is_some_and(Fenced::take_unannounced);
+        if (began_to_hold || !threads.ticking && delivery.needs_tick())
             && let Some(bells) = &threads.bells
         {
             threads.ticking = true;

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::Metadata;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
@@ -105,11 +105,12 @@ pub enum Request {
         offset: u64,
         length: u32,
     },
-    /// With no offset, appends.
+    /// A `deferred` write has been reported as done already, so its failure ends the job.
     Write {
         handle: Handle,
-        offset: Option<u64>,
+        place: Place,
         bytes: Bytes,
+        deferred: bool,
     },
     Allocate {
         handle: Handle,
@@ -174,6 +175,16 @@ pub enum Request {
     },
 }
 
+/// Where a write's bytes go.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Place {
+    At(u64),
+    /// Only home knows where a file that several nodes append to ends.
+    End,
+    /// As `At`, but only these runs of the bytes are written.
+    Runs(u64, Vec<Range<u32>>),
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Time {
     /// By the clock of home's file system.
@@ -216,8 +227,12 @@ pub enum Lock {
 pub enum Answer {
     Done,
     Stat(Stat),
-    /// With a blob, the file's present contents can be read through the caches.
-    Opened(Stat, Option<BlobId>),
+    Opened(Opened),
+    /// Only a write that is not deferred can be short. `room` is as in [`Opened`].
+    Written {
+        bytes: u32,
+        room: u64,
+    },
     Bytes(Bytes),
     Entries {
         entries: Vec<Entry>,
@@ -231,6 +246,15 @@ pub enum Answer {
         files_free: u64,
         block_bytes: u32,
     },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Opened {
+    pub stat: Stat,
+    /// With one, the file's present contents can be read through the caches.
+    pub blob: Option<BlobId>,
+    /// How many bytes of deferred writes the mount may have on their way to this file's disk.
+    pub room: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -235,6 +235,7 @@ static void full_disk(void) {
     static char field[1 << 20];
     put("checkpoint", "good");
     int file = open("synced", O_WRONLY | O_CREAT | O_DSYNC, 0644);
+    REQUIRE(write(file, field, sizeof field / 2) < (ssize_t)sizeof field / 2);
     REQUIRE(write(file, field, sizeof field / 2) == -1 && errno == ENOSPC && unlink("synced") == 0);
     file = open("next", O_WRONLY | O_CREAT, 0644);
     if (write(file, field, sizeof field / 2) > 0) close(file), rename("next", "checkpoint");

@@ -52,6 +52,8 @@ impl Console {
     ) -> io::Result<Arc<Self>> {
         let own = |stream: &dyn AsFd| stream.as_fd().try_clone_to_owned().map(Patient::new);
         let broken = watch::Sender::default();
+        let (served, write_lost) = (files.clone(), broken.clone());
+        tokio::spawn(async move { write_lost.send_replace(Some(served.loss().await)) });
         let input_broken = broken.clone();
         let console = Arc::new(Self {
             context,

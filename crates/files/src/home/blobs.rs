@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
@@ -71,6 +72,7 @@ impl Blobs {
         tracing::debug!("block {} of inode {} leaves home", key.index, blob.stat.inode);
         let offset = key.index.checked_mul(BLOCK_BYTES)?;
         let mut block = vec![0; blob.stat.size.checked_sub(offset)?.min(BLOCK_BYTES) as usize];
+        expose_stores(&blob.file, offset);
         blob.file.read_exact_at(&mut block, offset).ok()?;
         let now = Stat::from(&blob.file.metadata().ok()?);
         // Deleting a file, as a linker does before it writes a new one, changes only its change time.
@@ -78,4 +80,13 @@ impl Blobs {
             now.links == 0 && (now.size, now.modified) == (blob.stat.size, blob.stat.modified);
         (deleted || now.version() == blob.stat.version()).then(|| block.into())
     }
+}
+
+/// Of the stores to a shared mapping, only the first to a clean page changes the file's times. Starting to
+/// write the block's pages back makes them clean, so that the next store makes a new version.
+#[allow(unsafe_code)]
+fn expose_stores(file: &File, offset: u64) {
+    let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, BLOCK_BYTES as i64, how) };
 }

@@ -5,6 +5,7 @@ mod calls;
 mod locks;
 mod nfs;
 mod open_file;
+mod room;
 mod session;
 mod share;
 mod tree;
@@ -19,12 +20,13 @@ use causeway_wire::{NodeId, Role};
 use rustix::fs::{Access, Mode, OFlags};
 pub use share::{Marker, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 
 use crate::blocks::{BLOCK_SERVICE, Counter};
 use crate::programs::Cargo;
 use crate::protocol::{Call, Request};
 use blobs::Blobs;
+use room::Rooms;
 use session::Session;
 pub use tree::Scope;
 use tree::Tree;
@@ -46,7 +48,7 @@ pub struct Server {
 
 /// What the user must be told.
 pub enum Trouble {
-    /// A rank's `write` returns before it has happened, and the rank may never look at the error.
+    /// A change that a rank was told is done has failed. No later call runs, and the job must end.
     FailedWrite(String),
     Warning(String),
 }
@@ -56,12 +58,24 @@ struct Home {
     tree: Tree,
     blobs: Blobs,
     report: Box<dyn Fn(Trouble) + Send + Sync>,
-    /// The error of each file that lacks a write, by its number.
-    damaged: Mutex<HashMap<u64, i32>>,
+    rooms: Rooms,
+    /// The error of the first deferred change that failed.
+    loss: SetOnce<i32>,
     reported_links: Mutex<HashSet<PathBuf>>,
 }
 
 impl Home {
+    /// Stops all serving, since the program may now take a file that is cut short for a whole one.
+    fn lose(&self, path: &Path, error: &io::Error) {
+        if self.loss.set(error.raw_os_error().unwrap_or(libc::EIO)).is_ok() {
+            (self.report)(Trouble::FailedWrite(format!(
+                "a remote rank's write to {} failed at home after it had returned: {error}; \
+                 the job is stopped before any rank can act on that file",
+                path.display()
+            )));
+        }
+    }
+
     /// Explains, once, why a rank may fail to read or write through a link that works at home.
     fn examine_link(&self, link: PathBuf) {
         let Ok(target) = link.canonicalize() else { return };
@@ -86,10 +100,16 @@ impl Server {
             tree: Tree::new(scope)?,
             blobs: Blobs::new(),
             report: Box::new(report),
-            damaged: Mutex::default(),
+            rooms: Rooms::default(),
+            loss: SetOnce::new(),
             reported_links: Mutex::default(),
         };
         Ok(Self { home: Arc::new(home), sessions: Arc::default(), awaited_calls: Arc::default() })
+    }
+
+    /// Resolves when a change that a rank was told is done has failed. The job must then end.
+    pub async fn loss(&self) -> io::Error {
+        io::Error::from_raw_os_error(*self.home.loss.wait().await)
     }
 
     /// The directories served, none inside another.
@@ -136,7 +156,12 @@ impl Server {
         let (mut reader, mut writer) = causeway_mesh::messages(stream);
         let id: u64 = reader.expect().await?;
         let mut reader = reader.cast::<Call>();
-        let session = self.sessions.lock().unwrap().entry((node, id)).or_default().clone();
+        let session = {
+            let mut sessions = self.sessions.lock().unwrap();
+            let session = sessions.entry((node, id)).or_default().clone();
+            self.home.rooms.set_mounts(sessions.len());
+            session
+        };
         // The next calls arrive and are decoded while one runs.
         let (arrived, mut calls) = mpsc::channel(CALLS_AHEAD_MAX);
         let receive = async move {
@@ -152,7 +177,7 @@ impl Server {
                 }
                 if !matches!(
                     call.request,
-                    Request::Write { .. } | Request::Close(_) | Request::Look(_)
+                    Request::Write { deferred: true, .. } | Request::Close(_) | Request::FlushAll
                 ) {
                     *self.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
                 }

@@ -26,10 +26,10 @@ impl NfsCache {
         (system.f_type == rustix::fs::NFS_SUPER_MAGIC).then(Self::default)
     }
 
-    pub fn write(&mut self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    pub fn write(&mut self, file: &File, bytes: &[u8], offset: u64) -> io::Result<usize> {
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let cached_size = rustix::fs::statx(file, "", flags, StatxFlags::SIZE)?.stx_size;
-        let write = || file.write_all_at(bytes, offset);
+        let write = || file.write_at(bytes, offset);
         let range = offset..offset.saturating_add(bytes.len() as u64);
         if self.may_hold(range, cached_size) { write() } else { uncached(file, write) }
     }

@@ -10,8 +10,8 @@ use rustix::io::{Errno, ReadWriteFlags};
 use super::blobs::Blob;
 use super::nfs::{self, NfsCache};
 use super::tree::name_of;
-use super::{Home, Trouble, calls};
-use crate::protocol::{Answer, BLOCK_BYTES};
+use super::{Home, calls};
+use crate::protocol::{Answer, BLOCK_BYTES, Opened, Place};
 
 const READ_BYTES_MAX: u64 = 16 * BLOCK_BYTES;
 
@@ -20,10 +20,10 @@ pub struct OpenFile {
     pub number: u64,
     readable: bool,
     offered: Option<Arc<Blob>>,
-    unflushed: bool,
+    device: u64,
+    /// It has deferred writes that are not flushed.
+    owes: bool,
     nfs: Option<NfsCache>,
-    /// After one failed write no later one runs, or the file would have a hole that looks like data.
-    failure: Option<i32>,
 }
 
 pub fn error_number(error: io::Error) -> i32 {
@@ -37,14 +37,19 @@ impl OpenFile {
             return Err(Errno::NXIO.into());
         }
         let (nfs, file, number) = (NfsCache::of(&file), Arc::new(file), stat.number());
-        Ok(Self { file, number, readable, offered: None, unflushed: false, nfs, failure: None })
+        Ok(Self { file, number, readable, offered: None, device: stat.device, owes: false, nfs })
     }
 
     /// Describes the file, and offers its present contents to the caches.
     pub fn look(&mut self, home: &Home) -> io::Result<Answer> {
         let stat = calls::stat(&self.file)?;
         self.offered = self.readable.then(|| home.blobs.offer(&self.file, stat)).flatten();
-        Ok(Answer::Opened(stat, self.offered.as_ref().map(|blob| blob.id)))
+        let blob = self.offered.as_ref().map(|blob| blob.id);
+        Ok(Answer::Opened(Opened {
+            stat,
+            blob,
+            room: home.rooms.share(&self.file, self.device, 0),
+        }))
     }
 
     pub fn read(&self, offset: u64, length: u32) -> io::Result<Answer> {
@@ -67,60 +72,74 @@ impl OpenFile {
         Ok(Answer::Bytes(bytes.into()))
     }
 
-    /// With no offset, appends.
-    pub fn write(&mut self, home: &Home, offset: Option<u64>, mut bytes: &[u8]) -> io::Result<()> {
-        self.unflushed = true;
-        self.attempt(home, |file, nfs| {
-            match (offset, nfs) {
-                (Some(offset), Some(nfs)) => return nfs.write(file, bytes, offset),
-                (Some(offset), None) => return file.write_all_at(bytes, offset),
-                (None, _) => {}
+    /// A write that a rank waits for ends as it would have at home: it may be short, or fail.
+    pub fn write(
+        &mut self,
+        home: &Home,
+        place: &Place,
+        bytes: &[u8],
+        deferred: bool,
+    ) -> io::Result<Answer> {
+        let mut written = 0;
+        if deferred {
+            self.owes = true;
+            let result = self.put(place, bytes, &mut written);
+            self.require(home, result)?;
+        } else {
+            self.flush(home)?;
+            let result = self.put(place, bytes, &mut written);
+            self.close_duplicate()?;
+            result.or_else(|error| if written > 0 { Ok(()) } else { Err(error) })?;
+        }
+        let room = home.rooms.share(&self.file, self.device, written);
+        Ok(Answer::Written { bytes: written as u32, room })
+    }
+
+    fn put(&mut self, place: &Place, bytes: &[u8], written: &mut usize) -> io::Result<()> {
+        if let Place::Runs(offset, runs) = place {
+            for run in runs {
+                let part = bytes.get(run.start as usize..run.end as usize).ok_or(Errno::INVAL)?;
+                self.put(&Place::At(offset.saturating_add(run.start.into())), part, &mut 0)?;
             }
-            while !bytes.is_empty() {
-                let slices = [IoSlice::new(bytes)];
-                bytes = &bytes[rustix::io::pwritev2(file, &slices, 0, ReadWriteFlags::APPEND)?..];
-            }
-            Ok(())
-        })
+            *written = bytes.len();
+        }
+        while *written < bytes.len() {
+            let (file, rest) = (&*self.file, &bytes[*written..]);
+            let step = match (place, &mut self.nfs) {
+                (Place::At(offset), None) => file.write_at(rest, offset + *written as u64)?,
+                (Place::At(offset), Some(nfs)) => {
+                    nfs.write(file, rest, offset + *written as u64)?
+                }
+                _ => rustix::io::pwritev2(file, &[IoSlice::new(rest)], 0, ReadWriteFlags::APPEND)?,
+            };
+            *written += Some(step).filter(|&step| step > 0).ok_or(Errno::IO)?;
+        }
+        Ok(())
+    }
+
+    /// Makes its deferred writes visible from all of home's hosts.
+    pub fn flush(&mut self, home: &Home) -> io::Result<()> {
+        if !std::mem::take(&mut self.owes) {
+            return Ok(());
+        }
+        let result = self.close_duplicate();
+        self.require(home, result)
+    }
+
+    pub fn sync(&mut self, home: &Home, data_only: bool) -> io::Result<()> {
+        self.flush(home)?;
+        if data_only { self.file.sync_data() } else { self.file.sync_all() }
     }
 
     /// Home's own file system may be a network's, such as NFS. That shows writes to home's other
     /// hosts, and reports a full disk or quota, only when a descriptor is closed.
-    pub fn flush(&mut self, home: &Home) -> io::Result<()> {
-        let unflushed = self.publish();
-        self.attempt(home, |file, _| match unflushed {
-            true => Ok(nix::unistd::close(file.try_clone()?)?),
-            false => Ok(()),
-        })
-    }
-
-    pub fn sync(&mut self, home: &Home, data_only: bool) -> io::Result<()> {
-        self.publish();
-        self.attempt(home, |file, _| if data_only { file.sync_data() } else { file.sync_all() })
-    }
-
-    /// Notes that others are about to see its writes, and says whether there are any.
-    fn publish(&mut self) -> bool {
+    fn close_duplicate(&mut self) -> io::Result<()> {
         self.nfs.iter_mut().for_each(NfsCache::end_streak);
-        std::mem::take(&mut self.unflushed)
+        Ok(nix::unistd::close(self.file.try_clone()?)?)
     }
 
-    /// Takes a step in writing the file, unless one has failed.
-    fn attempt(
-        &mut self,
-        home: &Home,
-        step: impl FnOnce(&File, Option<&mut NfsCache>) -> io::Result<()>,
-    ) -> io::Result<()> {
-        if self.failure.is_none()
-            && let Err(error) = step(&self.file, self.nfs.as_mut())
-        {
-            (home.report)(Trouble::FailedWrite(format!(
-                "a remote rank's write to {} failed at home: {error}",
-                name_of(&*self.file).display()
-            )));
-            let number = *self.failure.insert(error_number(error));
-            home.damaged.lock().unwrap().insert(self.number, number);
-        }
-        self.failure.map_or(Ok(()), |number| Err(io::Error::from_raw_os_error(number)))
+    /// For a step that the rank believes has succeeded.
+    fn require(&self, home: &Home, result: io::Result<()>) -> io::Result<()> {
+        result.inspect_err(|error| home.lose(&name_of(&*self.file), error))
     }
 }

@@ -46,6 +46,9 @@ impl Session {
     }
 
     fn run(&mut self, home: &Home, request: Request) -> io::Result<Answer> {
+        if let Some(&loss) = home.loss.get() {
+            return Err(io::Error::from_raw_os_error(loss));
+        }
         let (Self { open, locks, .. }, tree) = (self, &home.tree);
         match request {
             Request::Stat(target) => {
@@ -80,8 +83,8 @@ impl Session {
             Request::Read { handle, offset, length } => {
                 return open.get(handle)?.read(offset, length);
             }
-            Request::Write { handle, offset, bytes } => {
-                open.get(handle)?.write(home, offset, &bytes)?
+            Request::Write { handle, place, bytes, deferred } => {
+                return open.get(handle)?.write(home, &place, &bytes, deferred);
             }
             Request::Allocate { handle, offset, length, flags } => {
                 let flags = FallocateFlags::from_bits_retain(flags);
@@ -133,13 +136,11 @@ impl Session {
             }
             Request::Link { from, to } => {
                 let (old, new) = (tree.parent(&from)?, tree.parent(&to)?);
-                require_whole(home, &from)?;
                 rustix::fs::linkat(old.0, old.1, new.0, new.1, AtFlags::empty())?;
                 return stat(home, &to).map(Answer::Stat);
             }
             Request::Rename { from, to, flags } => {
                 let (old, new) = (tree.parent(&from)?, tree.parent(&to)?);
-                require_whole(home, &from)?;
                 let flags = RenameFlags::from_bits_retain(flags) & RenameFlags::NOREPLACE;
                 rustix::fs::renameat_with(old.0, old.1, new.0, new.1, flags)?;
             }
@@ -176,9 +177,6 @@ impl OpenFiles {
         flags: OFlags,
     ) -> io::Result<Answer> {
         let mut file = OpenFile::new(file, !flags.contains(OFlags::WRONLY))?;
-        if flags.intersects(OFlags::TRUNC | OFlags::EXCL) {
-            home.damaged.lock().unwrap().remove(&file.number);
-        }
         let answer = file.look(home)?;
         self.0.insert(handle, file);
         Ok(answer)
@@ -187,14 +185,6 @@ impl OpenFiles {
 
 fn stat(home: &Home, path: &OsStr) -> io::Result<Stat> {
     calls::stat(&home.tree.open(path, OFlags::PATH, Mode::empty())?.into())
-}
-
-/// A program that checks `write` but not `close` does not know that its new checkpoint is cut short.
-/// It must not put that in the place of the last good one.
-fn require_whole(home: &Home, path: &OsStr) -> io::Result<()> {
-    let number = stat(home, path)?.number();
-    let failure = home.damaged.lock().unwrap().get(&number).copied();
-    failure.map_or(Ok(()), |failure| Err(io::Error::from_raw_os_error(failure)))
 }
 
 /// The part of a rank's flags that matters at home. Opening never waits, as it would for a pipe.

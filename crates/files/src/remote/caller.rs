@@ -19,6 +19,19 @@ pub async fn has_let_go(thread: u32, inode: u64) -> bool {
     matches!(looked.await, Ok(Ok(Ok(false))))
 }
 
+/// Whether this thread's process has a shared mapping of the file with this inode number. In doubt, it has.
+pub async fn maps_shared(thread: u32, inode: u64) -> bool {
+    let look = move || {
+        let (mappings, inode) = (fs::read(format!("/proc/{thread}/maps"))?, inode.to_string());
+        io::Result::Ok(String::from_utf8_lossy(&mappings).lines().any(|line| {
+            let fields: Vec<_> = line.split(' ').take(5).collect();
+            matches!(fields[..], [_, access, _, _, number] if access.ends_with('s') && number == inode)
+        }))
+    };
+    let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look));
+    !matches!(looked.await, Ok(Ok(Ok(false))))
+}
+
 /// The nearest ancestor that runs our own program. It adopts the rank's orphans, so all that could
 /// have inherited a descriptor are below it.
 fn keeper_of(mut process: u32) -> io::Result<u32> {

@@ -15,9 +15,12 @@ use fuser::{
     TimeOrNow, WriteFlags,
 };
 
+use super::inodes::Asked;
 use super::replies::{attr, attributes, conflict, data, done, errno, kind, space, waypoint};
 use super::volume::{Closer, Volume};
-use crate::protocol::{Answer, Handle, Lock, NewMode, Outcome, Records, Request, Target, Time};
+use crate::protocol::{
+    Answer, Handle, Lock, NewMode, Outcome, Place, Records, Request, Target, Time,
+};
 
 /// How long the kernel may pass through a directory without asking. It asks about files every time.
 const DIRECTORY_TRUST_TIME: Duration = Duration::from_secs(3);
@@ -52,12 +55,18 @@ impl Filesystem {
 
     /// Makes a call whose answer describes the file at `path`.
     fn entry(&self, caller: &Caller, path: PathBuf, request: Request, reply: ReplyEntry) {
-        let thread = caller.pid();
-        self.call(request, move |volume, outcome| entry(volume, thread, path, outcome, reply));
+        let asker = (caller.pid(), self.0.asking());
+        self.call(request, move |volume, outcome| entry(volume, asker, path, outcome, reply));
     }
 }
 
-fn entry(volume: &Volume, thread: u32, path: PathBuf, outcome: Outcome, reply: ReplyEntry) {
+fn entry(
+    volume: &Volume,
+    (thread, asked): (u32, Asked),
+    path: PathBuf,
+    outcome: Outcome,
+    reply: ReplyEntry,
+) {
     // A rank must reach its agent's socket while home is cut off.
     let stays = volume.leads_to_local(&path);
     let stat = match outcome {
@@ -70,7 +79,7 @@ fn entry(volume: &Volume, thread: u32, path: PathBuf, outcome: Outcome, reply: R
         FileType::Directory => DIRECTORY_TRUST_TIME,
         _ => Duration::ZERO,
     };
-    let generation = volume.found(thread, path, stat);
+    let generation = volume.found(thread, path, stat, asked);
     reply.entry_with_ttls(&Duration::ZERO, &trust, &attributes(&stat), generation);
 }
 
@@ -91,7 +100,9 @@ impl fuser::Filesystem for Filesystem {
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let path = self.0.child(parent, name);
         match self.0.successor(caller.pid(), &path) {
-            Some(stat) => entry(&self.0, caller.pid(), path, Ok(Answer::Stat(stat)), reply),
+            Some(stat) => {
+                entry(&self.0, (caller.pid(), self.0.asking()), path, Ok(Answer::Stat(stat)), reply)
+            }
             None => {
                 self.entry(caller, path.clone(), Request::Stat(Target::Path(path.into())), reply)
             }
@@ -278,11 +289,12 @@ impl fuser::Filesystem for Filesystem {
             flags: flags.0 as u32,
             mode: new_mode(mode, umask),
         };
-        let thread = caller.pid();
+        let (thread, asked) = (caller.pid(), self.0.asking());
         self.call(request, move |volume, outcome| match outcome {
-            Ok(Answer::Opened(stat, blob)) => {
-                let generation = volume.created(thread, path, handle, stat, blob);
-                let handle = FileHandle(handle.0);
+            Ok(Answer::Opened(opened)) => {
+                let file = (handle, flags.0 as u32);
+                let generation = volume.created(thread, path, file, opened, asked);
+                let (handle, stat) = (FileHandle(handle.0), opened.stat);
                 reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
             }
             other => reply.error(errno(other)),
@@ -291,18 +303,23 @@ impl fuser::Filesystem for Filesystem {
 
     fn read(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let volume = self.0.clone();
+        let (volume, thread, handle) = (self.0.clone(), caller.pid(), Handle(handle.0));
         self.0.runtime.spawn(async move {
-            data(reply, volume.read(ino, Handle(handle.0), offset, length).await)
+            // The kernel names an owner for a program's own reads, and none for its page cache's.
+            let outcome = match owner {
+                Some(_) => volume.read(ino, handle, offset, length).await,
+                None => volume.read_pages(thread, ino, handle, offset, length).await,
+            };
+            data(reply, outcome)
         });
     }
 
@@ -318,23 +335,29 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        // No `close` need follow the pages of a mapping, so they are not left on their way.
-        let mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
-        // Only home knows where a file that several nodes append to ends.
-        let offset = (mapped || flags.0 & libc::O_APPEND == 0).then_some(offset);
-        let (handle, length) = (Handle(handle.0), bytes.len() as u32);
-        let answer = move |outcome: Outcome| match outcome {
-            Ok(_) => reply.written(length),
-            failed => reply.error(errno(failed)),
+        let (handle, mapped) = (Handle(handle.0), how.contains(WriteFlags::FUSE_WRITE_CACHE));
+        let place = match &self.0.state().inodes.get(ino).twin {
+            Some(twin) if mapped => match twin.update(offset, bytes) {
+                Ok(runs) => Place::Runs(offset, runs),
+                Err(_) => Place::At(offset),
+            },
+            _ if !mapped && flags.0 & libc::O_APPEND != 0 => Place::End,
+            _ => Place::At(offset),
         };
-        match self.0.write(ino, handle, offset, Bytes::copy_from_slice(bytes)) {
-            Err(number) => answer(Err(number)),
-            Ok(()) if mapped => self.0.flush(ino, handle, None, answer),
-            Ok(()) if flags.0 & libc::O_DSYNC != 0 => {
-                self.0.sync(ino, handle, flags.0 & libc::O_SYNC != libc::O_SYNC, answer);
-            }
-            Ok(()) => self.0.session.when_there_is_room(|| answer(Ok(Answer::Done))),
+        let (volume, syncs) = (self.0.clone(), !mapped && flags.0 & libc::O_DSYNC != 0);
+        let answer = move |written: Result<u32, i32>| match written {
+            Ok(length) => reply.written(length),
+            Err(number) => reply.error(Errno::from_i32(number)),
+        };
+        let write = (place, Bytes::copy_from_slice(bytes));
+        if !syncs {
+            return volume.write(ino, handle, write, true, answer);
         }
+        let (written, outcome) = std::sync::mpsc::channel();
+        volume.write(ino, handle, write, false, move |length| _ = written.send(length));
+        volume.sync(ino, handle, flags.0 & libc::O_SYNC != libc::O_SYNC, move |synced| {
+            answer(synced.and(outcome.try_recv().expect("calls are answered in order")))
+        });
     }
 
     /// Left to the C library, this would write a byte to each block, and could undo another rank's write.

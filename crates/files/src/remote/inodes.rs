@@ -4,9 +4,11 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use causeway_fence::Stamp;
 use fuser::INodeNo;
 
-use crate::protocol::{BlobId, Handle, Stat, Target};
+use super::mappings::Twin;
+use crate::protocol::{BlobId, Handle, Opened, Stat, Target};
 
 /// How long the `stat` that follows a lookup or open may use its answer.
 pub const FRESH_TIME: Duration = Duration::from_millis(10);
@@ -22,6 +24,8 @@ pub struct Inode {
     /// Tells the kernel that a directory's number now belongs to a new file.
     pub generation: u64,
     lookups: u64,
+    /// Home's device.
+    pub device: u64,
     pub handles: Vec<Handle>,
     /// Whether a record lock was asked for, which closing any descriptor may then have to drop.
     pub has_record_locks: bool,
@@ -31,20 +35,28 @@ pub struct Inode {
     pub snapshot: Option<Snapshot>,
     /// What each thread's lookup or open just learnt, for its `stat` in the same breath. Another
     /// thread may already have heard of a later change.
-    pub fresh: HashMap<u32, (Stat, Instant)>,
+    pub fresh: HashMap<u32, (Stat, Stamp, Instant)>,
+    pub twin: Option<Twin>,
+}
+
+/// When a question was put to home.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub stamp: Stamp,
+    pub time: Instant,
 }
 
 #[derive(Clone, Copy)]
 pub struct Snapshot {
     pub blob: BlobId,
     pub stat: Stat,
-    pub taken: Instant,
+    pub asked: Asked,
     pub renewing: bool,
 }
 
 impl Snapshot {
-    pub fn new(stat: Stat, blob: Option<BlobId>) -> Option<Self> {
-        Some(Self { blob: blob?, stat, taken: Instant::now(), renewing: false })
+    pub fn new(opened: Opened, asked: Asked) -> Option<Self> {
+        Some(Self { blob: opened.blob?, stat: opened.stat, asked, renewing: false })
     }
 }
 
@@ -61,9 +73,9 @@ impl Inode {
     }
 
     /// Replaces what `thread` has just learnt.
-    pub fn refresh(&mut self, thread: u32, stat: Option<Stat>) {
-        self.fresh.retain(|&other, (_, learnt)| other != thread && learnt.elapsed() < FRESH_TIME);
-        self.fresh.extend(stat.map(|stat| (thread, (stat, Instant::now()))));
+    pub fn refresh(&mut self, thread: u32, stat: Option<Stat>, stamp: Stamp) {
+        self.fresh.retain(|&other, (.., learnt)| other != thread && learnt.elapsed() < FRESH_TIME);
+        self.fresh.extend(stat.map(|stat| (thread, (stat, stamp, Instant::now()))));
     }
 
     pub fn target(&self) -> Target {
@@ -89,6 +101,7 @@ impl Inodes {
     pub fn found(&mut self, path: PathBuf, stat: &Stat) -> &mut Inode {
         let inode = self.by_number.entry(INodeNo(stat.number())).or_default();
         inode.path = path;
+        inode.device = stat.device;
         inode.lookups += 1;
         inode.notice(stat);
         inode

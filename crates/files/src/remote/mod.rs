@@ -6,18 +6,21 @@ mod filesystem;
 mod inodes;
 mod listing;
 mod locks;
+mod mappings;
 mod namespace;
 mod opening;
 mod own_disk;
 mod reader;
 mod replies;
 mod session;
+mod settling;
 mod volume;
 
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use causeway_fence::Fence;
 use causeway_wire::JobId;
 use fuser::{Config, SessionACL};
 
@@ -35,6 +38,8 @@ pub struct MountPlan {
     pub job: JobId,
     /// Where the agent takes [`MountRequest`]s.
     pub agent_socket: PathBuf,
+    /// The page that orders the node's messages with its file calls, in a directory of the node's own.
+    pub fence: PathBuf,
     /// The directories to take from home.
     pub roots: Vec<PathBuf>,
     /// Directories of this node that ranks must still see if they lie under a root.
@@ -49,7 +54,8 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     let namespace = Namespace::enter(&plan.local, &plan.writable)?;
     let agent = Arc::new(Agent::new(plan.job, &plan.agent_socket)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let session = Session::new();
+    let session = Session::new(Arc::new(Fence::open(&plan.fence)?));
+    let spill_directory = plan.fence.parent().ok_or(io::ErrorKind::InvalidFilename)?;
     let reader = Reader::new(agent.clone());
     let mut volumes = Vec::new();
     let devices = namespace.mount(&plan.roots)?;
@@ -57,47 +63,47 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
         let volume = Volume::new(
             root.clone(),
             plan.local.clone(),
+            spill_directory.into(),
             session.clone(),
             reader.clone(),
             runtime.handle().clone(),
         );
-        volumes.push(volume.clone());
         let fuse = fuser::Session::from_fd(
-            Filesystem(volume),
+            Filesystem(volume.clone()),
             device,
             SessionACL::Owner,
             Config::default(),
         )?;
+        volumes.push((volume, fuse.notifier()));
         std::thread::spawn(|| fuse.run());
     }
+    let fence = session.fence.clone();
+    std::thread::spawn(move || fence.serve_refreshes(|| mappings::refresh(&volumes)));
     runtime.block_on(async {
         let control = async {
             // This looks names up in the new mounts, so the session must be running beside it.
             tokio::task::spawn_blocking(move || namespace.uncover_local(&plan.roots)).await??;
             loop {
-                let _ = obey(&agent, &session, &volumes).await;
+                let _ = obey(&agent, &session).await;
             }
         };
         tokio::select! {
             result = control => result,
             never = session.run(&agent) => never,
+            never = settling::run(&session) => never,
         }
     })
 }
 
 /// Tells the agent, whenever it asks, that all writes so far are home.
-async fn obey(agent: &Agent, session: &Session, volumes: &[Arc<Volume>]) -> io::Result<()> {
+async fn obey(agent: &Agent, session: &Session) -> io::Result<()> {
     let (mut reader, mut writer) =
         causeway_mesh::messages(agent.connect(MountRequest::Ready).await);
     loop {
         let () = reader.expect().await?;
         let flushed = session.ask(Request::FlushAll).await;
-        let failure = volumes.iter().find_map(|volume| volume.failed_write()).or_else(|| {
-            Some(format!(
-                "a write failed at home: {}",
-                io::Error::from_raw_os_error(flushed.err()?)
-            ))
-        });
-        writer.send(&failure.map_or(Ok(()), Err)).await?;
+        let explain =
+            |number| format!("a write failed at home: {}", io::Error::from_raw_os_error(number));
+        writer.send(&flushed.map(drop).map_err(explain)).await?;
     }
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use fuser::{Generation, INodeNo};
 
-use super::inodes::Snapshot;
+use super::inodes::{Asked, Snapshot};
 use super::volume::Volume;
-use crate::protocol::{Answer, BlobId, Handle, Request, Stat};
+use crate::protocol::{Answer, Handle, Opened, Request, Stat};
 
 /// How long a successor is kept for a thread that does not come back.
 const SUCCESSOR_TIME: Duration = Duration::from_secs(10);
@@ -36,7 +36,7 @@ impl Volume {
         match state.successors.remove(&thread) {
             Some(kept) if (kept.stat.number(), kept.flags) == (number.0, flags) => {
                 state.inodes.get(number).change();
-                state.add_file(number, kept.handle);
+                state.add_file(number, kept.handle, flags);
                 return then(Ok(kept.handle));
             }
             Some(kept) => self.session.call(Request::Close(kept.handle), drop),
@@ -45,13 +45,14 @@ impl Volume {
         let (inode, handle) = (state.inodes.get(number), self.session.new_handle());
         let (volume, path, changes) = (self.clone(), inode.path.clone(), inode.changes);
         let request = Request::Open { target: inode.target(), handle, flags };
+        let asked = self.asking();
         self.session.call(request, move |outcome| match outcome {
-            Ok(Answer::Opened(stat, blob)) if stat.number() == number.0 => {
+            Ok(Answer::Opened(opened)) if opened.stat.number() == number.0 => {
                 let unchanged = volume.state().inodes.get(number).changes == changes;
-                volume.opened(thread, handle, stat, blob, unchanged);
+                volume.opened(thread, (handle, flags), opened, unchanged.then_some(asked));
                 then(Ok(handle));
             }
-            Ok(Answer::Opened(stat, _)) => {
+            Ok(Answer::Opened(Opened { stat, .. })) => {
                 volume.keep(thread, Successor { path, flags, handle, stat });
                 then(Err(libc::ESTALE));
             }
@@ -66,13 +67,13 @@ impl Volume {
         &self,
         thread: u32,
         path: PathBuf,
-        handle: Handle,
-        stat: Stat,
-        blob: Option<BlobId>,
+        file: (Handle, u32),
+        opened: Opened,
+        asked: Asked,
     ) -> Generation {
-        let generation = self.found(thread, path, stat);
-        let unchanged = self.state().inodes.get(INodeNo(stat.number())).handles.is_empty();
-        self.opened(thread, handle, stat, blob, unchanged);
+        let generation = self.found(thread, path, opened.stat, asked);
+        let unchanged = self.state().inodes.get(INodeNo(opened.stat.number())).handles.is_empty();
+        self.opened(thread, file, opened, unchanged.then_some(asked));
         generation
     }
 
@@ -81,20 +82,15 @@ impl Volume {
         self.state().successors.get(&thread).filter(|kept| kept.path == path).map(|kept| kept.stat)
     }
 
-    /// Home's answer describes the file only if this node has left it `unchanged` since it asked.
-    fn opened(
-        &self,
-        thread: u32,
-        handle: Handle,
-        stat: Stat,
-        blob: Option<BlobId>,
-        unchanged: bool,
-    ) {
-        let (mut state, number) = (self.state(), INodeNo(stat.number()));
-        state.add_file(number, handle);
+    /// Home's answer describes the file only if this node has left it unchanged since it `asked`.
+    fn opened(&self, thread: u32, file: (Handle, u32), opened: Opened, asked: Option<Asked>) {
+        let (mut state, number) = (self.state(), INodeNo(opened.stat.number()));
+        state.add_file(number, file.0, file.1);
+        state.rooms.insert(opened.stat.device, opened.room);
         let inode = state.inodes.get(number);
-        inode.snapshot = Snapshot::new(stat, blob).filter(|_| unchanged);
-        inode.refresh(thread, unchanged.then_some(stat));
+        inode.snapshot = asked.and_then(|asked| Snapshot::new(opened, asked));
+        let stamp = asked.map(|asked| asked.stamp).unwrap_or_default();
+        inode.refresh(thread, Some(opened.stat), stamp);
     }
 
     fn keep(self: &Arc<Self>, thread: u32, successor: Successor) {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use causeway_fence::Fence;
 use causeway_mesh::MessageWriter;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
@@ -27,6 +28,9 @@ pub struct Session {
     handles: AtomicU64,
     calls: Mutex<Calls>,
     called: Notify,
+    pub fence: Arc<Fence>,
+    pub deferred: Notify,
+    mapped_files: Mutex<isize>,
 }
 
 #[derive(Default)]
@@ -44,12 +48,15 @@ fn cost(request: &Request) -> usize {
 }
 
 impl Session {
-    pub fn new() -> Arc<Self> {
+    pub fn new(fence: Arc<Fence>) -> Arc<Self> {
         Arc::new(Self {
             id: rand::random(),
             handles: AtomicU64::new(1),
             calls: Mutex::default(),
             called: Notify::new(),
+            fence,
+            deferred: Notify::new(),
+            mapped_files: Mutex::new(0),
         })
     }
 
@@ -63,6 +70,24 @@ impl Session {
         calls.bytes += cost(&request);
         calls.unanswered.push_back((request, Box::new(then), Instant::now()));
         self.called.notify_one();
+    }
+
+    /// Queues a change that the caller is about to report as done.
+    pub fn defer(&self, request: Request, then: impl FnOnce(Outcome) + Send + 'static) {
+        // In this order, a flush that is queued after a mark was read follows all changes up to that mark.
+        self.call(request, then);
+        self.fence.raise();
+        self.deferred.notify_one();
+    }
+
+    pub fn count_mapped_files(&self, change: isize) {
+        let mut count = self.mapped_files.lock().unwrap();
+        *count += change;
+        self.fence.set_has_mappings(*count > 0);
+    }
+
+    pub fn unanswered_bytes(&self) -> u64 {
+        self.calls.lock().unwrap().bytes as u64
     }
 
     /// Queues a call at once, whenever its outcome is awaited.

@@ -8,7 +8,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::protocol::{BLOCK_BYTES, BlockKey, Lock, NewMode, Outcome, Records, Time};
+use crate::protocol::{
+    BLOCK_BYTES, BlockKey, Lock, NewMode, Opened, Outcome, Place, Records, Time,
+};
 use crate::{Scope, Server, Trouble};
 
 const HANDLE: Handle = Handle(1);
@@ -51,7 +53,8 @@ impl Bench {
 }
 
 fn write(offset: Option<u64>, text: &'static str) -> Request {
-    Request::Write { handle: HANDLE, offset, bytes: text.into() }
+    let place = offset.map_or(Place::End, Place::At);
+    Request::Write { handle: HANDLE, place, bytes: text.into(), deferred: true }
 }
 
 #[test]
@@ -137,7 +140,7 @@ fn damaged_requests_and_replies_are_refused_or_harmless() {
     let times = [Some(Time::Now), Some(Time::Since1970(Duration::MAX))];
     let requests = [
         Request::Create { path: path(), handle, flags: libc::O_RDWR as u32, mode },
-        write(Some(5), "text"),
+        Request::Write { handle, place: Place::At(5), bytes: "text".into(), deferred: false },
         Request::Read { handle, offset: u64::MAX - 1, length: u32::MAX },
         Request::Look(handle),
         Request::Alter { target: Target::Open(handle), mode: None, size: None, times },
@@ -178,7 +181,7 @@ fn a_version_is_not_offered_while_a_long_write_is_still_making_it() {
     file.set_len(BLOCKS * BLOCK_BYTES).unwrap();
     let new = vec![1; (BLOCKS * BLOCK_BYTES) as usize];
     let mut last_block = || match bench.call(Request::Look(HANDLE)) {
-        Ok(Answer::Opened(_, Some(blob))) => {
+        Ok(Answer::Opened(Opened { blob: Some(blob), .. })) => {
             Some((blob, bench.server.home.blobs.read(BlockKey { blob, index: BLOCKS - 1 })?[0]))
         }
         _ => None,

@@ -1,0 +1,37 @@
+//! The agent's part in the order of files: what it carries for a node's ranks obeys their fence too.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use causeway_fence::{Fence, Mark};
+
+use crate::job::LocalJob;
+
+/// How often to look at a fence that is not settled. It is small beside a wide-area round trip.
+const LOOK_PERIOD: Duration = Duration::from_millis(1);
+
+/// The changes that a node's ranks had made to files at some moment.
+pub struct Changes(Option<(Rc<Fence>, Mark)>);
+
+impl Changes {
+    /// Waits until they are home, and says `false` if they never will be.
+    pub async fn settled(&self) -> bool {
+        let Some((fence, mark)) = &self.0 else { return true };
+        fence.want(*mark);
+        while !fence.has_settled(*mark) && !fence.has_failed() {
+            tokio::time::sleep(LOOK_PERIOD).await;
+        }
+        fence.has_settled(*mark)
+    }
+}
+
+impl LocalJob {
+    pub fn changes_so_far(&self) -> Changes {
+        Changes(self.fence().map(|fence| (fence.clone(), fence.raised())))
+    }
+
+    /// News has come from elsewhere, which may speak of files.
+    pub fn doubt_files(&self) {
+        self.fence().inspect(|fence| fence.hear());
+    }
+}

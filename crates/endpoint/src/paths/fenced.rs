@@ -1,0 +1,105 @@
+//! Frames for other nodes, held back until the files that were changed before them are home.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use causeway_delivery::Route;
+use causeway_fence::{Fence, Mark};
+use causeway_wire::local::Ticket;
+
+/// How often a rank that holds frames looks at the fence. It is small beside a wide-area round trip.
+pub const LOOK_PERIOD: Duration = Duration::from_micros(500);
+
+/// Past this, delivery is pushed back. It is what a pair inside a domain may have unconfirmed.
+const HELD_BYTES_MAX: usize = 4 << 20;
+
+/// A rank has one while its node takes the job's files from home. Dropping it loses the frames, as any
+/// path may, and they are sent again.
+pub struct Fenced {
+    fence: Fence,
+    held: VecDeque<Held>,
+    held_bytes: usize,
+    /// The background thread has not been told that frames are held.
+    unannounced: bool,
+}
+
+pub struct Held {
+    mark: Mark,
+    pub route: Route,
+    pub frame: Vec<u8>,
+}
+
+impl Fenced {
+    /// The agent keeps the fence beside its socket.
+    pub fn find(ticket: &Ticket) -> io::Result<Option<Self>> {
+        let directory = Path::new(&ticket.socket).parent().unwrap_or(Path::new("/"));
+        match Fence::open(&Fence::path(directory, ticket.job)) {
+            Ok(fence) => {
+                Ok(Some(Self { fence, held: VecDeque::new(), held_bytes: 0, unannounced: false }))
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(io::Error::other(format!("cannot open the node's fence: {error}"))),
+        }
+    }
+
+    pub fn range(&self) -> Range<usize> {
+        self.fence.range()
+    }
+
+    /// Frames have come from another node.
+    #[inline]
+    pub fn hear(&self) {
+        self.fence.hear();
+        self.fence.refresh_mappings();
+    }
+
+    /// What a frame that is made now must wait for, if anything.
+    #[inline]
+    pub fn obstacle(&self) -> Option<Mark> {
+        self.fence.refresh_mappings();
+        Some(self.fence.raised()).filter(|&mark| self.is_holding() || !self.fence.has_settled(mark))
+    }
+
+    /// As `Network::send`.
+    #[cold]
+    pub fn hold(
+        &mut self,
+        mark: Mark,
+        route: Route,
+        length: usize,
+        write: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        if self.held_bytes > HELD_BYTES_MAX {
+            return false;
+        }
+        let mut frame = vec![0; length];
+        write(&mut frame);
+        self.fence.want(mark);
+        self.unannounced |= self.held.is_empty();
+        self.held_bytes += length;
+        self.held.push_back(Held { mark, route, frame });
+        true
+    }
+
+    #[inline]
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    #[inline]
+    pub fn take_unannounced(&mut self) -> bool {
+        std::mem::take(&mut self.unannounced)
+    }
+
+    /// Offers `send` the frames that may now leave, in order, until it pushes back.
+    pub fn release(&mut self, mut send: impl FnMut(&Held) -> bool) {
+        while let Some(gone) =
+            self.held.pop_front_if(|held| self.fence.has_settled(held.mark) && send(held))
+        {
+            self.held_bytes -= gone.frame.len();
+        }
+    }
+}

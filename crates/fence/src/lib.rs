@@ -1,0 +1,232 @@
+//! Orders a node's messages with its file calls, through one page that its mount, agent and ranks share.
+//!
+//! Together the two rules give release consistency, with a message as the release and its arrival
+//! as the acquire:
+//!
+//! - Nothing leaves the node before the changes that were made there earlier are home. The mount
+//!   *raises* the fence before it reports such a change as done, and *settles* it on home's word.
+//! - What the mount has learnt from home is in doubt once the node has *heard* from elsewhere.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::ptr::NonNull;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use causeway_wire::JobId;
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::thread::futex;
+
+const PAGE_BYTES: usize = 4096;
+
+/// A count of the node's changes to files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark(u64);
+
+/// When a question was put to home, in an order shared with what the node hears.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp(u64);
+
+#[repr(C)]
+struct Words {
+    raised: AtomicU64,
+    settled: AtomicU64,
+    /// The highest mark that somebody waits for.
+    wanted: AtomicU64,
+    stamped: AtomicU64,
+    /// The latest stamp that is older than some news from another node.
+    heard: AtomicU64,
+    failed: AtomicU32,
+    has_mappings: AtomicU32,
+    refreshes_asked: AtomicU32,
+    refreshes_done: AtomicU32,
+}
+
+pub struct Fence(NonNull<Words>);
+
+// SAFETY: the page holds only atomics.
+unsafe impl Send for Fence {}
+// SAFETY: as above.
+unsafe impl Sync for Fence {}
+
+impl Fence {
+    /// Where a job's page is, in an agent's state directory. There is none unless the node has a mount.
+    pub fn path(directory: &Path, job: JobId) -> PathBuf {
+        directory.join(format!("fence-{}", job.0))
+    }
+
+    /// Makes the page. Whoever has an earlier one of that name keeps it.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let _ = std::fs::remove_file(path);
+        File::create_new(path)?.write_all(&[0; PAGE_BYTES])?;
+        Self::open(path)
+    }
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(path)?;
+        if file.metadata()?.len() != PAGE_BYTES as u64 {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the kernel chooses the place.
+        let page =
+            unsafe { rustix::mm::mmap(anywhere, PAGE_BYTES, access, MapFlags::SHARED, file, 0) }?;
+        Ok(Self(NonNull::new(page.cast()).expect("the kernel maps nothing at zero")))
+    }
+
+    #[inline]
+    fn words(&self) -> &Words {
+        // SAFETY: the page is mapped until the drop, and any bits are valid words.
+        unsafe { self.0.as_ref() }
+    }
+
+    /// The addresses of the page in this process.
+    pub fn range(&self) -> Range<usize> {
+        self.0.addr().get()..self.0.addr().get() + PAGE_BYTES
+    }
+
+    pub fn raise(&self) {
+        self.words().raised.fetch_add(1, SeqCst);
+    }
+
+    #[inline]
+    pub fn raised(&self) -> Mark {
+        Mark(self.words().raised.load(SeqCst))
+    }
+
+    pub fn settle(&self, mark: Mark) {
+        self.words().settled.fetch_max(mark.0, SeqCst);
+    }
+
+    #[inline]
+    pub fn has_settled(&self, mark: Mark) -> bool {
+        self.words().settled.load(SeqCst) >= mark.0
+    }
+
+    /// Asks the mount not to wait for further changes before it settles this mark.
+    pub fn want(&self, mark: Mark) {
+        self.words().wanted.fetch_max(mark.0, SeqCst);
+    }
+
+    pub fn wanted(&self) -> Mark {
+        Mark(self.words().wanted.load(SeqCst))
+    }
+
+    /// Says that what is unsettled will stay so: a change has failed, or the mount has ended.
+    pub fn fail(&self) {
+        self.words().failed.store(1, SeqCst);
+        self.set_has_mappings(false);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.words().failed.load(SeqCst) != 0
+    }
+
+    /// Call this after news has come from another node, and before a program can act on it.
+    #[inline]
+    pub fn hear(&self) {
+        let Words { stamped, heard, .. } = self.words();
+        let stamp = stamped.load(SeqCst);
+        // Most calls write nothing, so that the ranks do not take the line from each other.
+        if heard.load(SeqCst) < stamp {
+            heard.fetch_max(stamp, SeqCst);
+        }
+    }
+
+    /// Call this before asking home.
+    pub fn stamp(&self) -> Stamp {
+        Stamp(self.words().stamped.fetch_add(1, SeqCst) + 1)
+    }
+
+    /// Whether home's answer to a question of that time holds all that this node can have been told of.
+    pub fn is_current(&self, stamp: Stamp) -> bool {
+        self.words().heard.load(SeqCst) < stamp.0
+    }
+
+    pub fn set_has_mappings(&self, has_mappings: bool) {
+        self.words().has_mappings.store(has_mappings.into(), SeqCst);
+    }
+
+    /// Has the mount write back and drop the pages of shared mappings, which change and are read with no call.
+    #[inline]
+    pub fn refresh_mappings(&self) {
+        if self.words().has_mappings.load(SeqCst) != 0 {
+            self.await_refresh();
+        }
+    }
+
+    #[cold]
+    fn await_refresh(&self) {
+        // A mount that has ended wakes nobody.
+        const LOOK_PERIOD: futex::Timespec = futex::Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+        let Words { refreshes_asked, refreshes_done, .. } = self.words();
+        let asked = refreshes_asked.fetch_add(1, SeqCst).wrapping_add(1);
+        wake(refreshes_asked);
+        loop {
+            let done = refreshes_done.load(SeqCst);
+            if done.wrapping_sub(asked) as i32 >= 0 || self.has_failed() {
+                return;
+            }
+            let _ = futex::wait(refreshes_done, futex::Flags::empty(), done, Some(&LOOK_PERIOD));
+        }
+    }
+
+    /// The mount's side of [`Self::refresh_mappings`].
+    pub fn serve_refreshes(&self, mut refresh: impl FnMut()) -> ! {
+        let Words { refreshes_asked, refreshes_done, .. } = self.words();
+        loop {
+            let asked = refreshes_asked.load(SeqCst);
+            if asked != refreshes_done.load(SeqCst) {
+                refresh();
+                refreshes_done.store(asked, SeqCst);
+                wake(refreshes_done);
+            }
+            let _ = futex::wait(refreshes_asked, futex::Flags::empty(), asked, None);
+        }
+    }
+}
+
+fn wake(word: &AtomicU32) {
+    let _ = futex::wake(word, futex::Flags::empty(), i32::MAX as u32);
+}
+
+impl Drop for Fence {
+    fn drop(&mut self) {
+        // SAFETY: this value owns the mapping.
+        let _ = unsafe { rustix::mm::munmap(self.0.as_ptr().cast(), PAGE_BYTES) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn mount_and_rank() -> (Fence, Fence) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("fence");
+        (Fence::create(&path).unwrap(), Fence::open(&path).unwrap())
+    }
+
+    #[test]
+    fn a_mark_settles_whatever_is_changed_later() {
+        let (mount, rank) = mount_and_rank();
+        mount.raise();
+        let first = rank.raised();
+        assert!(!rank.has_settled(first));
+        mount.raise();
+        mount.settle(first);
+        assert!(rank.has_settled(first) && !rank.has_settled(rank.raised()));
+    }
+
+    #[test]
+    fn only_a_question_that_follows_the_news_is_current() {
+        let (mount, rank) = mount_and_rank();
+        let before = mount.stamp();
+        assert!(mount.is_current(before));
+        rank.hear();
+        assert!(!mount.is_current(before) && mount.is_current(mount.stamp()));
+    }
+}

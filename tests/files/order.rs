@@ -1,0 +1,74 @@
+//! The order of writes and messages between home and two clouds, and a file's identity through moves.
+
+use std::fs;
+
+use causeway_harness::{Lab, Process, compile};
+
+fn lab_with_program() -> Lab {
+    let lab =
+        Lab::up("--domain home:1 --domain east:2 --domain west:1 --rtt-ms 10 --private-files .");
+    fs::copy(&*compile("tests/files/programs/order.c"), lab.path("order")).unwrap();
+    lab
+}
+
+fn holds(case: &str) {
+    let lab = lab_with_program();
+    let finished = lab.run(&format!("--on east:2,home:1,west:1 -n 4 ./order {case}")).wait();
+    assert_eq!(finished.succeeded().stdout, format!("{case} holds\n"));
+}
+
+#[test]
+fn a_read_after_a_barrier_sees_the_write_before_it() {
+    holds("in_place");
+}
+
+#[test]
+fn a_write_is_seen_by_whoever_hears_of_it_through_other_ranks() {
+    holds("passed_on");
+}
+
+#[test]
+fn another_ranks_open_log_is_whole_after_a_barrier() {
+    holds("logs");
+}
+
+#[test]
+fn names_that_were_made_moved_or_removed_before_a_barrier_are_so_after_it() {
+    holds("names");
+}
+
+#[test]
+fn a_store_to_a_mapping_is_seen_after_a_barrier() {
+    holds("watched_mapping");
+}
+
+/// Runs a case beside a good checkpoint on a small disk, and then prints that file. Only home's
+/// node has that disk, so the job is started there.
+fn on_small_disk(lab: &Lab, megabytes: u32, case: &str, input: &str) -> Process {
+    fs::create_dir(lab.path("small")).unwrap();
+    lab.write(
+        "script",
+        &format!(
+            "mount -t tmpfs -o size={megabytes}m none small; cd small; printf good > checkpoint
+             {input} | causeway run --on east:1,home:1 -n 2 ../order {case}
+             echo status $?; head -c 4 checkpoint; umount -l ."
+        ),
+    );
+    lab.spawn("home-0", "sh script")
+}
+
+#[test]
+fn a_program_meets_a_full_disk_in_its_write_and_can_cope() {
+    let lab = lab_with_program();
+    let finished = on_small_disk(&lab, 2, "full_disk", "true").wait();
+    assert_eq!(finished.stdout, "full_disk holds\nstatus 0\ngood");
+}
+
+#[test]
+fn nothing_that_follows_a_lost_write_is_seen() {
+    let lab = lab_with_program();
+    let job = on_small_disk(&lab, 32, "sudden_full_disk", "(read _; cat /dev/zero > rest; echo)");
+    job.wait_for("ready");
+    job.write_input("\n");
+    assert_eq!(job.wait().said("the job is stopped").stdout, "ready\nstatus 1\ngood");
+}

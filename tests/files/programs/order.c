@@ -1,0 +1,200 @@
+/* One case of the order of writes and messages, by name. Each holds on one node's disk, and so must hold
+ * wherever the ranks are. */
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define REQUIRE(holds) \
+    ((holds) ? 0 : (fprintf(stderr, "rank %d, line %d: %s (%m)\n", rank, __LINE__, #holds), MPI_Abort(MPI_COMM_WORLD, 1)))
+
+static int rank, size;
+
+static void meet(void) { MPI_Barrier(MPI_COMM_WORLD); }
+
+static void pause_for_test(void) { puts("ready"), fflush(stdout), REQUIRE(getchar() == '\n'); }
+
+static void put(const char *name, const void *bytes, size_t length) {
+    int file = open(name, O_WRONLY | O_CREAT | O_TRUNC, 0644);
+    REQUIRE(write(file, bytes, length) == (ssize_t)length && close(file) == 0);
+}
+
+static int number_in(const char *name) {
+    int file = open(name, O_RDONLY), number = -1;
+    if (file >= 0) REQUIRE(read(file, &number, sizeof number) >= 0 && close(file) == 0);
+    return number;
+}
+
+/* A file that has been left alone for this long is read through the caches. */
+static void let_files_age(void) { meet(), usleep(60000); }
+
+/* Each rank in turn writes in a file that all hold open, and that all have cached. */
+static void in_place(void) {
+    int file = open("value", O_RDWR | O_CREAT, 0644), found;
+    for (int value = 1; value <= 3 * size; value++) {
+        if (rank == value % size) REQUIRE(pwrite(file, &value, sizeof value, 0) == sizeof value);
+        meet();
+        REQUIRE(pread(file, &found, sizeof found, 0) == sizeof found && found == value);
+        let_files_age();
+        REQUIRE(close(open("value", O_RDONLY)) == 0 && pread(file, &found, sizeof found, 0) == sizeof found);
+        meet();
+    }
+}
+
+/* The write is long, and the news of it goes round all the ranks, in small messages. */
+static void passed_on(void) {
+    enum { BYTES = 24 << 20 };
+    char *field = malloc(BYTES), last;
+    int file = open("field", O_RDWR | O_CREAT, 0644);
+    for (int writer = 0; writer < size; writer++, meet()) {
+        int next = (rank + 1) % size;
+        if (rank == writer) REQUIRE(pwrite(file, memset(field, 'a' + writer, BYTES), BYTES, 0) == BYTES);
+        else MPI_Recv(NULL, 0, MPI_BYTE, (rank + size - 1) % size, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        if (next != writer) MPI_Send(NULL, 0, MPI_BYTE, next, 0, MPI_COMM_WORLD);
+        else REQUIRE(pread(file, &last, 1, BYTES - 1) == 1 && last == 'a' + writer);
+    }
+}
+
+/* Each rank has long had a log to itself when another first looks at it, by one call or another. */
+static void logs(void) {
+    enum { LINES = 40, BYTES = 4 << 20 };
+    static char line[BYTES];
+    for (int way = 0; way < 2; way++) {
+        char name[32];
+        struct stat status;
+        sprintf(name, "log-%d-%d", way, rank);
+        int file = open(name, O_WRONLY | O_CREAT, 0644);
+        for (int count = 0; count < LINES; count++, meet()) REQUIRE(write(file, "x", 1) == 1), usleep(10000);
+        REQUIRE(write(file, line, BYTES) == BYTES);
+        meet();
+        for (int other = 0; other < size; other++) {
+            sprintf(name, "log-%d-%d", way, other);
+            if (way == 0) REQUIRE(stat(name, &status) == 0 && status.st_size == LINES + BYTES);
+            else REQUIRE(pread(open(name, O_RDONLY), line, 2, LINES + BYTES - 1) == 1);
+        }
+    }
+}
+
+/* Names come and go, in a directory at which every rank has just looked. */
+static void names(void) {
+    for (int turn = 0; turn < 2 * size; turn++, meet()) {
+        int changes = rank == turn % size;
+        struct stat status;
+        REQUIRE(access("new", F_OK) == -1 && access("final", F_OK) == -1);
+        meet();
+        if (changes) put("new", &turn, sizeof turn);
+        meet();
+        REQUIRE(stat("new", &status) == 0 && status.st_size == sizeof turn && number_in("new") == turn);
+        meet();
+        if (changes) REQUIRE(rename("new", "final") == 0);
+        meet();
+        REQUIRE(number_in("new") == -1 && number_in("final") == turn);
+        meet();
+        if (changes) REQUIRE(unlink("final") == 0);
+    }
+}
+
+/* The ranks' bytes lie side by side in every page, and nobody calls `msync`. */
+static void mappings(void) {
+    enum { BYTES = 3 * 4096 + 100 };
+    int file = open("mapped", O_RDWR | O_CREAT, 0644);
+    if (rank == 0) REQUIRE(ftruncate(file, BYTES) == 0);
+    meet();
+    volatile char *bytes = mmap(NULL, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    for (int turn = 1; turn <= 3; turn++, let_files_age()) {
+        for (int at = rank; at < BYTES; at += size) bytes[at] = turn * size + rank;
+        let_files_age();
+        for (int at = 0; at < BYTES; at++) REQUIRE(bytes[at] == turn * size + at % size);
+    }
+    REQUIRE(munmap((char *)bytes, BYTES) == 0 && close(file) == 0);
+}
+
+/* One rank stores twice to a page, which the others have mapped for reading. */
+static void watched_mapping(void) {
+    if (rank == 0) put("watched", "", 1);
+    for (int writer = 0; writer < size; writer++) {
+        meet();
+        int writes = rank == writer, file = open("watched", writes ? O_RDWR : O_RDONLY);
+        volatile char *byte = mmap(NULL, 1, PROT_READ | (writes ? PROT_WRITE : 0), MAP_SHARED, file, 0);
+        for (char value = 1; value <= 3; value++, meet()) {
+            if (writes) *byte = value;
+            let_files_age();
+            REQUIRE(*byte == value);
+        }
+        REQUIRE(munmap((char *)byte, 1) == 0 && close(file) == 0);
+    }
+}
+
+static char state[3 << 20];
+
+/* Rank 0 checks its writes but not its close, as gfortran does, and rank 1 trusts its word. */
+static void save_checkpoint(int file) {
+    int whole = 1;
+    for (size_t at = 0; rank == 0 && whole && at < sizeof state; at += 1 << 18) whole = write(file, state, 1 << 18) == 1 << 18;
+    close(file);
+    if (rank == 0 && whole) puts("saved"), fflush(stdout);
+    MPI_Bcast(&whole, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    if (rank == 1 && whole) rename("next", "checkpoint");
+    meet();
+}
+
+/* The disk has room for 2 MiB. The program copes, and its smaller file may get the first one's inode. */
+static void full_disk(void) {
+    save_checkpoint(open("next", O_WRONLY | O_CREAT, 0644));
+    REQUIRE(number_in("checkpoint") == 0x646f6f67);
+    meet();
+    if (rank == 0) REQUIRE(truncate("next", 0) == 0 && write(open("next", O_WRONLY), "less", 4) == 4 && rename("next", "summary") == 0);
+}
+
+/* The test fills the disk after the file is opened, so that no write can foresee its failure. */
+static void sudden_full_disk(void) {
+    int file = open("next", O_WRONLY | O_CREAT, 0644);
+    if (rank == 0) pause_for_test();
+    save_checkpoint(file);
+}
+
+static int is_same(const struct stat *one, const struct stat *other) {
+    return one->st_dev == other->st_dev && one->st_ino == other->st_ino;
+}
+
+/* The test moves the rank at each pause. */
+static void identity(void) {
+    enum { OPEN, CLOSED, ELSEWHERE, DIRECTORY, SCRATCH, OUTPUT, FILES };
+    const char *paths[] = {"open", "closed", "../other/closed", ".", "/proc/self/fd/50", "/dev/stdout"};
+    struct stat first[FILES], now;
+    int file = open("open", O_RDWR | O_CREAT, 0644);
+    put(paths[CLOSED], "", 0), put(paths[ELSEWHERE], "", 0), dup2(fileno(tmpfile()), 50);
+    for (int at = 0; at < FILES; at++) REQUIRE(stat(paths[at], &first[at]) == 0);
+    for (int move = 0; move < 3; move++) {
+        pause_for_test();
+        for (int at = 0; at < FILES; at++) REQUIRE(stat(paths[at], &now) == 0 && is_same(&now, &first[at]));
+        REQUIRE(fstat(file, &now) == 0 && is_same(&now, &first[OPEN]));
+        struct statx wide;
+        REQUIRE(statx(AT_FDCWD, "closed", 0, STATX_INO, &wide) == 0 && wide.stx_ino == first[CLOSED].st_ino);
+    }
+}
+
+int main(int argc, char **argv) {
+#define CASE(name) {#name, name}
+    struct { const char *name; void (*run)(void); } cases[] = {
+        CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
+        CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {
+        if (strcmp(argv[1], cases[at].name)) continue;
+        cases[at].run();
+        meet();
+        if (rank == 0) printf("%s holds\n", argv[1]);
+    }
+    MPI_Finalize();
+    return 0;
+}
