@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use causeway_snapshot::carrier::{SHIPPED_DIRECTORY, is_on_overlay};
 use causeway_snapshot::{Needs, Survey, Usage};
 use causeway_store::{Content, Store};
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,8 @@ pub struct Manifest {
 pub struct Entry {
     pub path: OsString,
     identity: Identity,
+    /// It is a copy that was shipped to the source, and may be older than what has its name.
+    pub is_shipped: bool,
     /// For a file that is only read, so that a copy will do.
     pub content: Option<Content>,
     usage: Usage,
@@ -88,7 +91,10 @@ impl Identity {
 /// Where a mapped file is on the target.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Found {
+    /// An equal file has its name.
     InPlace,
+    /// The job's file service supplies it, and only the restorer can see which file that is.
+    Served,
     Shipped(PathBuf),
     Missing,
 }
@@ -99,10 +105,11 @@ impl Manifest {
         let entry = |path: &OsString, local: &OsString, usage, hashed_bytes_max| {
             let local = Path::new(local);
             let (identity, metadata) = Identity::of(local)?;
+            let is_shipped = local.iter().any(|part| part == SHIPPED_DIRECTORY);
             let hashed =
                 usage == Usage::Reads && metadata.is_file() && metadata.len() <= hashed_bytes_max;
             let content = hashed.then(|| store.content(local, &metadata)).transpose()?;
-            io::Result::Ok(Entry { path: path.clone(), identity, content, usage })
+            io::Result::Ok(Entry { path: path.clone(), identity, is_shipped, content, usage })
         };
         let needed = |path: &OsString, local| {
             let entry = entry(path, local, Usage::Reads, u64::MAX);
@@ -114,7 +121,14 @@ impl Manifest {
         let open = survey.open.iter().filter_map(|file| {
             entry(&file.path, &file.path, file.usage, HASHED_INPUT_BYTES_MAX).ok()
         });
-        let mapped = survey.mapped.iter().map(|file| needed(&file.path, &file.local_path));
+        let mapped = survey.mapped.iter().map(|file| {
+            let entry = needed(&file.path, &file.local_path)?;
+            if entry.identity.inode == file.inode || is_on_overlay(file.local_path.as_ref()) {
+                return Ok(entry);
+            }
+            let path = file.path.display();
+            Err(Refusal::new(format_args!("its mapped file {path} has just been replaced")))
+        });
         let directory = Some(&survey.directory).filter(|directory| !directory.is_empty());
         Ok(Manifest {
             bytes: survey.bytes,
@@ -245,10 +259,13 @@ mod tests {
     #[test]
     fn a_mapped_file_with_other_content_must_be_shipped() {
         let scene = Scene::new();
-        let mapped = vec![MappedFile { path: scene.file(), local_path: scene.file() }];
-        let survey = Survey { mapped, ..Survey::default() };
-        assert_eq!(scene.check_against(survey.clone(), "first"), Ok(vec![Found::InPlace]));
-        assert_eq!(scene.check_against(survey, "other"), Ok(vec![Found::Missing]));
+        let survey = || {
+            let inode = fs::metadata(scene.file()).unwrap().ino();
+            let mapped = vec![MappedFile { path: scene.file(), local_path: scene.file(), inode }];
+            Survey { mapped, ..Survey::default() }
+        };
+        assert_eq!(scene.check_against(survey(), "first"), Ok(vec![Found::InPlace]));
+        assert_eq!(scene.check_against(survey(), "other"), Ok(vec![Found::Missing]));
     }
 
     #[test]

@@ -123,6 +123,5 @@ impl<I: Iterator<Item = Page>> Read for Supply<I> {
 /// The rank itself, given the process that its keeper started, which after a move may be its parent.
 pub fn rank_pid(started: u32) -> u32 {
     // A rank that can move has no children, and a restorer's last is the rank.
-    let children = fs::read_to_string(format!("/proc/{started}/task/{started}/children"));
-    children.ok().and_then(|all| all.split_whitespace().last()?.parse().ok()).unwrap_or(started)
+    carrier::children(started).pop().unwrap_or(started)
 }

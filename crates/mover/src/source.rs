@@ -1,5 +1,6 @@
 //! The half of a move that runs where the rank is.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
@@ -176,6 +177,12 @@ impl Mover {
         survey.mapped.retain(|file| unserved(&file.local_path));
         if !unserved(&survey.directory) {
             survey.directory.clear();
+        }
+        // The rank may see other files than its agent does.
+        let root = format!("/proc/{}/root", scan::rank_pid(source.pid()));
+        let root = if std::fs::read_link(&root).is_ok() { root.as_str() } else { "" };
+        for file in &mut survey.mapped {
+            file.local_path = [root.as_ref(), &*file.local_path].join(OsStr::new(""));
         }
         let (manifest, survey) =
             self.blocking(|shared| (Manifest::describe(&survey, &shared.store), survey)).await;

@@ -79,13 +79,13 @@ impl Mover {
         let arrivals = target.admit(passage).await.map_err(Refusal)?;
         self.platform().admit(manifest.needs)?;
         manifest.forget(|path| target.serves(passage.job, path));
-        let served =
-            manifest.mapped.iter().map(|entry| target.serves(passage.job, entry.path.as_ref()));
-        let served: Vec<_> = served.collect();
+        let is_served =
+            |entry: &Entry| !entry.is_shipped && target.serves(passage.job, entry.path.as_ref());
+        let served: Vec<_> = manifest.mapped.iter().map(is_served).collect();
         self.blocking(move |shared| {
             let found = manifest.check(&shared.store)?;
             let found = found.into_iter().zip(served);
-            let found = found.map(|(found, served)| if served { Found::InPlace } else { found });
+            let found = found.map(|(found, served)| if served { Found::Served } else { found });
             Ok(Checked {
                 arrivals,
                 bytes: manifest.bytes,
@@ -145,7 +145,8 @@ impl Mover {
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Result<Inspector<UnixStream>, Refusal> {
         let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
-            Found::InPlace => None,
+            Found::Served => None,
+            Found::InPlace => Some(Ok((entry.path.clone(), entry.path))),
             Found::Shipped(place) => Some(Ok((entry.path, place.into()))),
             Found::Missing => Some(Err(Refusal::new(format_args!(
                 "it has only just mapped {}, which the target lacks; try again",

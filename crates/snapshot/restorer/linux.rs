@@ -20,8 +20,10 @@ pub const GETEGID: i64 = 108;
 pub const RT_SIGQUEUEINFO: i64 = 129;
 pub const PRCTL: i64 = 157;
 pub const MOUNT: i64 = 165;
+pub const SETHOSTNAME: i64 = 170;
 pub const UNSHARE: i64 = 272;
 pub const GETRANDOM: i64 = 318;
+pub const STATX: i64 = 332;
 pub const CLONE3: i64 = 435;
 pub const NO_SUCH_CALL: i64 = -1;
 
@@ -34,8 +36,12 @@ pub const MAP_FIXED_NOREPLACE: usize = 0x10_0000;
 pub const MREMAP_MAYMOVE_FIXED: usize = 3;
 pub const MADV_POPULATE_WRITE: usize = 23;
 
+pub const AT_EMPTY_PATH_DONT_SYNC: usize = 0x5000;
+pub const STATX_INO: usize = 0x100;
+
 pub const CLONE_NEWTIME: usize = 0x80;
 pub const CLONE_NEWNS: usize = 0x2_0000;
+pub const CLONE_NEWUTS: usize = 0x400_0000;
 pub const CLONE_NEWUSER: usize = 0x1000_0000;
 pub const CLONE_NEWPID: usize = 0x2000_0000;
 

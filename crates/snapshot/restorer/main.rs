@@ -20,7 +20,10 @@ mod vdso;
 use core::convert::Infallible;
 
 use runtime::Arguments;
-use shared::image::{ACCEPTED, Handoff, Header, OPENINGS_MAX, Record, STREAM_DESCRIPTOR, frame_layout};
+use shared::image::{
+    ABANDONED, ACCEPTED, Handoff, Header, OPENINGS_MAX, ROLLBACK_VARIABLE, Record,
+    STREAM_DESCRIPTOR, frame_layout,
+};
 use shared::sys::{self, MONOTONIC};
 use shared::text::{Failure, Text, failure};
 
@@ -51,6 +54,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     let mut handoff = Handoff {
         keeps_ids,
         borrowed_capabilities: false,
+        is_rollback: arguments.variable(ROLLBACK_VARIABLE.as_bytes()).is_some(),
         clock_step_nanoseconds: 0,
         executable: -1,
         opened: [-1; OPENINGS_MAX],
@@ -86,5 +90,5 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
 fn fail(failure: &Failure) -> ! {
     // If the agent is gone there is nobody to tell.
     let _ = sys::send(STREAM_DESCRIPTOR, failure.bytes());
-    sys::exit(125)
+    sys::exit(ABANDONED)
 }

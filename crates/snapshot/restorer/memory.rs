@@ -46,7 +46,7 @@ pub fn unmap_all_but_the_restorer() -> Result<(), Failure> {
 }
 
 /// Makes each mapping of the image's table, and returns a descriptor of the file at the address
-/// `executable`, or -1. `replacement` knows where shipped files are kept.
+/// `executable`, or -1. `replacement` knows the files whose content the agents have compared.
 pub fn map<'a>(
     stream: &mut Stream,
     executable: usize,
@@ -75,8 +75,9 @@ pub fn map<'a>(
                     last.insert((PathText::from_bytes(path), file, fingerprint))
                 }
             };
-            if *fingerprint != mapping.fingerprint {
-                return Err(failure!("{} is a different file on the target", Lossy(path)));
+            let is_vouched_for = replacement(path).is_some() || has_inode(file, mapping.inode);
+            if *fingerprint != mapping.fingerprint || !is_vouched_for {
+                return Err(failure!("its mapped file {} has just been replaced", Lossy(path)));
             }
             descriptor = file.0;
             if mapping.span.range().contains(&executable) {
@@ -99,6 +100,17 @@ pub fn map<'a>(
         }
         .or_cannot(format_args!("map {} bytes at {:#x}", span.length(), span.start))?;
     }
+}
+
+/// The file service may keep only the low half of an inode's number.
+fn has_inode(file: &File, inode: u64) -> bool {
+    const INODE_WORD: usize = 4;
+    let (mut status, how) = ([0u64; 32], linux::AT_EMPTY_PATH_DONT_SYNC);
+    // SAFETY: `status` has the size of a statx.
+    let found = unsafe {
+        syscall!(linux::STATX, file.0, c"".as_ptr(), how, linux::STATX_INO, status.as_mut_ptr())
+    };
+    found.is_ok() && status[INODE_WORD] as u32 == inode as u32
 }
 
 /// Reads the image's pages straight into place.

@@ -1,7 +1,8 @@
-//! Lets a moved process keep its ids and its clocks.
+//! Lets a moved process keep its ids, its host name and its clocks.
 //!
 //! Locks record their owner's thread id, and sleeps end at absolute times. So the process is rebuilt
-//! in pid and time namespaces of its own, with a /proc to match:
+//! in pid and time namespaces of its own, with a /proc to match. Programs make names unique with their
+//! host name and pid, so it keeps both, in a UTS namespace:
 //!
 //!     keeper ─ warden ─┬─ init     pid 1; exits when the warden does, which kills the rest
 //!                      └─ process  with its old pid
@@ -15,7 +16,7 @@ use core::fmt;
 use crate::linux;
 use crate::shared::image::{Header, Record, STREAM_DESCRIPTOR};
 use crate::shared::sys::{self, Attempt, BOOTTIME, Errno, File, MONOTONIC, SignalInfo, syscall};
-use crate::shared::text::{Failure, Text, words};
+use crate::shared::text::{Failure, Text, number, words};
 
 const SECOND: i64 = 1_000_000_000;
 
@@ -35,6 +36,7 @@ pub fn probe() -> Result<Infallible, Failure> {
 pub fn enter(header: &Header) -> Result<bool, Failure> {
     let borrowed_capabilities = unshare()?;
     continue_clocks(header)?;
+    name_host(&header.host_name)?;
     set_action(linux::SIGCHLD, linux::SIG_DFL);
 
     let mut ends = [0i32; 2];
@@ -62,12 +64,36 @@ pub fn enter(header: &Header) -> Result<bool, Failure> {
         syscall!(linux::MOUNT, proc, c"/proc".as_ptr(), proc, linux::MS_NOSUID_NODEV_NOEXEC)
             .or_cannot("mount /proc")?;
     }
+    scatter_pids();
     Ok(borrowed_capabilities)
+}
+
+fn name_host(padded: &[u8]) -> Result<(), Failure> {
+    let length = padded.iter().take_while(|&&byte| byte != 0).count();
+    if length > 0 {
+        // SAFETY: the call only reads the name.
+        unsafe { syscall!(linux::SETHOSTNAME, padded.as_ptr(), length) }.or_cannot("name the host")?;
+    }
+    Ok(())
+}
+
+/// Each namespace would count from 2, and the commands that two ranks start would get the same pids,
+/// and so the same temporary names. Where the kernel does not allow this, they do.
+fn scatter_pids() {
+    let (mut pid_max, mut random) = (0, 0u64);
+    let _ = sys::each_line(format_args!("/proc/sys/kernel/pid_max"), |line| {
+        pid_max = number(line, 10).unwrap_or(0);
+        Ok(())
+    });
+    // SAFETY: the kernel writes eight bytes.
+    let _ = unsafe { syscall!(linux::GETRANDOM, &raw mut random, 8) };
+    let last = random.checked_rem(pid_max).unwrap_or(0);
+    let _ = write(c"/proc/sys/kernel/ns_last_pid", format_args!("{last}"));
 }
 
 /// A user namespace hides other users and groups, so it is made only if it is needed.
 fn unshare() -> Result<bool, Failure> {
-    let spaces = linux::CLONE_NEWPID | linux::CLONE_NEWNS | linux::CLONE_NEWTIME;
+    let spaces = linux::CLONE_NEWPID | linux::CLONE_NEWNS | linux::CLONE_NEWTIME | linux::CLONE_NEWUTS;
     // SAFETY: none of these calls takes a pointer.
     let (user, group) = unsafe {
         if syscall!(linux::UNSHARE, spaces).is_ok() {

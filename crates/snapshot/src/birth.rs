@@ -10,9 +10,13 @@ use serde::{Deserialize, Serialize};
 use crate::cpu::{BASELINE_VARIABLE, Cpu};
 use crate::libraries::{self, Libraries};
 use crate::procfs;
+use crate::shared::image::HOST_NAME_BYTES;
 
 /// Set to `allow` in a job's environment, lets its ranks move to nodes that forbid namespaces.
 pub const NEW_IDS_VARIABLE: &str = "CAUSEWAY_NEW_IDS";
+
+/// Set to `1`, lets ranks see which nodes they are on, although a move changes that.
+pub const REAL_NODES_VARIABLE: &str = "CAUSEWAY_REAL_NODES";
 
 /// What a process asks of any node that it moves to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +45,7 @@ static RELIANCE: Mutex<Option<Reliance>> = Mutex::new(None);
 /// How many the launcher had installed.
 static SECCOMP_FILTERS: AtomicU64 = AtomicU64::new(0);
 static ALLOWS_NEW_IDS: AtomicBool = AtomicBool::new(false);
+static SEES_REAL_NODES: AtomicBool = AtomicBool::new(false);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -52,6 +57,18 @@ extern "C" fn at_load() {
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
     let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");
     ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
+    let sees = std::env::var_os(REAL_NODES_VARIABLE).is_none_or(|value| value == "1");
+    SEES_REAL_NODES.store(sees, Ordering::Relaxed);
+}
+
+/// The host name that the process is to keep, padded with zeros. With none it takes its target's.
+pub fn host_name() -> [u8; HOST_NAME_BYTES] {
+    let (mut padded, system) = ([0; HOST_NAME_BYTES], rustix::system::uname());
+    if !SEES_REAL_NODES.load(Ordering::Relaxed) {
+        let name = system.nodename().to_bytes();
+        padded[..name.len()].copy_from_slice(name);
+    }
+    padded
 }
 
 fn seccomp_filters() -> u64 {

@@ -61,6 +61,7 @@ fn write_mappings(mut table: Table, pagemap: &OwnedFd) -> Result<(), Failure> {
         let path = region.original_path();
         (mapping.offset, mapping.fingerprint, mapping.path_length) =
             (region.offset, last.1, path.len());
+        mapping.inode = region.inode.1;
         table.push(mapping.bytes())?;
         table.push(path)
     })?;

@@ -16,11 +16,12 @@ use crate::parking::{self, Parking};
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, BOOTTIME, MONOTONIC};
-use crate::shared::text::{Failure, Text, failure};
-use crate::signals::{Actions, RELEASE_SIGNAL};
+use crate::shared::text::{Failure, PathText, Text, failure};
+use crate::signals::Actions;
+use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
 use crate::usage::{Account, Spent};
-use crate::{birth, clock, dump, handlers, mappings, survey, thread, vectors};
+use crate::{birth, clock, dump, handlers, mappings, survey, thread, vectors, verdict};
 
 /// How often, and how far apart, a thread is given the chance to return from a signal handler.
 const STOPS_MAX: u32 = 20;
@@ -42,9 +43,11 @@ pub enum Outcome {
 }
 
 /// Stops every thread, writes an image to `stream`, a Unix socket, and returns in whichever copy is
-/// released with `token`. Only one thread may call this at a time.
+/// released with `token`. Only one thread may ever call this, and it must always block `SIGURG`. Call
+/// [`survey`](crate::survey) shortly before.
 pub fn freeze(token: u32, stream: OwnedFd) -> Outcome {
     birth::cpu();
+    let _mailbox = verdict::Mailbox::open();
     // In a new copy this number means something else, so only the old one closes it.
     let socket = stream.as_raw_fd();
     let stream = std::mem::ManuallyDrop::new(stream);
@@ -66,9 +69,25 @@ pub fn freeze(token: u32, stream: OwnedFd) -> Outcome {
 struct Carried {
     attributes: Attributes,
     descriptors: Descriptors,
+    temporary: TemporaryFiles,
     timers: Timers,
     actions: Actions,
     spent: [(Account, Spent); 2],
+}
+
+impl Carried {
+    /// The working directory, if it is one that the image brings, and that a restorer cannot enter.
+    fn late_directory(&self) -> Option<&PathText> {
+        Some(&self.attributes.directory).filter(|path| self.temporary.carries(path.bytes()))
+    }
+
+    fn restore_files(&self, handoff: &Handoff) -> Result<(), Failure> {
+        self.temporary.restore(handoff.is_rollback)?;
+        if let Some(path) = self.late_directory() {
+            rustix::process::chdir(path.as_c_str()).or_cannot(format_args!("enter {path}"))?;
+        }
+        self.descriptors.restore(handoff.opened)
+    }
 }
 
 fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failure> {
@@ -83,10 +102,15 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     if !vectors::can_move(vector_state) {
         return Err(failure!("a thread holds data in AMX or APX registers"));
     }
+    let mut temporary = TemporaryFiles::list()?;
+    temporary.note_versions()?;
+    let descriptors = Descriptors::save(stream.as_raw_fd(), &temporary)?;
+    temporary.read_contents()?;
     // The checkpoint notes pending signals after this, so a timer that fires in between is not lost.
     let carried = Carried {
         attributes: Attributes::save()?,
-        descriptors: Descriptors::save(stream.as_raw_fd())?,
+        descriptors,
+        temporary,
         timers: Timers::save()?,
         actions: Actions::save(),
         spent: [Account::Process, Account::Children].map(|account| (account, account.total())),
@@ -101,24 +125,28 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         vdso,
         executable: carried.attributes.code_address(),
         handler_layout: if in_handler { image::frame_layout() } else { 0 },
+        host_name: birth::host_name(),
     };
 
     let (locks, mut written) = (&carried.descriptors.locks, Ok(()));
     locks.offer();
     let handoff = parking.checkpoint(|| {
-        let directory = (OFlags::empty(), carried.attributes.directory.bytes());
+        let directory = (
+            OFlags::empty(),
+            carried.late_directory().map_or(carried.attributes.directory.bytes(), |_| b"/"),
+        );
         let openings = [directory].into_iter().chain(carried.descriptors.openings());
         written = dump::write(stream.as_raw_fd(), &header, openings);
     });
     if let Some(handoff) = &handoff {
         finish_new_copy(&carried, &parking, handoff);
-        wait_for_release(token);
+        verdict::wait(token);
         locks.take_over().unwrap_or_else(|failure| end(&failure));
         carried.timers.start();
         carried.spent.into_iter().for_each(|(account, total)| account.resume(total));
     } else {
         if written.is_ok() && is_accepted(stream) {
-            wait_for_release(token);
+            verdict::wait(token);
         }
         locks.keep();
     }
@@ -155,10 +183,6 @@ fn is_accepted(stream: &OwnedFd) -> bool {
         && sys::fill(stream.as_raw_fd(), &mut answer) == Ok(1)
 }
 
-fn wait_for_release(token: u32) {
-    while sys::wait_for_signal(sys::signal_bit(RELEASE_SIGNAL)).our_value() != Some(token.into()) {}
-}
-
 fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     MOVED.store(true, Ordering::Relaxed);
     clock::step(handoff.clock_step_nanoseconds);
@@ -179,8 +203,7 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     };
     carried.actions.restore();
     let ready = carried
-        .descriptors
-        .restore(handoff.opened)
+        .restore_files(handoff)
         .and_then(|()| carried.timers.restore(new_id))
         .and_then(|()| sys::send(stream, &[image::READY]).or_cannot("reach the agent"));
     if let Err(failure) = ready {

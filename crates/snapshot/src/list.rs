@@ -29,6 +29,18 @@ impl<T> List<T> {
         Ok(())
     }
 
+    /// Keeps the first of each run of elements that are the same.
+    pub fn dedup_by(&mut self, is_same: impl Fn(&T, &T) -> bool) {
+        let mut kept = self.length.min(1);
+        for at in 1..self.length {
+            if !is_same(&self[kept - 1], &self[at]) {
+                self.swap(kept, at);
+                kept += 1;
+            }
+        }
+        self.length = kept;
+    }
+
     fn reserve(&mut self, more: usize) -> Result<(), Failure> {
         let needed = (self.length + more) * size_of::<T>();
         if needed <= self.mapped_bytes {
@@ -56,6 +68,13 @@ impl List<u8> {
         self.reserve(count)?;
         self.length += count;
         Ok(self.length - count..self.length)
+    }
+
+    /// Appends bytes, and says where they are.
+    pub fn extend(&mut self, bytes: &[u8]) -> Result<Range<usize>, Failure> {
+        let place = self.grow(bytes.len())?;
+        self[place.clone()].copy_from_slice(bytes);
+        Ok(place)
     }
 }
 

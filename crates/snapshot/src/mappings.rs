@@ -1,10 +1,12 @@
 //! The address space: what each mapping is, and whether it can move.
 
+use crate::birth::Inode;
 use crate::procfs::{DELETED, MEMFD};
+use crate::replaced::is_replaced;
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, ADDRESS_END, EXECUTE, READ, Span, Vdso, WRITE};
 use crate::shared::sys::each_line;
-use crate::shared::text::{Failure, Lossy, failure};
+use crate::shared::text::{Failure, Lossy, failure, number, words};
 
 /// A target keeps a file that it lacked at `…/causeway-shipped/<hash>/<the file's own path>`.
 pub const SHIPPED_DIRECTORY: &str = "causeway-shipped";
@@ -28,6 +30,7 @@ pub struct Region<'a> {
     pub protection: usize,
     pub offset: usize,
     pub name: &'a [u8],
+    pub inode: Inode,
     shared: bool,
 }
 
@@ -38,8 +41,16 @@ pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(),
         let allowed =
             [READ, WRITE, EXECUTE].into_iter().zip(flags).filter(|(_, flag)| **flag != b'-');
         let protection = allowed.map(|(bit, _)| bit).sum();
-        visit(&Region { span, protection, offset, name, shared: flags[3] == b's' })
+        let inode = parse_inode(line).unwrap_or_default();
+        visit(&Region { span, protection, offset, name, inode, shared: flags[3] == b's' })
     })
+}
+
+fn parse_inode(line: &[u8]) -> Option<Inode> {
+    let mut fields = words(line).skip(3);
+    let mut device = fields.next()?.split(|&byte| byte == b':').map(|part| number(part, 16));
+    let device = rustix::fs::makedev(device.next()?? as u32, device.next()?? as u32);
+    Some((device, number(fields.next()?, 10)?))
 }
 
 pub fn vdso() -> Result<Vdso, Failure> {
@@ -65,7 +76,7 @@ impl Region<'_> {
             Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
         } else if self.shared && may_change {
             Err(failure!("it has shared memory ({shown})"))
-        } else if name == b"[vdso]" || name.ends_with(DELETED) {
+        } else if name == b"[vdso]" || name.ends_with(DELETED) || is_replaced(self.inode) {
             Ok(Kind::Copied)
         } else if name == b"[stack]" {
             Ok(Kind::Stack)
@@ -101,7 +112,9 @@ mod tests {
     fn a_shipped_file_is_known_by_its_first_path() {
         let original = |name: &'static str| {
             let (span, name) = (Span::default(), name.as_bytes());
-            Region { span, protection: 0, offset: 0, name, shared: false }.original_path().to_vec()
+            Region { span, protection: 0, offset: 0, name, inode: (0, 0), shared: false }
+                .original_path()
+                .to_vec()
         };
         assert_eq!(original("/state/causeway-shipped/12ab/usr/lib/a.so"), b"/usr/lib/a.so");
         assert_eq!(original("/usr/lib/a.so"), b"/usr/lib/a.so");

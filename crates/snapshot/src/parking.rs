@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::thread::futex;
 
-use crate::shared::image::{Handoff, STREAM_DESCRIPTOR, Span};
+use crate::shared::image::{ABANDONED, Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, SignalInfo, syscall};
 use crate::shared::text::{Failure, failure};
 use crate::signals::{self, Action, Pending};
@@ -276,7 +276,7 @@ fn arrive(own: &Thread) {
 /// Ends a new copy that cannot be finished, and tells its agent why.
 pub fn abandon(stream: i32, failure: &Failure) -> ! {
     let _ = sys::send(stream, failure.bytes());
-    sys::exit(125)
+    sys::exit(ABANDONED)
 }
 
 fn count(counter: &AtomicU32) {

@@ -8,9 +8,6 @@ use crate::parking::STOP_SIGNAL;
 use crate::procfs;
 use crate::shared::sys::{self, Errno, SignalInfo, signal_bit, syscall};
 
-/// Carries a verdict. It is ignored by default, so one that comes late or twice does no harm.
-pub const RELEASE_SIGNAL: i32 = libc::SIGURG;
-
 /// A signal below this is pending once at most.
 const FIRST_QUEUED_SIGNAL: i32 = 32;
 const TIMER_SIGNALS_MAX: usize = 32;
@@ -122,7 +119,7 @@ fn is_leader() -> bool {
 /// The program's signals in the queue that a line of the calling thread's status shows.
 fn waiting(queue: &str) -> u64 {
     let all = procfs::field(format_args!("/proc/thread-self/status"), queue, 16).unwrap_or(0);
-    all & !(signal_bit(STOP_SIGNAL) | signal_bit(RELEASE_SIGNAL))
+    all & !signal_bit(STOP_SIGNAL)
 }
 
 /// Whether the calling thread will run a handler as soon as it has this mask.

@@ -9,8 +9,9 @@ use rustix::process::{WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::shared::text::{Failure, failure};
+use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
-use crate::{Needs, birth, descriptors, mappings, procfs, stacks, usage};
+use crate::{Needs, birth, descriptors, mappings, procfs, replaced, stacks, usage};
 
 /// More would not help the user.
 const OBSTACLES_MAX: usize = 8;
@@ -23,11 +24,17 @@ pub struct Survey {
     pub needs: Needs,
     /// Why the process cannot move, each as a clause such as "descriptor 7 is a socket".
     pub obstacles: Vec<String>,
+    /// Empty if an image holds it.
     pub directory: OsString,
     /// Its pid, unless it has moved before. A restorer passes everything on to the process.
     pub first_pid: Option<u32>,
     pub mapped: Vec<MappedFile>,
+    /// Without those that an image holds.
     pub open: Vec<OpenFile>,
+    /// The temporary files that it has used, and that still exist. An image holds those that it has written.
+    pub temporary: Vec<OpenFile>,
+    /// The members that it must stay on one node with. The caller fills this in.
+    pub companions: Vec<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +43,8 @@ pub struct MappedFile {
     pub path: OsString,
     /// Where it is on this node, which differs if it was shipped here.
     pub local_path: OsString,
+    /// Its number on this node.
+    pub inode: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,8 +77,10 @@ pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey 
         stacks::check(),
         Timers::save().map(drop),
         survey.add_descriptors(our_descriptors),
+        replaced::review(),
         survey.add_mappings(our_ranges),
         procfs::directory().map(|directory| survey.directory = owned(directory.bytes())),
+        survey.add_temporary_files(),
     ];
     for failure in outcomes.into_iter().filter_map(Result::err) {
         survey.add_obstacle(&failure);
@@ -134,6 +145,20 @@ impl Survey {
         Ok(())
     }
 
+    fn add_temporary_files(&mut self) -> Result<(), Failure> {
+        let files = TemporaryFiles::list()?;
+        self.bytes += files.carried_bytes();
+        self.open.retain(|file| !files.carries(file.path.as_bytes()));
+        if files.carries(self.directory.as_bytes()) {
+            self.directory.clear();
+        }
+        self.temporary.extend(files.files().map(|(path, is_written)| OpenFile {
+            path: owned(path),
+            usage: if is_written { Usage::Writes } else { Usage::Reads },
+        }));
+        Ok(())
+    }
+
     fn add_mappings(&mut self, ours: &[Range<usize>]) -> Result<(), Failure> {
         mappings::each(|region| {
             if ours.iter().any(|range| range.contains(&region.span.start)) {
@@ -143,6 +168,7 @@ impl Survey {
                 Ok(mappings::Kind::File { .. }) => self.mapped.push(MappedFile {
                     path: owned(region.original_path()),
                     local_path: owned(region.name),
+                    inode: region.inode.1,
                 }),
                 Ok(mappings::Kind::Copied) => self.bytes += region.span.length() as u64,
                 Ok(_) => {}

@@ -7,7 +7,7 @@ mod saved;
 use std::os::fd::{BorrowedFd, RawFd};
 
 use rustix::fs::{FileType, OFlags};
-pub use saved::Descriptors;
+pub use saved::{Descriptors, write_all};
 
 use self::locks::Lock;
 use crate::Usage;

@@ -15,11 +15,12 @@ use super::{Descriptor, Kind, borrow};
 use crate::birth;
 use crate::birth::Inode;
 use crate::list::List;
-use crate::procfs::MEMFD;
+use crate::procfs::{DELETED, MEMFD};
 use crate::shared::errand::Errand;
 use crate::shared::image::OPENINGS_MAX;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
+use crate::temporary::TemporaryFiles;
 
 /// A path, and what opening it gave.
 type Found<'a> = (&'a [u8], Result<OwnedFd, Errno>);
@@ -46,8 +47,8 @@ enum Recipe {
         path: Stored,
         /// No copy of the file will do.
         is_unique: bool,
-        /// It comes from the job's file service.
-        is_served: bool,
+        /// It comes from the job's file service, or from the image.
+        opens_late: bool,
     },
     Deleted {
         path: Stored,
@@ -87,7 +88,7 @@ pub struct Descriptors {
 }
 
 impl Descriptors {
-    pub fn save(stream: RawFd) -> Result<Descriptors, Failure> {
+    pub fn save(stream: RawFd, temporary: &TemporaryFiles) -> Result<Descriptors, Failure> {
         let mut this = Descriptors { saved: List::new(), bytes: List::new(), locks: Locks::new() };
         let all = super::list(&[stream])?;
         let classify = |descriptor: &Descriptor| {
@@ -111,7 +112,12 @@ impl Descriptors {
                     "descriptor {number} is {path}, which another process has open"
                 ));
             }
-            let recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
+            let mut recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
+            if let Recipe::Named { is_unique, opens_late, .. } = &mut recipe
+                && temporary.carries(path.bytes())
+            {
+                (*is_unique, *opens_late) = (false, true);
+            }
             this.saved.push(Saved {
                 number,
                 inode: descriptor.inode,
@@ -156,7 +162,7 @@ impl Descriptors {
     /// end of the image, since only then has home all that this node wrote to it.
     pub fn openings(&self) -> impl Iterator<Item = (OFlags, &[u8])> {
         (0..OPENINGS_MAX).map(|at| match self.saved.get(at) {
-            Some(saved @ Saved { recipe: Recipe::Named { path, is_served: false, .. }, .. }) => {
+            Some(saved @ Saved { recipe: Recipe::Named { path, opens_late: false, .. }, .. }) => {
                 (saved.opening_flags(), self.path(*path).to_bytes())
             }
             _ => (OFlags::empty(), &[][..]),
@@ -202,7 +208,7 @@ impl Descriptors {
                 let is_served = is_served(number);
                 let is_unique = descriptor.file_type == FileType::RegularFile
                     && (descriptor.writes() || is_served);
-                Recipe::Named { path: self.store(path.bytes())?, is_unique, is_served }
+                Recipe::Named { path: self.store(path.bytes())?, is_unique, opens_late: is_served }
             }
         })
     }
@@ -395,16 +401,17 @@ fn unnamed_file(old_path: &[u8]) -> Result<OwnedFd, Errno> {
     let create = |directory: &CStr| {
         fs::open(directory, OFlags::TMPFILE | OFlags::RDWR, Mode::RUSR | Mode::WUSR)
     };
-    let in_memory = || fs::memfd_create(c"moved", MemfdFlags::empty());
-    if old_path.starts_with(MEMFD) {
-        return Ok(in_memory()?);
+    let in_memory =
+        |name| fs::memfd_create(Text::<250>::from_bytes(name).as_c_str(), MemfdFlags::empty());
+    if let Some(name) = old_path.strip_prefix(MEMFD) {
+        return Ok(in_memory(name.strip_suffix(DELETED).unwrap_or(name))?);
     }
     let parent = old_path.iter().rposition(|&byte| byte == b'/').unwrap_or(0);
     let beside = create(PathText::from_bytes(&old_path[..parent]).as_c_str());
-    Ok(beside.or_else(|_| create(c"/tmp")).or_else(|_| in_memory())?)
+    Ok(beside.or_else(|_| create(c"/tmp")).or_else(|_| in_memory(b"moved"))?)
 }
 
-fn write_all(file: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
+pub fn write_all(file: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
     while !bytes.is_empty() {
         bytes = &bytes[io::write(file, bytes)?..];
     }

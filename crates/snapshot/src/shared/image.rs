@@ -17,7 +17,7 @@ use super::address::RESTORER;
 use super::sys::{Errno, File, PAGE};
 use super::text::{Failure, Text, failure};
 
-pub const MAGIC: [u8; 8] = *b"cwimage2";
+pub const MAGIC: [u8; 8] = *b"cwimage3";
 pub const REFUSAL: [u8; 8] = *b"cwrefuse";
 
 /// From an agent, after a whole image. The source then waits for a verdict, where the end of the
@@ -27,6 +27,12 @@ pub const ACCEPTED: u8 = b'+';
 pub const READY: u8 = 0;
 /// Where the restorer finds its stream.
 pub const STREAM_DESCRIPTOR: i32 = 3;
+
+/// Set in a restorer's environment if the process ran on after its image was made. Its temporary
+/// files then replace whatever has their names.
+pub const ROLLBACK_VARIABLE: &str = "CAUSEWAY_ROLLBACK";
+/// The exit status of a restorer or new copy that has given up, and has written its reason.
+pub const ABANDONED: i32 = 125;
 
 pub const ADDRESS_END: usize = 0x7fff_ffff_f000;
 
@@ -122,7 +128,12 @@ pub struct Header {
     pub executable: usize,
     /// [`frame_layout`] if a thread is inside a signal handler of its own, and otherwise zero.
     pub handler_layout: u64,
+    /// Padded with zeros. If it is empty, the process takes its target's.
+    pub host_name: [u8; HOST_NAME_BYTES],
 }
+
+/// The kernel's limit.
+pub const HOST_NAME_BYTES: usize = 64;
 
 /// Equal on processors that can return from each other's signal frames.
 pub fn frame_layout() -> u64 {
@@ -131,7 +142,7 @@ pub fn frame_layout() -> u64 {
     u64::from(__cpuid_count(0xd, 0).ebx) << 32 ^ unsafe { _xgetbv(0) }
 }
 
-// SAFETY: eight-byte integers only.
+// SAFETY: eight-byte integers, and bytes in multiples of eight.
 unsafe impl Record for Header {}
 
 impl Header {
@@ -167,8 +178,8 @@ impl Opening {
     }
 }
 
-/// A hash of a file's first page, which in an ELF file holds the build id. It guards against a file
-/// that was mapped or replaced after the agents had compared whole contents.
+/// A hash of a file's first page, which in an ELF file holds the build id. It is the last guard: the
+/// agents have compared whole contents, or else the restorer compares inodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
 pub struct Fingerprint(u64);
@@ -195,6 +206,7 @@ pub struct Mapping {
     pub kind: usize,
     pub offset: usize,
     pub fingerprint: Fingerprint,
+    pub inode: u64,
     pub path_length: usize,
 }
 
@@ -268,6 +280,8 @@ pub struct Handoff {
     pub keeps_ids: bool,
     /// It has a user namespace of its own too, and must drop the capabilities that came with that.
     pub borrowed_capabilities: bool,
+    /// The process has run on since the image was made, and that is being undone.
+    pub is_rollback: bool,
     /// What to add to the monotonic clock here, to continue from the source's.
     pub clock_step_nanoseconds: i64,
     /// An open descriptor of the main program, or -1.

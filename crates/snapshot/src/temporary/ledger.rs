@@ -1,0 +1,166 @@
+//! The list of the temporary files that a rank has used.
+//!
+//! It is a memfd, so that it lasts through an `exec`, the rank's commands can add to it, and it travels
+//! in an image like any other. Each record is an [`Entry`] and a path, followed by a zero. Nothing here
+//! uses the heap or a lock in memory, since `open` may be called in a signal handler.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::{self, FlockOperation, MemfdFlags, Mode, OFlags};
+
+use crate::list::List;
+use crate::procfs;
+use crate::shared::sys::{self, Attempt};
+use crate::shared::text::{Failure, PathText, Text, failure};
+
+/// The pid of the process that made the ledger, and its descriptor there.
+pub const VARIABLE: &str = "CAUSEWAY_LEDGER";
+
+/// Above the numbers that shells and programs choose for themselves, and below the usual limit.
+const DESCRIPTOR_MIN: i32 = 300;
+
+/// Each time that the ledger doubles from this size, the names that have gone are dropped.
+const COMPACTED_BYTES_MIN: u64 = 1 << 18;
+
+static PLACE: OnceLock<(u32, i32)> = OnceLock::new();
+
+/// Hashes of records that are in the ledger, so that a file that is opened at each step is listed once.
+static RECENT: [AtomicU64; 256] = [const { AtomicU64::new(0) }; 256];
+
+/// Control codes, so that the tail of a path is not taken for a record.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Entry {
+    /// A directory that was renamed, with all that is in it.
+    Tree = 1,
+    Written,
+    Read,
+    /// A file as the rank once had it, which it may find again on a node that it comes back to. The
+    /// path comes after the version's stamp.
+    Version,
+}
+
+pub fn find_or_make() {
+    let inherited = std::env::var(VARIABLE).ok().and_then(|text| {
+        let (pid, number) = text.split_once(' ')?;
+        Some((pid.parse().ok()?, number.parse().ok()?))
+    });
+    if let Some(place) = inherited.filter(|&place| open_at(place).is_some()).or_else(make) {
+        let _ = PLACE.set(place);
+    }
+}
+
+fn make() -> Option<(u32, i32)> {
+    let file = fs::memfd_create(c"causeway-ledger", MemfdFlags::empty()).ok()?;
+    let file = rustix::io::fcntl_dupfd_cloexec(&file, DESCRIPTOR_MIN).unwrap_or(file);
+    rustix::io::fcntl_setfd(&file, rustix::io::FdFlags::empty()).ok()?;
+    let (pid, number) = (std::process::id(), file.into_raw_fd());
+    // SAFETY: libraries are still being loaded, so the program has no other thread yet.
+    unsafe { std::env::set_var(VARIABLE, format!("{pid} {number}")) };
+    Some((pid, number))
+}
+
+/// A command may have been started with its descriptors closed, and a number may have been used again.
+fn open_at((pid, number): (u32, i32)) -> Option<OwnedFd> {
+    [std::process::id(), pid].into_iter().find_map(|pid| {
+        let path = Text::<48>::format(format_args!("/proc/{pid}/fd/{number}"));
+        let mut name = [0; 48];
+        let length = fs::readlinkat_raw(fs::CWD, path.as_c_str(), &mut name[..]).ok()?;
+        let inner = name[..length].strip_prefix(procfs::MEMFD)?;
+        inner.starts_with(b"causeway-ledger ").then_some(())?;
+        let how = OFlags::RDWR | OFlags::APPEND | OFlags::CLOEXEC;
+        fs::open(path.as_c_str(), how, Mode::empty()).ok()
+    })
+}
+
+fn open() -> Result<OwnedFd, Failure> {
+    let ledger = PLACE.get().and_then(|&place| open_at(place));
+    ledger.ok_or_else(|| failure!("it has closed the list of its temporary files"))
+}
+
+/// Adds a record, unless this process has lately done so.
+pub fn note(entry: Entry, path: &[u8]) {
+    let mut hasher = DefaultHasher::new();
+    (entry, path).hash(&mut hasher);
+    let hash = hasher.finish();
+    let slot = &RECENT[hash as usize % RECENT.len()];
+    if slot.load(Ordering::Relaxed) != hash && append(entry, &[path]).is_ok() {
+        slot.store(hash, Ordering::Relaxed);
+    }
+}
+
+/// With signals blocked, neither a handler nor a move finds this thread holding the file's lock.
+pub fn append(entry: Entry, parts: &[&[u8]]) -> Result<(), Failure> {
+    let mut record = PathText::from_bytes(&[entry as u8]);
+    parts.iter().for_each(|part| record.push(part));
+    let record = record.as_c_str().to_bytes_with_nul();
+    let mask = sys::set_signal_mask(!0);
+    let appended = open().and_then(|file| {
+        let _ = fs::flock(&file, FlockOperation::LockExclusive);
+        let before = fs::fstat(&file).map_or(0, |status| status.st_size as u64);
+        let doubles = (before + record.len() as u64).checked_ilog2() > before.checked_ilog2();
+        if doubles && before >= COMPACTED_BYTES_MIN {
+            let _ = compact(&file);
+        }
+        let written = rustix::io::write(&file, record);
+        // A child that was forked meanwhile shares the lock, which closing would not end.
+        let _ = fs::flock(&file, FlockOperation::Unlock);
+        written.or_cannot("list a temporary file").map(drop)
+    });
+    sys::set_signal_mask(mask);
+    appended
+}
+
+/// Drops repeats, and all but the newest of the names that have gone. Those may be about to be made.
+fn compact(file: &OwnedFd) -> Result<(), Failure> {
+    const NEWEST_BYTES: usize = 16 << 10;
+    let old = Records::of(file)?;
+    let newest = old.0.as_ptr_range().end.wrapping_sub(NEWEST_BYTES);
+    let mut kept = List::new();
+    for record in old.distinct()?.iter() {
+        let is_needed = record[0] == Entry::Version as u8 || record.as_ptr() >= newest;
+        if is_needed || fs::lstat(PathText::from_bytes(&record[1..]).as_c_str()).is_ok() {
+            kept.extend(record)?;
+            kept.push(0)?;
+        }
+    }
+    RECENT.iter().for_each(|slot| slot.store(0, Ordering::Relaxed));
+    fs::ftruncate(file, 0).and_then(|()| rustix::io::write(file, &kept)).or_cannot("compact")?;
+    Ok(())
+}
+
+/// A copy of the ledger.
+pub struct Records(List<u8>);
+
+impl Records {
+    pub fn read() -> Result<Records, Failure> {
+        if !super::roots::are_known() {
+            return Ok(Records(List::new()));
+        }
+        let file = open()?;
+        let _ = fs::flock(&file, FlockOperation::LockShared);
+        let records = Records::of(&file);
+        let _ = fs::flock(&file, FlockOperation::Unlock);
+        records
+    }
+
+    fn of(file: &OwnedFd) -> Result<Records, Failure> {
+        let mut bytes = List::new();
+        bytes.grow(fs::fstat(file).or_cannot("list temporary files")?.st_size as usize)?;
+        sys::fill(file.as_raw_fd(), &mut bytes).or_cannot("list temporary files")?;
+        Ok(Records(bytes))
+    }
+
+    /// Each record once, sorted, with its entry as its first byte.
+    pub fn distinct(&self) -> Result<List<&[u8]>, Failure> {
+        let mut all = List::new();
+        for record in self.0.split(|&byte| byte == 0).filter(|record| record.len() > 1) {
+            all.push(record)?;
+        }
+        all.sort_unstable_by_key(|record| (*record, std::cmp::Reverse(record.as_ptr())));
+        all.dedup_by(|one, other| one == other);
+        Ok(all)
+    }
+}

@@ -1,0 +1,90 @@
+//! Lets the files that a process writes in its node's temporary directories follow it.
+//!
+//! `causeway-interpose` reports each file that the process, or a command that it runs, opens or makes.
+//! Those in a temporary directory go into the [`ledger`]. An image holds the ones that were written.
+
+mod ledger;
+mod placing;
+mod roots;
+mod saved;
+
+use std::ffi::CStr;
+use std::os::fd::{BorrowedFd, RawFd};
+
+use rustix::fs::{FileType, OFlags};
+
+use self::ledger::Entry;
+pub use self::roots::temporary_environment;
+pub(crate) use self::saved::TemporaryFiles;
+use crate::procfs::{self, DELETED};
+use crate::shared::text::PathText;
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = at_load;
+
+extern "C" fn at_load() {
+    if roots::load() {
+        ledger::find_or_make();
+    }
+}
+
+/// Reports a descriptor that has just been opened. Like `open`, this is safe in a signal handler.
+pub fn note_opened(descriptor: RawFd) {
+    if descriptor < 0 || !roots::are_known() {
+        return;
+    }
+    let Ok(path) = procfs::link(format_args!("/proc/thread-self/fd/{descriptor}")) else { return };
+    if roots::contain(path.bytes()) && !path.bytes().ends_with(DELETED) {
+        // SAFETY: the caller has not handed it to the program yet.
+        let flags = rustix::fs::fcntl_getfl(unsafe { BorrowedFd::borrow_raw(descriptor) });
+        let writes = flags.is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR));
+        ledger::note(if writes { Entry::Written } else { Entry::Read }, path.bytes());
+    }
+}
+
+/// Reports a name that is about to be made or changed, relative to `directory` as for `openat`.
+pub fn note_named(directory: RawFd, name: &CStr) {
+    resolve(directory, name).inspect(|path| ledger::note(Entry::Written, path.bytes()));
+}
+
+/// The same for the new name of `old`, which may be a directory with files in it.
+pub fn note_renamed(old: (RawFd, &CStr), directory: RawFd, name: &CStr) {
+    let Some(path) = resolve(directory, name) else { return };
+    let status = rustix::fs::statat(borrow(old.0), old.1, rustix::fs::AtFlags::SYMLINK_NOFOLLOW);
+    let is_tree = status.is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_dir());
+    ledger::note(if is_tree { Entry::Tree } else { Entry::Written }, path.bytes());
+}
+
+/// The whole path of a name, with no link above its last part, if it is in a temporary directory.
+fn resolve(directory: RawFd, name: &CStr) -> Option<PathText> {
+    if !roots::are_known() {
+        return None;
+    }
+    let (parent, last) = split(name.to_bytes());
+    let parent = PathText::from_bytes(parent);
+    let (how, mode) = (OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty());
+    let parent = rustix::fs::openat(borrow(directory), parent.as_c_str(), how, mode).ok()?;
+    let number = std::os::fd::AsRawFd::as_raw_fd(&parent);
+    let mut path = procfs::link(format_args!("/proc/thread-self/fd/{number}")).ok()?;
+    path.push(if path.bytes() == b"/" { b"" } else { b"/" });
+    path.push(last);
+    (!matches!(last, b"" | b"." | b"..") && roots::contain(path.bytes())).then_some(path)
+}
+
+/// A path's directory and its last part.
+fn split(mut path: &[u8]) -> (&[u8], &[u8]) {
+    while let Some(shorter) = path.strip_suffix(b"/") {
+        path = shorter;
+    }
+    match path.iter().rposition(|&byte| byte == b'/') {
+        Some(slash) => (&path[..slash.max(1)], &path[slash + 1..]),
+        None => (b".", path),
+    }
+}
+
+/// A number that is no descriptor stands for the working directory: the program's own call rejects it.
+fn borrow(directory: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: it is used only for looking a name up.
+    if directory < 0 { rustix::fs::CWD } else { unsafe { BorrowedFd::borrow_raw(directory) } }
+}
