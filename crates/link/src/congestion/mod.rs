@@ -7,10 +7,12 @@
 //! idle, because the traffic that matters most comes in bursts.
 
 mod path;
+mod streak;
 
 use std::time::Duration;
 
-use self::path::{Path, QUEUE_AT_LOSS, Stretch};
+use self::path::{LOSS_MAX, Path, QUEUE_AT_LOSS, Stretch};
+use self::streak::Streak;
 use crate::datagram::Arrivals;
 
 /// Bytes a second.
@@ -42,6 +44,9 @@ const REST_MIN: Duration = Duration::from_millis(100);
 const REST_MAX: Duration = Duration::from_secs(16);
 /// After rests this long, the limit is taken to be shared with TCP, and is approached gently.
 const REST_LONG: Duration = Duration::from_millis(700);
+/// A link with less than this share of its best rate has left TCP room enough. It takes no long rests,
+/// and so finds out soon when a bad spell is over.
+const STARVED_SHARE: f64 = 0.1;
 /// Delay that outlasts this many cuts is a longer route, or another flow's queue.
 const CUTS_MAX: u32 = 3;
 /// Rounds of growth before it speeds up.
@@ -77,6 +82,9 @@ pub struct Congestion {
     /// Only datagrams sent from now on show the effect of the last cut.
     judge_from: Duration,
     tentative: Option<Tentative>,
+    streak: Option<Streak>,
+    /// The most that the path has delivered.
+    best_rate: f64,
     rest_until: Duration,
     rest: Duration,
     shared_until: Duration,
@@ -113,6 +121,8 @@ impl Congestion {
             drain: (1.0, now),
             judge_from: now,
             tentative: None,
+            streak: None,
+            best_rate: 0.0,
             rest_until: now,
             rest: Duration::ZERO,
             shared_until: now,
@@ -188,6 +198,7 @@ impl Congestion {
         let span = |share| (round / share).max(ROUND_MIN) + Duration::from_secs_f64(2.0 * noise);
         let Some(recent) = self.path.stretch(span(4), self.judge_from) else { return };
         let longer = self.path.stretch(span(2), self.judge_from).unwrap_or(recent);
+        self.best_rate = self.best_rate.max(longer.delivery_rate.min(self.rate));
         if recent.queue_min < QUEUE_MAX + self.spare() + noise {
             self.cuts = 0;
         }
@@ -276,6 +287,9 @@ impl Congestion {
             self.proven_rate = self.rate * (1.0 + kept) / 2.0;
             return self.cut(self.rate * kept, recent.queue_min, now);
         }
+        if self.undo_needless_cuts(now) {
+            return;
+        }
         (self.proven_rate, self.losses_unwarned) = (0.0, self.losses_unwarned + 1);
         self.queue_at_loss = longer.queue_max.max(QUEUE_AT_LOSS);
         if now < self.rest_until && self.rest >= REST_LONG {
@@ -293,6 +307,9 @@ impl Congestion {
         }
         self.cut(rate, recent.queue_min, now);
         self.rested_rate = self.rate;
+        if self.rate < self.best_rate * STARVED_SHARE {
+            (self.rest, self.rest_until) = (REST_MIN, now + REST_MIN);
+        }
         // A deep queue gives warning by its delay, and a host that stalled is no limit at all.
         if longer.queue_max > SHALLOW_QUEUE || now < self.rest_until {
             return;
@@ -304,6 +321,24 @@ impl Congestion {
         let recurs = now < self.rest_until + REST_MAX * 2;
         self.rest = if recurs { (self.rest * 3).min(longest).max(REST_MIN) } else { REST_MIN };
         self.rest_until = now + self.rest;
+    }
+
+    /// Returns to the rate before a streak of cuts that has not lowered the loss.
+    fn undo_needless_cuts(&mut self, now: Duration) -> bool {
+        let tally = self.path.since_cut;
+        let continues = Streak::is_continued_by(tally, self.loss());
+        let Some(streak) = self.streak.as_mut().filter(|_| continues) else {
+            self.streak = Some(Streak::new(self.rate));
+            return false;
+        };
+        let Some(share) = streak.judge(tally, self.rate).filter(|share| *share <= LOSS_MAX) else {
+            return false;
+        };
+        tracing::trace!(self.rate, streak.rate, share, "chance");
+        self.path.assume_loss(share);
+        (self.proven_rate, self.streak, self.losses_unwarned) = (streak.rate, None, 0);
+        (self.rest, self.rest_until, self.shared_until) = (Duration::ZERO, now, now);
+        true
     }
 
     fn cut_for_queue(

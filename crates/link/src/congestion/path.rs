@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::streak::Tally;
 use crate::datagram::Arrivals;
 
 /// The least delay is forgotten after one to two of these, since clocks drift and routes change.
@@ -14,7 +15,7 @@ const SAMPLES_MAX: usize = 1024;
 /// The loss estimate remembers about this many datagrams, and starts as if at 1%.
 const LOSS_MEMORY: f64 = 30_000.0;
 const LOSS_PRIOR: (f64, f64) = (3.0, 300.0);
-const LOSS_MAX: f64 = 0.15;
+pub const LOSS_MAX: f64 = 0.15;
 /// A queue of this many seconds shows that a loss may have been no accident.
 pub const QUEUE_AT_LOSS: f64 = 0.000_3;
 
@@ -57,6 +58,8 @@ pub struct Path {
     unqueued: (f64, f64),
     learnt_at: Duration,
     excess_losses: f64,
+    /// What was sent since the last cut took effect.
+    pub since_cut: Tally,
     jitter: f64,
 }
 
@@ -71,6 +74,7 @@ impl Path {
             unqueued: (0.0, 0.0),
             learnt_at: now,
             excess_losses: 0.0,
+            since_cut: Tally::default(),
             jitter: 0.0,
         }
     }
@@ -106,7 +110,7 @@ impl Path {
         let limit = (4.0 + 3.0 * (self.loss() / 1e-4).log10()).clamp(4.0, 10.0);
         let excess = self.excess_losses > limit;
         if excess {
-            self.forget_losses();
+            self.excess_losses = 0.0;
         }
         excess
     }
@@ -117,7 +121,14 @@ impl Path {
     }
 
     pub fn forget_losses(&mut self) {
-        self.excess_losses = 0.0;
+        (self.excess_losses, self.since_cut) = (0.0, Tally::default());
+    }
+
+    /// Replaces the estimate of chance loss. It weighs as little as the first guess did, so that
+    /// the next reports can still correct it.
+    pub fn assume_loss(&mut self, share: f64) {
+        (self.background, self.prior_weight) = ((share * LOSS_PRIOR.1, LOSS_PRIOR.1), 0.0);
+        self.forget_losses();
     }
 
     /// Returns whether the report was news. `sent_at` is when its latest datagram left here.
@@ -164,6 +175,7 @@ impl Path {
 
     fn count_losses(&mut self, last: &Sample, latest: &Sample) {
         let (sent, lost) = counts(last, latest);
+        self.since_cut.add(Tally { sent, lost });
         self.excess_losses =
             (self.excess_losses + lost - sent * (2.0 * self.loss() + 1e-4)).max(0.0);
         if last.queue.max(latest.queue) < QUEUE_AT_LOSS + self.noise() / 2.0 {

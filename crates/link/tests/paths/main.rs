@@ -4,7 +4,7 @@
 mod hostile;
 mod model;
 
-use model::{Outcome, QUIET, Setting, run};
+use model::{Outcome, QUIET, Setting, Spell, run};
 
 /// Runs them all before it judges any, so that a failure shows the whole table.
 fn check(settings: impl IntoIterator<Item = Setting>, holds: impl Fn(&Setting, &Outcome) -> bool) {
@@ -153,4 +153,33 @@ fn twice_the_load_that_fits_keeps_the_link_full_of_data() {
     check([0.0, 0.001].map(|loss| Setting { loss, ..overload }), |_, outcome| {
         outcome.goodput > 0.9
     });
+}
+
+/// Each is a queue in milliseconds, the longest stall, and the number of links.
+const PATHS: [(f64, u64, usize); 4] = [(20.0, 0, 1), (20.0, 2, 1), (20.0, 2, 3), (2.0, 0, 1)];
+
+#[test]
+fn a_clean_link_that_starts_to_lose_packets_keeps_its_rate() {
+    let mut settings = Vec::new();
+    for (queue_ms, stall_ms, links) in PATHS {
+        for loss in [0.003, 0.03, 0.08] {
+            let spell = Some(Spell { from: 4, until: u64::MAX, mbit: QUIET.mbit, loss });
+            let rest = Setting { bulk: true, seconds: 12, warm_up: 7, ..QUIET };
+            settings.push(Setting { queue_ms, stall_ms, links, spell, ..rest });
+        }
+    }
+    check(settings, |_, outcome| outcome.goodput > 0.55);
+}
+
+#[test]
+fn a_link_returns_to_its_former_rate_after_any_bad_spell() {
+    let mut settings = Vec::new();
+    for (queue_ms, stall_ms, links) in PATHS {
+        for (mbit, loss) in [(500.0, 0.05), (500.0, 0.3), (500.0, 1.0), (10.0, 0.0), (10.0, 0.05)] {
+            let spell = Some(Spell { from: 3, until: 9, mbit, loss });
+            let rest = Setting { bulk: true, loss: 0.001, seconds: 17, warm_up: 14, ..QUIET };
+            settings.push(Setting { queue_ms, stall_ms, links, spell, ..rest });
+        }
+    }
+    check(settings, |_, outcome| outcome.goodput > 0.65);
 }

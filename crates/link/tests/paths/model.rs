@@ -37,9 +37,20 @@ pub struct Setting {
     pub burst_ms: u64,
     /// The longest time for which each host waits for a processor, after each millisecond on one.
     pub starved_ms: u64,
+    /// What the path is like for a while.
+    pub spell: Option<Spell>,
     pub seconds: u64,
     /// Figures leave out the time before this.
     pub warm_up: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Spell {
+    /// In seconds.
+    pub from: u64,
+    pub until: u64,
+    pub mbit: f64,
+    pub loss: f64,
 }
 
 pub const QUIET: Setting = Setting {
@@ -56,6 +67,7 @@ pub const QUIET: Setting = Setting {
     stall_ms: 0,
     burst_ms: 0,
     starved_ms: 0,
+    spell: None,
     seconds: 8,
     warm_up: 3,
 };
@@ -148,6 +160,10 @@ pub fn run(setting: Setting) -> Outcome {
     let mut run_from = [zero; 2];
     while now < Duration::from_secs(setting.seconds) {
         now += STEP;
+        let spell =
+            setting.spell.filter(|spell| (spell.from..spell.until).contains(&now.as_secs()));
+        let (rate, loss) =
+            spell.map_or((rate, setting.loss), |spell| (spell.mbit * 1e6 / 8.0, spell.loss));
         let drift = now.mul_f64(setting.drift_ppm / 1e6);
         let runs = run_from.each_mut().map(|from| {
             if setting.starved_ms > 0 && now > *from + TIME_SLICE {
@@ -210,7 +226,7 @@ pub fn run(setting: Setting) -> Outcome {
                 && let Some(datagram) = ends[1].poll_transmit(&mut |_| None, DATAGRAM_BYTES, now)
             {
                 wire_bytes += counts * (datagram.len() + PACKET_OVERHEAD);
-                back.extend((!random.random_bool(setting.loss)).then_some((
+                back.extend((!random.random_bool(loss)).then_some((
                     now + delay,
                     at as u32,
                     datagram,
@@ -233,7 +249,7 @@ pub fn run(setting: Setting) -> Outcome {
             free_at = free_at.max(now);
             let fits = (free_at - now).as_secs_f64() * 1e3 <= setting.queue_ms;
             free_at += Duration::from_secs_f64(if fits { bytes as f64 / rate } else { 0.0 });
-            let arrives = fits && !random.random_bool(setting.loss);
+            let arrives = fits && !random.random_bool(loss);
             match packet {
                 Packet::Link(at, datagram) => {
                     forth.extend(arrives.then_some((free_at + delay + detour, at as u32, datagram)))
@@ -246,7 +262,9 @@ pub fn run(setting: Setting) -> Outcome {
         }
     }
     latencies.sort_by(f64::total_cmp);
-    let quantile = |share: f64| latencies[(latencies.len() as f64 * share) as usize];
+    let quantile = |share: f64| {
+        latencies.get((latencies.len() as f64 * share) as usize).copied().unwrap_or(f64::INFINITY)
+    };
     let capacity = rate * (setting.seconds - setting.warm_up) as f64;
     let outcome = Outcome {
         goodput: delivered as f64 / capacity,
@@ -261,7 +279,8 @@ pub fn run(setting: Setting) -> Outcome {
         setting;
     println!(
         "{mbit} Mbit/s, {round_trip_ms} ms, queue {queue_ms} ms, loss {loss}, {links} links, \
-         {messages_a_second}/s, TCP {tcp_from:?}: {outcome:.2?}"
+         {messages_a_second}/s, TCP {tcp_from:?}, {:?}: {outcome:.2?}",
+        setting.spell
     );
     outcome
 }
