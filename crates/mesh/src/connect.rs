@@ -1,19 +1,18 @@
 //! Making hops and keeping them: listening, and watching the other end.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
+use causeway_transport::tcp::{self, Span};
 use causeway_wire::Lane;
 use parking_lot::Mutex;
-use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
-use crate::handshake::{Connection, Peer, Purpose, check_grant};
 use crate::hop::liveness::TICK;
 use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
@@ -21,54 +20,18 @@ use crate::host::Host;
 use crate::inbound::Inbound;
 use crate::meeting::{self, Meeting};
 use crate::packet::Signal;
-use crate::patience::within;
 use crate::{carrier, roster};
+use causeway_transport::handshake::{Connection, Peer, Purpose, check_grant};
+use causeway_transport::within;
 
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Connections that have yet to prove who they are. More are closed at once.
 const HANDSHAKES_MAX: usize = 2048;
 /// Of those, from one address, so that one stranger cannot lock all others out.
 pub const HANDSHAKES_A_SOURCE_MAX: usize = 128;
-const LOCAL_BUFFER_BYTES: usize = 1 << 20;
-/// Between a relay and a member, where small messages wait behind what the buffer holds of bulk data.
-/// It is enough for 4 Gbit/s at a round trip of 0.5 ms, and a stream uses all of a domain's relays.
-const MEMBER_BUFFER_BYTES: usize = 256 << 10;
-const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 const HOPS_MAX: usize = 8192;
 /// Hosts start in any order, so a relay's absence is worth a warning only after this long.
 pub const QUIET_START: Duration = Duration::from_secs(5);
-
-pub async fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
-    let found = lookup_host(address).await.with_context(|| format!("cannot look up {address}"))?;
-    found.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address} has no address"))
-}
-
-/// A socket that starts with Cubic. One that starts with BBR, where that is the system's default,
-/// stays paced whatever it is changed to, and a local burst of 64 KB then takes 10 ms.
-pub fn socket_for(address: SocketAddr) -> std::io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    let options = SockRef::from(&socket);
-    // Any user may choose Reno.
-    let _ = options.set_tcp_congestion(b"cubic").or_else(|_| options.set_tcp_congestion(b"reno"));
-    Ok(socket)
-}
-
-pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = socket_for(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(4096)
-}
-
-/// Any port on every interface; or on loopback alone, if that is where `like` is.
-pub fn any_port(like: SocketAddr) -> SocketAddr {
-    match (like.is_ipv4(), like.ip().is_loopback()) {
-        (true, true) => (Ipv4Addr::LOCALHOST, 0).into(),
-        (true, false) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-        (false, true) => (Ipv6Addr::LOCALHOST, 0).into(),
-        (false, false) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-    }
-}
 
 pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
     let handshakes: Arc<Mutex<Vec<IpAddr>>> = Arc::default();
@@ -192,43 +155,13 @@ pub async fn run(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
     tracing::info!("the connection to {} ended: {error:#}", host.describe(hop.id));
 }
 
-/// Each of these is a preference: the system may refuse it.
 pub fn tune(connection: &Connection, relation: Relation) {
-    let socket = SockRef::from(connection.get_ref().0.get_ref());
-    // Packets wait in the outbox, where lanes can pass each other, and not in the kernel.
-    let _ = socket.set_tcp_notsent_lowat(128 << 10);
-    let wide = relation == Relation::Wide;
-    // The same goes for the receiving kernel, whose buffer would grow to many milliseconds. A size
-    // that is set no longer grows, so it is set only where the system allows all of it.
-    static BUFFER_BYTES_MAX: LazyLock<usize> = LazyLock::new(|| {
-        let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
-        limit.trim().parse().unwrap_or(0)
-    });
-    let buffer_bytes = match relation {
-        Relation::Uplink | Relation::Member => MEMBER_BUFFER_BYTES,
-        _ => LOCAL_BUFFER_BYTES,
+    let span = match relation {
+        Relation::Uplink | Relation::Member => Span::Member,
+        Relation::Direct | Relation::Sibling => Span::Local,
+        Relation::Wide => Span::Wide,
     };
-    if !wide && buffer_bytes <= *BUFFER_BYTES_MAX {
-        let _ = socket.set_recv_buffer_size(buffer_bytes);
-    }
-    if !wide {
-        // A host that was unplugged would otherwise stay silent all through TCP's back-off.
-        let _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX));
-    }
-    if wide {
-        // Cubic collapses under random loss.
-        let _ = socket.set_tcp_congestion(b"bbr");
-        // Closing resets, which tells the other relay at once even if only this direction works.
-        let _ = socket.set_linger(Some(Duration::ZERO));
-        // Keeps an idle connection in the tables of address translators.
-        let _ = socket
-            .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(30)));
-    }
-}
-
-/// Whether this process may use BBR.
-pub fn has_bbr() -> bool {
-    TcpSocket::new_v4().and_then(|socket| SockRef::from(&socket).set_tcp_congestion(b"bbr")).is_ok()
+    tcp::tune(connection, span);
 }
 
 /// Returns when a ping is due: the hop has been used, or has gone long without one.
@@ -304,20 +237,4 @@ pub fn loop_back(host: &Arc<Host>) {
             }
         }
     });
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn neither_end_of_a_new_connection_starts_with_bbr() {
-        let listener = listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
-        let address = listener.local_addr().unwrap();
-        let dialled = socket_for(address).unwrap().connect(address).await.unwrap();
-        for socket in [dialled, listener.accept().await.unwrap().0] {
-            let name = SockRef::from(&socket).tcp_congestion().unwrap();
-            assert!(name.starts_with(b"cubic") || name.starts_with(b"reno"), "{name:?}");
-        }
-    }
 }

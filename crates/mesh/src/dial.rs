@@ -1,26 +1,23 @@
 //! The connections that a host makes: to relays at all times, and to neighbours on first use.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
+use causeway_transport::{tcp, thread};
 use causeway_wire::{HostId, Role};
-use tokio::net::{TcpStream, lookup_host};
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, run, socket_for, watch};
-use crate::handshake::{Connection, Greeting, Peer, Purpose};
+use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, run, watch};
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
-use crate::patience::within;
-use crate::{Cluster, meeting, thread};
+use crate::{Cluster, meeting};
+use causeway_transport::handshake::{Connection, Greeting, Peer, Purpose};
+use causeway_transport::within;
 
-/// Short, so that a fresh SYN follows soon after a cut heals.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(20);
 const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
 /// Neighbours that are dialled at once. A host that is short of processor time then finishes a few
@@ -39,7 +36,7 @@ pub async fn dial(
     may_greet: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<(Connection, Peer)> {
     let connect = async {
-        let socket = open_socket(address).await?;
+        let socket = tcp::connect(address).await?;
         socket.set_nodelay(true)?;
         let (greeting, cluster) =
             (Greeting { purpose, session, ..host.greeting.clone() }, host.cluster());
@@ -48,23 +45,6 @@ pub async fn dial(
             .context("it took the connection, but did not finish the handshake")?
     };
     connect.await.with_context(|| format!("cannot reach {} at {address}", host.describe(id)))
-}
-
-/// Each address of a name gets the whole time-out, and the look-up uses none of it.
-async fn open_socket(address: &str) -> anyhow::Result<TcpStream> {
-    let mut found: Vec<_> = lookup_host(address).await?.collect();
-    // A host listens at its name's IPv4 address, if that has one.
-    found.sort_by_key(SocketAddr::is_ipv6);
-    let mut cause = None;
-    for address in found {
-        let connect = async { socket_for(address)?.connect(address).await };
-        match timeout(CONNECT_TIMEOUT, connect).await {
-            Ok(Ok(socket)) => return Ok(socket),
-            Ok(Err(error)) => cause.get_or_insert(error.into()),
-            Err(_) => cause.get_or_insert(anyhow!("no answer; is the port open in the firewall?")),
-        };
-    }
-    Err(cause.unwrap_or_else(|| anyhow!("the name has no address")))
 }
 
 /// The addresses at which `own` may try a relay, best first.

@@ -13,7 +13,6 @@ use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::handshake::{Greeting, Tls};
 use crate::hop::liveness::Health;
 use crate::hop::{Common, Hop, Relation};
 use crate::meeting::Meetings;
@@ -23,6 +22,7 @@ use crate::routes::{Advert, Routes};
 use crate::statistics::Gauges;
 use crate::stream::Streams;
 use crate::{Cluster, Full, Reach, Receiver, dial};
+use causeway_transport::handshake::{Greeting, Tls};
 
 pub struct Host {
     pub id: HostId,

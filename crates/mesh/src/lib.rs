@@ -7,35 +7,29 @@
 //! outbox to the next host, whose `inbound` checks its source and delivers or forwards it.
 
 mod carrier;
-mod cluster;
 mod connect;
-mod credentials;
 mod crowd;
 mod dial;
 mod gather;
-mod handshake;
 mod hop;
 mod host;
 mod inbound;
-mod init;
 mod loopback;
 mod meeting;
 mod mesh;
 mod messages;
 pub mod metrics;
 mod packet;
-mod patience;
 mod roster;
 mod routes;
-mod rules;
 mod statistics;
 mod stream;
-mod thread;
 #[cfg(test)]
 mod trespass;
 
-pub use cluster::{Cluster, Domain, Registrar, Relay};
-pub use init::{CLUSTER_FILE, DomainPlan, add_domain, init, revoke};
+pub use causeway_cluster::{
+    CLUSTER_FILE, Cluster, Domain, DomainPlan, Registrar, Relay, add_domain, init, revoke,
+};
 pub use loopback::Loopback;
 pub use mesh::{Counters, Full, Mesh, Neighbour, Reach, Receiver};
 pub use messages::{MessageReader, MessageWriter, messages};

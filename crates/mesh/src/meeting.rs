@@ -9,9 +9,9 @@ use causeway_wire::{HostId, Role};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-use crate::handshake::{Peer, Purpose};
 use crate::hop::Hop;
 use crate::host::Host;
+use causeway_transport::handshake::{Peer, Purpose};
 
 /// The relays with which a connection is about to become a hop.
 #[derive(Default)]

@@ -14,16 +14,16 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::carrier::quic;
-use crate::cluster::{Cluster, Domain};
-use crate::credentials::{Credentials, role_name};
-use crate::handshake::{Greeting, Purpose, Tls};
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::packet::{DATAGRAM_BYTES_MAX, Header, Kind, payload_bytes};
-use crate::rules::check_name;
 use crate::statistics::{self, LinkStatistics, RelayReport};
 use crate::stream::{Listener, Stream};
 use crate::{connect, dial, roster};
+use causeway_cluster::check_name;
+use causeway_cluster::{Cluster, Domain};
+use causeway_cluster::{Credentials, role_name};
+use causeway_transport::handshake::{Greeting, Purpose, Tls};
 
 /// How long a command tries to reach a home relay, once each has failed it.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
@@ -151,7 +151,7 @@ impl Mesh {
         for listener in listeners {
             if host.is_relay() && !tcp_only {
                 let address = listener.local_addr()?;
-                match quic::bind(address) {
+                match causeway_transport::quic::bind(address) {
                     Ok(socket) => host.spawn(quic::listen(host.clone(), socket)),
                     Err(error) => tracing::warn!(
                         "cannot take UDP at {address}, so links will be slower: {error}"
@@ -351,21 +351,23 @@ async fn listen(domain: &Domain, id: HostId, name: &str) -> anyhow::Result<Vec<T
         Role::Operator => return Ok(Vec::new()),
         Role::Agent => {
             // A relay that is gone may have lost its name too.
-            let relays =
-                domain.relays.iter().map(|relay| Box::pin(connect::resolve(&relay.address)));
-            (connect::any_port(futures::future::select_ok(relays).await?.0), None)
+            let relays = domain
+                .relays
+                .iter()
+                .map(|relay| Box::pin(causeway_transport::tcp::resolve(&relay.address)));
+            (causeway_transport::tcp::any_port(futures::future::select_ok(relays).await?.0), None)
         }
         Role::Relay => {
             let relay = domain.relay(id).with_context(unlisted)?;
-            (connect::resolve(&relay.address).await?, relay.public.as_ref())
+            (causeway_transport::tcp::resolve(&relay.address).await?, relay.public.as_ref())
         }
         Role::Registrar => {
             let registrar =
                 domain.registrars.iter().find(|each| each.id() == id).with_context(unlisted)?;
-            (connect::resolve(&registrar.address).await?, None)
+            (causeway_transport::tcp::resolve(&registrar.address).await?, None)
         }
     };
-    let listener = connect::listen(address).map_err(|error| {
+    let listener = causeway_transport::tcp::listen(address).map_err(|error| {
         let advice = match error.kind() {
             ErrorKind::AddrNotAvailable => {
                 "; `address` must be on one of this machine's interfaces"
@@ -378,10 +380,10 @@ async fn listen(domain: &Domain, id: HostId, name: &str) -> anyhow::Result<Vec<T
     let mut listeners = vec![listener];
     // A public address is usually translated to the private one, and then cannot be bound.
     if let Some(public) = public
-        && let Ok(public) = connect::resolve(public).await
+        && let Ok(public) = causeway_transport::tcp::resolve(public).await
         && public != address
     {
-        listeners.extend(connect::listen(public));
+        listeners.extend(causeway_transport::tcp::listen(public));
     }
     Ok(listeners)
 }

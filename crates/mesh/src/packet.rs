@@ -6,8 +6,8 @@ use anyhow::{Context, ensure};
 use causeway_wire::{DomainId, HostId, Lane};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::Domain;
 use crate::routes::Advert;
+use causeway_cluster::Domain;
 
 /// The most bytes in one datagram.
 pub const DATAGRAM_BYTES_MAX: usize = 65_000;

@@ -10,12 +10,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, Domain};
-use crate::handshake::check_grant;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::packet::Signal;
-use crate::rules;
+use causeway_cluster::{Cluster, Domain};
+use causeway_transport::handshake::check_grant;
 
 /// News is gathered for this long, since each piece goes to every member.
 const ADVERT_INTERVAL: Duration = Duration::from_millis(20);
@@ -255,7 +254,7 @@ impl Host {
             if domains == cluster.domains {
                 return false;
             }
-            if let Err(error) = rules::check(&domains) {
+            if let Err(error) = causeway_cluster::check(&domains) {
                 tracing::warn!(
                     "keeping the cluster as it was, since the change is wrong: {error:#}"
                 );

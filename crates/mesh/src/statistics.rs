@@ -1,17 +1,16 @@
 //! What relays measure of their wide-area links, and how other hosts ask for it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
+use causeway_transport::{Meter, quic};
 use causeway_wire::{HostId, Lane};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::carrier::quic;
-use crate::connect;
 use crate::hop::Hop;
 use crate::hop::liveness::Health;
 use crate::host::Host;
@@ -75,8 +74,7 @@ pub struct RelayReport {
 /// The counts of one link, which outlive its connections.
 #[derive(Default)]
 pub struct Gauges {
-    pub sent_bytes: AtomicU64,
-    pub received_bytes: AtomicU64,
+    pub meter: Arc<Meter>,
     /// How long its next connection stays on TCP before it tries QUIC.
     pub quic_delay: Mutex<Duration>,
     /// Its last connection came to rely on TCP, so the next does not wait for QUIC.
@@ -140,8 +138,8 @@ pub fn links(host: &Host) -> Vec<LinkStatistics> {
             has_been_full: false,
             queue_bytes: 0,
             queue_delay: Duration::ZERO,
-            sent_bytes: gauges.sent_bytes.load(Relaxed),
-            received_bytes: gauges.received_bytes.load(Relaxed),
+            sent_bytes: gauges.meter.sent_bytes.load(Relaxed),
+            received_bytes: gauges.meter.received_bytes.load(Relaxed),
         };
         if let Some(hop) = host.hop(to) {
             link.up = hop.health() == Health::Good;
@@ -174,8 +172,8 @@ pub async fn sample(host: Arc<Host>) {
                     && hop.queued_bytes(Lane::Bulk) > 0
                     && hop.queue_delay() > FULL_DELAY
             });
-            let (mut rate, sent) = (gauges.rate.lock(), gauges.sent_bytes.load(Relaxed));
-            let received = gauges.received_bytes.load(Relaxed);
+            let (mut rate, sent) = (gauges.rate.lock(), gauges.meter.sent_bytes.load(Relaxed));
+            let received = gauges.meter.received_bytes.load(Relaxed);
             let a_second = |bytes: u64| (bytes as f64 / (now - before).as_secs_f64()) as u64;
             rate.recent = a_second(sent - std::mem::replace(&mut rate.sent_bytes, sent));
             let arrived = received - std::mem::replace(&mut rate.received_bytes, received);
@@ -202,7 +200,7 @@ pub async fn serve(host: Arc<Host>, mut listener: Listener) {
             clock: SystemTime::now(),
             tcp_only: host.tcp_only,
             udp_buffer_bytes: quic::receive_buffer_bytes(),
-            has_bbr: connect::has_bbr(),
+            has_bbr: causeway_transport::tcp::has_bbr(),
         };
         // One message is always within a stream's buffer, so this does not wait.
         let _ = writer.send(&report).await;

@@ -11,11 +11,11 @@ use tokio::sync::mpsc;
 use tokio_rustls::TlsConnector;
 
 use crate::connect::HANDSHAKES_A_SOURCE_MAX;
-use crate::credentials::{Credentials, SERVER_NAME};
-use crate::handshake::{self, Connection, Greeting, Purpose, Tls};
 use crate::inbound::LANE_BYTES_MAX;
 use crate::packet::{Header, Kind, Signal};
 use crate::{Cluster, DomainPlan, Loopback, Mesh, Receiver, Relay};
+use causeway_cluster::{Credentials, SERVER_NAME};
+use causeway_transport::handshake::{self, Connection, Greeting, Purpose, Tls};
 
 async fn soon<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(100), future).await.expect("it never happened")

@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use causeway_wire::Lane;
 
-use crate::handshake::Connection;
 use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
+use causeway_transport::handshake::Connection;
 
 /// The state of the carriers that a wide-area hop has beside its first connection.
 #[derive(Default)]

@@ -21,13 +21,13 @@ use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 
 use super::tcp;
-use crate::handshake::{Connection, Purpose};
 use crate::hop::order::Bearer;
 use crate::hop::{CHUNK_BYTES, Hop};
 use crate::host::Host;
 use crate::inbound::Inbound;
 use crate::packet::{self, PACKET_BYTES_MAX};
 use crate::{connect, dial};
+use causeway_transport::handshake::{Connection, Purpose};
 
 const QUIC_HEAD_START: Duration = Duration::from_millis(600);
 const STRIPES: usize = 8;
@@ -123,7 +123,7 @@ async fn write(
         let (number, length) = (number.to_le_bytes(), (packets.len() as u32).to_le_bytes());
         tcp::write_all(&mut writer, [&number[..], &length, &packets].map(IoSlice::new).into())
             .await?;
-        hop.gauges.sent_bytes.fetch_add(packets.len() as u64, Relaxed);
+        hop.gauges.meter.sent_bytes.fetch_add(packets.len() as u64, Relaxed);
     }
     std::future::pending().await
 }
@@ -152,7 +152,7 @@ async fn read(
         }
         let mut packets = vec![0; length];
         reader.read_exact(&mut packets).await?;
-        hop.gauges.received_bytes.fetch_add(length as u64, Relaxed);
+        hop.gauges.meter.received_bytes.fetch_add(length as u64, Relaxed);
         if number == 0 {
             // It says what the stripes follow, and all later chunks wait for it.
             inbound.drain_in_turn(&mut packets).await?;

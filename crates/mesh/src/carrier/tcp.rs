@@ -12,13 +12,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 
 use crate::crowd;
-use crate::handshake::Connection;
 use crate::hop::liveness::TICK;
 use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
 use crate::inbound::{Inbound, RELAY_BYTES_MAX};
 use crate::packet::PACKET_BYTES_MAX;
+use causeway_transport::handshake::Connection;
 
 const BATCH_BYTES: usize = 2 * PACKET_BYTES_MAX;
 const BATCH_CHUNKS: usize = 256;
@@ -42,7 +42,7 @@ pub async fn read(
             let Some(Ok(1..)) = reader.read_buf(&mut buffer).now_or_never() else { break };
         }
         let read = buffer.len() - before;
-        hop.gauges.received_bytes.fetch_add(read as u64, Relaxed);
+        hop.gauges.meter.received_bytes.fetch_add(read as u64, Relaxed);
         inbound.drain_in_turn(&mut buffer).await?;
         if read < READ_BYTES / 16 {
             buffer.shrink_to(2 * READ_BYTES);
@@ -86,7 +86,7 @@ pub async fn write(
             continue;
         }
         write_all(&mut writer, batch.iter().map(|packets| IoSlice::new(packets)).collect()).await?;
-        hop.gauges.sent_bytes.fetch_add(bytes as u64, Relaxed);
+        hop.gauges.meter.sent_bytes.fetch_add(bytes as u64, Relaxed);
         batch.clear();
         if bytes < crowd::WRITE_BYTES {
             hop.leave_gap().await;

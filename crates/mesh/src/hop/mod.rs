@@ -25,10 +25,10 @@ pub use self::outbox::{CHUNK_BYTES, Chunk};
 use crate::Full;
 use crate::crowd::{self, Crowd};
 use crate::gather::Gathering;
-use crate::handshake::Peer;
 use crate::packet::{HEADER_BYTES, Header, Kind, Signal, payload_bytes};
 use crate::routes::Advert;
 use crate::statistics::Gauges;
+use causeway_transport::handshake::Peer;
 
 /// What a host queues of its own on one lane of a hop that has no credit.
 const OWN_QUEUE_BYTES_MAX: usize = 1 << 20;

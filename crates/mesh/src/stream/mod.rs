@@ -1,10 +1,5 @@
 //! Reliable byte streams, with all their state at their two ends.
 
-mod end;
-mod flight;
-mod incoming;
-mod outgoing;
-mod segment;
 mod table;
 
 use std::io::{self, ErrorKind};
@@ -13,12 +8,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use causeway_stream::{Failure, segment};
 use causeway_wire::{HostId, Lane};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::task::coop;
 
-use self::end::Failure;
 use self::table::Shared;
 pub use self::table::Streams;
 use crate::host::Host;

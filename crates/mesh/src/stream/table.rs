@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc};
 
-use super::end::{End, Failure};
-use super::segment::{self, Body, Head};
 use super::{Listener, Stream};
 use crate::host::Host;
 use crate::packet::{Header, Kind};
+use causeway_stream::segment::{self, Body, Head};
+use causeway_stream::{End, Failure};
 
 const STREAMS_MAX: usize = 1 << 16;
 const STREAMS_A_PEER_MAX: usize = 1 << 12;

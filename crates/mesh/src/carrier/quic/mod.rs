@@ -4,12 +4,7 @@
 //! stays, idle, because the kernel closes it the moment a relay dies. Each hop has a connected UDP
 //! socket of its own, on the relay's one port, so that hops share no buffer and no thread.
 
-mod connection;
-mod courier;
-mod halves;
 mod outlet;
-mod socket;
-mod timer;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -20,22 +15,20 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::BytesMut;
 use causeway_link::{Channel, Link, Statistics};
+use causeway_transport::quic::{Connection, Timer, session_of};
 use causeway_wire::Lane;
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::connection::Connection;
 use self::outlet::Outlet;
-pub use self::socket::{bind, receive_buffer_bytes};
-use self::timer::Timer;
-use crate::handshake::Peer;
 use crate::hop::liveness::Health;
 use crate::hop::order::Bearer;
 use crate::hop::{Hop, Relation};
 use crate::host::Host;
-use crate::thread;
+use causeway_transport::handshake::Peer;
+use causeway_transport::thread;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
@@ -91,7 +84,7 @@ pub async fn listen(host: Arc<Host>, socket: UdpSocket) {
     let mut packet = [0; 2048];
     loop {
         let Ok((length, from)) = socket.recv_from(&mut packet).await else { continue };
-        let Some(session) = connection::session_of(&packet[..length]) else { continue };
+        let Some(session) = session_of(&packet[..length]) else { continue };
         let peers: Vec<_> = host.gauges.lock().keys().copied().collect();
         let has_session =
             |hop: &Arc<Hop>| hop.peer.get().is_some_and(|peer| peer.greeting.session == session);
@@ -157,12 +150,12 @@ async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Connection>
 async fn establish(host: &Host, hop: &Hop, peer: &Peer) -> anyhow::Result<Connection> {
     let quic = &hop.carriers.quic;
     let mut connection = if hop.dialled {
-        Connection::dial(&host.tls, peer, &hop.gauges)?
+        Connection::dial(&host.tls, peer, &hop.gauges.meter)?
     } else {
         quic.knocked.notified().await;
         let Knock { from, at, packet } =
             quic.knock.lock().take().context("the handshake is gone")?;
-        Connection::accept(&host.tls, at, from, packet, &hop.gauges)?
+        Connection::accept(&host.tls, at, from, packet, &hop.gauges.meter)?
     };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, connection.handshake())
         .await

@@ -7,8 +7,8 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use causeway_wire::DomainId;
 
-use crate::cluster::{Cluster, Domain, Registrar, Relay};
 use crate::credentials::{Authority, replace_file};
+use crate::file::{Cluster, Domain, Registrar, Relay};
 use crate::rules;
 
 /// The name that [`init`] gives the cluster file.

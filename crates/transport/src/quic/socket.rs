@@ -15,7 +15,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::UdpSocket;
 
-use crate::statistics::Gauges;
+use crate::Meter;
 
 /// The kernel grants at most `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER_BYTES: usize = 8 << 20;
@@ -73,7 +73,7 @@ pub struct Sender {
     socket: Arc<AsyncFd<std::net::UdpSocket>>,
     state: Arc<UdpSocketState>,
     peer: SocketAddr,
-    gauges: Arc<Gauges>,
+    meter: Arc<Meter>,
 }
 
 impl Sender {
@@ -92,7 +92,7 @@ impl Sender {
             _ => {
                 let packets = segment_size.map_or(1, |size| contents.len().div_ceil(size));
                 let bytes = contents.len() + packets * HEADER_BYTES;
-                self.gauges.sent_bytes.fetch_add(bytes as u64, Relaxed);
+                self.meter.sent_bytes.fetch_add(bytes as u64, Relaxed);
                 Ok(())
             }
         }
@@ -119,13 +119,13 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub fn connect(own: SocketAddr, peer: SocketAddr, gauges: &Arc<Gauges>) -> io::Result<Socket> {
+    pub fn connect(own: SocketAddr, peer: SocketAddr, meter: &Arc<Meter>) -> io::Result<Socket> {
         let socket = watch(bind(own)?.into_std()?, Interest::READABLE)?;
         let options = socket2::SockRef::from(&socket);
         options.connect(&peer.into())?;
         enlarge_buffers(&options)?;
         let state = Arc::new(UdpSocketState::new((&socket).into())?);
-        let sender = Sender { socket: Arc::new(socket), state, peer, gauges: gauges.clone() };
+        let sender = Sender { socket: Arc::new(socket), state, peer, meter: meter.clone() };
         Ok(Socket { sender, buffer: vec![0; RECEIVE_BATCH * COALESCED_BYTES_MAX] })
     }
 
@@ -139,7 +139,7 @@ impl Socket {
 
     /// Hands `take` one batch of the packets that wait, and returns how long the last has waited.
     pub fn receive(&mut self, mut take: impl FnMut(BytesMut)) -> Option<Duration> {
-        let Sender { socket, state, gauges, .. } = &self.sender;
+        let Sender { socket, state, meter, .. } = &self.sender;
         let mut metas = [RecvMeta::default(); RECEIVE_BATCH];
         let mut slices: Vec<_> =
             self.buffer.chunks_mut(COALESCED_BYTES_MAX).map(IoSliceMut::new).collect();
@@ -156,7 +156,7 @@ impl Socket {
             metas.iter().zip(&slices).take(count).filter(|(meta, _)| meta.stride > 0)
         {
             let bytes = meta.len + meta.len.div_ceil(meta.stride) * HEADER_BYTES;
-            gauges.received_bytes.fetch_add(bytes as u64, Relaxed);
+            meter.received_bytes.fetch_add(bytes as u64, Relaxed);
             let mut packets = BytesMut::from(&slice[..meta.len]);
             while !packets.is_empty() {
                 take(packets.split_to(meta.stride.min(packets.len())));

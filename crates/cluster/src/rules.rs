@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use causeway_wire::DomainId;
 
-use crate::cluster::Domain;
+use crate::file::Domain;
 
 const NAME_BYTES_MAX: usize = 63;
 const HOST_BYTES_MAX: usize = 253;

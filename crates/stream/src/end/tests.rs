@@ -4,7 +4,7 @@ use causeway_wire::codec;
 use rand::prelude::*;
 
 use super::*;
-use crate::stream::segment;
+use crate::segment;
 
 const STEP: Duration = Duration::from_millis(5);
 

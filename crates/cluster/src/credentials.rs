@@ -12,8 +12,7 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::cluster::{Cluster, Domain};
-use crate::handshake::Tls;
+use crate::file::{Cluster, Domain};
 
 /// The name that every certificate also has. TLS checks this one; we check the grant afterwards.
 pub const SERVER_NAME: &str = "causeway";
@@ -105,7 +104,7 @@ impl Cluster {
     pub fn check_credentials(&self) -> Vec<(&Domain, Role, anyhow::Result<()>)> {
         let all = self.domains.iter().flat_map(|domain| ROLES.map(|role| (domain, role)));
         let present = all.filter(|(domain, role)| path(self, domain, *role).exists());
-        let check = |domain, role| Tls::new(Credentials::load(self, domain, role)?).map(drop);
+        let check = |domain, role| Credentials::load(self, domain, role)?.into_tls().map(drop);
         present.map(|(domain, role)| (domain, role, check(domain, role))).collect()
     }
 }

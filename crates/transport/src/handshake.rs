@@ -5,19 +5,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use causeway_cluster::{Cluster, Credentials, Grant, SERVER_NAME, check_name, role_name};
 use causeway_wire::{DomainId, HostId, Lane, PROTOCOL_VERSION, Role, codec};
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-
-use crate::cluster::Cluster;
-use crate::credentials::{Credentials, Grant, SERVER_NAME, role_name};
-use crate::rules::check_name;
 
 const GREETING_BYTES_MAX: usize = 1024;
 /// TLS reads one record at a time, so a buffer below it saves most system calls.
@@ -60,34 +56,7 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(credentials: Credentials) -> anyhow::Result<Tls> {
-        let Credentials { key, certificate, authority } = credentials;
-        #[allow(
-            deprecated,
-            reason = "it lacks post-quantum key exchange, as docs/security.md says"
-        )]
-        let mut provider = rustls::crypto::ring::default_provider();
-        // The fastest suite on processors with AES instructions comes first.
-        provider
-            .cipher_suites
-            .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-        // The provider would prefer P-384, which makes a handshake several times as costly.
-        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
-        let provider = Arc::new(provider);
-        let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
-        let roots = Arc::new(roots);
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
-        server.send_tls13_tickets = 0;
-        let mut client = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate], key)?;
-        client.resumption = rustls::client::Resumption::disabled();
+        let (client, server) = credentials.into_tls()?;
         Ok(Tls { client: Arc::new(client), server: Arc::new(server) })
     }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
 use bytes::{Bytes, BytesMut};
+use causeway_cluster::{Grant, SERVER_NAME};
 use causeway_link::DATAGRAM_BYTES_MIN;
 use parking_lot::Mutex;
 use quinn_proto::congestion::{Controller, ControllerFactory};
@@ -24,10 +25,9 @@ use super::courier::{self, Courier};
 use super::halves::Halves;
 use super::socket::{Batch, Socket};
 use super::timer::Timer;
-use crate::connect;
-use crate::credentials::{Grant, SERVER_NAME};
+use crate::Meter;
 use crate::handshake::{Peer, Tls, grant_of};
-use crate::statistics::Gauges;
+use crate::tcp;
 
 /// The hop's session, then as many random bytes.
 const FIRST_ID_BYTES: usize = 16;
@@ -122,8 +122,8 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn dial(tls: &Tls, peer: &Peer, gauges: &Arc<Gauges>) -> anyhow::Result<Connection> {
-        let socket = Socket::connect(connect::any_port(peer.address), peer.address, gauges)?;
+    pub fn dial(tls: &Tls, peer: &Peer, meter: &Arc<Meter>) -> anyhow::Result<Connection> {
+        let socket = Socket::connect(tcp::any_port(peer.address), peer.address, meter)?;
         let id = [peer.greeting.session, rand::random()].map(u64::to_le_bytes).concat();
         let mut config =
             ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls.client.clone())?));
@@ -139,9 +139,9 @@ impl Connection {
         own: SocketAddr,
         peer: SocketAddr,
         packet: BytesMut,
-        gauges: &Arc<Gauges>,
+        meter: &Arc<Meter>,
     ) -> anyhow::Result<Connection> {
-        let socket = Socket::connect(own, peer, gauges)?;
+        let socket = Socket::connect(own, peer, meter)?;
         let mut config =
             ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls.server.clone())?));
         config.transport_config(transport(peer)).migration(false);

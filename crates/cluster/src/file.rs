@@ -105,7 +105,7 @@ impl Cluster {
         relay.or_else(|| Some(&domain.registrars.iter().find(|each| each.id() == host)?.name))
     }
 
-    pub(crate) fn credentials_directory(&self) -> PathBuf {
+    pub fn credentials_directory(&self) -> PathBuf {
         self.file.with_file_name("credentials")
     }
 }

@@ -1,0 +1,12 @@
+//! A cluster's file and its credentials: reading them, checking them, and making them.
+
+mod credentials;
+mod file;
+mod init;
+mod rules;
+mod tls;
+
+pub use credentials::{Credentials, Grant, SERVER_NAME, role_name};
+pub use file::{Cluster, Domain, Registrar, Relay};
+pub use init::{CLUSTER_FILE, DomainPlan, add_domain, init, revoke};
+pub use rules::{Mistake, check, check_name};

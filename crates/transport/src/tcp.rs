@@ -1,0 +1,132 @@
+//! TCP sockets, set up as Causeway's connections need them.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+
+use crate::handshake::Connection;
+
+/// Short, so that a fresh SYN follows soon after a cut heals.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const LOCAL_BUFFER_BYTES: usize = 1 << 20;
+/// Between a relay and a member, where small messages wait behind what the buffer holds of bulk data.
+/// It is enough for 4 Gbit/s at a round trip of 0.5 ms, and a stream uses all of a domain's relays.
+const MEMBER_BUFFER_BYTES: usize = 256 << 10;
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
+
+/// What a connection joins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Span {
+    /// A relay and a host of its domain that is no relay.
+    Member,
+    /// Any other two hosts of one domain.
+    Local,
+    /// Two domains.
+    Wide,
+}
+
+pub async fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
+    let found = lookup_host(address).await.with_context(|| format!("cannot look up {address}"))?;
+    found.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address} has no address"))
+}
+
+/// A socket that starts with Cubic. One that starts with BBR, where that is the system's default,
+/// stays paced whatever it is changed to, and a local burst of 64 KB then takes 10 ms.
+pub fn socket_for(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let options = SockRef::from(&socket);
+    // Any user may choose Reno.
+    let _ = options.set_tcp_congestion(b"cubic").or_else(|_| options.set_tcp_congestion(b"reno"));
+    Ok(socket)
+}
+
+pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = socket_for(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+/// Any port on every interface; or on loopback alone, if that is where `like` is.
+pub fn any_port(like: SocketAddr) -> SocketAddr {
+    match (like.is_ipv4(), like.ip().is_loopback()) {
+        (true, true) => (Ipv4Addr::LOCALHOST, 0).into(),
+        (true, false) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        (false, true) => (Ipv6Addr::LOCALHOST, 0).into(),
+        (false, false) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+    }
+}
+
+/// Each address of a name gets the whole time-out, and the look-up uses none of it.
+pub async fn connect(address: &str) -> anyhow::Result<TcpStream> {
+    let mut found: Vec<_> = lookup_host(address).await?.collect();
+    // A host listens at its name's IPv4 address, if that has one.
+    found.sort_by_key(SocketAddr::is_ipv6);
+    let mut cause = None;
+    for address in found {
+        let connect = async { socket_for(address)?.connect(address).await };
+        match timeout(CONNECT_TIMEOUT, connect).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => cause.get_or_insert(error.into()),
+            Err(_) => cause.get_or_insert(anyhow!("no answer; is the port open in the firewall?")),
+        };
+    }
+    Err(cause.unwrap_or_else(|| anyhow!("the name has no address")))
+}
+
+/// Each of these is a preference: the system may refuse it.
+pub fn tune(connection: &Connection, span: Span) {
+    let socket = SockRef::from(connection.get_ref().0.get_ref());
+    // Packets wait in the outbox, where lanes can pass each other, and not in the kernel.
+    let _ = socket.set_tcp_notsent_lowat(128 << 10);
+    let wide = span == Span::Wide;
+    // The same goes for the receiving kernel, whose buffer would grow to many milliseconds. A size
+    // that is set no longer grows, so it is set only where the system allows all of it.
+    static BUFFER_BYTES_MAX: LazyLock<usize> = LazyLock::new(|| {
+        let limit = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
+        limit.trim().parse().unwrap_or(0)
+    });
+    let buffer_bytes = if span == Span::Member { MEMBER_BUFFER_BYTES } else { LOCAL_BUFFER_BYTES };
+    if !wide && buffer_bytes <= *BUFFER_BYTES_MAX {
+        let _ = socket.set_recv_buffer_size(buffer_bytes);
+    }
+    if !wide {
+        // A host that was unplugged would otherwise stay silent all through TCP's back-off.
+        let _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX));
+    }
+    if wide {
+        // Cubic collapses under random loss.
+        let _ = socket.set_tcp_congestion(b"bbr");
+        // Closing resets, which tells the other relay at once even if only this direction works.
+        let _ = socket.set_linger(Some(Duration::ZERO));
+        // Keeps an idle connection in the tables of address translators.
+        let _ = socket
+            .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(30)));
+    }
+}
+
+/// Whether this process may use BBR.
+pub fn has_bbr() -> bool {
+    TcpSocket::new_v4().and_then(|socket| SockRef::from(&socket).set_tcp_congestion(b"bbr")).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn neither_end_of_a_new_connection_starts_with_bbr() {
+        let listener = listen((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let dialled = socket_for(address).unwrap().connect(address).await.unwrap();
+        for socket in [dialled, listener.accept().await.unwrap().0] {
+            let name = SockRef::from(&socket).tcp_congestion().unwrap();
+            assert!(name.starts_with(b"cubic") || name.starts_with(b"reno"), "{name:?}");
+        }
+    }
+}
