@@ -1,6 +1,7 @@
 //! The resize commands and automatic placement, on a real lab.
 
 mod commands;
+mod nodes;
 mod planning;
 
 use causeway_harness::{Lab, Process};
@@ -8,6 +9,11 @@ use causeway_harness::{Lab, Process};
 /// The domain of each rank, by its first letter.
 fn domains(lab: &Lab, job: &str) -> String {
     lab.seats(job).iter().map(|seat| &seat.domain[..1]).collect()
+}
+
+/// The node of each rank.
+fn nodes(lab: &Lab, job: &str) -> Vec<String> {
+    lab.seats(job).into_iter().map(|seat| seat.node).collect()
 }
 
 /// Ends a job that watches the file `stop`, and requires the result of an undisturbed run of `program`.

@@ -1,4 +1,4 @@
-//! Puts a command's question to a job's ranks on this node.
+//! Puts a command's question to a job's ranks on this node, or answers it for the node.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use causeway_mesh::Stream;
 use causeway_wire::Role;
-use causeway_wire::inquiry::{Answers, Inquiry};
+use causeway_wire::inquiry::{Answers, Inquiry, NodeQuestion};
 use futures::future::join_all;
 
 use crate::node::Node;
@@ -17,6 +17,14 @@ pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
     ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask about ranks", stream.peer());
     let (mut reader, mut writer) = stream.messages();
     Ok(writer.send(&ask(&node, reader.expect().await?).await).await?)
+}
+
+pub async fn serve_node(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
+    ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask a node", stream.peer());
+    let (mut reader, mut writer) = stream.messages();
+    match reader.expect().await? {
+        NodeQuestion::FreeBytes => Ok(writer.send(&node.mover.free_bytes().await).await?),
+    }
 }
 
 pub async fn ask(node: &Node, Inquiry { job, question }: Inquiry) -> Answers {

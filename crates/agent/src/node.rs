@@ -95,6 +95,7 @@ impl Node {
         let mut moves = self.mesh.listen(causeway_mover::SERVICE);
         let mut turns = self.mesh.listen(crate::turns::SERVICE);
         let mut inquiries = self.mesh.listen(causeway_wire::inquiry::SERVICE);
+        let mut questions = self.mesh.listen(causeway_wire::inquiry::NODE_SERVICE);
         let (mut jobs, mut reach) = (self.follower.jobs(), self.mesh.reach());
         jobs.mark_changed();
         loop {
@@ -106,6 +107,7 @@ impl Node {
                 stream = moves.accept() => attend(moving::serve(self.clone(), stream)),
                 stream = turns.accept() => attend(crate::turns::serve(self.clone(), stream)),
                 stream = inquiries.accept() => attend(inquiry::serve(self.clone(), stream)),
+                stream = questions.accept() => attend(inquiry::serve_node(self.clone(), stream)),
             }
         }
     }

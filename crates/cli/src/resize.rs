@@ -2,21 +2,28 @@
 
 pub mod advice;
 mod plan;
+mod pool;
 mod progress;
+mod ranks;
 mod report;
 mod scene;
+mod turn;
+mod vacancies;
 
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use causeway_control::NoLeader;
+use causeway_control::{Client, NoLeader};
 use causeway_history::ResizeOutcome;
-use causeway_membership::{Outcome, Resize};
-use causeway_mesh::{Cluster, Mesh};
+use causeway_membership::{Job, Outcome, Resize};
+use causeway_mesh::Cluster;
 use causeway_placement::{Leaver, Relocation, Share};
+use causeway_wire::WorldId;
 
 use self::plan::Plan;
+pub use self::pool::pool;
 use self::report::Report;
 use self::scene::Scene;
 pub use self::scene::inquire;
@@ -28,8 +35,8 @@ pub enum Command {
     Grow {
         #[command(flatten)]
         options: Options,
-        /// All of a domain's nodes, or that many more of them
-        #[arg(required = true, value_name = "DOMAIN[:NODES]")]
+        /// All of a domain's nodes, or that many more of them, or one node
+        #[arg(required = true, value_name = "DOMAIN[:NODES]|NODE")]
         nodes: Vec<Share>,
         /// Spread the ranks evenly over all the nodes, whether or not that helps
         #[arg(long)]
@@ -39,8 +46,8 @@ pub enum Command {
     Shrink {
         #[command(flatten)]
         options: Options,
-        /// All of a domain's nodes, or that many of those in use
-        #[arg(required = true, value_name = "DOMAIN[:NODES]")]
+        /// All of a domain's nodes, or that many of those in use, or one node
+        #[arg(required = true, value_name = "DOMAIN[:NODES]|NODE")]
         nodes: Vec<Share>,
     },
     /// Move exactly these ranks
@@ -109,6 +116,15 @@ impl Command {
             Self::Shrink { .. } | Self::Leave { .. } => Vec::new(),
         }
     }
+
+    /// Whether it names ranks by number, and so would mean others after a join or a leave.
+    fn names_ranks(&self) -> bool {
+        match self {
+            Self::Move { .. } => true,
+            Self::Leave { leavers, .. } => leavers.iter().any(|at| matches!(at, Leaver::Ranks(_))),
+            Self::Grow { .. } | Self::Shrink { .. } | Self::Join { .. } => false,
+        }
+    }
 }
 
 /// Nothing is watched or copied for a join or a leave.
@@ -138,33 +154,72 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     let cluster = Cluster::load(globals.cluster_file()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let mesh = Mesh::operator(&cluster).await?;
+        let client = Client::connect(&cluster).await?;
         let mut report = Report::new(globals.json, began);
-        let outcome = match resize(&command, &mesh, began, &mut report).await {
-            Ok(outcome) => outcome,
-            Err(error) if error.is::<Refusal>() || error.is::<NoLeader>() => {
-                Some(Outcome::Refused(error.to_string()))
-            }
-            Err(error) => return Err(error),
-        };
+        let outcome = refusal_as_outcome(perform(&command, &client, began, &mut report).await)?;
+        report.ended();
+        if outcome.is_some() {
+            confirm_vacancies(&client, &mut report, &outcome).await;
+        }
         let status = report.finish(outcome);
-        mesh.close().await;
+        client.mesh().close().await;
         status
     })
 }
 
+fn refusal_as_outcome(result: anyhow::Result<Option<Outcome>>) -> anyhow::Result<Option<Outcome>> {
+    match result {
+        Err(error) if error.is::<Refusal>() || error.is::<NoLeader>() => {
+            Ok(Some(Outcome::Refused(error.to_string())))
+        }
+        result => result,
+    }
+}
+
+/// Another job may have taken a node since the plan was made, and a resize that is not done frees none.
+async fn confirm_vacancies(client: &Client, report: &mut Report, outcome: &Option<Outcome>) {
+    let mut domains = Vec::new();
+    let is_done = matches!(outcome, Some(Outcome::Done { .. }));
+    if is_done && report.vacancies().any(|nodes| !nodes.names().is_empty()) {
+        match client.domains(&[]).await {
+            Ok(now) => domains = now,
+            Err(error) => eprintln!("causeway: cannot tell which nodes are free now: {error}"),
+        }
+    }
+    report.vacancies().for_each(|nodes| nodes.keep_free(&domains));
+}
+
 /// There is no outcome in a dry run.
-async fn resize(
+async fn perform(
     command: &Command,
-    mesh: &Mesh,
+    client: &Client,
     began: Instant,
     report: &mut Report,
 ) -> anyhow::Result<Option<Outcome>> {
     let options = command.options();
-    let scene = Scene::look(mesh, options, &command.targets()).await?;
-    let plan = Plan::make(command, &scene).await?;
-    report.plan(&plan, &scene);
-    let deadline = plan.time_allowed(options.deadline, began.elapsed(), &scene)?;
+    let first = client.job(&options.job).await?;
+    anyhow::ensure!(!first.is_closed(), "job {:?} has ended", options.job);
+    let members = |job: &Job| Vec::from_iter(job.map().world(WorldId(0)).map(|seat| seat.member));
+    let attempt = async |job: Arc<Job>| {
+        if command.names_ranks() && members(&job) != members(&first) {
+            return refuse("ranks joined or left meanwhile, so their numbers changed; try again");
+        }
+        let scene = Scene::look(client, job, options, &command.targets()).await?;
+        submit(Plan::make(command, &scene).await?, &scene, client, began, report).await
+    };
+    turn::in_turn(client, first.clone(), options, began, attempt).await
+}
+
+async fn submit(
+    plan: Plan,
+    scene: &Scene<'_>,
+    client: &Client,
+    began: Instant,
+    report: &mut Report,
+) -> anyhow::Result<Option<Outcome>> {
+    let (options, mesh) = (scene.options, client.mesh());
+    report.plan(&plan, scene);
+    let deadline = plan.time_allowed(options.deadline, began.elapsed(), scene)?;
     if options.dry_run {
         return Ok(None);
     }
@@ -178,7 +233,7 @@ async fn resize(
     let Plan { change, offer, release, .. } = plan;
     let request = Resize { base: map.epoch(), change, offer, release, deadline };
     let outcome = tokio::select! {
-        outcome = scene.client.resize(scene.job.id(), request) => outcome,
+        outcome = client.resize(scene.job.id(), request) => outcome,
         never = async { progress::show(mesh, &scene.links().await, plan.transfer.wide_area_bytes).await } => match never {},
     };
     report.ended();

@@ -358,6 +358,9 @@ impl Job {
             used.extend(self.snapshots().iter().flat_map(Snapshot::holders));
             self.hosts =
                 Arc::new(used.into_iter().filter(|node| self.hosts.contains(node)).collect());
+            if !self.offered.is_subset(&self.hosts) {
+                self.offered = Arc::new(&*self.offered & &*self.hosts);
+            }
         }
     }
 

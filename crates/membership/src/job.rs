@@ -214,7 +214,7 @@ impl Job {
         &self.hosts
     }
 
-    /// The nodes that a resize has offered and none has released, used or not.
+    /// The nodes that a resize has offered and none has released. An unused offer ends with its resize.
     pub fn offered(&self) -> &BTreeSet<NodeId> {
         &self.offered
     }

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{DomainId, HostId, JobId};
+use causeway_wire::{DomainId, HostId, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, NodeInfo};
+use crate::{Job, NodeInfo, NodeUse};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Overview {
@@ -28,6 +28,8 @@ pub struct DomainView {
     pub relays: Vec<HostId>,
     /// The nodes that can take ranks now, by name with numbers in numeric order.
     pub nodes: Vec<NodeInfo>,
+    /// Also of nodes that do not answer. One that is missing is free.
+    pub uses: BTreeMap<NodeId, NodeUse>,
 }
 
 impl DomainView {

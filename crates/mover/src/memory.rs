@@ -3,20 +3,87 @@
 use std::fs;
 use std::path::Path;
 
+use crate::Mover;
+
+/// Where one version of cgroups states a group's limit, and its use that cannot be reclaimed.
+struct Controller {
+    /// The controller's name in `/proc/self/cgroup`, which is also its directory's.
+    name: &'static str,
+    limit_file: &'static str,
+    anonymous_key: &'static str,
+}
+
+const CONTROLLERS: [Controller; 2] = [
+    Controller { name: "", limit_file: "memory.max", anonymous_key: "anon " },
+    Controller { name: "memory", limit_file: "memory.limit_in_bytes", anonymous_key: "total_rss " },
+];
+
+impl Mover {
+    /// The memory that arriving ranks could use.
+    pub async fn free_bytes(&self) -> u64 {
+        self.blocking(|_| available_bytes()).await
+    }
+}
+
 /// The memory that new processes can use, within the machine and within this process's cgroups.
 pub fn available_bytes() -> u64 {
-    let number = |path: &Path, name: &str| {
-        let text = fs::read_to_string(path).ok()?;
-        let line = text.lines().find_map(|line| line.strip_prefix(name))?;
-        line.split_whitespace().next()?.parse::<u64>().ok()
-    };
-    let machine = number(Path::new("/proc/meminfo"), "MemAvailable:").map(|size| size * 1024);
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let limits = Path::new(group).ancestors().filter_map(|group| {
-        let group = Path::new("/sys/fs/cgroup").join(group);
-        let limit = number(&group.join("memory.max"), "")?;
-        Some(limit.saturating_sub(number(&group.join("memory.stat"), "anon ")?))
+    available_under(Path::new("/"))
+}
+
+fn available_under(root: &Path) -> u64 {
+    let machine = number(&root.join("proc/meminfo"), "MemAvailable:").map(|size| size * 1024);
+    let memberships = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
+    let limits = CONTROLLERS.iter().flat_map(|controller| {
+        let group = memberships.lines().find_map(|line| {
+            let (names, group) = line.split_once(':')?.1.split_once(":/")?;
+            names.split(',').any(|name| name == controller.name).then_some(Path::new(group))
+        });
+        // A container may see only its own group, at the top, and yet be told that group's full path.
+        group.into_iter().flat_map(Path::ancestors).filter_map(|group| {
+            let group = root.join("sys/fs/cgroup").join(controller.name).join(group);
+            let limit = number(&group.join(controller.limit_file), "")?;
+            let used = number(&group.join("memory.stat"), controller.anonymous_key)?;
+            Some(limit.saturating_sub(used))
+        })
     });
     limits.chain(machine).min().unwrap_or(u64::MAX)
+}
+
+fn number(file: &Path, key: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix(key))?;
+    line.split_whitespace().next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn available_with(files: &[(&str, &str)]) -> u64 {
+        let root = tempfile::tempdir().unwrap();
+        for (name, text) in [("proc/meminfo", "MemAvailable: 9 kB\n")].iter().chain(files) {
+            let path = root.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        available_under(root.path())
+    }
+
+    #[test]
+    fn the_tightest_limit_counts_in_either_version_of_cgroups() {
+        assert_eq!(available_with(&[]), 9 * 1024);
+        let second = [
+            ("proc/self/cgroup", "0::/slurm/job\n"),
+            ("sys/fs/cgroup/slurm/job/memory.max", "max\n"),
+            ("sys/fs/cgroup/slurm/memory.max", "5000\n"),
+            ("sys/fs/cgroup/slurm/memory.stat", "anon 1000\nfile 3000\n"),
+        ];
+        assert_eq!(available_with(&second), 4000);
+        let first = [
+            ("proc/self/cgroup", "5:cpu,cpuacct:/\n4:memory:/slurm/job\n0::/\n"),
+            ("sys/fs/cgroup/memory/slurm/job/memory.limit_in_bytes", "5000\n"),
+            ("sys/fs/cgroup/memory/slurm/job/memory.stat", "rss 1\ntotal_rss 2000\n"),
+        ];
+        assert_eq!(available_with(&first), 3000);
+    }
 }

@@ -6,10 +6,12 @@
 
 mod clusters;
 mod forecast;
+mod names;
 mod packing;
 mod planner;
 mod pool;
 mod profile;
+mod refit;
 mod request;
 mod seating;
 #[cfg(test)]
@@ -17,8 +19,9 @@ mod testing;
 mod workload;
 
 pub use forecast::{Forecast, Link, Links, Transfer};
+pub use names::Place;
 pub use planner::{Cargo, GAIN_MIN, Situation};
-pub use pool::{Node, Pool};
+pub use pool::{Node, Pool, Standing};
 pub use profile::{Group, Peer, Profile, Profiler, READING_GAP_MAX, Tally};
 pub use request::{Leaver, Ranks, Relocation, Share};
 pub use workload::{Observation, Workload};
@@ -31,6 +34,16 @@ pub const RANKS_MAX: u32 = 1 << 20;
 pub enum PlacementError {
     #[error("there is no domain {name:?}; the cluster has {known}")]
     UnknownDomain { name: String, known: String },
+    #[error("there is no domain or live node {name:?}; the cluster's domains are {known}")]
+    UnknownPlace { name: String, known: String },
+    #[error("{name:?} may be any of {matches}; name one of those")]
+    Ambiguous { name: String, matches: String },
+    #[error("{0} is one node, so it takes no count")]
+    CountedNode(String),
+    #[error("node {0} is drained; `causeway undrain` lets it take ranks again")]
+    Drained(String),
+    #[error("the live nodes of {0} are drained or not this job's; name a node to offer it")]
+    NoOwnNodes(String),
     #[error("domain {0} has no live node: start an agent there, and see `causeway status`")]
     NoNodes(String),
     #[error("domain {domain} has {have} such nodes, not {asked}")]
@@ -51,6 +64,6 @@ pub enum PlacementError {
     TooFewRanks { domain: String, have: usize },
     #[error("no rank would be left; use `causeway cancel` to end the job")]
     NobodyLeft,
-    #[error("no node would be left for the job")]
+    #[error("no node would be left for the job; `causeway grow` or `move` offers it others")]
     NowhereLeft,
 }

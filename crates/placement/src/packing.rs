@@ -20,6 +20,8 @@ pub(crate) struct Packer<'a> {
     work: Vec<f64>,
     /// Sorted by domain.
     nodes: &'a [&'a Node],
+    /// The bytes that may arrive at each of `nodes`.
+    room_bytes: Vec<f64>,
     /// Each domain's part of `nodes`, nearest to home first.
     domains: Vec<Range<usize>>,
     /// Each rank's present place in `nodes` and in `domains`, unless it must leave it.
@@ -83,7 +85,17 @@ impl<'a> Packer<'a> {
         let old_domains = (seats.iter())
             .map(|seat| domains.iter().position(|range| id(range) == seat.node.domain()))
             .collect();
-        Self { situation, work: allowances(workload), nodes, domains, old_nodes, old_domains }
+        let rooms = situation.rooms();
+        let room_bytes = nodes.iter().map(|node| rooms[&node.id]).collect();
+        Self {
+            situation,
+            work: allowances(workload),
+            nodes,
+            room_bytes,
+            domains,
+            old_nodes,
+            old_domains,
+        }
     }
 
     /// A node for each rank, with each cluster in one domain and the busiest node as idle as can be found.
@@ -132,14 +144,13 @@ impl<'a> Packer<'a> {
     }
 
     fn rooms(&self, limit: f64) -> Vec<Room> {
-        let room = |node: &&Node| Room {
+        let room = |(node, &bytes): (&&Node, _)| Room {
             core_seconds: limit * f64::from(node.cores.max(1)),
-            bytes: node.room_bytes(),
+            bytes,
         };
-        let mut rooms: Vec<Room> = self.nodes.iter().map(room).collect();
+        let mut rooms: Vec<Room> = self.nodes.iter().zip(&self.room_bytes).map(room).collect();
         for (rank, old) in self.old_nodes.iter().enumerate() {
             let Some(at) = *old else { continue };
-            rooms[at].bytes -= self.situation.cargo[rank].bytes as f64;
             if !self.situation.cargo[rank].movable {
                 rooms[at].core_seconds -= self.work(rank);
             }

@@ -1,7 +1,5 @@
 //! Chooses who moves where: packs the ranks at each degree of clustering, and keeps the fastest.
 
-use std::collections::BTreeMap;
-
 use causeway_wire::{MemberId, NodeId, RankMap};
 
 use crate::clusters::partitions;
@@ -29,6 +27,8 @@ pub struct Situation<'a> {
     pub cargo: &'a [Cargo],
     /// Whether a node's processor can run a rank.
     pub runs_on: &'a dyn Fn(usize, NodeId) -> bool,
+    /// The memory that a node has free now, whoever uses the rest.
+    pub free_bytes: &'a dyn Fn(NodeId) -> u64,
 }
 
 impl Situation<'_> {
@@ -77,21 +77,6 @@ impl Situation<'_> {
         Transfer::of(moves.iter().map(journey), self.links)
     }
 
-    /// Whether each target has the memory and the processor for the ranks that it would take.
-    pub fn has_room(&self, moves: &[(MemberId, NodeId)]) -> bool {
-        let mut held = BTreeMap::new();
-        for (seat, cargo) in self.map.seats().iter().zip(self.cargo) {
-            *held.entry(seat.node).or_insert(0.0) += cargo.bytes as f64;
-        }
-        moves.iter().all(|&(member, node)| {
-            let rank = self.position(member);
-            let bytes = held.entry(node).or_insert(0.0);
-            *bytes += self.cargo[rank].bytes as f64;
-            (self.runs_on)(rank, node)
-                && self.pool.node(node).is_some_and(|node| *bytes <= node.room_bytes())
-        })
-    }
-
     /// The part of each second that neither compute nor links account for, such as latency within a
     /// domain and waits for disks. It is taken to stay as it is.
     fn unexplained(&self, workload: &Workload) -> f64 {
@@ -102,12 +87,12 @@ impl Situation<'_> {
         self.map.seats().iter().map(|seat| seat.node).collect()
     }
 
-    fn position(&self, member: MemberId) -> usize {
+    pub(crate) fn position(&self, member: MemberId) -> usize {
         let found = self.map.seats().binary_search_by_key(&member, |seat| seat.member);
         found.expect("a move names a member of the map")
     }
 
-    fn moves_to(&self, nodes: &[NodeId]) -> Vec<(MemberId, NodeId)> {
+    pub(crate) fn moves_to(&self, nodes: &[NodeId]) -> Vec<(MemberId, NodeId)> {
         let moves = self.map.seats().iter().zip(nodes).filter(|(seat, node)| seat.node != **node);
         moves.map(|(seat, &node)| (seat.member, node)).collect()
     }

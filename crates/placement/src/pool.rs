@@ -3,24 +3,46 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use causeway_wire::{DomainId, NodeId, RankMap};
+use causeway_wire::{DomainId, NodeId};
 use rustc_hash::FxHashMap;
 
-use crate::PlacementError;
+use crate::names::short_name;
+use crate::{Place, PlacementError};
 
-/// A live node that can take ranks.
+/// A live node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Node {
     pub id: NodeId,
     pub name: String,
     pub cores: u32,
     pub memory_bytes: u64,
+    pub standing: Standing,
+}
+
+/// What a node is to the job that is being placed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// The job may use it without an offer.
+    Own,
+    /// It is offered when its domain is.
+    Spare,
+    /// It is in another job's allocation, so it is offered only by its own name.
+    Foreign,
+    /// It takes no ranks.
+    Drained,
 }
 
 impl Node {
     /// How much of its memory the job's ranks may fill.
     pub(crate) fn room_bytes(&self) -> f64 {
         self.memory_bytes as f64 * 0.9
+    }
+
+    pub fn undrained(&self) -> Result<&Self, PlacementError> {
+        match self.standing {
+            Standing::Drained => Err(PlacementError::Drained(self.name.clone())),
+            _ => Ok(self),
+        }
     }
 }
 
@@ -31,6 +53,8 @@ pub struct Pool {
     /// By domain, then by name as people count: `n2` comes before `n10`.
     nodes: Vec<Node>,
     positions: FxHashMap<NodeId, usize>,
+    /// The positions of the nodes that have each [`short_name`].
+    namesakes: FxHashMap<String, Vec<usize>>,
 }
 
 /// How many of a job's ranks each node holds.
@@ -52,7 +76,16 @@ impl Pool {
             (a.id.domain(), a.name.len(), &a.name).cmp(&(b.id.domain(), b.name.len(), &b.name))
         });
         let positions = nodes.iter().enumerate().map(|(at, node)| (node.id, at)).collect();
-        Self { domains: domains.into_iter().collect(), nodes, positions }
+        let mut namesakes: FxHashMap<_, Vec<_>> = FxHashMap::default();
+        for (at, node) in nodes.iter().enumerate() {
+            namesakes.entry(short_name(&node.name)).or_default().push(at);
+        }
+        Self { domains: domains.into_iter().collect(), nodes, positions, namesakes }
+    }
+
+    /// The nodes whose names begin as `name` does, up to the first dot and in any case.
+    pub(crate) fn namesakes(&self, name: &str) -> impl Iterator<Item = &Node> {
+        self.namesakes.get(&short_name(name)).into_iter().flatten().map(|&at| &self.nodes[at])
     }
 
     pub fn nodes(&self) -> &[Node] {
@@ -65,10 +98,14 @@ impl Pool {
 
     pub fn domain(&self, name: &str) -> Result<DomainId, PlacementError> {
         let found = self.domains.iter().find(|(_, known)| known == name);
-        found.map(|(id, _)| *id).ok_or_else(|| {
-            let known: Vec<&str> = self.domains.iter().map(|(_, known)| known.as_str()).collect();
-            PlacementError::UnknownDomain { name: name.into(), known: known.join(", ") }
+        found.map(|(id, _)| *id).ok_or_else(|| PlacementError::UnknownDomain {
+            name: name.into(),
+            known: self.domain_list(),
         })
+    }
+
+    pub(crate) fn domain_list(&self) -> String {
+        Vec::from_iter(self.domains.iter().map(|(_, name)| name.as_str())).join(", ")
     }
 
     pub fn domain_name(&self, domain: DomainId) -> String {
@@ -85,18 +122,24 @@ impl Pool {
         Ok(nodes)
     }
 
-    /// A node in `domain` for each of `count` new ranks, in rank order: for a spawn.
-    pub fn place(
-        &self,
-        map: &RankMap,
-        domain: DomainId,
-        count: u32,
-    ) -> Result<Vec<NodeId>, PlacementError> {
-        if count > crate::RANKS_MAX {
-            return Err(PlacementError::TooManyRanks);
+    /// The nodes that take the ranks which a command sends to a domain or node. There is at least one.
+    ///
+    /// Naming a cloud or a node offers it. Naming home does not widen the job's share of home.
+    pub fn targets(&self, name: &str) -> Result<Vec<&Node>, PlacementError> {
+        let domain = match self.place(name)? {
+            Place::Node(node) => return Ok(vec![node.undrained()?]),
+            Place::Domain(domain) => domain,
+        };
+        let mut nodes = self.nodes_of(domain)?;
+        nodes.retain(|node| match node.standing {
+            Standing::Own => true,
+            Standing::Spare => domain != DomainId::HOME,
+            Standing::Foreign | Standing::Drained => false,
+        });
+        if nodes.is_empty() {
+            return Err(PlacementError::NoOwnNodes(name.into()));
         }
-        let mut loads = loads(map.seats().iter().map(|seat| seat.node));
-        Ok(fill(&self.nodes_of(domain)?, &mut loads, count as usize))
+        Ok(nodes)
     }
 }
 

@@ -5,7 +5,8 @@ use std::str::FromStr;
 
 use crate::RANKS_MAX;
 
-/// `east` or `east:100`: a domain, and perhaps a number of its nodes or ranks.
+/// `east` or `east:100`: a domain, and perhaps a number of its nodes or ranks. A node's name may
+/// stand for the domain's.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Share {
     pub domain: String,

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use causeway_wire::{Change, DomainId, MemberId, NodeId, ProgramId, RankMap, Seat, WorldId};
 
 use crate::pool::{Loads, fill, loads};
-use crate::{Leaver, Node, PlacementError, Pool, RANKS_MAX, Ranks, Relocation, Share};
+use crate::{
+    Leaver, Node, Place, PlacementError, Pool, RANKS_MAX, Ranks, Relocation, Share, Standing,
+};
 
 const FIRST_WORLD: WorldId = WorldId(0);
 
@@ -17,8 +19,8 @@ impl Pool {
             return Err(PlacementError::TooManyRanks);
         }
         let shares = match on {
-            [] => vec![(DomainId::HOME, size as u32)],
-            [Share { domain, count: None }] => vec![(self.domain(domain)?, size as u32)],
+            [] => vec![(self.targets(&self.domain_name(DomainId::HOME))?, size as u32)],
+            [Share { domain, count: None }] => vec![(self.targets(domain)?, size as u32)],
             _ => self.counted(on)?,
         };
         let placed = shares.iter().map(|&(_, count)| u64::from(count)).sum();
@@ -28,7 +30,7 @@ impl Pool {
         let programs = (0..)
             .zip(sizes)
             .flat_map(|(program, &size)| std::iter::repeat_n(ProgramId(program), size as usize));
-        let nodes = self.fill_domains(&shares, Loads::default())?;
+        let nodes = fill_shares(&shares, Loads::default());
         Ok(seats(MemberId(0), nodes.into_iter().zip(programs)))
     }
 
@@ -45,7 +47,7 @@ impl Pool {
             return Err(PlacementError::TooManyRanks);
         }
         let program = map.world(FIRST_WORLD).last().ok_or(PlacementError::NobodyLeft)?.program;
-        let nodes = self.fill_domains(&shares, loads(map.seats().iter().map(|seat| seat.node)))?;
+        let nodes = fill_shares(&shares, loads(map.seats().iter().map(|seat| seat.node)));
         Ok(Change::Join(seats(first, nodes.into_iter().map(|node| (node, program)))))
     }
 
@@ -88,12 +90,7 @@ impl Pool {
         let mut seen = BTreeSet::new();
         let mut batches = Vec::new();
         for Relocation { ranks, target } in relocations {
-            let nodes = match self.domain(target) {
-                Ok(domain) => self.nodes_of(domain)?,
-                Err(error) => {
-                    vec![self.nodes().iter().find(|node| node.name == *target).ok_or(error)?]
-                }
-            };
+            let nodes = self.targets(target)?;
             let mut movers = Vec::new();
             for (rank, seat) in named(&world, ranks)? {
                 if !seen.insert(rank) {
@@ -117,31 +114,43 @@ impl Pool {
     /// The nodes that `grow` offers. A count asks for that many that the job does not use yet.
     pub fn offered(&self, map: &RankMap, shares: &[Share]) -> Result<Vec<NodeId>, PlacementError> {
         let used = loads(map.seats().iter().map(|seat| seat.node));
-        for share in shares {
-            self.nodes_of(self.domain(&share.domain)?)?;
-        }
-        self.pick(shares, |nodes| nodes.retain(|node| !used.contains_key(&node.id)))
+        self.pick(shares, |place, is_counted| match place {
+            Place::Node(node) => Ok(vec![node.undrained()?]),
+            Place::Domain(domain) => {
+                let mut nodes = self.nodes_of(domain)?;
+                nodes.retain(|node| matches!(node.standing, Standing::Own | Standing::Spare));
+                if nodes.is_empty() {
+                    return Err(PlacementError::NoOwnNodes(self.domain_name(domain)));
+                }
+                nodes.retain(|node| !is_counted || !used.contains_key(&node.id));
+                Ok(nodes)
+            }
+        })
     }
 
     /// The nodes that `shrink` releases. A count asks for the last that many that the job uses.
     pub fn released(&self, map: &RankMap, shares: &[Share]) -> Result<Vec<NodeId>, PlacementError> {
         let used = loads(map.seats().iter().map(|seat| seat.node));
-        self.pick(shares, |nodes| {
-            nodes.retain(|node| used.contains_key(&node.id));
-            nodes.reverse();
+        self.pick(shares, |place, is_counted| match place {
+            Place::Node(node) => Ok(vec![node]),
+            Place::Domain(domain) => {
+                let nodes = self.nodes_of(domain).unwrap_or_default().into_iter().rev();
+                Ok(nodes.filter(|node| !is_counted || used.contains_key(&node.id)).collect())
+            }
         })
     }
 
     /// The nodes that the job may use after a resize: those that it uses now and those offered,
-    /// less those released. A release also opens the whole of home to it.
+    /// less those released or drained. A release also opens the rest of its own nodes to it.
     pub fn usable(&self, map: &RankMap, offered: &[NodeId], released: &[NodeId]) -> Vec<&Node> {
-        let held = loads(map.seats().iter().map(|seat| seat.node).chain(offered.iter().copied()));
+        let used = loads(map.seats().iter().map(|seat| seat.node).chain(offered.iter().copied()));
         let released: BTreeSet<_> = released.iter().collect();
-        let open = |node: &Node| {
-            held.contains_key(&node.id)
-                || !released.is_empty() && node.id.domain() == DomainId::HOME
+        let is_open = |node: &&Node| match node.standing {
+            Standing::Drained => false,
+            Standing::Own if !released.is_empty() => true,
+            _ => used.contains_key(&node.id),
         };
-        self.nodes().iter().filter(|node| open(node) && !released.contains(&node.id)).collect()
+        self.nodes().iter().filter(is_open).filter(|node| !released.contains(&node.id)).collect()
     }
 
     /// Moves that leave the ranks in even blocks over the job's nodes and those offered, around the
@@ -188,17 +197,20 @@ impl Pool {
         Ok(moves)
     }
 
-    /// All of each share's domain, or the first so many of the nodes that `eligible` leaves.
-    fn pick(
-        &self,
+    /// For each share, all of its `candidates` or the first so many.
+    fn pick<'a>(
+        &'a self,
         shares: &[Share],
-        eligible: impl Fn(&mut Vec<&Node>),
+        candidates: impl Fn(Place<'a>, bool) -> Result<Vec<&'a Node>, PlacementError>,
     ) -> Result<Vec<NodeId>, PlacementError> {
         let mut picked = BTreeSet::new();
         for Share { domain, count } in shares {
-            let mut nodes = self.nodes_of(self.domain(domain)?).unwrap_or_default();
+            let place = self.place(domain)?;
+            let mut nodes = candidates(place, count.is_some())?;
             if let &Some(asked) = count {
-                eligible(&mut nodes);
+                if let Place::Node(node) = place {
+                    return Err(PlacementError::CountedNode(node.name.clone()));
+                }
                 nodes.retain(|node| !picked.contains(&node.id));
                 if nodes.len() < asked as usize {
                     let (domain, have) = (domain.clone(), nodes.len());
@@ -211,27 +223,19 @@ impl Pool {
         Ok(self.nodes().iter().map(|node| node.id).filter(|id| picked.contains(id)).collect())
     }
 
-    fn counted(&self, shares: &[Share]) -> Result<Vec<(DomainId, u32)>, PlacementError> {
+    /// Each share's nodes, and its number of ranks.
+    fn counted(&self, shares: &[Share]) -> Result<Vec<(Vec<&Node>, u32)>, PlacementError> {
         let counted = |Share { domain, count }: &Share| {
-            Ok((
-                self.domain(domain)?,
-                count.ok_or_else(|| PlacementError::NoCount(domain.clone()))?,
-            ))
+            self.place(domain)?;
+            let count = count.ok_or_else(|| PlacementError::NoCount(domain.clone()))?;
+            Ok((self.targets(domain)?, count))
         };
         shares.iter().map(counted).collect()
     }
+}
 
-    fn fill_domains(
-        &self,
-        shares: &[(DomainId, u32)],
-        mut loads: Loads,
-    ) -> Result<Vec<NodeId>, PlacementError> {
-        let mut nodes = Vec::new();
-        for &(domain, count) in shares {
-            nodes.extend(fill(&self.nodes_of(domain)?, &mut loads, count as usize));
-        }
-        Ok(nodes)
-    }
+fn fill_shares(shares: &[(Vec<&Node>, u32)], mut loads: Loads) -> Vec<NodeId> {
+    shares.iter().flat_map(|(nodes, count)| fill(nodes, &mut loads, *count as usize)).collect()
 }
 
 fn seats(first: MemberId, places: impl Iterator<Item = (NodeId, ProgramId)>) -> Vec<Seat> {
@@ -255,7 +259,7 @@ fn named<'a>(world: &[&'a Seat], ranks: &Ranks) -> Result<Vec<(u32, &'a Seat)>, 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{layout, pool, start, words};
+    use crate::testing::{layout, pool, start, with_standings, words};
 
     #[test]
     fn each_domain_spreads_its_ranks_in_even_blocks() {
@@ -279,6 +283,34 @@ mod tests {
         let released = pool.released(&burst, &words("east west:1")).unwrap();
         let back = burst.apply(&Change::Move(pool.evacuate(&burst, &released).unwrap())).unwrap();
         assert_eq!(layout(&pool, &back), "home-0 0-1,4-5, home-1 2-3,6-7, west-0 8-11");
+    }
+
+    #[test]
+    fn a_job_with_an_allocation_leaves_it_only_for_nodes_that_it_is_offered() {
+        let standings = [("home-1", Standing::Spare), ("home-2", Standing::Foreign)];
+        let pool = with_standings(&pool(&[3, 1], 1), &standings);
+        let map = start(&pool, "home:1 east:2", 3);
+        let after = |change| layout(&pool, &map.apply(&change).unwrap());
+        let moved = |text| after(Change::Move(pool.relocate(&map, &words(text)).unwrap()));
+        let east = pool.released(&map, &words("east")).unwrap();
+        assert_eq!(after(Change::Move(pool.evacuate(&map, &east).unwrap())), "home-0 0-2");
+        assert_eq!(moved("1-2:home"), "home-0 0-2");
+        assert_eq!(moved("1-2:home-2"), "home-0 0, home-2 1-2");
+        let joined = pool.join(&map, MemberId(3), &words("home:2")).unwrap();
+        assert_eq!(after(joined), "home-0 0,3-4, east-0 1-2");
+        let offered = pool.offered(&map, &words("home")).unwrap();
+        assert_eq!(offered, [pool.nodes()[0].id, pool.nodes()[1].id]);
+    }
+
+    #[test]
+    fn a_drained_node_takes_no_rank() {
+        let pool = with_standings(&pool(&[1, 2], 1), &[("east-0", Standing::Drained)]);
+        let map = start(&pool, "home:1 east:2", 3);
+        assert_eq!(layout(&pool, &map), "home-0 0, east-1 1-2");
+        assert_eq!(pool.offered(&map, &words("east")).unwrap(), [pool.nodes()[2].id]);
+        let drained = PlacementError::Drained("east-0".into());
+        assert_eq!(pool.offered(&map, &words("east-0")), Err(drained.clone()));
+        assert_eq!(pool.relocate(&map, &words("0:east-0")), Err(drained));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use causeway_wire::{DomainId, NodeId, RankMap};
 
-use crate::{Node, Pool, Ranks};
+use crate::{Node, Pool, Ranks, Standing};
 
 const DOMAINS: [&str; 3] = ["home", "east", "west"];
 
@@ -13,12 +13,30 @@ const DOMAINS: [&str; 3] = ["home", "east", "west"];
 pub fn pool(nodes: &[u32], cores: u32) -> Pool {
     let domains = || (0..).map(DomainId).zip(DOMAINS.map(String::from));
     let nodes = domains().zip(nodes).flat_map(|((domain, name), &count)| {
-        (0..count).map(move |at| {
-            let name = format!("{name}-{at}");
-            Node { id: NodeId::new(domain, &name), name, cores, memory_bytes: 1 << 34 }
-        })
+        (0..count).map(move |at| node(domain, &format!("{name}-{at}"), cores))
     });
     Pool::new(domains(), nodes)
+}
+
+/// As a job sees it that has all of home and nothing else.
+pub fn node(domain: DomainId, name: &str, cores: u32) -> Node {
+    let standing = if domain == DomainId::HOME { Standing::Own } else { Standing::Spare };
+    Node {
+        id: NodeId::new(domain, name),
+        name: name.into(),
+        cores,
+        memory_bytes: 1 << 34,
+        standing,
+    }
+}
+
+/// `pool`, with other standings for some nodes.
+pub fn with_standings(pool: &Pool, standings: &[(&str, Standing)]) -> Pool {
+    let nodes = pool.nodes().iter().map(|node| {
+        let changed = standings.iter().find(|(name, _)| *name == node.name);
+        Node { standing: changed.map_or(node.standing, |&(_, standing)| standing), ..node.clone() }
+    });
+    Pool::new((0..).map(DomainId).zip(DOMAINS.map(String::from)), nodes)
 }
 
 pub fn words<T: FromStr<Err: Debug>>(text: &str) -> Vec<T> {

@@ -1,4 +1,4 @@
-//! How a command puts a question to all of a job's ranks on one node.
+//! How a command puts a question to all of a job's ranks on one node, or to the node itself.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,3 +16,12 @@ pub struct Inquiry {
 
 /// A rank that is stopped, or has not called `MPI_Init`, is missing.
 pub type Answers = Vec<(MemberId, Vec<u8>)>;
+
+/// The same for a [`NodeQuestion`] and its answer.
+pub const NODE_SERVICE: &str = "node";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeQuestion {
+    /// The memory that arriving ranks could use, as a `u64`.
+    FreeBytes,
+}

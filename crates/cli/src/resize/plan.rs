@@ -1,23 +1,21 @@
 //! From a command's words to the change that it asks for, with what that will cost and bring.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_placement::{
-    Cargo, Forecast, GAIN_MIN, Links, PlacementError, Share, Situation, Transfer, Workload,
-};
-use causeway_snapshot::Survey;
-use causeway_wire::{Change, MemberId, NodeId, RankMap};
+use causeway_placement::{Forecast, GAIN_MIN, Place, PlacementError, Relocation, Share, Transfer};
+use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap};
 
-use super::scene::{LINK_ASSUMED, LINK_HOPED, Scene};
+use super::ranks::Ranks;
+use super::scene::Scene;
 use super::{Command, refuse};
 
 /// The default deadline is this, plus a multiple of the forecast stall that suits a link far slower
 /// than the one assumed.
-const DEADLINE_BASE: Duration = Duration::from_secs(30);
+pub const DEADLINE_BASE: Duration = Duration::from_secs(30);
 const DEADLINE_STALLS: u32 = 20;
 
-type Moves = Vec<(MemberId, NodeId)>;
+pub type Moves = Vec<(MemberId, NodeId)>;
 
 pub struct Plan {
     pub change: Change,
@@ -29,7 +27,7 @@ pub struct Plan {
     pub unused: Vec<NodeId>,
     pub transfer: Transfer,
     /// The stall if the links that have never been full turn out fast.
-    stall_min: Duration,
+    pub stall_min: Duration,
     pub forecast: Option<Forecast>,
 }
 
@@ -44,7 +42,7 @@ impl Plan {
                 spread(scene, fits(pool.offered(map, nodes))?).await
             }
             Command::Shrink { nodes, .. } => shrink(scene, nodes).await,
-            Command::Move { moves, .. } => ordered(scene, fits(pool.relocate(map, moves))?).await,
+            Command::Move { moves, .. } => ordered(scene, moves).await,
             Command::Join { ranks, .. } => {
                 require_elastic(scene)?;
                 Self::of(scene, fits(pool.join(map, scene.job.next_member(), ranks))?)
@@ -56,10 +54,26 @@ impl Plan {
         }
     }
 
-    fn of(scene: &Scene, change: Change) -> anyhow::Result<Self> {
+    pub fn of(scene: &Scene, change: Change) -> anyhow::Result<Self> {
         let map = scene.job.map().apply(&change)?;
         let (offer, release, unused, transfer, stall_min) = Default::default();
         Ok(Self { change, map, offer, release, unused, transfer, stall_min, forecast: None })
+    }
+
+    /// Keeps the offer of the nodes that get a rank, and drops the rest.
+    fn offering(self, offered: &[NodeId]) -> Self {
+        let used: BTreeSet<_> = self.map.seats().iter().map(|seat| seat.node).collect();
+        let (offer, unused) = offered.iter().partition(|node| used.contains(node));
+        Self { offer, unused, ..self }
+    }
+
+    /// The nodes that the job lets go of: those released, and any other outside home that it empties.
+    pub fn vacated(&self, before: &RankMap) -> BTreeSet<NodeId> {
+        let nodes = |map: &RankMap| BTreeSet::from_iter(map.seats().iter().map(|seat| seat.node));
+        let mut vacated = &nodes(before) - &nodes(&self.map);
+        vacated.retain(|node| node.domain() != DomainId::HOME && !self.unused.contains(node));
+        vacated.extend(&self.release);
+        vacated
     }
 
     /// What is left of the user's deadline, or else the default. Refuses if that is too little.
@@ -102,6 +116,8 @@ fn fits<T>(placed: Result<T, PlacementError>) -> anyhow::Result<T> {
         Err(
             error @ (PlacementError::NoNodes(_)
             | PlacementError::TooFewNodes { .. }
+            | PlacementError::NoOwnNodes(_)
+            | PlacementError::Drained(_)
             | PlacementError::NowhereLeft),
         ) => refuse(error.to_string()),
         placed => Ok(placed?),
@@ -117,95 +133,57 @@ fn require_elastic(scene: &Scene) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// What the ranks said of themselves.
-struct Ranks<'a> {
-    scene: &'a Scene<'a>,
-    links: Links,
-    links_hoped: Links,
-    surveys: Vec<Survey>,
-    workload: Option<Workload>,
+/// Moves that the user chose. The job is watched only to forecast a dry run.
+async fn ordered(scene: &Scene<'_>, relocations: &[Relocation]) -> anyhow::Result<Plan> {
+    let (pool, map) = (&scene.pool, scene.job.map());
+    let moves = fits(pool.relocate(map, relocations))?;
+    // A rank that was sent to a domain may take another node there, and one sent to a node may not.
+    let (mut domains, mut named) = (BTreeMap::new(), BTreeSet::new());
+    for Relocation { target, .. } in relocations {
+        match pool.place(target)? {
+            Place::Domain(domain) => drop(domains.insert(domain, pool.targets(target)?)),
+            Place::Node(node) => drop(named.insert(node.id)),
+        }
+    }
+    let planned: BTreeMap<_, _> = moves.iter().copied().collect();
+    let alternatives = |member| {
+        let target = Some(planned[&member]).filter(|target| !named.contains(target));
+        target.and_then(|target| domains.get(&target.domain())).map_or(&[][..], Vec::as_slice)
+    };
+    let targets = Vec::from_iter(domains.values().flatten().copied());
+    let ranks = Ranks::ask(scene, &sources(map, &moves), &targets, scene.options.dry_run).await?;
+    // If the ranks fit nowhere, their targets say what they lack.
+    ranks.plan(ranks.consider(|situation| situation.refit(&moves, alternatives)).unwrap_or(moves))
 }
 
-impl<'a> Ranks<'a> {
-    /// Surveys the ranks on `nodes`, and perhaps watches them all.
-    async fn ask(
-        scene: &'a Scene<'a>,
-        nodes: &BTreeSet<NodeId>,
-        watch: bool,
-    ) -> anyhow::Result<Self> {
-        let surveys = scene.survey(nodes).await?;
-        let workload = if watch { scene.watch().await? } else { None };
-        let (links, links_hoped) =
-            (scene.link_model(LINK_ASSUMED).await, scene.link_model(LINK_HOPED).await);
-        Ok(Self { scene, links, links_hoped, surveys, workload })
-    }
-
-    fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
-        let cargo =
-            |survey: &Survey| Cargo { bytes: survey.bytes, movable: survey.obstacles.is_empty() };
-        question(&Situation {
-            pool: &self.scene.pool,
-            map: self.scene.job.map(),
-            links: &self.links,
-            cargo: &self.surveys.iter().map(cargo).collect::<Vec<_>>(),
-            runs_on: &|rank, node| self.scene.can_run(node, &self.surveys[rank]),
-        })
-    }
-
-    /// The first of the chosen ranks that cannot move, and why.
-    fn obstacle(&self, chosen: impl Fn(MemberId) -> bool) -> Option<String> {
-        let map = self.scene.job.map();
-        let mut ranks = map.seats().iter().zip(&self.surveys);
-        let (seat, survey) =
-            ranks.find(|(seat, survey)| !survey.obstacles.is_empty() && chosen(seat.member))?;
-        let (rank, node) = (map.rank(seat.member)?, self.scene.node_name(seat.node));
-        Some(format!("rank {rank} on {node} cannot move: {}", survey.obstacles.join("; ")))
-    }
-
-    fn require_movable(&self, moves: &Moves) -> anyhow::Result<()> {
-        let movers: BTreeSet<_> = moves.iter().map(|&(member, _)| member).collect();
-        self.obstacle(|member| movers.contains(&member)).map_or(Ok(()), refuse)
-    }
-
-    fn plan(&self, moves: Moves) -> anyhow::Result<Plan> {
-        self.require_movable(&moves)?;
-        let (transfer, stall_min, forecast) = self.consider(|situation| {
-            let forecast =
-                self.workload.as_ref().map(|workload| situation.forecast(workload, &moves));
-            let hoped = Situation { links: &self.links_hoped, ..*situation };
-            (situation.transfer(&moves), hoped.transfer(&moves).stall, forecast)
-        });
-        Ok(Plan { transfer, stall_min, forecast, ..Plan::of(self.scene, Change::Move(moves))? })
-    }
+fn sources(map: &RankMap, moves: &Moves) -> BTreeSet<NodeId> {
+    moves.iter().filter_map(|&(member, _)| map.seat(member)).map(|seat| seat.node).collect()
 }
 
-/// Moves that need no planning. The job is watched only to forecast a dry run.
-async fn ordered(scene: &Scene<'_>, moves: Moves) -> anyhow::Result<Plan> {
-    let sources =
-        moves.iter().filter_map(|&(member, _)| scene.job.seat(member)).map(|seat| seat.node);
-    Ranks::ask(scene, &sources.collect(), scene.options.dry_run).await?.plan(moves)
-}
-
-async fn spread(scene: &Scene<'_>, offer: Vec<NodeId>) -> anyhow::Result<Plan> {
-    let ranks = Ranks::ask(scene, &scene.nodes_in_use(), scene.options.dry_run).await?;
+async fn spread(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
+    let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
+    let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, scene.options.dry_run).await?;
     let stays = |rank: usize| !ranks.surveys[rank].obstacles.is_empty();
-    let moves = scene.pool.spread(scene.job.map(), &offer, stays);
+    let moves = scene.pool.spread(scene.job.map(), &offered, stays);
     match ranks.obstacle(|_| true) {
         Some(obstacle) if moves.is_empty() => return refuse(obstacle),
         Some(obstacle) => eprintln!("causeway: {obstacle}; the others are spread around it"),
         None => {}
     }
-    Ok(Plan { offer, ..ranks.plan(moves)? })
+    // If no rank fits anywhere new, their targets say what they lack.
+    let refitted = ranks.consider(|situation| situation.refit(&moves, |_| &usable));
+    let moves = refitted.filter(|moves| !moves.is_empty()).unwrap_or(moves);
+    Ok(ranks.plan(moves)?.offering(&offered))
 }
 
 async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
-    let ranks = Ranks::ask(scene, &scene.nodes_in_use(), true).await?;
+    let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
+    let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, true).await?;
     let Some(workload) = &ranks.workload else {
         return refuse(
             "a rank gave no profile: it is stopped, or has not called MPI_Init; try again, or pass --spread",
         );
     };
-    let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
     let (moves, spread_gain) = ranks.consider(|situation| {
         let spread = scene.pool.spread(scene.job.map(), &offered, |_| false);
         (
@@ -231,47 +209,58 @@ async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
             "growing would not help the job, because {cause}. The best placement found would run {gain:.2} times as fast; --spread uses the nodes regardless"
         ));
     }
-    let used: BTreeSet<_> = plan.map.seats().iter().map(|seat| seat.node).collect();
-    let (offer, unused) = offered.iter().partition(|node| used.contains(node));
-    Ok(Plan { offer, unused, ..plan })
+    Ok(plan.offering(&offered))
 }
 
 async fn shrink(scene: &Scene<'_>, shares: &[Share]) -> anyhow::Result<Plan> {
     let (pool, map) = (&scene.pool, scene.job.map());
-    // A whole domain goes with every node that the job holds there, live or not.
     let mut release: BTreeSet<_> = fits(pool.released(map, shares))?.into_iter().collect();
-    for share in shares.iter().filter(|share| share.count.is_none()) {
-        let domain = pool.domain(&share.domain)?;
-        let held = scene.job.offered().iter().chain(scene.job.hosts());
-        release.extend(held.filter(|node| node.domain() == domain));
+    let mut names_a_domain = false;
+    for share in shares {
+        let Place::Domain(domain) = pool.place(&share.domain)? else { continue };
+        names_a_domain = true;
+        // A whole domain goes with every node that the job holds there, live or not.
+        let held = scene.job.held_nodes().into_iter();
+        release.extend(held.filter(|node| share.count.is_none() && node.domain() == domain));
     }
-    let release: Vec<_> = release.into_iter().collect();
-    let plain = fits(pool.evacuate(map, &release))?;
-    if plain.is_empty() {
-        return Ok(Plan { release, ..Plan::of(scene, Change::Move(plain))? });
-    }
+    evacuate(scene, release.into_iter().collect(), names_a_domain).await
+}
 
-    let mut ranks = Ranks::ask(scene, &scene.nodes_in_use(), false).await?;
-    ranks.require_movable(&plain)?;
+/// Empties `release`. Other nodes' ranks move too only if `may_rearrange`, and only for a gain.
+pub async fn evacuate(
+    scene: &Scene<'_>,
+    release: Vec<NodeId>,
+    may_rearrange: bool,
+) -> anyhow::Result<Plan> {
+    let (pool, map) = (&scene.pool, scene.job.map());
+    let dealt = fits(pool.evacuate(map, &release))?;
+    if dealt.is_empty() {
+        return Ok(Plan { release, ..Plan::of(scene, Change::Move(dealt))? });
+    }
     let usable = pool.usable(map, &[], &release);
+    let surveyed = if may_rearrange { scene.nodes_in_use() } else { sources(map, &dealt) };
+    let mut ranks = Ranks::ask(scene, &surveyed, &usable, false).await?;
+    ranks.require_movable(&dealt)?;
+    let fewest = ranks.consider(|situation| situation.refit(&dealt, |_| &usable));
+
     // With one domain left, no tie can be cut, so there is little to gain by spending time on watching.
     let one_domain = usable.iter().all(|node| node.id.domain() == usable[0].id.domain());
-    let simple = one_domain && ranks.consider(|situation| situation.has_room(&plain));
-    if !simple || scene.options.dry_run {
+    let searches = may_rearrange && !(one_domain && fewest.is_some());
+    if searches || scene.options.dry_run {
         ranks.workload = scene.watch().await?;
     }
-    let moves = match &ranks.workload {
-        Some(workload) if !simple => {
-            match ranks.consider(|situation| situation.plan(workload, &usable)) {
-                Some(moves) => moves,
-                None => {
-                    return refuse(
-                        "the nodes that would be left lack the memory or processor features for the ranks",
-                    );
-                }
-            }
-        }
-        _ => plain,
-    };
-    Ok(Plan { release, ..ranks.plan(moves)? })
+    let fastest = ranks.consider(|situation| {
+        let workload = ranks.workload.as_ref().filter(|_| searches)?;
+        let gain = |moves| situation.forecast(workload, moves).gain;
+        let moves = situation.plan(workload, &usable)?;
+        let is_worth_it =
+            fewest.as_ref().is_none_or(|fewest| gain(&moves) > gain(fewest) * GAIN_MIN);
+        is_worth_it.then_some(moves.clone())
+    });
+    match fastest.or(fewest) {
+        Some(moves) => Ok(Plan { release, ..ranks.plan(moves)? }),
+        None => refuse(
+            "the nodes that would be left lack the free memory or processor features for the ranks",
+        ),
+    }
 }

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use super::plan::Plan;
 use super::scene::Scene;
+use super::vacancies::Vacancies;
 
 const REFUSED: u8 = 3;
 const PENDING: u8 = 4;
@@ -46,8 +47,8 @@ struct Summary {
     gain: Option<f64>,
     break_even_seconds: Option<f64>,
     wide_area_bytes_per_hour: Option<f64>,
-    unused_nodes: Vec<String>,
-    released_nodes: Vec<String>,
+    unused_nodes: Vacancies,
+    released_nodes: Vacancies,
 }
 
 /// What a domain holds afterwards.
@@ -90,11 +91,11 @@ impl Report {
                 .collect::<std::collections::BTreeSet<_>>()
                 .len(),
         });
-        let names = |nodes: &[NodeId]| {
-            let mut names: Vec<_> =
-                nodes.iter().map(|&node| scene.node_name(node).to_owned()).collect();
-            names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
-            names
+        let free = |nodes: Vec<NodeId>| {
+            let named = nodes.into_iter().map(|node| (node, scene.node_name(node).to_owned()));
+            let mut vacancies = Vacancies::new(named);
+            vacancies.keep_free_after(&scene.domains, scene.job.id());
+            vacancies
         };
         let (verb, ranks) = match &plan.change {
             Change::Move(moves) => ("move", moves.len()),
@@ -113,13 +114,18 @@ impl Report {
             wide_area_bytes_per_hour: plan
                 .forecast
                 .map(|forecast| forecast.wide_area_bytes_per_hour),
-            unused_nodes: names(&plan.unused),
-            released_nodes: names(&plan.release),
+            unused_nodes: free(plan.unused.clone()),
+            released_nodes: free(Vec::from_iter(plan.vacated(scene.job.map()))),
         };
         if !self.json {
             summary.print(verb);
         }
-        self.plan = Some(summary);
+        (self.plan, self.seconds) = (Some(summary), None);
+    }
+
+    /// The nodes that it would call free to switch off.
+    pub fn vacancies(&mut self) -> impl Iterator<Item = &mut Vacancies> {
+        self.plan.iter_mut().flat_map(|plan| [&mut plan.unused_nodes, &mut plan.released_nodes])
     }
 
     /// Stops the clock.
@@ -164,6 +170,10 @@ impl Report {
                 "done: epoch {epoch} in {seconds:.2} s{}; {bytes} crossed the wide area",
                 stall.unwrap_or_default()
             );
+            let free = Vec::from_iter(self.vacancies().flat_map(|nodes| nodes.names()));
+            if !free.is_empty() {
+                println!("free to switch off: {}", free.join(" "));
+            }
         }
         Ok(ExitCode::from(status))
     }
@@ -193,18 +203,13 @@ impl Summary {
                 size(bytes)
             );
         }
-        if !self.unused_nodes.is_empty() {
-            println!(
-                "of no use to the job, and free to switch off: {}",
-                self.unused_nodes.join(" ")
-            );
-        }
-        if !self.released_nodes.is_empty() {
-            println!(
-                "releases {} nodes ({})",
-                self.released_nodes.len(),
-                shortened(&self.released_nodes.join(","))
-            );
+        for (what, nodes) in
+            [("has no use for", &self.unused_nodes), ("releases", &self.released_nodes)]
+        {
+            let names = nodes.names();
+            if !names.is_empty() {
+                println!("{what} {} nodes ({})", names.len(), shortened(&names.join(",")));
+            }
         }
     }
 }

@@ -6,16 +6,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use causeway_control::Client;
-use causeway_membership::Job;
+use causeway_membership::{DomainView, Job};
 use causeway_mesh::{LinkStatistics, Mesh};
 use causeway_mover::Platform;
-use causeway_placement::{Link, Links, Observation, Pool, Profile, READING_GAP_MAX, Workload};
+use causeway_placement::{
+    Link, Links, Node, Observation, Pool, Profile, READING_GAP_MAX, Workload,
+};
 use causeway_snapshot::Survey;
-use causeway_wire::inquiry::{self, Answers, Inquiry};
+use causeway_wire::inquiry::{self, Answers, Inquiry, NodeQuestion};
 use causeway_wire::local::Question;
 use causeway_wire::{DomainId, JobId, Lane, NodeId, SendMode, codec};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use serde::de::DeserializeOwned;
 
 use super::progress::LINKS_WAIT;
@@ -26,6 +28,9 @@ const INQUIRY_WAIT: Duration = Duration::from_secs(10);
 
 /// A command that has just started may not yet have heard of every path.
 const REACH_WAIT: Duration = Duration::from_secs(2);
+
+/// Several of the longest round trips. A node that is silent for longer must not hold a plan up.
+const MEMORY_WAIT: Duration = Duration::from_secs(2);
 
 const WATCH_FIRST: Duration = Duration::from_secs(1);
 const WATCH_STEP_MIN: Duration = Duration::from_millis(200);
@@ -53,11 +58,23 @@ pub async fn inquire(
     reader.expect().await
 }
 
+/// Puts a question to a node itself. It waits for as long as the node is silent.
+pub async fn ask_agent<T: DeserializeOwned>(
+    mesh: &Mesh,
+    node: NodeId,
+    question: NodeQuestion,
+) -> std::io::Result<T> {
+    let stream = mesh.connect(node.0, inquiry::NODE_SERVICE, Lane::Control);
+    let (mut reader, mut writer) = stream.messages();
+    writer.send(&question).await?;
+    reader.expect().await
+}
+
 pub struct Scene<'a> {
     mesh: &'a Mesh,
     pub options: &'a Options,
-    pub client: Client,
     pub job: Arc<Job>,
+    pub domains: Vec<DomainView>,
     pub pool: Pool,
     /// As they were when the command began. A dead relay makes them late, so only their users wait.
     links: Shared<BoxFuture<'static, Arc<[LinkStatistics]>>>,
@@ -67,13 +84,12 @@ pub struct Scene<'a> {
 impl<'a> Scene<'a> {
     /// Refuses if one of the job's domains, or one of those `named`, is cut off.
     pub async fn look(
-        mesh: &'a Mesh,
+        client: &'a Client,
+        job: Arc<Job>,
         options: &'a Options,
         named: &[&str],
     ) -> anyhow::Result<Self> {
-        let (client, cluster) = (Client::new(mesh), mesh.cluster());
-        let job = client.job(&options.job).await?;
-        anyhow::ensure!(!job.is_closed(), "job {:?} has ended", options.job);
+        let (mesh, cluster) = (client.mesh(), client.mesh().cluster());
         let named = named.iter().filter_map(|name| cluster.domain_named(name).ok());
         let wanted = job.domains().into_iter().chain(named.map(|domain| domain.id));
         let wanted = Vec::from_iter(wanted.collect::<BTreeSet<_>>());
@@ -86,9 +102,11 @@ impl<'a> Scene<'a> {
         let processors = nodes
             .filter_map(|node| Some((node.id, codec::decode(&node.cpu_features).ok()?)))
             .collect();
-        let pool = crate::run::pool(&domains);
-        let scene = Self { mesh, options, client, job, pool, links, processors };
-        match domains.iter().find(|domain| wanted.contains(&domain.id) && !domain.is_reachable()) {
+        let pool = super::pool(&domains, Some(&job));
+        let scene = Self { mesh, options, job, domains, pool, links, processors };
+        let is_cut_off =
+            |domain: &&DomainView| wanted.contains(&domain.id) && !domain.is_reachable();
+        match scene.domains.iter().find(is_cut_off) {
             Some(domain) => refuse(scene.cut_off(domain.id)),
             None => Ok(scene),
         }
@@ -150,6 +168,15 @@ impl<'a> Scene<'a> {
             .into_iter()
             .map(Option::unwrap_or_default)
             .collect())
+    }
+
+    /// The free memory of each of `nodes` that answers in time.
+    pub async fn free_bytes(&self, nodes: &[&Node]) -> BTreeMap<NodeId, u64> {
+        let ask = async |node: &&Node| {
+            let answer = ask_agent(self.mesh, node.id, NodeQuestion::FreeBytes);
+            Some((node.id, tokio::time::timeout(MEMORY_WAIT, answer).await.ok()?.ok()?))
+        };
+        join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Watches the job until it repeats itself. `None` means that a rank gave no profile.

@@ -1,10 +1,11 @@
 //! Placing ranks on nodes that the user names, as `mpiexec` does.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, anyhow, ensure};
-use causeway_placement::Pool;
+use causeway_placement::{Node, PlacementError, Pool};
 use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, Seat, WorldId};
 
 /// A node, and how many ranks it gets in each round.
@@ -52,6 +53,21 @@ fn parse(text: &str) -> anyhow::Result<Vec<Host>> {
     Ok(hosts)
 }
 
+fn node<'a>(pool: &'a Pool, host: &Host) -> anyhow::Result<&'a Node> {
+    pool.node_named(&host.name).map_err(|error| match error {
+        PlacementError::UnknownPlace { name, .. } => {
+            anyhow!("no live node is named {name:?}; see `causeway status`")
+        }
+        error => error.into(),
+    })
+}
+
+/// The nodes at home among `hosts`, whether or not they get a rank.
+pub fn allocation(pool: &Pool, hosts: &[Host]) -> BTreeSet<NodeId> {
+    let nodes = hosts.iter().filter_map(|host| node(pool, host).ok());
+    nodes.map(|node| node.id).filter(|node| node.domain() == DomainId::HOME).collect()
+}
+
 /// Deals the programs' ranks to the hosts in turn. With no hosts, all of home's nodes take part.
 pub fn deal(
     pool: &Pool,
@@ -61,26 +77,12 @@ pub fn deal(
 ) -> anyhow::Result<Vec<Seat>> {
     let mut turns: Vec<(NodeId, Option<u32>)> = Vec::new();
     for host in hosts {
-        let mut named = pool.nodes().iter().filter(|node| node.name == host.name);
-        let node = named.next().with_context(|| {
-            format!("no live node is named {:?}; see `causeway status`", host.name)
-        })?;
-        ensure!(
-            named.next().is_none(),
-            "several domains have a node named {:?}; use --on",
-            host.name
-        );
-        turns.push((node.id, host.slots));
+        turns.push((node(pool, host)?.undrained()?.id, host.slots));
     }
     if hosts.is_empty() {
-        turns.extend(
-            pool.nodes()
-                .iter()
-                .filter(|node| node.id.domain() == DomainId::HOME)
-                .map(|node| (node.id, None)),
-        );
+        let home = pool.targets(&pool.domain_name(DomainId::HOME))?;
+        turns.extend(home.iter().map(|node| (node.id, None)));
     }
-    ensure!(!turns.is_empty(), "the home domain has no live node; see `causeway status`");
     let nodes = turns
         .iter()
         .flat_map(|&(node, slots)| std::iter::repeat_n(node, each.or(slots).unwrap_or(1) as usize));

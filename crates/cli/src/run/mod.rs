@@ -10,6 +10,7 @@ mod patient;
 mod programs;
 mod supervise;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -22,10 +23,9 @@ use causeway_control::Client;
 use causeway_files::{Scope, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::Limits;
-use causeway_membership::{DomainView, Job};
+use causeway_membership::Job;
 use causeway_mesh::Cluster;
-use causeway_placement::{Node, Pool};
-use causeway_wire::{DomainId, JobSpec, Program, RankSettings, Seat, SendMode};
+use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
 pub use hydra::as_mpiexec;
 
 use crate::Globals;
@@ -68,7 +68,7 @@ async fn run(
     programs: Vec<Program>,
     limits: Limits,
 ) -> anyhow::Result<u8> {
-    let seats = place(client, cluster, options, parts).await?;
+    let (seats, _allocation) = place(client, cluster, options, parts).await?;
     let mut roots = options
         .files
         .iter()
@@ -146,24 +146,13 @@ async fn run(
     Ok(status)
 }
 
-/// The live nodes, as placement sees them.
-pub fn pool(domains: &[DomainView]) -> Pool {
-    let nodes = domains.iter().flat_map(|domain| &domain.nodes);
-    let nodes = nodes.map(|node| Node {
-        id: node.id,
-        name: node.name.clone(),
-        cores: node.cores,
-        memory_bytes: node.memory_bytes,
-    });
-    Pool::new(domains.iter().map(|domain| (domain.id, domain.name.clone())), nodes)
-}
-
+/// The seats of the first epoch, and the job's allocation.
 async fn place(
     client: &Client,
     cluster: &Cluster,
     options: &Options,
     parts: &[Part],
-) -> anyhow::Result<Vec<Seat>> {
+) -> anyhow::Result<(Vec<Seat>, BTreeSet<NodeId>)> {
     let hosts =
         options.hostfile.as_deref().map_or_else(|| Ok(options.hosts.clone()), hosts::read)?;
     let named = options.on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
@@ -171,13 +160,13 @@ async fn place(
     let sizes: Vec<_> = parts.iter().map(|part| part.ranks).collect();
     let began = Instant::now();
     loop {
-        let pool = pool(&client.domains(&wanted).await?);
+        let pool = crate::resize::pool(&client.domains(&wanted).await?, None);
         let seats = match hosts.is_empty() && options.ppn.is_none() {
             true => pool.first_seats(&options.on, &sizes).map_err(Into::into),
             false => hosts::deal(&pool, &hosts, options.ppn, &sizes),
         };
         if seats.is_ok() || options.wait.is_none_or(|wait| began.elapsed() > wait) {
-            return seats;
+            return Ok((seats?, hosts::allocation(&pool, &hosts)));
         }
         tokio::time::sleep(Duration::from_millis(250)).await;
     }

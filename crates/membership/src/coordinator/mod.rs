@@ -7,6 +7,7 @@ mod decide;
 mod domains;
 #[cfg(test)]
 mod model;
+mod nodes;
 mod protecting;
 mod requests;
 mod rollbacks;

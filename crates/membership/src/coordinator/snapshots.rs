@@ -220,25 +220,6 @@ impl Coordinator {
         let spares = nodes.into_iter().filter(|node| !is_host(node)).map(NodeEntry::from).collect();
         (!ring.is_empty()).then(|| Protect::SendHome { holders: holders.collect(), spares })
     }
-
-    /// The nodes of a domain that can take the job's ranks or images now. Its hosts come first.
-    pub(super) fn usable(
-        &self,
-        job: &Job,
-        domain: DomainId,
-    ) -> impl Iterator<Item = &NodeInfo> + use<'_> {
-        let released = job.attempt().into_iter().flat_map(|attempt| &attempt.resize.release);
-        let released: BTreeSet<_> = released.collect();
-        let mut nodes = self.domains.nodes(domain, self.vigil.now());
-        nodes.retain(|node| {
-            !released.contains(&node.id)
-                && (domain == DomainId::HOME
-                    || job.offered().contains(&node.id)
-                    || job.hosts().contains(&node.id))
-        });
-        nodes.sort_by_key(|node| !job.hosts().contains(&node.id));
-        nodes.into_iter()
-    }
 }
 
 /// Up to `count` different nodes of a ring, from position `at` on.

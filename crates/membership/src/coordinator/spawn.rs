@@ -53,7 +53,11 @@ impl Coordinator {
         let (mut seats, mut nodes) = (Vec::new(), BTreeMap::new());
         for (part, program) in request.parts.iter().zip(job.program_count() as u32..) {
             let domain = part.domain.as_deref().map_or(Ok(home), |name| self.domain_named(name))?;
-            let candidates = self.domains.nodes(domain, self.vigil.now());
+            // A program that names a cloud offers its nodes, as `causeway join` does.
+            let candidates = match part.domain.is_some() && domain != DomainId::HOME {
+                true => self.open_nodes(domain),
+                false => self.usable(job, domain).collect(),
+            };
             if !self.domains.is_live(domain, self.vigil.now()) {
                 let cut = self.domains.cut(&[domain].into(), &self.vigil);
                 let hopeless = cut.filter(|_| !job.domains().contains(&domain));
@@ -65,7 +69,8 @@ impl Coordinator {
                     .iter()
                     .min_by_key(|at| load(at.id) * 1024 / u64::from(at.cores.max(1)));
                 let name = || self.settings.domain_name(domain);
-                let node = idlest.ok_or_else(|| format!("domain {} has no node", name()))?;
+                let node =
+                    idlest.ok_or_else(|| format!("domain {} has no node for this job", name()))?;
                 *loads.entry(node.id).or_default() += 1;
                 nodes.entry(node.id).or_insert_with(|| NodeEntry::from(*node));
                 let member = MemberId(job.next_member().0 + seats.len() as u32);

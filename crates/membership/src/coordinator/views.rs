@@ -37,12 +37,13 @@ impl Coordinator {
     }
 
     pub(super) fn domain_views(&self) -> Vec<DomainView> {
-        let now = self.vigil.now();
+        let (now, uses) = (self.vigil.now(), self.node_uses());
         let view = |(&id, name): (&DomainId, &String)| DomainView {
             id,
             name: name.clone(),
             relays: self.domains.live_heralds(id, now).collect(),
             nodes: self.domains.nodes(id, now).into_iter().cloned().collect(),
+            uses: uses.range(crate::job::span(id)).map(|(&id, at)| (id, at.clone())).collect(),
         };
         self.settings.domain_names.iter().map(view).collect()
     }

@@ -92,7 +92,14 @@ impl Case {
         let Self { pool, map, cargo } = self;
         let links =
             Links::new(Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 });
-        let situation = Situation { pool, map, links: &links, cargo, runs_on: &|_, _| true };
+        let situation = Situation {
+            pool,
+            map,
+            links: &links,
+            cargo,
+            runs_on: &|_, _| true,
+            free_bytes: &|_| u64::MAX,
+        };
         let offered = pool.offered(map, &words(offer)).unwrap();
         let released = pool.released(map, &words(release)).unwrap();
         let moves = situation.plan(workload, &pool.usable(map, &offered, &released))?;

@@ -1,0 +1,29 @@
+//! The registrars' view of the nodes, as placement takes it.
+
+use causeway_membership::{DomainView, Job};
+use causeway_placement::{Node, Pool, Standing};
+use causeway_wire::{DomainId, NodeId};
+
+/// The live nodes, and what each is to `job`, or to one that has yet to start.
+pub fn pool(domains: &[DomainView], job: Option<&Job>) -> Pool {
+    let may_use = job.map(Job::may_use);
+    let is_own = |node: NodeId| match &may_use {
+        Some(may_use) => may_use(node),
+        None => node.domain() == DomainId::HOME,
+    };
+    let standing = |domain: &DomainView, node| match domain.uses.get(&node) {
+        _ if is_own(node) => Standing::Own,
+        Some(used) if !used.allocated_to.is_empty() => Standing::Foreign,
+        _ => Standing::Spare,
+    };
+    let nodes = domains.iter().flat_map(|domain| {
+        domain.nodes.iter().map(move |node| Node {
+            id: node.id,
+            name: node.name.clone(),
+            cores: node.cores,
+            memory_bytes: node.memory_bytes,
+            standing: standing(domain, node.id),
+        })
+    });
+    Pool::new(domains.iter().map(|domain| (domain.id, domain.name.clone())), nodes)
+}

@@ -1,0 +1,29 @@
+//! Whose nodes are whose: which a job holds, and which it may use.
+
+use std::collections::BTreeSet;
+
+use causeway_wire::{DomainId, JobId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Job;
+
+/// What the jobs have on one node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeUse {
+    pub held_by: Vec<JobId>,
+    /// The jobs that were started on it by name.
+    pub allocated_to: Vec<JobId>,
+}
+
+impl Job {
+    /// The nodes that have its ranks or a snapshot that it needs, and so must not be switched off.
+    pub fn held_nodes(&self) -> BTreeSet<NodeId> {
+        self.hosts().clone()
+    }
+
+    /// A test for the nodes that it may use without a new offer: those that it holds, and home's.
+    pub fn may_use(&self) -> impl Fn(NodeId) -> bool {
+        let held = self.held_nodes();
+        move |node| node.domain() == DomainId::HOME || held.contains(&node)
+    }
+}
