@@ -9,6 +9,7 @@ module causeway
   integer, parameter, public :: CAUSEWAY_ERR_RETURNED = 110
   integer, parameter, public :: CAUSEWAY_ERR_RETURNED_EARLIER = 111
   integer, parameter, public :: CAUSEWAY_ERR_TIMED_OUT = 112
+  integer, parameter, public :: CAUSEWAY_ERR_UNKNOWN_EARLIER = 113
 
   interface
     type(c_funptr) function dlsym(handle, name) bind(c)

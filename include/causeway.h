@@ -13,6 +13,7 @@
 #define CAUSEWAY_ERR_RETURNED 110         /* This send's receiver left without receiving it. */
 #define CAUSEWAY_ERR_RETURNED_EARLIER 111 /* So did an earlier send's. This call itself succeeded. */
 #define CAUSEWAY_ERR_TIMED_OUT 112        /* --send-timeout passed. The message may or may not arrive. */
+#define CAUSEWAY_ERR_UNKNOWN_EARLIER 113  /* An earlier send's receiver died. This call itself succeeded. */
 
 /* Returns the library's answer, if it is Causeway's library. A null handle searches the whole process. */
 #define CAUSEWAY_FORWARD_(name, types, arguments)                        \

@@ -37,7 +37,7 @@ pub struct Link {
     epoch: Option<Epoch>,
     /// The version of the job that it has heard of.
     version: u64,
-    notice: Notice,
+    notice: Option<Notice>,
     neighbours: Vec<(MemberId, u32)>,
     reach: Reach,
     /// It was told to freeze, so this connection says nothing about whether it runs.
@@ -78,8 +78,8 @@ impl Link {
             self.send(message, None);
         }
         let notice = job.notice(member);
-        if self.notice != notice {
-            self.notice = notice.clone();
+        if self.notice.as_ref() != Some(&notice) {
+            self.notice = Some(notice.clone());
             self.send(ToRank::Notice(notice), None);
         }
     }
@@ -175,7 +175,7 @@ impl LocalJob {
             outgoing,
             epoch: state.epoch,
             version: 0,
-            notice: Notice::default(),
+            notice: None,
             neighbours: Vec::new(),
             reach: Reach::default(),
             frozen: false,

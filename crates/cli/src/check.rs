@@ -46,9 +46,6 @@ fn network_of(lab: &Path) -> anyhow::Result<Network> {
     let lab = Lab::open(lab)?;
     let id = |name| lab.plan().domain(name).map(|at| DomainId(at as u8));
     let mut network = Network::default();
-    for domain in &lab.plan().options.domains {
-        network.domains.push(id(&domain.name)?);
-    }
     let links = lab.links()?;
     for link in &links {
         let (from, to) = (id(&link.from)?, id(&link.to)?);

@@ -111,6 +111,22 @@ impl Plan {
         }
     }
 
+    /// The receiver of each of this member's sends.
+    pub fn receivers(&self) -> impl Iterator<Item = MemberId> {
+        self.steps.iter().filter_map(|step| match *step {
+            Step::Send { to, .. } => Some(to),
+            _ => None,
+        })
+    }
+
+    /// The sender of each of this member's receives.
+    pub fn senders(&self) -> impl Iterator<Item = MemberId> {
+        self.steps.iter().filter_map(|step| match *step {
+            Step::Receive { from, .. } => Some(from),
+            _ => None,
+        })
+    }
+
     /// Reserves memory that lasts as long as a run.
     pub fn scratch(&mut self, length: usize) -> Span {
         let start = self.scratch_bytes;

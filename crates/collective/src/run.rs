@@ -99,6 +99,11 @@ impl<E> Run<E> {
         }
     }
 
+    #[inline]
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
     /// For the next run, once this one has given its outcome.
     #[inline]
     pub fn take_scratch(&mut self) -> Buffer {

@@ -7,7 +7,7 @@ use crate::channel::Arrival;
 use crate::common::Common;
 use crate::credit::cost;
 use crate::frame::{Body, HEAD_BYTES, Head, PROMPT, WHOLE_PREFIX_BYTES, write_whole};
-use crate::message::{Buffer, Envelope, Label, Pattern};
+use crate::message::{Buffer, Envelope, Label, Mode, Pattern};
 use crate::pair::{Network, Pair};
 
 impl<B: Buffer> Pair<B> {
@@ -17,12 +17,14 @@ impl<B: Buffer> Pair<B> {
         &mut self,
         label: Label,
         bytes: &[u8],
+        mode: Mode,
         common: &mut Common<B>,
         network: &mut impl Network,
     ) -> bool {
         if !self.spend_on_whole(bytes.len(), common) {
             return false;
         }
+        self.expect_receipt(Envelope { peer: self.peer, label, length: bytes.len() }, mode, common);
         let length = WHOLE_PREFIX_BYTES + bytes.len();
         let write = |body: &mut [u8]| write_whole(body, label).copy_from_slice(bytes);
         let next = self.records.channel.caught_up(common.limits.window_records);
@@ -59,7 +61,8 @@ impl<B: Buffer> Pair<B> {
         }
         into.get_mut(..payload.len())?.copy_from_slice(payload);
         self.on_head(head, common);
-        self.records_in.accept();
+        let message = self.records_in.accept();
+        self.note_received(message, common);
         self.free(cost(payload.len()), common);
         self.confirm_if_due(bytes[0] & PROMPT != 0, common);
         Some(Envelope { peer: self.peer, label, length: payload.len() })

@@ -18,7 +18,7 @@ impl<B: Buffer> Pair<B> {
             if !self.records.channel.was_sent(self.waiting[at].number)
                 && let Some(waiting) = self.waiting.remove(at)
             {
-                self.records.bury(waiting.number, cost(waiting.envelope.length) as u32);
+                self.bury(waiting.number, cost(waiting.envelope.length));
                 common.complete(token, waiting.send.buffer, Err(Failure::Cancelled));
             }
             return;
@@ -59,6 +59,7 @@ impl<B: Buffer> Pair<B> {
     pub fn on_cancelled(&mut self, message: u64, common: &mut Common<B>) {
         let Some(outbound) = self.outbound.get_mut(&message) else { return };
         outbound.unmatched = false;
+        self.unreceipted.remove(&message);
         let send = if outbound.pushed && !outbound.arrived {
             self.abandon(message, common)
         } else {

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::credit::{Pool, units};
 use crate::limits::Limits;
 use crate::matching::Matcher;
-use crate::message::{Completion, Envelope, Failure, Returned, Token};
+use crate::message::{Completion, Envelope, Failure, Lost, Returned, Token};
 use crate::ration::Ration;
 
 /// The most credit that a receiver keeps to itself until it has something else to say.
@@ -54,6 +54,7 @@ pub struct Common<B> {
     pub ticking: Vec<MemberId>,
     pub completions: VecDeque<Completion<B>>,
     pub returned: VecDeque<Returned>,
+    pub lost: VecDeque<Lost>,
     pub counters: Counters,
 }
 
@@ -77,6 +78,7 @@ impl<B> Common<B> {
             ticking: Vec::new(),
             completions: VecDeque::new(),
             returned: VecDeque::new(),
+            lost: VecDeque::new(),
             counters: Counters::default(),
         };
         common.share_bases(usize::MAX);

@@ -1,51 +1,30 @@
 //! One rank's delivery: the calls that the layer above and the network make.
 
-use std::collections::BTreeMap;
+mod epochs;
+
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{Change, DomainId, Epoch, MemberId, RankMap, RankSettings};
+use causeway_wire::{MemberId, RankSettings};
 use rustc_hash::FxHashMap;
 
-use crate::common::{Closed, Common, Counters};
+use crate::common::{Common, Counters};
 use crate::credit::cost;
-use crate::departure::close;
 use crate::limits::Limits;
 use crate::matching::{Content, Unexpected};
 use crate::message::{
-    Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Overrun, Pattern, Returned,
-    Token,
+    Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Lost, Mode, Overrun, Pattern,
+    Returned, Token,
 };
 use crate::pair::{Network, Pair};
-use crate::planted::{Bug, planted};
+use crate::placement::Placement;
 use crate::receiving::Matched;
-
-/// Where the members are.
-#[derive(Default)]
-struct Places {
-    map: Option<Arc<RankMap>>,
-    domain: DomainId,
-    cut: Vec<DomainId>,
-    /// Members that have left the map and not drained yet: in which epoch, and from where.
-    leavers: BTreeMap<MemberId, (Epoch, DomainId)>,
-}
-
-impl Places {
-    fn locate<B>(&self, pair: &mut Pair<B>) {
-        let seat = self.map.as_ref().and_then(|map| map.seat(pair.peer));
-        let leaver = || self.leavers.get(&pair.peer).map(|&(_, domain)| domain);
-        let domain = seat.map(|seat| seat.node.domain()).or_else(leaver);
-        (pair.domain, pair.far) = (domain.unwrap_or(self.domain), domain != Some(self.domain));
-        pair.cut = pair.domain != self.domain && self.cut.contains(&pair.domain);
-    }
-}
 
 /// The driver passes each frame to `on_frame`, calls `transmit` after anything else, calls `unblock`
 /// when the network may have room again, and calls `tick` every [`TICK`](crate::TICK) while `needs_tick`.
 pub struct Delivery<B> {
     pairs: FxHashMap<MemberId, Box<Pair<B>>>,
-    places: Places,
+    placement: Placement,
     common: Common<B>,
     leaving: bool,
 }
@@ -53,7 +32,12 @@ pub struct Delivery<B> {
 impl<B: Buffer> Delivery<B> {
     pub fn new(member: MemberId, settings: RankSettings, limits: Limits) -> Self {
         let common = Common::new(member, settings, limits);
-        Self { pairs: FxHashMap::default(), places: Places::default(), common, leaving: false }
+        Self {
+            pairs: FxHashMap::default(),
+            placement: Placement::default(),
+            common,
+            leaving: false,
+        }
     }
 
     /// The pair with a member, which is made on first use, unless the member is gone.
@@ -62,7 +46,7 @@ impl<B: Buffer> Delivery<B> {
         let pair = match self.pairs.entry(peer) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(_) if self.common.closed.contains_key(&peer) => return None,
-            Entry::Vacant(entry) => entry.insert(open(peer, &self.places, &mut self.common)),
+            Entry::Vacant(entry) => entry.insert(open(peer, &self.placement, &mut self.common)),
         };
         Some((pair, &mut self.common))
     }
@@ -86,6 +70,24 @@ impl<B: Buffer> Delivery<B> {
         completion
     }
 
+    /// Starts a send of nothing, which no receive sees. It completes once `to` has confirmed it, and so
+    /// shows that frames could cross both ways after this call.
+    pub fn ping(
+        &mut self,
+        network: &mut impl Network,
+        to: MemberId,
+        buffer: B,
+        token: Token,
+    ) -> Option<Completion<B>> {
+        if let Some(failure) = self.common.refuses_send(to) {
+            return Some(Completion { token, buffer, outcome: Err(failure) });
+        }
+        let (pair, common) = self.pair(to).expect("a member that takes messages is not gone");
+        pair.ping(buffer, token);
+        pair.transmit(common, network);
+        None
+    }
+
     /// Sends borrowed bytes if that can complete at once. On `false` nothing happened.
     #[inline]
     pub fn try_send(
@@ -99,7 +101,7 @@ impl<B: Buffer> Delivery<B> {
             return false;
         }
         let Some((pair, common)) = self.pair(to) else { return false };
-        pair.buffers(mode, common) && pair.send_at_once(label, bytes, common, network)
+        pair.buffers(mode, common) && pair.send_at_once(label, bytes, mode, common, network)
     }
 
     /// Starts a receive without posting it, which spares a request. If its message is `Coming`, the
@@ -118,8 +120,10 @@ impl<B: Buffer> Delivery<B> {
         };
         into.copy_from_slice(payload);
         matcher.set_aside(key);
-        if let Some(Unexpected { content: Content::Whole(payload), .. }) = matcher.remove(key) {
-            self.release(envelope.peer, payload);
+        if let Some(Unexpected { number, content: Content::Whole(payload), .. }) =
+            matcher.remove(key)
+        {
+            self.release(envelope.peer, number, payload);
         }
         Awaited::Received(envelope)
     }
@@ -142,9 +146,10 @@ impl<B: Buffer> Delivery<B> {
 
     /// A payload that waited has been received.
     #[inline]
-    fn release(&mut self, from: MemberId, payload: Vec<u8>) {
+    fn release(&mut self, from: MemberId, message: u64, payload: Vec<u8>) {
         if let Some(pair) = self.pairs.get_mut(&from) {
             pair.free(cost(payload.len()), &mut self.common);
+            pair.note_received(message, &mut self.common);
         }
         self.common.matcher.recycle(payload);
     }
@@ -198,7 +203,7 @@ impl<B: Buffer> Delivery<B> {
         match content {
             Content::Whole(payload) => {
                 let completion = receive.finish(&payload);
-                self.release(envelope.peer, payload);
+                self.release(envelope.peer, number, payload);
                 Some(completion)
             }
             Content::Announced { payload, synchronous } => match self.pairs.get_mut(&envelope.peer)
@@ -236,6 +241,13 @@ impl<B: Buffer> Delivery<B> {
         }
     }
 
+    /// Nobody will look at this send's outcome, so a time-out must not give its message up.
+    pub fn never_time_out(&mut self, to: MemberId, token: Token) {
+        if let Some(pair) = self.pairs.get_mut(&to) {
+            pair.stop_clock(token);
+        }
+    }
+
     #[inline]
     pub fn next_completion(&mut self) -> Option<Completion<B>> {
         self.common.completions.pop_front()
@@ -244,6 +256,11 @@ impl<B: Buffer> Delivery<B> {
     #[inline]
     pub fn next_returned(&mut self) -> Option<Returned> {
         self.common.returned.pop_front()
+    }
+
+    #[inline]
+    pub fn next_lost(&mut self) -> Option<Lost> {
+        self.common.lost.pop_front()
     }
 
     #[inline]
@@ -332,115 +349,6 @@ impl<B: Buffer> Delivery<B> {
         }
     }
 
-    /// The domains that cannot be reached now.
-    pub fn set_cut(&mut self, now: Duration, cut: Vec<DomainId>) {
-        self.places.cut = cut;
-        for pair in self.pairs.values_mut() {
-            let was_cut = pair.cut;
-            self.places.locate(pair);
-            if pair.cut != was_cut {
-                pair.suspect(now, &mut self.common);
-            }
-        }
-    }
-
-    pub fn cut(&self) -> &[DomainId] {
-        &self.places.cut
-    }
-
-    pub fn map(&self) -> Option<&Arc<RankMap>> {
-        self.places.map.as_ref()
-    }
-
-    /// Takes the next epoch, with the change that led to it; or the first, with none.
-    pub fn adopt(&mut self, now: Duration, map: Arc<RankMap>, change: Option<&Change>) {
-        let old = self.places.map.replace(map.clone());
-        self.common.share_bases(map.seats().len());
-        if let Some(seat) = map.seat(self.common.member) {
-            self.places.domain = seat.node.domain();
-        }
-        let old_seat = |member| old.as_ref().and_then(|old| old.seat(member));
-        match change {
-            Some(Change::Leave(members)) => {
-                let seats = members.iter().filter_map(|&member| old_seat(member));
-                let leavers = seats.map(|seat| (seat.member, (map.epoch(), seat.node.domain())));
-                self.places.leavers.extend(leavers);
-            }
-            Some(Change::Failure(members)) => {
-                members.iter().for_each(|&member| self.end(member, Closed::Died));
-            }
-            _ => {}
-        }
-        let moved = |member| {
-            old_seat(member).map(|seat| seat.node) != map.seat(member).map(|seat| seat.node)
-        };
-        for pair in self.pairs.values_mut() {
-            let was_cut = pair.cut;
-            self.places.locate(pair);
-            let frozen = matches!(change, Some(Change::Move(_)))
-                && (moved(pair.peer) || moved(self.common.member));
-            if frozen {
-                // A frozen rank has accepted nothing for a while, so asking would only cost a round trip.
-                pair.records.channel.rewind();
-                pair.chunks.rewind();
-            }
-            if frozen || pair.cut != was_cut {
-                pair.suspect(now, &mut self.common);
-            }
-        }
-        self.seal_if_due();
-    }
-
-    /// Every leaver of the epochs up to this one has drained, unless a failure has named it.
-    pub fn on_drained(&mut self, epoch: Epoch) {
-        let member = self.common.member;
-        let drained =
-            |(&leaver, &(left_in, _))| (left_in <= epoch && leaver != member).then_some(leaver);
-        for leaver in self.places.leavers.iter().filter_map(drained).collect::<Vec<_>>() {
-            self.end(leaver, Closed::Left);
-        }
-        self.seal_if_due();
-    }
-
-    fn end(&mut self, member: MemberId, closed: Closed) {
-        self.places.leavers.remove(&member);
-        if let Some(pair) = self.pairs.remove(&member) {
-            pair.end(closed, &mut self.common);
-        }
-        close(member, closed, &mut self.common);
-    }
-
-    /// Seals once an epoch names this rank as a leaver, and the leavers of earlier epochs have drained.
-    /// By then each sender either stays until this rank has drained, or is known to be gone.
-    pub fn leave(&mut self) {
-        self.leaving = true;
-        self.seal_if_due();
-    }
-
-    fn seal_if_due(&mut self) {
-        let Self { pairs, places, common, leaving } = self;
-        let Some(&(left_in, _)) = places.leavers.get(&common.member) else { return };
-        if !*leaving || common.sealed || places.leavers.values().any(|&(epoch, _)| epoch < left_in)
-        {
-            return;
-        }
-        common.sealed = true;
-        for message in common.matcher.remove_all() {
-            let Envelope { peer: from, label, .. } = message.envelope;
-            match (pairs.get_mut(&from), message) {
-                _ if planted(Bug::ForgetUnmatched) => {}
-                (Some(pair), message) => pair.give_back(message),
-                (None, Unexpected { content: Content::Whole(payload), .. }) => {
-                    common.returned.push_back(Returned { from, to: common.member, label, payload });
-                }
-                // Its sender died with the payload.
-                (None, _) => {}
-            }
-        }
-        pairs.values_mut().for_each(|pair| pair.seal(common));
-        self.fail_receives(Failure::Sealed, |_, _| true);
-    }
-
     /// Whether all that was sent is confirmed or returned, but for payloads that no receive has asked for.
     pub fn is_flushed(&self) -> bool {
         self.pairs.values().all(|pair| pair.is_flushed())
@@ -465,15 +373,20 @@ impl<B: Buffer> Delivery<B> {
         })
     }
 
+    #[inline]
+    pub fn settings(&self) -> &RankSettings {
+        &self.common.settings
+    }
+
     pub fn counters(&self) -> Counters {
         self.common.counters
     }
 }
 
 #[cold]
-fn open<B: Buffer>(peer: MemberId, places: &Places, common: &mut Common<B>) -> Box<Pair<B>> {
+fn open<B: Buffer>(peer: MemberId, placement: &Placement, common: &mut Common<B>) -> Box<Pair<B>> {
     let mut pair = Box::new(Pair::new(peer));
-    places.locate(&mut pair);
+    placement.locate(&mut pair, common.member);
     if common.sealed {
         pair.seal(common);
     }

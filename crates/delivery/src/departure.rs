@@ -60,6 +60,7 @@ impl<B: Buffer> Pair<B> {
         length: Option<u64>,
         common: &mut Common<B>,
     ) {
+        self.unreceipted.remove(&message);
         if let Some((envelope, source)) = self.take_outbound(message, common) {
             return_to_sender(envelope, source, common);
         } else if let Some(length) = length {
@@ -98,7 +99,7 @@ impl<B: Buffer> Pair<B> {
             if let Some((envelope, source)) = unaccepted {
                 return_to_sender(envelope, source, common);
                 // The records behind it must still get through.
-                self.records.bury(number, 0);
+                self.bury(number, 0);
                 buried = true;
             }
         }
@@ -117,6 +118,7 @@ impl<B: Buffer> Pair<B> {
         }
         (self.chunks, self.pushed_bytes) = (Outgoing::default(), 0);
         self.pushing.clear();
+        self.unreceipted.clear();
         self.make_ready(common);
         close(self.peer, Closed::Sealed, common);
     }
@@ -127,6 +129,7 @@ impl<B: Buffer> Pair<B> {
             // A leaver drains only when its ledgers are confirmed. With none, it accepted nothing.
             self.on_ledger(common);
         }
+        self.report_unreceipted(common);
         let unknown = Err(Failure::Unknown(self.peer));
         for waiting in std::mem::take(&mut self.waiting) {
             common.complete(waiting.send.token, waiting.send.buffer, unknown);

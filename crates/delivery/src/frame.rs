@@ -16,6 +16,7 @@ pub const WHOLE_PREFIX_BYTES: usize = 13;
 /// What a frame adds to a small payload.
 pub const WHOLE_OVERHEAD_BYTES: usize = HEAD_BYTES + WHOLE_PREFIX_BYTES;
 pub const CHUNK_PREFIX_BYTES: usize = 26;
+pub const RANGE_BYTES: usize = 16;
 
 /// A flag in the kind: the sender waits for this frame's confirmation.
 pub const PROMPT: u8 = 0x80;
@@ -35,6 +36,7 @@ const SEALED: u8 = 11;
 const COLLECTED: u8 = 12;
 const CANCEL: u8 = 13;
 const CANCELLED: u8 = 14;
+const RECEIPT: u8 = 15;
 
 /// The low halves of three counters. Windows keep the true values near those that the peer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,6 +133,8 @@ pub enum Record<'a> {
         length: Option<u64>,
     },
     ReturnPart(&'a [u8]),
+    /// Receives have taken the messages in these ranges of numbers, which [`read_ranges`] reads.
+    Receipt(&'a [u8]),
     /// A leaver's last word: it has returned all that it will, and accepts no further message.
     Ledger,
 }
@@ -150,7 +154,7 @@ impl Record<'_> {
             Record::Pull { .. } | Record::Collected { .. } | Record::Cancelled { .. } => 9,
             Record::Cancel { .. } => 10,
             Record::Return { .. } => 30,
-            Record::ReturnPart(part) => 1 + part.len(),
+            Record::ReturnPart(bytes) | Record::Receipt(bytes) => 1 + bytes.len(),
             Record::Ledger => 1,
         }
     }
@@ -205,6 +209,10 @@ impl Record<'_> {
             Record::ReturnPart(part) => {
                 writer.put([RETURN_PART]);
                 writer.0.copy_from_slice(part);
+            }
+            Record::Receipt(ranges) => {
+                writer.put([RECEIPT]);
+                writer.0.copy_from_slice(ranges);
             }
             Record::Ledger => writer.put([LEDGER]),
         }
@@ -262,7 +270,7 @@ impl Signal {
         match self {
             Signal::Confirm | Signal::Sealed => 1,
             Signal::Probe { .. } => 14,
-            Signal::Status { missing, .. } => 6 + 16 * missing.len(),
+            Signal::Status { missing, .. } => 6 + RANGE_BYTES * missing.len(),
         }
     }
 
@@ -279,13 +287,23 @@ impl Signal {
             Signal::Status { lane, round, missing } => {
                 writer.put([STATUS, (*lane == Lane::Bulk).into()]);
                 writer.put(round.to_le_bytes());
-                for range in missing {
-                    writer.put(range.start.to_le_bytes());
-                    writer.put(range.end.to_le_bytes());
-                }
+                write_ranges(missing, writer.0);
             }
         }
     }
+}
+
+pub fn write_ranges(ranges: &[Range<u64>], into: &mut [u8]) {
+    let mut writer = Writer(into);
+    for range in ranges {
+        writer.put(range.start.to_le_bytes());
+        writer.put(range.end.to_le_bytes());
+    }
+}
+
+pub fn read_ranges(bytes: &[u8]) -> impl Iterator<Item = Range<u64>> {
+    let mut reader = Reader(bytes);
+    std::iter::from_fn(move || Some(reader.u64()?..reader.u64()?))
 }
 
 /// All that follows a head.
@@ -340,6 +358,7 @@ impl<'a> Body<'a> {
                 Body::Record(Record::Return { message, label, length })
             }
             RETURN_PART => Body::Record(Record::ReturnPart(reader.0)),
+            RECEIPT => Body::Record(Record::Receipt(reader.0)),
             LEDGER => Body::Record(Record::Ledger),
             CHUNK => {
                 let (charged, message) = (reader.flag()?, reader.u64()?);
@@ -356,7 +375,7 @@ impl<'a> Body<'a> {
             }),
             STATUS => {
                 let (lane, round) = (reader.lane()?, reader.u32()?);
-                let missing = std::iter::from_fn(|| Some(reader.u64()?..reader.u64()?)).collect();
+                let missing = read_ranges(reader.0).collect();
                 Body::Signal(Signal::Status { lane, round, missing })
             }
             _ => return None,

@@ -16,20 +16,24 @@ mod limits;
 mod matching;
 mod message;
 mod pair;
+mod placement;
 mod planted;
 mod ration;
+mod receipts;
 mod receiving;
 mod records;
 mod sending;
+mod timeout;
 
 pub use common::Counters;
 pub use delivery::Delivery;
 pub use frame::WHOLE_OVERHEAD_BYTES;
 pub use limits::{Limits, TICK, WHOLE_BYTES_MAX};
 pub use message::{
-    Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Loan, Mode, Overrun, Pattern,
-    Returned, Token,
+    Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Loan, Lost, Mode, Overrun,
+    Pattern, Returned, Token,
 };
 pub use pair::{Network, Route};
+pub use placement::{Placement, Whereabouts};
 #[cfg(feature = "planted-bugs")]
 pub use planted::{Bug, plant};

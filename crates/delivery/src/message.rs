@@ -95,7 +95,10 @@ pub enum Mode {
     Standard,
     /// Only once a receive has matched it.
     Synchronous,
-    /// For the steps of a collective call, whose own replies prove that the link works. As `Standard`
+    /// As `Standard`, but it never times out. It is for a send whose failure nobody could act on:
+    /// `MPI_Bsend`, and the steps of a collective call that nothing answers.
+    Untimed,
+    /// For the steps of a collective call whose own replies prove that the link works. As `Standard`
     /// inside a domain. To another domain it is copied and completes at once, whatever its size,
     /// unless that domain is known to be cut off. It never times out.
     Collective,
@@ -168,3 +171,7 @@ pub struct Returned {
     pub label: Label,
     pub payload: Vec<u8>,
 }
+
+/// A message whose send had completed, and whose receiver died without saying that it had received it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lost(pub Envelope);

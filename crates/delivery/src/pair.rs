@@ -11,8 +11,9 @@ use crate::common::Common;
 use crate::credit::{Allowance, Grant};
 use crate::frame::{CHUNK_PREFIX_BYTES, HEAD_BYTES, Head, PROMPT, Piece, Signal};
 use crate::limits::{CONFIRM_AFTER, PROBE_AFTER_FAR, PROBE_AFTER_NEAR};
-use crate::message::{Buffer, Loan, Returned};
+use crate::message::{Buffer, Envelope, Loan, Returned};
 use crate::planted::{Bug, planted};
+use crate::receipts::Receipts;
 use crate::receiving::Transfer;
 use crate::records::Records;
 use crate::sending::{Outbound, Waiting};
@@ -87,6 +88,12 @@ pub struct Pair<B> {
     pub far: bool,
     /// The peer's domain is cut off. Nothing is sent, so that a time-out can take it back.
     pub cut: bool,
+    /// The peer is far, or will have been if a move that this rank has not seen decided is committed.
+    pub may_be_far: bool,
+    /// A move may have stopped the peer, so its silence says nothing about the network.
+    pub may_be_frozen: bool,
+    /// A known cut keeps frames from the peer, wherever it is.
+    pub unreachable: bool,
     /// Whether `Common`'s lists of the same names hold this pair.
     pub ready: bool,
     pub blocked: bool,
@@ -105,10 +112,13 @@ pub struct Pair<B> {
     pub pushing: VecDeque<u64>,
     pub pushed_bytes: usize,
     pub chunks: Outgoing<Chunk>,
+    /// In an elastic job, the messages that the peer has not given a receipt for.
+    pub unreceipted: BTreeMap<u64, Envelope>,
 
     pub records_in: Incoming<Box<[u8]>>,
     pub chunks_in: Incoming<()>,
     pub grant: Grant,
+    pub receipts: Receipts,
     /// Announced payloads that have started to arrive, or been matched.
     pub transfers: FxHashMap<u64, Transfer<B>>,
     /// Matched messages to read from their sender's memory.
@@ -120,7 +130,7 @@ pub struct Pair<B> {
     pub owed: Owed,
     /// The first tick at which something accepted had not been confirmed.
     untold_since: Option<Duration>,
-    /// The first tick since the last frame came.
+    /// The first tick since the last frame came at which something was unconfirmed.
     pub silent_since: Option<Duration>,
     /// The count of records in both directions at the last tick.
     pub traffic_at_tick: u64,
@@ -133,6 +143,9 @@ impl<B: Buffer> Pair<B> {
             domain: DomainId::HOME,
             far: true,
             cut: false,
+            may_be_far: true,
+            may_be_frozen: false,
+            unreachable: false,
             ready: false,
             blocked: false,
             ticking: false,
@@ -145,9 +158,11 @@ impl<B: Buffer> Pair<B> {
             pushing: VecDeque::new(),
             pushed_bytes: 0,
             chunks: Outgoing::default(),
+            unreceipted: BTreeMap::new(),
             records_in: Incoming::default(),
             chunks_in: Incoming::default(),
             grant: Grant::default(),
+            receipts: Receipts::default(),
             transfers: FxHashMap::default(),
             loans: Vec::new(),
             returning: None,
@@ -388,17 +403,13 @@ impl<B: Buffer> Pair<B> {
 
     /// Runs the pair's timers, and returns whether it needs another tick.
     pub fn tick(&mut self, now: Duration, common: &mut Common<B>) -> bool {
-        let silent_since = *self.silent_since.get_or_insert(now);
         if !planted(Bug::NeverProbe) {
             let probe_after = if self.far { PROBE_AFTER_FAR } else { PROBE_AFTER_NEAR };
             self.records.channel.tick(now, probe_after, &mut common.ration);
             self.chunks.tick(now, probe_after, &mut common.ration);
         }
         let gaps = self.records_in.tick() | self.chunks_in.tick();
-        let timing = common
-            .settings
-            .send_timeout
-            .is_some_and(|timeout| self.time_out(now, timeout, now - silent_since, common));
+        let timing = self.time_out(now, common) | self.tick_receipts(now, common);
         let untold = !self.has_told_all();
         if untold && now - *self.untold_since.get_or_insert(now) >= CONFIRM_AFTER {
             self.owed = self.owed.max(Owed::Now);

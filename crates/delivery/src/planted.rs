@@ -16,18 +16,18 @@ pub enum Bug {
     CompleteUnconfirmed,
     /// A silent channel never probes.
     NeverProbe,
-}
-
-impl Bug {
-    #[cfg(feature = "planted-bugs")]
-    pub const ALL: [Bug; 6] = [
-        Bug::NoDuplicateFilter,
-        Bug::NoReordering,
-        Bug::ConfirmAfterSeal,
-        Bug::ForgetUnmatched,
-        Bug::CompleteUnconfirmed,
-        Bug::NeverProbe,
-    ];
+    /// A rank takes a neighbour for near until it hears that its move is committed.
+    IgnoreMoveWarning,
+    /// A rank that starts or resumes believes its map at once.
+    TrustMapOnResuming,
+    /// A send that nothing answers completes before it is confirmed.
+    CompleteUnanswered,
+    /// A send whose outcome nobody will see times out.
+    TimeOutUnwatched,
+    /// A completed send is forgotten, although its receiver may die without receiving it.
+    ForgetUnreceived,
+    /// A peer counts as silent while nothing asks it to speak.
+    SilenceWhileIdle,
 }
 
 #[cfg(feature = "planted-bugs")]

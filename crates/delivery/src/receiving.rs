@@ -142,6 +142,7 @@ impl<B: Buffer> Pair<B> {
                     let receive = Matched { token: posted.token, buffer: posted.buffer, envelope };
                     common.completions.push_back(receive.finish(payload));
                     self.free(cost(payload.len()), common);
+                    self.note_received(number, common);
                 } else {
                     let content = Content::Whole(common.matcher.copy(payload));
                     common.matcher.add(Unexpected { envelope, number, content });
@@ -172,6 +173,7 @@ impl<B: Buffer> Pair<B> {
                 self.on_return(message, label, length, common)
             }
             Record::ReturnPart(part) => self.on_return_part(part, common),
+            Record::Receipt(ranges) => self.on_receipt(ranges),
             Record::Ledger => self.on_ledger(common),
         }
     }
@@ -225,6 +227,7 @@ impl<B: Buffer> Pair<B> {
             if collected {
                 let receive = self.transfers.remove(&message).and_then(|known| known.receive);
                 common.completions.extend(receive.map(|receive| receive.finish(&[])));
+                self.note_received(message, common);
             }
             let answer =
                 if collected { Record::Collected { message } } else { Record::Pull { message } };
@@ -246,7 +249,9 @@ impl<B: Buffer> Pair<B> {
             let untold = if self.far { common.tell_units } else { common.base_units / 4 };
             self.free_and_tell_after(cost(transfer.received), untold, common);
         }
-        Some(transfer.receive?.finish(&transfer.heap))
+        let completion = transfer.receive?.finish(&transfer.heap);
+        self.note_received(message, common);
+        Some(completion)
     }
 
     fn on_chunk(

@@ -1,6 +1,4 @@
-//! A message at its sender: how it travels, when its send completes, and what a time-out does to it.
-
-use std::time::Duration;
+//! A message at its sender: how it travels, and when its send completes.
 
 use causeway_wire::SendMode;
 
@@ -8,32 +6,16 @@ use crate::common::Common;
 use crate::credit::cost;
 use crate::frame::{Head, Payload, Record, WHOLE_PREFIX_BYTES, write_whole};
 use crate::limits::WHOLE_BYTES_MAX;
-use crate::message::{Buffer, Completion, Envelope, Failure, Label, Mode, Token};
+use crate::message::{Buffer, Completion, Envelope, Label, Mode, Token};
 use crate::pair::{Network, Pair};
 use crate::planted::{Bug, planted};
+use crate::timeout::Clock;
 
 /// A send that has not completed.
 pub struct Open<B> {
     pub token: Token,
     pub buffer: B,
-    clock: Clock,
-}
-
-#[derive(Clone, Copy)]
-enum Clock {
-    Off,
-    /// It starts at the next tick, so that a send need not read the time.
-    Unread,
-    Since(Duration),
-}
-
-impl<B> Open<B> {
-    fn has_waited(&mut self, now: Duration, timeout: Duration) -> bool {
-        if let Clock::Unread = self.clock {
-            self.clock = Clock::Since(now);
-        }
-        matches!(self.clock, Clock::Since(since) if now - since >= timeout)
-    }
+    pub clock: Clock,
 }
 
 /// A small message whose send completes when its record is confirmed.
@@ -94,10 +76,35 @@ impl<B: Buffer> Pair<B> {
     pub fn buffers(&self, mode: Mode, common: &Common<B>) -> bool {
         match mode {
             Mode::Synchronous => false,
-            _ if !self.far || planted(Bug::CompleteUnconfirmed) => true,
-            Mode::Standard => !self.cut && common.settings.sends == SendMode::Buffered,
-            Mode::Collective => !self.cut,
+            _ if !self.may_be_far || planted(Bug::CompleteUnconfirmed) => true,
+            _ if self.unreachable => false,
+            Mode::Untimed if planted(Bug::CompleteUnanswered) => true,
+            Mode::Standard | Mode::Untimed => common.settings.sends == SendMode::Buffered,
+            Mode::Collective => true,
         }
+    }
+
+    /// Completes the small sends that waited only because the peer might have been far.
+    pub fn complete_if_near(&mut self, common: &mut Common<B>) {
+        if !self.may_be_far {
+            for Waiting { envelope, send, .. } in self.waiting.drain(..) {
+                common.complete(send.token, send.buffer, Ok(envelope));
+            }
+        }
+    }
+
+    /// A tombstone is a record that means nothing, and is confirmed like any other.
+    pub fn ping(&mut self, buffer: B, token: Token) {
+        let number = self.records.push(Record::Tombstone { credit: 0 }, true);
+        let envelope = Envelope { peer: self.peer, ..Envelope::default() };
+        let send = Open { token, buffer, clock: Clock::Off };
+        self.waiting.push_back(Waiting { number, envelope, send });
+    }
+
+    /// Gives up an unconfirmed message, and the credit that it had spent.
+    pub fn bury(&mut self, message: u64, spent: u64) {
+        self.unreceipted.remove(&message);
+        self.records.bury(message, spent as u32);
     }
 
     /// Whether a payload may travel with its envelope. If so, its credit is spent.
@@ -133,13 +140,13 @@ impl<B: Buffer> Pair<B> {
     ) -> Option<Completion<B>> {
         let envelope = Envelope { peer: self.peer, label, length: buffer.length() };
         let buffers = self.buffers(mode, common);
+        self.expect_receipt(envelope, mode, common);
         let read = |into: &mut [u8]| buffer.read(0, into);
         let whole = match mode {
             Mode::Synchronous => None,
             _ => self.push_whole(label, envelope.length, !buffers, common, read),
         };
-        let clock = if mode == Mode::Collective { Clock::Off } else { Clock::Unread };
-        let send = Open { token, buffer, clock };
+        let send = Open { token, buffer, clock: Clock::of(mode) };
         let Open { token, buffer, .. } = match whole {
             Some(_) if buffers => send,
             Some(number) => {
@@ -174,13 +181,7 @@ impl<B: Buffer> Pair<B> {
         };
         let (small, synchronous) = (length <= WHOLE_BYTES_MAX, mode == Mode::Synchronous);
         let record = Record::Announce { label, length: length as u64, payload, synchronous };
-        let copied = self.buffers(mode, common)
-            && (small
-                || self.far && mode == Mode::Collective
-                || payload == Payload::Pushed && length <= common.limits.unasked_near_bytes)
-            && (payload == Payload::Pushed
-                || self.copies < common.limits.copies_a_pair
-                    && common.copies_bytes + length <= common.limits.copies_bytes);
+        let copied = self.buffers(mode, common) && self.may_copy(length, payload, mode, common);
         let number = self.records.push(record, !copied || payload != Payload::Pushed);
         let (source, complete) = match copied {
             true => (self.count_copy(copy_of(&send.buffer), common), Some(send)),
@@ -202,6 +203,19 @@ impl<B: Buffer> Pair<B> {
             Payload::Short | Payload::Held | Payload::Lent(_) => {}
         }
         complete
+    }
+
+    /// Whether an announced payload is worth a copy, and there is room for one.
+    fn may_copy(&self, length: usize, payload: Payload, mode: Mode, common: &Common<B>) -> bool {
+        let limits = &common.limits;
+        // A collective call would otherwise wait a round trip for each long piece.
+        let is_far_step = self.far && mode != Mode::Standard;
+        if payload == Payload::Pushed {
+            return is_far_step || length <= limits.unasked_near_bytes.max(WHOLE_BYTES_MAX);
+        }
+        let has_room = self.copies < limits.copies_a_pair
+            && common.copies_bytes + length <= limits.copies_bytes;
+        has_room && (is_far_step || length <= WHOLE_BYTES_MAX)
     }
 
     fn count_copy(&mut self, copy: Vec<u8>, common: &mut Common<B>) -> Source<B> {
@@ -314,45 +328,6 @@ impl<B: Buffer> Pair<B> {
         Some((envelope, source))
     }
 
-    /// Fails the sends that have waited too long for a peer in another domain that is cut off or silent.
-    /// A send that only waits for its receive is left alone. Returns whether any clock still runs.
-    pub fn time_out(
-        &mut self,
-        now: Duration,
-        timeout: Duration,
-        silence: Duration,
-        common: &mut Common<B>,
-    ) -> bool {
-        if !self.far {
-            return false;
-        }
-        let unheard = self.cut || silence >= timeout && !self.is_flushed();
-        let failure = Err(Failure::TimedOut(self.peer));
-        for mut waiting in std::mem::take(&mut self.waiting) {
-            if waiting.send.has_waited(now, timeout) && unheard {
-                // If the message is on its way, it or the tombstone wins, and the other is a repeat.
-                self.records.bury(waiting.number, cost(waiting.envelope.length) as u32);
-                common.complete(waiting.send.token, waiting.send.buffer, failure);
-            } else {
-                self.waiting.push_back(waiting);
-            }
-        }
-        let mut running = !self.waiting.is_empty();
-        let mut late = Vec::new();
-        for (&message, outbound) in &mut self.outbound {
-            if let Source::Open(send) = &mut outbound.source {
-                running = true;
-                late.extend((send.has_waited(now, timeout) && unheard).then_some(message));
-            }
-        }
-        for message in late {
-            if let Some(send) = self.abandon(message, common) {
-                common.complete(send.token, send.buffer, failure);
-            }
-        }
-        running
-    }
-
     /// Whether no frame of an announced message has been sent.
     pub fn has_not_left(&self, message: u64) -> bool {
         let queued = self.pushing.iter().position(|&queued| queued == message);
@@ -368,10 +343,11 @@ impl<B: Buffer> Pair<B> {
         let has_not_left = self.has_not_left(message);
         let mut outbound = self.outbound.remove(&message)?;
         let send = outbound.source.into_open()?;
+        self.unreceipted.remove(&message);
         if has_not_left {
             self.pushing.retain(|&queued| queued != message);
             let spent = if outbound.charged { cost(outbound.envelope.length) } else { 0 };
-            self.records.bury(message, spent as u32);
+            self.bury(message, spent);
         } else {
             outbound.source = self.count_copy(copy_of(&send.buffer), common);
             self.outbound.insert(message, outbound);

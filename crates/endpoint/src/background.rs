@@ -151,7 +151,11 @@ impl<L: Layer> Background<L> {
         locked.endpoint.paths.fenced = None;
         locked.endpoint.paths.direct.set_address(None);
         conversation.hang_up(&mut locked.endpoint);
-        if let Some(ticket) = moving::freeze(attempt, image) {
+        let ticket = moving::freeze(attempt, image);
+        // A new copy runs only once its attempt is decided, so an agent that knows less is behind.
+        let decided = if ticket.is_some() { attempt } else { AttemptId(0) };
+        locked.endpoint.delivery.distrust_map(now(), decided);
+        if let Some(ticket) = ticket {
             conversation.ticket = ticket;
         }
         match fenced::Fenced::find(&conversation.ticket) {

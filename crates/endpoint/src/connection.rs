@@ -18,7 +18,10 @@ static NEWEST: Mutex<Weak<UnixStream>> = Mutex::new(Weak::new());
 /// Tells the agent that the program has aborted, from a thread that cannot take the library's lock.
 pub fn report_abort(status: i32) {
     if let Some(stream) = NEWEST.try_lock().and_then(|newest| newest.upgrade()) {
-        write(&stream, &ToAgent::State(RankState { epoch: None, stage: Stage::Aborted(status) }));
+        write(
+            &stream,
+            &ToAgent::State(RankState { stage: Stage::Aborted(status), ..RankState::default() }),
+        );
     }
 }
 

@@ -62,6 +62,7 @@ impl Conversation {
         let mut endpoint = Endpoint::new(ticket.member, welcome.clone());
         endpoint.membership.agent = Some(connection.stream.clone());
         endpoint.paths.fenced = Fenced::find(&ticket)?;
+        endpoint.delivery.distrust_map(now(), AttemptId(0));
         attach(&mut endpoint, welcome, &mut connection)?;
         while !joiner && endpoint.map().is_none() {
             obey(&mut endpoint, wait(&mut connection)?, &mut connection)?;

@@ -1,13 +1,13 @@
 //! Messages, as the layer above sends and receives them.
 
 use causeway_delivery::{
-    Awaited, Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Mode, Pattern,
-    Returned, Token, WHOLE_OVERHEAD_BYTES,
+    Awaited, Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Lost, Mode,
+    Pattern, Placement, Returned, Token, WHOLE_OVERHEAD_BYTES,
 };
 use causeway_placement::Profiler;
 use causeway_segment::Port;
-use causeway_wire::MemberId;
 use causeway_wire::local::{Stage, Welcome};
+use causeway_wire::{MemberId, RankSettings};
 
 use crate::membership::Membership;
 use crate::paths::Paths;
@@ -63,6 +63,13 @@ impl<B: Buffer> Endpoint<B> {
         let completion = self.delivery.send(&mut self.paths, (to, label), buffer, mode, token);
         self.flush();
         self.count_message(length);
+        completion
+    }
+
+    /// Starts a send that no receive sees, and that completes once `to` has confirmed it.
+    pub fn ping(&mut self, to: MemberId, buffer: B, token: Token) -> Option<Completion<B>> {
+        let completion = self.delivery.ping(&mut self.paths, to, buffer, token);
+        self.flush();
         completion
     }
 
@@ -212,6 +219,11 @@ impl<B: Buffer> Endpoint<B> {
         self.transmit();
     }
 
+    /// For a send whose request the program has freed.
+    pub fn never_time_out(&mut self, to: MemberId, token: Token) {
+        self.delivery.never_time_out(to, token);
+    }
+
     #[inline]
     pub fn next_completion(&mut self) -> Option<Completion<B>> {
         self.delivery.next_completion()
@@ -220,6 +232,21 @@ impl<B: Buffer> Endpoint<B> {
     #[inline]
     pub fn next_returned(&mut self) -> Option<Returned> {
         self.delivery.next_returned()
+    }
+
+    #[inline]
+    pub fn next_lost(&mut self) -> Option<Lost> {
+        self.delivery.next_lost()
+    }
+
+    #[inline]
+    pub fn placement(&self) -> &Placement {
+        self.delivery.placement()
+    }
+
+    #[inline]
+    pub fn settings(&self) -> &RankSettings {
+        self.delivery.settings()
     }
 
     /// The endpoint counts waits here. The layer above counts the program's messages and collectives.

@@ -18,7 +18,8 @@ mod runtime;
 mod waiting;
 
 pub use causeway_delivery::{
-    Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Token,
+    Buffer, Claim, Completion, Envelope, Failure, Label, Lost, Mode, Pattern, Placement, Returned,
+    Token, Whereabouts,
 };
 pub use clock::now;
 pub use connection::report_abort;

@@ -97,7 +97,8 @@ impl<B: Buffer> Endpoint<B> {
 
     /// Tells the agent `Running`, `Waiting`, `Gathered` or `Aborted`, before it returns.
     pub fn set_stage(&mut self, stage: Stage) {
-        let state = RankState { epoch: self.map().map(|map| map.epoch()), stage };
+        let (epoch, warned_of) = (self.map().map(|map| map.epoch()), self.placement().warned_of());
+        let state = RankState { epoch, stage, warned_of };
         if std::mem::replace(&mut self.membership.state, state) != state {
             self.membership.tell(&ToAgent::State(state));
         }
@@ -193,8 +194,9 @@ impl<B: Buffer> Endpoint<B> {
     }
 
     pub(crate) fn on_notice(&mut self, notice: Notice) {
-        self.delivery.on_drained(notice.drained);
+        self.delivery.on_notice(now(), &notice);
         self.membership.notice = notice;
+        self.set_stage(self.membership.state.stage);
     }
 
     pub(crate) fn on_neighbours(&mut self, neighbours: Vec<(MemberId, u32)>) {

@@ -1,6 +1,6 @@
 //! What a job's state means for one rank.
 
-use causeway_wire::local::{Notice, Offer, Origin, ToRank};
+use causeway_wire::local::{MoveWarning, Notice, Offer, Origin, ToRank};
 use causeway_wire::{Change, Epoch, MemberId, RankMap, Seat, WorldId};
 
 use crate::{Job, Phase};
@@ -27,7 +27,20 @@ impl Job {
             })
         });
         let dismissed = self.is_dismissed(member) && self.seat(member).is_some();
-        Notice { offer, decided: self.decided(), drained: self.drained, dismissed }
+        Notice {
+            offer,
+            moving: self.move_warning(),
+            decided: self.decided(),
+            drained: self.drained,
+            dismissed,
+        }
+    }
+
+    fn move_warning(&self) -> Option<MoveWarning> {
+        let attempt = self.attempt().filter(|it| matches!(it.phase, Phase::Preparing(_)))?;
+        let Change::Move(moves) = &attempt.resize.change else { return None };
+        let targets = moves.iter().map(|&(member, node)| (member, node.domain())).collect();
+        Some(MoveWarning { attempt: attempt.id, targets })
     }
 
     /// How a member came into the job, or is coming. Nothing, if its join was aborted.

@@ -160,6 +160,7 @@ impl Reviewer<'_> {
         let agent = attempt.agents.get(&self.facts.node);
         let restarted = agent.is_some_and(|&named| named != self.facts.incarnation);
         if let Change::Move(moves) = &attempt.resize.change {
+            self.review_warning(attempt);
             return self.review_move(attempt, moves, restarted);
         }
         for seat in self.seats_here(job.joiners()) {
@@ -179,6 +180,18 @@ impl Reviewer<'_> {
                 self.find(Finding::Unready, !gathered && attempt.phase != Phase::Staging);
             }
         }
+    }
+
+    /// A rank that has not been warned would take a mover for its neighbour after the commit. One that
+    /// is stopped, or has yet to say hello, trusts nothing until its next notice.
+    fn review_warning(&mut self, attempt: &Attempt) {
+        let is_unwarned = |seat: &Seat| {
+            let process = self.unclaimed.get(&self.living_copy(seat.member));
+            let running = process.filter(|it| it.exit.is_none() && it.stopped_for.is_none());
+            running.and_then(|it| it.state).is_some_and(|state| state.warned_of < attempt.id)
+        };
+        let any = self.seats_here(self.job.map().seats()).any(is_unwarned);
+        self.find(Finding::Unready, any && attempt.phase != Phase::Staging);
     }
 
     fn review_joiner(&mut self, attempt: &Attempt, seat: &Seat, restarted: bool) {

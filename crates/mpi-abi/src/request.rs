@@ -233,8 +233,9 @@ calls! {
     }
 
     fn Request_free(request: Out<i32>) {
-        request::free(request.get()?)?;
-        request.set(request::NULL)
+        let timed_out = request::free(request.get()?)?;
+        request.set(request::NULL)?;
+        timed_out.map_or(Ok(()), Err)
     }
 
     fn Grequest_start(

@@ -299,6 +299,10 @@ pub(crate) fn lose(members: &[MemberId], died: bool) -> Vec<Arc<Communicator>> {
     marked.filter(|communicator| communicator.has_lost_a_member()).collect()
 }
 
+pub(crate) fn has_died(member: MemberId) -> bool {
+    locked(&LIVE).dead.contains(&member)
+}
+
 /// The communicator that carried a point-to-point message, unless it has been freed.
 pub(crate) fn carrier(context: Context) -> Option<Arc<Communicator>> {
     let world = get(WORLD).ok().filter(|world| world.point_context == context);

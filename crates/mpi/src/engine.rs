@@ -13,7 +13,7 @@ use causeway_wire::MemberId;
 
 pub use self::table::{Outcome, RequestId, Requests};
 pub(crate) use self::table::{Traffic, Work};
-use crate::{Buffer, Communicator, Error, Result, Status, UNDEFINED, returned};
+use crate::{Buffer, Communicator, Error, Result, Status, UNDEFINED, communicator, returned};
 
 pub type Endpoint = causeway_endpoint::Endpoint<Payload>;
 
@@ -184,10 +184,10 @@ impl Engine<'_> {
         });
     }
 
-    /// Wakes the tasks if the set of cut-off domains has changed.
-    pub(crate) fn follow_cuts(&mut self) {
-        if !self.requests.cut.iter().eq(self.endpoint.cut()) {
-            self.requests.cut = self.endpoint.cut().to_vec();
+    /// Wakes the tasks if members may have moved, or the set of cut-off domains has changed.
+    pub(crate) fn follow_placement(&mut self) {
+        let version = self.endpoint.placement().version();
+        if std::mem::replace(&mut self.requests.placement_version, version) != version {
             self.wake_all();
         }
     }
@@ -235,6 +235,7 @@ impl Engine<'_> {
                 }
                 let explain = |failure| match failure {
                     Failure::Returned(to) => returned::not_received(to, buffer.len(), *tag),
+                    Failure::Unknown(to) => returned::maybe_not_received(to, buffer.len(), *tag),
                     failure => Error::from(failure),
                 };
                 (Outcome::from(outcome.map(|_| Status::EMPTY).map_err(explain)), communicator)
@@ -276,9 +277,11 @@ pub(crate) fn status_of(
     communicator: &Communicator,
     message: Envelope,
 ) -> Status {
-    let departed = communicator.has_lost_a_member()
-        && endpoint.map().is_some_and(|map| map.seat(message.peer).is_none());
-    let source = if departed { UNDEFINED } else { communicator.peers().rank(message.peer) };
+    // A dead member keeps its rank until the next barrier, but a leaver's has passed to another.
+    let has_left = communicator.has_lost_a_member()
+        && endpoint.map().is_some_and(|map| map.seat(message.peer).is_none())
+        && !communicator::has_died(message.peer);
+    let source = if has_left { UNDEFINED } else { communicator.peers().rank(message.peer) };
     Status::new(source, message.label.tag, message.length)
 }
 

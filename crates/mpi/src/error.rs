@@ -102,6 +102,7 @@ classes! {
     Returned = 110 "Message returned",
     ReturnedEarlier = 111 "An earlier message was returned",
     TimedOut = 112 "Send timed out",
+    UnknownEarlier = 113 "An earlier message may not have been received",
 }
 
 #[derive(Clone)]

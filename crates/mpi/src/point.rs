@@ -92,7 +92,7 @@ pub fn post_send(
         SendMode::Buffered => {
             let bytes = crate::buffered::cost(buffer.len(), engine.requests.buffered_bytes)?;
             let copy = Buffer::from_vec(buffer.to_vec());
-            let id = engine.send(communicator, address, copy, Mode::Standard);
+            let id = engine.send(communicator, address, copy, Mode::Untimed);
             if engine.requests.is_done(id) {
                 return Ok(id);
             }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::engine::{Engine, Outcome, RequestId, Requests, Traffic, Work};
 use crate::partitioned::Partitions;
 use crate::runtime::{self, Library};
-use crate::{Error, Result, Status};
+use crate::{Class, Error, Result, Status};
 
 pub const NULL: i32 = 0x2c00_0000;
 const FIRST_HANDLE: u32 = 0xec00_0000;
@@ -97,6 +97,19 @@ impl Requests {
 }
 
 impl Engine<'_> {
+    /// Keeps a send that is being freed from timing out, since the program could not send it again.
+    /// If it has already, this takes its error, which no later call must be blamed for.
+    fn stop_timing(&mut self, id: RequestId) -> Option<Error> {
+        match &mut self.requests.table[id.0].work {
+            &mut Work::Send { to, .. } => self.endpoint.never_time_out(to, id.token(0)),
+            Work::Done(outcome) => {
+                return outcome.error.take_if(|error| error.class() == Class::TimedOut);
+            }
+            _ => {}
+        }
+        None
+    }
+
     /// Ends a wait for a few small receives from neighbours, by watching each sender's ring in turn.
     /// It gives `None` as soon as the wait is for anything else, or is not short.
     #[inline]
@@ -302,12 +315,16 @@ pub fn start(handles: &[i32]) -> Result<()> {
     Ok(())
 }
 
-pub fn free(handle: i32) -> Result<()> {
+/// Gives the error of a send that had timed out already. The request is freed all the same.
+pub fn free(handle: i32) -> Result<Option<Error>> {
     let mut library = runtime::lock()?;
-    let requests = library.engine().requests;
-    let id = requests.find(handle)?;
-    requests.detach(id);
-    reap_generalized(library, id)
+    let mut engine = library.engine();
+    let id = engine.requests.find(handle)?;
+    let parts = [Some(id), engine.requests.table[id.0].partner];
+    let timed_out = parts.into_iter().flatten().filter_map(|part| engine.stop_timing(part)).last();
+    engine.requests.detach(id);
+    reap_generalized(library, id)?;
+    Ok(timed_out)
 }
 
 /// Withdraws a receive or a send that has not matched. A send that is complete stays sent.

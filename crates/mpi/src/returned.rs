@@ -1,10 +1,11 @@
-//! Errors that arrive when their request is gone: above all, messages that a leaver never received.
+//! Errors that arrive when their request is gone: messages that a leaver never received, or that the
+//! dead may not have.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use causeway_endpoint::Returned;
+use causeway_endpoint::{Envelope, Lost, Returned};
 use causeway_history::rank as history;
 use causeway_wire::MemberId;
 
@@ -35,9 +36,15 @@ static WAITING: AtomicBool = AtomicBool::new(false);
 
 /// Keeps the error of a request that was freed, for the next call to report.
 pub(crate) fn defer(mut error: Error) {
-    if error.class() == Class::Returned {
+    // The class must not let the program take the later call for the one that failed.
+    let earlier = match error.class() {
+        Class::Returned => Some(Class::ReturnedEarlier),
+        Class::ProcFailed => Some(Class::UnknownEarlier),
+        _ => None,
+    };
+    if let Some(class) = earlier {
         let scope = error.scope().cloned().unwrap_or(Scope::Fatal);
-        error = Error::new(Class::ReturnedEarlier, error.message()).on(scope);
+        error = Error::new(class, error.message()).on(scope);
     }
     locked(&LATE).errors.push_back(error);
     WAITING.store(true, Ordering::Relaxed);
@@ -49,6 +56,18 @@ fn describe(bytes: usize, tag: i32) -> String {
 
 pub(crate) fn not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
     error!(Returned, "member {to} left the job without receiving {}", describe(bytes, tag))
+}
+
+pub(crate) fn maybe_not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
+    let what = describe(bytes, tag);
+    error!(ProcFailed, "member {to} died, so it is unknown whether it received {what}")
+}
+
+/// Its payload has gone with its receiver, so it is an error even for a program that collects messages.
+pub(crate) fn keep_lost(Lost(Envelope { peer, label, length }): Lost) {
+    let Some(context) = Context::of_point_channel(label.context) else { return };
+    let scope = communicator::carrier(context).map_or_else(Scope::unattached, |it| it.scope());
+    defer(maybe_not_received(peer, length, label.tag).on(scope));
 }
 
 pub(crate) fn keep(message: Returned, this_member: MemberId) {

@@ -30,10 +30,13 @@ impl State {
             self.membership.adopt(&mut engine, adopted);
             self.membership.names.serve_if_first(&mut engine);
         }
-        engine.follow_cuts();
+        engine.follow_placement();
         engine.advance();
         while let Some(message) = engine.endpoint.next_returned() {
             returned::keep(message, engine.endpoint.member());
+        }
+        while let Some(message) = engine.endpoint.next_lost() {
+            returned::keep_lost(message);
         }
     }
 }
@@ -123,6 +126,10 @@ pub fn start() -> Result<()> {
         let member = runtime.lock().endpoint.member();
         RUNTIME.get_or_init(|| (runtime, member));
         let mut library = lock()?;
+        // Until the agent's first notice, even a send to a neighbour would wait for its confirmation.
+        library.wait_on_membership(|_, engine| {
+            (!engine.endpoint.placement().is_stale()).then_some(())
+        });
         let (membership, mut engine) = library.parts();
         membership.names.serve_if_first(&mut engine);
     }

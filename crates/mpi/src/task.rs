@@ -11,8 +11,8 @@ use crate::{Buffer, Result, Status, runtime};
 
 /// A state machine that runs under the library's lock, on any thread.
 pub trait Task: Send {
-    /// Runs at the start, when a transfer has ended, when the epoch or the set of cut-off domains
-    /// has changed, and after [`Engine::wake`]. Once it gives a result, its unmatched receives are
+    /// Runs at the start, when a transfer has ended, when the placement or the set of cut-off
+    /// domains has changed, and after [`Engine::wake`]. Once it gives a result, its unmatched receives are
     /// withdrawn, and its request completes when the other transfers have ended.
     ///
     /// An error should name its handler with [`Error::on`](crate::Error::on).
@@ -70,6 +70,12 @@ pub struct Io<'a> {
 impl Io<'_> {
     pub fn send(&mut self, step: u32, to: MemberId, label: Label, buffer: Buffer, mode: Mode) {
         let completion = self.endpoint.send(to, label, Payload(buffer), mode, self.id.token(step));
+        self.posted(step, completion);
+    }
+
+    /// Ends once `to` has confirmed it. No receive sees it.
+    pub fn ping(&mut self, step: u32, to: MemberId) {
+        let completion = self.endpoint.ping(to, Payload(Buffer::default()), self.id.token(step));
         self.posted(step, completion);
     }
 

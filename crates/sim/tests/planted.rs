@@ -32,6 +32,12 @@ caught! { causeway_delivery:
     forgetting_unmatched_messages = ForgetUnmatched,
     completing_before_confirmation = CompleteUnconfirmed,
     never_probing = NeverProbe,
+    taking_a_mover_for_near_until_its_commit_is_heard = IgnoreMoveWarning,
+    trusting_the_map_on_resuming = TrustMapOnResuming,
+    completing_a_one_way_collective_early = CompleteUnanswered,
+    timing_out_a_send_that_nobody_watches = TimeOutUnwatched,
+    forgetting_what_the_dead_never_received = ForgetUnreceived,
+    counting_silence_while_nothing_is_asked = SilenceWhileIdle,
 }
 
 caught! { causeway_membership::planted:

@@ -65,6 +65,8 @@ pub struct RankState {
     /// The newest epoch that the rank has adopted.
     pub epoch: Option<Epoch>,
     pub stage: Stage,
+    /// The latest [`MoveWarning`] that it has acted on.
+    pub warned_of: AttemptId,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -126,7 +128,7 @@ pub enum ToRank {
     Map(RankMap),
     /// The next epoch.
     Change(Change),
-    /// Follows the changes that it speaks of.
+    /// Follows the changes that it speaks of. Each connection gets one, as soon as the rank is up to date.
     Notice(Notice),
     /// The other ranks that are attached to this node's segment, and their slots.
     Neighbours(Vec<(MemberId, u32)>),
@@ -183,6 +185,8 @@ pub enum Origin {
 pub struct Notice {
     /// A join or leave that waits for the ranks to gather.
     pub offer: Option<Offer>,
+    /// A move that may be committed at any moment.
+    pub moving: Option<MoveWarning>,
     /// Every attempt up to this one is decided.
     pub decided: AttemptId,
     /// Every leaver of the epochs up to this one has drained, or is named in a failure.
@@ -197,4 +201,11 @@ pub struct Offer {
     pub change: Change,
     /// Where the joiners wait. A leave takes any barrier.
     pub site: Option<CallSite>,
+}
+
+/// No move is committed until each rank that runs has said that it has its warning.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MoveWarning {
+    pub attempt: AttemptId,
+    pub targets: Vec<(MemberId, DomainId)>,
 }

@@ -2,8 +2,6 @@
 //!
 //! This compares times between processes, so they must share a clock, as a lab's hosts do.
 
-use std::collections::BTreeSet;
-
 use causeway_wire::DomainId;
 
 use super::{Promise, Report};
@@ -13,7 +11,6 @@ use crate::{History, ResizeOutcome, SendOutcome};
 /// What is known of the links between domains. The default knows of no cut.
 #[derive(Clone, Debug, Default)]
 pub struct Network {
-    pub domains: Vec<DomainId>,
     pub cuts: Vec<Cut>,
 }
 
@@ -27,20 +24,17 @@ pub struct Cut {
 }
 
 impl Network {
-    /// Whether no question and answer could pass between two domains in this time, by any path.
+    /// Whether no question and answer could pass between two domains in this time, straight or through home.
     fn separates(&self, one: DomainId, other: DomainId, start: u64, end: u64) -> bool {
         let lasting = |cut: &&Cut| cut.start_unix_ns < start && end < cut.end_unix_ns;
         let closed: Vec<_> =
             self.cuts.iter().filter(lasting).map(|cut| (cut.from, cut.to)).collect();
-        let reaches = |from: DomainId, to: DomainId| {
-            let (mut reached, mut frontier) = (BTreeSet::from([from]), vec![from]);
-            while let Some(at) = frontier.pop() {
-                let open = self.domains.iter().filter(|&&next| !closed.contains(&(at, next)));
-                frontier.extend(open.filter(|&&next| reached.insert(next)));
-            }
-            reached.contains(&to)
+        // Only home passes traffic on.
+        let is_open = |from, to| from == to || !closed.contains(&(from, to));
+        let reaches = |from, to| {
+            is_open(from, to) || is_open(from, DomainId::HOME) && is_open(DomainId::HOME, to)
         };
-        !(closed.is_empty() || (reaches(one, other) && reaches(other, one)))
+        !(reaches(one, other) && reaches(other, one))
     }
 }
 

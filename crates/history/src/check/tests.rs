@@ -22,7 +22,7 @@ struct Script {
 
 impl Script {
     fn new() -> Self {
-        let network = Network { domains: (0..3).map(DomainId).collect(), cuts: Vec::new() };
+        let network = Network::default();
         let mut script = Self {
             writers: vec![Vec::new(); 2],
             posted: [0; 2],
@@ -276,8 +276,8 @@ fn nothing_succeeds_across_a_cut() {
         exchange(Script::new().cut(&links, 2)).breaks(NoSuccessAcrossACut, "a send");
         exchange(Script::new().cut(&links, 1)).keeps_all();
     }
-    // A third domain can carry it.
-    exchange(Script::new().cut(&[(0, 1), (1, 0)], 2)).keeps_all();
+    // A cloud carries nothing for another domain.
+    exchange(Script::new().cut(&[(0, 1), (1, 0)], 2)).breaks(NoSuccessAcrossACut, "a send");
 
     let cut = || Script::new().cut(&[(1, 0), (1, 2)], 2);
     cut().resize(1, ResizeOutcome::Refused).keeps_all();

@@ -191,9 +191,10 @@ impl Bench {
             return self.agent_says(domain, FromAgent::Beat);
         };
         let (stage, exit) = &mut self.ranks[usize::from(domain)];
+        let warned_of = job.attempt().map(|attempt| attempt.id).unwrap_or_default();
         let process = Process {
             copy: CopyId { member: MemberId(domain.into()), made_by: AttemptId(0) },
-            state: stage.map(|stage| RankState { epoch: Some(job.epoch()), stage }),
+            state: stage.map(|stage| RankState { epoch: Some(job.epoch()), stage, warned_of }),
             stopped_for: None,
             exit: exit.clone(),
             spawns: Vec::new(),

@@ -8,6 +8,7 @@ use causeway_history::{Operation, rank as history};
 use causeway_wire::{MemberId, RankMap};
 
 use super::call::Summary;
+use super::flow::Flow;
 use super::prepare::{BALLOT_BYTES, INPUT, Manner, OUTPUT, Prepared, ballot_spans};
 use super::state::everyone;
 use crate::engine::{Endpoint, Engine};
@@ -19,6 +20,8 @@ use crate::{Buffer, Communicator, Error, Result, Status};
 const DIVIDED: u64 = u64::MAX;
 /// The scratch of one call is kept for the next, up to this size.
 const SPARE_SCRATCH_BYTES_MAX: usize = 16 << 20;
+/// The step of a call's pings, which is none of its plan's.
+const PING: StepId = StepId::MAX;
 
 pub(super) struct Execution {
     communicator: Arc<Communicator>,
@@ -29,8 +32,12 @@ pub(super) struct Execution {
     manner: Manner,
     summary: Summary,
     recorded: Operation,
-    /// Whether the call has got past its wait for cuts to heal.
-    began: bool,
+    flow: Flow,
+    /// How it sends, once it has got past its wait for cuts to heal and moves to be decided.
+    mode: Option<Mode>,
+    open_pings: usize,
+    /// The plan has ended, and the pings have not.
+    outcome: Option<Result<(), Fault<Failure>>>,
 }
 
 /// Each member names the newest epoch that it knows. If all name the same, all plan from it from
@@ -51,7 +58,8 @@ impl Execution {
         communicator: Arc<Communicator>,
         prepared: Prepared,
     ) -> Self {
-        let Prepared { plan, buffers, reducer, balloted, manner, label, epoch, summary } = prepared;
+        let Prepared { plan, buffers, reducer, balloted, manner, label, epoch, summary, flow } =
+            prepared;
         endpoint.profiler().collective(label.context, summary.bytes, causeway_endpoint::now);
         // Only blocking calls begin in the same order on all members. Each other has its own history.
         let series = if manner == Manner::Blocking { 0 } else { (label.tag as u64) << 3 };
@@ -79,7 +87,10 @@ impl Execution {
             manner,
             summary,
             recorded,
-            began: false,
+            flow,
+            mode: None,
+            open_pings: 0,
+            outcome: None,
         }
     }
 
@@ -89,8 +100,10 @@ impl Execution {
         if self.communicator.has_lost_a_member() || !engine.endpoint.cut().is_empty() {
             return None;
         }
+        let proof = self.flow.proof(&self.communicator, self.run.plan(), engine.endpoint);
         let steps = Steps {
             label: self.label,
+            mode: proof.filter(|proof| proof.pings.is_empty())?.mode,
             reducer: self.reducer.as_ref(),
             balloted: self.ballot.is_some(),
         };
@@ -104,29 +117,41 @@ impl Execution {
         if let Err(error) = self.communicator.check_whole() {
             return Some(Err(error));
         }
-        // Even a rank whose own steps stay on this side must not report success across a cut.
-        self.began = self.began || !spans_a_cut(&self.communicator, io.endpoint);
-        if !self.began {
-            return None;
-        }
         let steps = Steps {
             label: self.label,
+            mode: self.mode.or_else(|| self.begin(io))?,
             reducer: self.reducer.as_ref(),
             balloted: self.ballot.is_some(),
         };
         let mut network = Network { io, steps };
         let mut transfer = network.io.ended();
-        let outcome = loop {
+        loop {
             while let Some(ended) = transfer {
-                self.run.finish(ended.step, ended.outcome.map(|message| message.length));
+                match ended.step {
+                    // A member that has gone since it took its part has not failed the call.
+                    PING => self.open_pings -= 1,
+                    step => self.run.finish(step, ended.outcome.map(|message| message.length)),
+                }
                 transfer = network.io.ended();
             }
-            if let Some(outcome) = self.run.advance(&mut network) {
-                break outcome;
+            if self.outcome.is_none() {
+                self.outcome = self.run.advance(&mut network);
+            }
+            if let Some(outcome) = self.outcome.take_if(|_| self.open_pings == 0) {
+                return Some(self.conclude(outcome, io.scratch));
             }
             transfer = Some(network.io.ended()?);
-        };
-        Some(self.conclude(outcome, io.scratch))
+        }
+    }
+
+    fn begin(&mut self, io: &mut Io) -> Option<Mode> {
+        if spans_a_cut(&self.communicator, io.endpoint) {
+            return None;
+        }
+        let proof = self.flow.proof(&self.communicator, self.run.plan(), io.endpoint)?;
+        proof.pings.iter().for_each(|&to| io.ping(PING, to));
+        (self.mode, self.open_pings) = (Some(proof.mode), proof.pings.len());
+        self.mode
     }
 
     /// Counts the ballot of a run that has ended, and leaves its scratch in `spare`.
@@ -196,7 +221,7 @@ impl Task for Execution {
     }
 
     fn describe(&self) -> Option<String> {
-        let cut = if self.began { "" } else { ", across a cut" };
+        let cut = if self.mode.is_some() { "" } else { ", across a cut or a move" };
         Some(format!("{} on {}{cut}", self.summary.name, self.communicator.describe()))
     }
 }
@@ -214,6 +239,7 @@ fn spans_a_cut(communicator: &Communicator, endpoint: &Endpoint) -> bool {
 /// What a call's steps mean, however they are taken.
 struct Steps<'a> {
     label: Label,
+    mode: Mode,
     reducer: Option<&'a Reducer>,
     balloted: bool,
 }
@@ -251,7 +277,7 @@ struct Hurry<'a> {
 impl Immediate for Hurry<'_> {
     #[inline]
     fn try_send(&mut self, to: MemberId, strand: u32, bytes: &[u8]) -> bool {
-        self.endpoint.try_send(to, self.steps.label(strand), bytes, Mode::Collective)
+        self.endpoint.try_send(to, self.steps.label(strand), bytes, self.steps.mode)
     }
 
     #[inline]
@@ -288,7 +314,7 @@ struct Network<'a, 'io> {
 
 impl Immediate for Network<'_, '_> {
     fn try_send(&mut self, to: MemberId, strand: u32, bytes: &[u8]) -> bool {
-        let sent = self.io.endpoint.try_send(to, self.steps.label(strand), bytes, Mode::Collective);
+        let sent = self.io.endpoint.try_send(to, self.steps.label(strand), bytes, self.steps.mode);
         self.io.endpoint.flush();
         sent
     }
@@ -309,7 +335,7 @@ impl Immediate for Network<'_, '_> {
 
 impl Transport for Network<'_, '_> {
     fn send(&mut self, step: StepId, to: MemberId, strand: u32, data: Buffer) {
-        self.io.send(step, to, self.steps.label(strand), data, Mode::Collective);
+        self.io.send(step, to, self.steps.label(strand), data, self.steps.mode);
     }
 
     fn receive(&mut self, step: StepId, from: MemberId, strand: u32, into: Buffer) {

@@ -6,6 +6,7 @@
 mod call;
 mod discard;
 mod execute;
+mod flow;
 mod lookout;
 mod prepare;
 mod state;

@@ -11,6 +11,7 @@ use causeway_wire::{Epoch, MemberId, RankMap};
 use smallvec::{SmallVec, smallvec};
 
 use super::call::{Call, Reach, Root, Summary};
+use super::flow::Flow;
 use super::state::{Planner, Shape, hierarchy_of, node_of};
 use crate::communicator::Channel;
 use crate::op::Reducer;
@@ -75,6 +76,7 @@ pub(super) struct Prepared {
     pub label: Label,
     pub epoch: Epoch,
     pub summary: Summary,
+    pub flow: Flow,
 }
 
 impl Prepared {
@@ -83,6 +85,7 @@ impl Prepared {
         let Turn { manner, label, map } = turn;
         let inter = communicator.remote.is_some();
         let summary = call.summary(history::recording() && !inter);
+        let flow = Flow::of(&call, communicator.rank);
         let mut agreed = communicator.collective.lock();
         let planner = agreed.planner(map);
         let epoch = planner.map.epoch();
@@ -145,7 +148,17 @@ impl Prepared {
         if balloted && manner == Manner::Blocking {
             agreed.calls_without_ballot = 0;
         }
-        Ok(Prepared { plan, buffers, reducer: combining, balloted, manner, label, epoch, summary })
+        Ok(Prepared {
+            plan,
+            buffers,
+            reducer: combining,
+            balloted,
+            manner,
+            label,
+            epoch,
+            summary,
+            flow,
+        })
     }
 }
 

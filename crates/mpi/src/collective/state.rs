@@ -9,6 +9,7 @@ use causeway_collective::{Hierarchy, Order, Plan};
 use causeway_wire::{Epoch, HostId, MemberId, NodeId, RankMap};
 use rustc_hash::FxHashMap;
 
+use super::flow::Spread;
 use super::lookout::{Lookout, Outlook};
 use super::{Call, Reach, Root};
 use crate::Communicator;
@@ -35,6 +36,8 @@ pub(super) struct Agreed {
     pub calls_without_ballot: u32,
     /// For an intercommunicator, both its sides as one intracommunicator.
     pub joined: Option<Arc<Communicator>>,
+    /// Unlike the rest, this follows what this rank alone knows.
+    pub spread: Option<Arc<Spread>>,
 }
 
 /// What has been worked out from one epoch.
@@ -93,6 +96,7 @@ impl State {
             sequences: [0; 3],
             calls_without_ballot: 0,
             joined: None,
+            spread: None,
         }))
     }
 

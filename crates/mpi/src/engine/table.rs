@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use causeway_endpoint::{Pattern, Token};
 use causeway_history::Operation;
-use causeway_wire::{DomainId, MemberId};
+use causeway_wire::MemberId;
 use slab::Slab;
 
 use crate::request::{Generalized, Persistent};
@@ -94,7 +94,8 @@ pub struct Requests {
     pub(crate) buffered_bytes: usize,
     /// Memory that the last collective call has left for the next.
     pub(crate) scratch: Buffer,
-    pub(crate) cut: Vec<DomainId>,
+    /// The version of the placement that the tasks have seen.
+    pub(crate) placement_version: u64,
 }
 
 impl Requests {

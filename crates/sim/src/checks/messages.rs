@@ -18,11 +18,21 @@ pub struct MessageId {
     pub number: u32,
 }
 
+/// What a send may do.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// The user has not asked for it to complete early in another domain.
+    pub is_confirmed: bool,
+    /// The program will see its outcome, and so may be told of a time-out.
+    pub is_watched: bool,
+}
+
 struct Message {
     length: usize,
     sent: Duration,
-    /// Whether it may complete only once its receiver has heard of it.
-    needs_proof: bool,
+    terms: Terms,
+    has_succeeded: bool,
+    is_reported_lost: bool,
     /// A spawned rank finishes without waiting for its messages, and so may the job.
     is_to_child: bool,
     fate: Option<&'static str>,
@@ -50,13 +60,20 @@ impl Checks {
         id: MessageId,
         length: usize,
         to: &Seat,
-        needs_proof: bool,
+        terms: Terms,
         sent: Duration,
     ) -> Vec<u8> {
         let is_to_child = to.world != WorldId(0);
-        self.messages
-            .all
-            .insert(id, Message { length, sent, needs_proof, is_to_child, fate: None });
+        let message = Message {
+            length,
+            sent,
+            terms,
+            has_succeeded: false,
+            is_reported_lost: false,
+            is_to_child,
+            fate: None,
+        };
+        self.messages.all.insert(id, message);
         self.messages.unsettled.insert(id);
         payload(id, length)
     }
@@ -71,16 +88,35 @@ impl Checks {
         self.require(sent == arrived, || "a link gave other bytes than it took".into());
     }
 
+    /// Something that left `from` at `sent` has completed. If the log has `to` in another domain by
+    /// now, whatever `from` believes, a frame must have crossed since.
+    pub fn see_success(&mut self, job: JobId, (from, to): (MemberId, MemberId), sent: Duration) {
+        let domain = |member| Some(self.latest(job)?.seat(member)?.node.domain());
+        let is_far = domain(from).zip(domain(to)).is_some_and(|(own, other)| own != other);
+        let heard = self.messages.last_frame.get(&(job, from, to));
+        let is_proven = !is_far || heard.is_some_and(|&at| at >= sent);
+        self.require(is_proven, || {
+            format!(
+                "{job}'s send from {from} to {to} at {sent:?} completed, and nothing has crossed"
+            )
+        });
+    }
+
     pub fn see_completion(&mut self, id: MessageId, outcome: Result<(), Failure>) {
         match outcome {
             Ok(()) => {
-                let message = &self.messages.all[&id];
-                let heard = self.messages.last_frame.get(&(id.job, id.from, id.to));
-                let is_proven = !message.needs_proof || heard.is_some_and(|&at| at >= message.sent);
-                self.require(is_proven, || format!("{id:?} completed, and nothing has crossed"));
+                let message = self.messages.all.get_mut(&id).expect("it was sent");
+                message.has_succeeded = true;
+                if let Message { terms: Terms { is_confirmed: true, .. }, sent, .. } = *message {
+                    self.see_success(id.job, (id.from, id.to), sent);
+                }
             }
             Err(Failure::Returned(_) | Failure::Departed(_)) => self.settle(id, "returned"),
-            Err(Failure::TimedOut(_)) => drop(self.messages.unsettled.remove(&id)),
+            Err(Failure::TimedOut(_)) => {
+                self.messages.unsettled.remove(&id);
+                let is_watched = self.messages.all[&id].terms.is_watched;
+                self.require(is_watched, || format!("{id:?} was given up, and nobody was told"));
+            }
             Err(failure) => {
                 let is_true = matches!(failure, Failure::Unknown(_)) && self.is_dead(id.job, id.to);
                 self.require(is_true, || format!("{id:?} failed without cause: {failure}"));
@@ -99,6 +135,23 @@ impl Checks {
     pub fn see_return(&mut self, id: MessageId, bytes: &[u8]) {
         self.settle(id, "returned");
         self.compare(id, bytes);
+    }
+
+    pub fn see_lost(&mut self, id: MessageId) {
+        let message = self.messages.all.get_mut(&id).expect("it was sent");
+        let is_news = !std::mem::replace(&mut message.is_reported_lost, true);
+        let is_due = is_news && message.has_succeeded && message.fate != Some("returned");
+        self.require(is_due && self.is_dead(id.job, id.to), || format!("{id:?} is called lost"));
+    }
+
+    /// `from` has heard of the death of `to`, and has taken all that this led to.
+    pub fn see_death_noted(&mut self, job: JobId, from: MemberId, to: MemberId) {
+        let id = |number| MessageId { job, to, from, number };
+        let is_unaccounted =
+            |it: &Message| it.has_succeeded && it.fate.is_none() && !it.is_reported_lost;
+        let mut all = self.messages.all.range(id(0)..=id(u32::MAX));
+        let lost = all.find(|(_, message)| is_unaccounted(message)).map(|(&id, _)| id);
+        self.require(lost.is_none(), || format!("{lost:?} died with its receiver, unreported"));
     }
 
     fn settle(&mut self, id: MessageId, fate: &'static str) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use causeway_membership::Job;
 use causeway_wire::JobId;
 
-pub use self::messages::MessageId;
+pub use self::messages::{MessageId, Terms};
 use crate::Summary;
 
 #[derive(Default)]

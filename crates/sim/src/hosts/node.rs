@@ -18,6 +18,7 @@ use super::rank::Outbox;
 use super::{Host, Rank, typed};
 use crate::agenda::Event;
 use crate::network::Wire;
+use crate::scenario::pick;
 use crate::world::Context;
 
 type Key = (JobId, CopyId);
@@ -298,7 +299,13 @@ impl Node {
                 self.processes
                     .entry((id, copy))
                     .and_modify(|at| (at.facts.stopped_for, at.told) = (None, None));
-                context.soon(self.id, 20, NodeEvent::Run((id, copy)));
+                if let Some(mut rank) = context.ranks.remove(&(id, copy.member)) {
+                    rank.resume(copy.made_by, context);
+                    context.ranks.insert((id, copy.member), rank);
+                }
+                // Its program may get the processor before its agent's first word does.
+                let within = pick(&mut context.agenda.random, &[1, 20]);
+                context.soon(self.id, within, NodeEvent::Run((id, copy)));
             }
             Action::Kill(copy) => return self.kill((id, copy), Exit::Signal(9), context),
             Action::Forget(copy) => drop(self.processes.remove(&(id, copy))),

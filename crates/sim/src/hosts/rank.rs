@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causeway_delivery::{Delivery, Label, Mode, Network, Pattern, Route};
+use causeway_delivery::{Delivery, Failure, Label, Lost, Mode, Network, Pattern, Route};
 use causeway_membership::Exit;
 use causeway_wire::local::{
     CallSite, Notice, Origin, RankState, SpawnPart, SpawnRequest, Stage, ToRank,
 };
-use causeway_wire::{DomainId, JobId, MemberId, Program, RankSettings, SendMode};
+use causeway_wire::{
+    AttemptId, Change, DomainId, JobId, MemberId, Program, RankSettings, SendMode,
+};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::checks::MessageId;
+use crate::checks::{MessageId, Terms};
 use crate::scenario::pick;
 use crate::world::Context;
 
@@ -33,6 +35,12 @@ pub struct Rank {
     /// The messages that it will send before it next computes.
     burst: u32,
     open_sends: BTreeMap<u64, MessageId>,
+    /// To whom, and since when.
+    open_pings: BTreeMap<u64, (MemberId, Duration)>,
+    /// When all that it had sent was last confirmed. Nobody was silent to it then.
+    flushed_at: Duration,
+    /// Deaths that it has heard of since it last ran.
+    deaths: Vec<MemberId>,
     is_receiving: bool,
     /// Until then it posts no receive, so that messages pile up.
     sleeps_until: Duration,
@@ -68,18 +76,23 @@ impl Rank {
         context: &mut Context,
     ) -> Self {
         let is_spawned = matches!(origin, Origin::Spawned { .. });
+        let mut delivery = Delivery::new(member, settings.clone(), context.scenario.limits.clone());
+        delivery.distrust_map(context.agenda.now, AttemptId(0));
         Self {
             job,
             member,
             origin,
             settings: settings.clone(),
-            delivery: Delivery::new(member, settings.clone(), context.scenario.limits.clone()),
+            delivery,
             notice: Notice::default(),
             stage: Stage::Running,
             spawns: Vec::new(),
             sent: 0,
             burst: 1,
             open_sends: BTreeMap::new(),
+            open_pings: BTreeMap::new(),
+            flushed_at: Duration::ZERO,
+            deaths: Vec::new(),
             is_receiving: false,
             sleeps_until: Duration::ZERO,
             finishes_at: is_spawned.then(|| context.agenda.now + context.agenda.up_to(4000)),
@@ -88,7 +101,14 @@ impl Rank {
     }
 
     pub fn state(&self) -> RankState {
-        RankState { epoch: self.delivery.map().map(|map| map.epoch()), stage: self.stage }
+        let (epoch, stage) = (self.delivery.map().map(|map| map.epoch()), self.stage);
+        RankState { epoch, stage, warned_of: self.delivery.placement().warned_of() }
+    }
+
+    /// One of its copies is released, and may run before its agent has told it why.
+    pub fn resume(&mut self, made_by: AttemptId, context: &mut Context) {
+        self.delivery.distrust_map(context.agenda.now, made_by);
+        self.burst += 2;
     }
 
     /// How it stands, for the trace of a run that hangs.
@@ -112,8 +132,8 @@ impl Rank {
                 (context.checks.see_change(self.job, self.member, map, &change), Some(change))
             }
             ToRank::Notice(notice) => {
-                self.delivery.on_drained(notice.drained);
-                self.burst += u32::from(notice.offer.is_some()) * 3;
+                self.delivery.on_notice(now, &notice);
+                self.burst += u32::from(notice.offer.is_some() || notice.moving.is_some()) * 3;
                 return self.notice = notice;
             }
             ToRank::Cut(domains) if domains != self.delivery.cut() => {
@@ -126,6 +146,9 @@ impl Rank {
             _ => return,
         };
         self.delivery.adopt(now, map, change.as_ref());
+        if let Some(Change::Failure(dead)) = change.filter(|_| self.settings.elastic) {
+            self.deaths.extend(dead);
+        }
         self.burst += 2;
     }
 
@@ -171,6 +194,9 @@ impl Rank {
 
     /// Runs until it has to wait, or exits.
     pub fn run(&mut self, outbox: &mut Outbox, context: &mut Context) -> Option<Exit> {
+        if self.delivery.is_flushed() {
+            self.flushed_at = context.agenda.now;
+        }
         self.delivery.tick(context.agenda.now);
         self.delivery.unblock();
         match self.delivery.map().map(|map| map.seat(self.member).is_some()) {
@@ -182,6 +208,9 @@ impl Rank {
             Some(false) => self.delivery.leave(),
         }
         self.collect(context);
+        for dead in self.deaths.drain(..) {
+            context.checks.see_death_noted(self.job, self.member, dead);
+        }
         self.delivery.transmit(outbox);
         if self.delivery.is_drained() {
             self.stage = Stage::Drained;
@@ -235,23 +264,31 @@ impl Rank {
     fn send(&mut self, outbox: &mut Outbox, context: &mut Context) {
         let random = &mut context.agenda.random;
         let Some(map) = self.delivery.map() else { return };
-        let (Some(&own), Some(&peer)) = (map.seat(self.member), map.seats().choose(random)) else {
-            return;
-        };
+        let Some(&peer) = map.seats().choose(random) else { return };
         self.sent += 1;
+        let (now, token) = (context.agenda.now, self.sent.into());
+        if random.random_bool(0.1) {
+            // As a collective call does, whose data another rank carries across.
+            self.open_pings.insert(token, (peer.member, now));
+            let completion = self.delivery.ping(outbox, peer.member, Vec::new(), token);
+            return completion.into_iter().for_each(|it| self.complete(it, context));
+        }
         let id = MessageId { job: self.job, to: peer.member, from: self.member, number: self.sent };
-        let (length, mode) = (
-            pick(random, &LENGTHS),
-            pick(random, &[Mode::Standard, Mode::Standard, Mode::Synchronous]),
-        );
-        let needs_proof =
-            own.node.domain() != peer.node.domain() && self.settings.sends == SendMode::Confirmed;
-        let payload = context.checks.see_send(id, length, &peer, needs_proof, context.agenda.now);
+        let modes = [Mode::Standard, Mode::Standard, Mode::Untimed, Mode::Synchronous];
+        let (length, mode) = (pick(random, &LENGTHS), pick(random, &modes));
+        let is_freed = random.random_bool(0.1);
+        let terms = Terms {
+            is_confirmed: self.settings.sends == SendMode::Confirmed,
+            is_watched: mode != Mode::Untimed && !is_freed,
+        };
+        let payload = context.checks.see_send(id, length, &peer, terms, now);
         context.trace(|| format!("{id:?} is sent: {length} bytes, {mode:?}"));
-        self.open_sends.insert(self.sent.into(), id);
+        self.open_sends.insert(token, id);
         let to = (peer.member, Label { context: 0, tag: self.sent as i32 });
-        if let Some(completion) = self.delivery.send(outbox, to, payload, mode, self.sent.into()) {
-            self.complete(completion, context);
+        match self.delivery.send(outbox, to, payload, mode, token) {
+            Some(completion) => self.complete(completion, context),
+            None if is_freed => self.delivery.never_time_out(peer.member, token),
+            None => {}
         }
     }
 
@@ -265,6 +302,10 @@ impl Rank {
                 .checks
                 .see_return(MessageId { job: self.job, to, from, number }, &returned.payload);
         }
+        while let Some(Lost(sent)) = self.delivery.next_lost() {
+            let (to, from, number) = (sent.peer, self.member, sent.label.tag as u32);
+            context.checks.see_lost(MessageId { job: self.job, to, from, number });
+        }
     }
 
     fn complete(
@@ -273,7 +314,19 @@ impl Rank {
         context: &mut Context,
     ) {
         if let Some(id) = self.open_sends.remove(&completion.token) {
+            let silence = context.agenda.now - self.flushed_at;
+            let has_cause =
+                !self.delivery.cut().is_empty() || Some(silence) >= self.settings.send_timeout;
+            if matches!(completion.outcome, Err(Failure::TimedOut(_))) && !has_cause {
+                context.checks.fail(format!("{id:?} timed out after {silence:?} of silence"));
+            }
             return context.checks.see_completion(id, completion.outcome.map(drop));
+        }
+        if let Some((to, sent)) = self.open_pings.remove(&completion.token) {
+            if completion.outcome.is_ok() {
+                context.checks.see_success(self.job, (self.member, to), sent);
+            }
+            return;
         }
         self.is_receiving = false;
         match completion.outcome {

@@ -192,7 +192,8 @@ impl Node {
             (Some(Stage::Running), None) if may_finish => Stage::Finalizing,
             (Some(stage), _) => stage,
         };
-        process.state =
-            Some(RankState { epoch: epoch.or(process.state.and_then(|it| it.epoch)), stage });
+        let epoch = epoch.or(process.state.and_then(|it| it.epoch));
+        let warned_of = notice.moving.map(|warning| warning.attempt).unwrap_or_default();
+        process.state = Some(RankState { epoch, stage, warned_of });
     }
 }

@@ -1,0 +1,102 @@
+//! Which of its completed sends a rank must report if their receiver dies.
+//!
+//! A confirmation says only that a message is in the receiver's memory. An elastic job outlives that
+//! memory, so there a receiver also gives receipts for the messages that receives have taken, and a
+//! sender remembers each envelope until it has one. Any other job ends or rolls back at a death, and
+//! pays nothing for this.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::common::Common;
+use crate::frame::{RANGE_BYTES, Record, read_ranges, write_ranges};
+use crate::message::{Buffer, Envelope, Lost, Mode};
+use crate::pair::Pair;
+use crate::planted::{Bug, planted};
+
+/// A receipt leaves once it covers this many messages, or is this old. So receipts add under 2% to a
+/// busy pair's frames and one a second to a slow pair's, and a death casts doubt on few messages
+/// that were in fact received.
+const RECEIPT_MESSAGES: u32 = 64;
+const RECEIPT_AGE: Duration = Duration::from_secs(1);
+
+/// The receipt that a receiver is filling in.
+#[derive(Default)]
+pub struct Receipts {
+    ranges: Vec<Range<u64>>,
+    messages: u32,
+    /// The first tick at which it was not empty.
+    since: Option<Duration>,
+}
+
+impl<B: Buffer> Pair<B> {
+    /// The sender's side, before the message gets the pair's next number.
+    #[inline]
+    pub fn expect_receipt(&mut self, envelope: Envelope, mode: Mode, common: &Common<B>) {
+        // A synchronous send completes only once it is matched, and a collective call fails by itself.
+        if common.settings.elastic && matches!(mode, Mode::Standard | Mode::Untimed) {
+            self.unreceipted.insert(self.records.channel.unconfirmed().end, envelope);
+        }
+    }
+
+    pub fn on_receipt(&mut self, ranges: &[u8]) {
+        for range in read_ranges(ranges).filter(|range| !range.is_empty()) {
+            self.unreceipted.extract_if(range, |_, _| true).for_each(drop);
+        }
+    }
+
+    /// The peer has died. Sends that are still open fail by themselves.
+    pub fn report_unreceipted(&mut self, common: &mut Common<B>) {
+        for waiting in &self.waiting {
+            self.unreceipted.remove(&waiting.number);
+        }
+        let is_open = |message| self.outbound.get(&message).is_some_and(|sent| sent.is_open());
+        let completed = self.unreceipted.iter().filter(|&(&message, _)| !is_open(message));
+        // Its payload was on the way back.
+        let returning = self.returning.iter().map(|(returned, length)| Envelope {
+            peer: self.peer,
+            label: returned.label,
+            length: *length as usize,
+        });
+        if !planted(Bug::ForgetUnreceived) {
+            common.lost.extend(returning.chain(completed.map(|(_, &sent)| sent)).map(Lost));
+        }
+    }
+
+    /// The receiver's side: a receive has completed with this message.
+    #[inline]
+    pub fn note_received(&mut self, message: u64, common: &mut Common<B>) {
+        if !common.settings.elastic {
+            return;
+        }
+        match self.receipts.ranges.last_mut() {
+            Some(last) if last.end == message => last.end += 1,
+            _ => self.receipts.ranges.push(message..message + 1),
+        }
+        self.receipts.messages += 1;
+        self.make_ticking(common);
+        if self.receipts.messages >= RECEIPT_MESSAGES {
+            self.send_receipt(common);
+        }
+    }
+
+    /// Returns whether a receipt is still waiting to leave.
+    pub fn tick_receipts(&mut self, now: Duration, common: &mut Common<B>) -> bool {
+        let receipts = &mut self.receipts;
+        if receipts.messages > 0 && now - *receipts.since.get_or_insert(now) >= RECEIPT_AGE {
+            self.send_receipt(common);
+        }
+        self.receipts.messages > 0
+    }
+
+    pub fn send_receipt(&mut self, common: &mut Common<B>) {
+        let Receipts { ranges, .. } = std::mem::take(&mut self.receipts);
+        // A peer that has sealed may exit without confirming anything more.
+        if !ranges.is_empty() && !common.closed.contains_key(&self.peer) {
+            let mut bytes = vec![0; RANGE_BYTES * ranges.len()];
+            write_ranges(&ranges, &mut bytes);
+            self.records.push(Record::Receipt(&bytes), false);
+            self.make_ready(common);
+        }
+    }
+}

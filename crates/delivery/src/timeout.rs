@@ -1,0 +1,104 @@
+//! `--send-timeout`: which sends give up, and when.
+
+use std::time::Duration;
+
+use crate::common::Common;
+use crate::credit::cost;
+use crate::message::{Buffer, Failure, Mode, Token};
+use crate::pair::Pair;
+use crate::planted::{Bug, planted};
+use crate::sending::Source;
+
+/// How long a send has been open.
+#[derive(Clone, Copy)]
+pub enum Clock {
+    Off,
+    /// It starts at the next tick, so that a send need not read the time.
+    Unread,
+    Since(Duration),
+}
+
+impl Clock {
+    #[inline]
+    pub fn of(mode: Mode) -> Self {
+        match mode {
+            Mode::Standard | Mode::Synchronous => Clock::Unread,
+            Mode::Untimed if planted(Bug::TimeOutUnwatched) => Clock::Unread,
+            Mode::Untimed | Mode::Collective => Clock::Off,
+        }
+    }
+
+    fn has_passed(&mut self, now: Duration, timeout: Duration) -> bool {
+        if let Clock::Unread = self {
+            *self = Clock::Since(now);
+        }
+        matches!(*self, Clock::Since(since) if now - since >= timeout)
+    }
+}
+
+impl<B: Buffer> Pair<B> {
+    /// Whether the pair has an open send that might time out.
+    pub fn is_timed(&self, common: &Common<B>) -> bool {
+        let has_sends = !self.waiting.is_empty() || !self.outbound.is_empty();
+        has_sends && self.may_be_far && common.settings.send_timeout.is_some()
+    }
+
+    pub fn stop_clock(&mut self, token: Token) {
+        // The newest come first, since a request is usually freed as soon as it is made.
+        let small = self.waiting.iter_mut().rev().map(|waiting| &mut waiting.send);
+        let announced =
+            self.outbound.values_mut().rev().filter_map(|sent| match &mut sent.source {
+                Source::Open(send) => Some(send),
+                Source::Copy(_) => None,
+            });
+        let send = small.chain(announced).find(|send| send.token == token);
+        if let Some(send) = send.filter(|_| !planted(Bug::TimeOutUnwatched)) {
+            send.clock = Clock::Off;
+        }
+    }
+
+    /// How long the peer has owed a confirmation and said nothing.
+    fn silence(&mut self, now: Duration) -> Duration {
+        let owes_nothing = self.is_flushed() && !planted(Bug::SilenceWhileIdle);
+        if owes_nothing || self.may_be_frozen {
+            self.silent_since = None;
+            return Duration::ZERO;
+        }
+        now - *self.silent_since.get_or_insert(now)
+    }
+
+    /// Fails the sends that have waited too long for a peer in another domain that is cut off or silent.
+    /// A send that only waits for its receive is left alone. Returns whether any clock still runs.
+    pub fn time_out(&mut self, now: Duration, common: &mut Common<B>) -> bool {
+        let Some(timeout) = common.settings.send_timeout.filter(|_| self.is_timed(common)) else {
+            self.silent_since = None;
+            return false;
+        };
+        let is_silent = self.silence(now) >= timeout && !self.is_flushed();
+        let unheard = self.unreachable || is_silent;
+        let failure = Err(Failure::TimedOut(self.peer));
+        for mut waiting in std::mem::take(&mut self.waiting) {
+            if waiting.send.clock.has_passed(now, timeout) && unheard {
+                // If the message is on its way, it or the tombstone wins, and the other is a repeat.
+                self.bury(waiting.number, cost(waiting.envelope.length));
+                common.complete(waiting.send.token, waiting.send.buffer, failure);
+            } else {
+                self.waiting.push_back(waiting);
+            }
+        }
+        let mut running = !self.waiting.is_empty();
+        let mut late = Vec::new();
+        for (&message, outbound) in &mut self.outbound {
+            if let Source::Open(send) = &mut outbound.source {
+                running = true;
+                late.extend((send.clock.has_passed(now, timeout) && unheard).then_some(message));
+            }
+        }
+        for message in late {
+            if let Some(send) = self.abandon(message, common) {
+                common.complete(send.token, send.buffer, failure);
+            }
+        }
+        running
+    }
+}
