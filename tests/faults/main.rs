@@ -6,6 +6,7 @@
 
 mod cluster;
 mod cuts;
+mod endings;
 mod hosts;
 mod load;
 mod phases;

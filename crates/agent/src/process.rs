@@ -178,6 +178,7 @@ impl LocalJob {
             Some(FromKeeper::InputWanted(offset)) => {
                 return self.tell_console(ToConsole::InputWanted(copy, offset));
             }
+            Some(FromKeeper::Signalled) => return,
             _ => {}
         }
         self.with_process(copy, |process| match report {

@@ -1,6 +1,8 @@
 //! The agent's directories on its node's own disk.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -83,8 +85,11 @@ impl State {
 
     /// The keepers that earlier lives of this agent started and did not end.
     pub fn keepers(&self) -> anyhow::Result<Vec<(JobId, Kept)>> {
-        let parse = |entry: fs::DirEntry| {
-            let name = entry.file_name().into_string().ok()?;
+        let directory = self.directory.join("k");
+        let mut sockets = BTreeSet::from_iter(self.running_keepers()?);
+        sockets.extend(fs::read_dir(directory)?.flatten().map(|entry| entry.path()));
+        let parse = |socket: PathBuf| {
+            let name = socket.file_name()?.to_str()?;
             match name.split('-').map(|part| part.parse().ok()).collect::<Option<Vec<u32>>>()?[..] {
                 [job] => Some((JobId(job), Kept::Mount)),
                 [job, member, attempt] => Some((
@@ -94,7 +99,14 @@ impl State {
                 _ => None,
             }
         };
-        Ok(fs::read_dir(self.directory.join("k"))?.flatten().filter_map(parse).collect())
+        Ok(sockets.into_iter().filter_map(parse).collect())
+    }
+
+    /// The sockets of those that run, which the directory may have lost.
+    pub fn running_keepers(&self) -> io::Result<Vec<PathBuf>> {
+        let mut sockets = causeway_keeper::running_keepers()?;
+        sockets.retain(|socket| socket.parent() == Some(&self.directory.join("k")));
+        Ok(sockets)
     }
 }
 

@@ -76,6 +76,7 @@ pub fn main() -> ExitCode {
     let Arguments { globals, command } =
         Arguments::parse_from(run::as_mpiexec(std::env::args_os().collect()));
     start_logging();
+    exit_on_panic();
     heap::keep_freed_memory();
     let result = match command {
         Command::Run(command) => run::execute(command, &globals),
@@ -105,6 +106,18 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
 fn raise_descriptor_limit() -> rustix::io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+}
+
+/// A runtime outlives the panic of a task, and a daemon without one of its tasks would look healthy
+/// while its jobs hang. Every daemon may be killed at any time, and its successor carries on.
+fn exit_on_panic() {
+    /// What Rust exits with after a panic of the main thread.
+    const STATUS: i32 = 101;
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(STATUS);
+    }));
 }
 
 fn start_logging() {

@@ -10,7 +10,6 @@ use std::process::Command;
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use crate::EXTRA_DESCRIPTOR;
 use crate::protocol::{Ending, Launch};
 
 pub struct Child {
@@ -20,10 +19,11 @@ pub struct Child {
 }
 
 impl Child {
+    /// Each of `passed` is a descriptor, and the number under which the process finds it.
     pub fn start(
         launch: &Launch,
         stdio: [OwnedFd; 3],
-        extra: Option<OwnedFd>,
+        passed: Vec<(OwnedFd, i32)>,
     ) -> Result<Self, String> {
         if let Some(pid) = launch.namespaces_of {
             enter_namespaces(pid)
@@ -33,7 +33,7 @@ impl Child {
         std::env::set_current_dir(directory).map_err(|error| {
             format!("cannot enter the directory {}: {error}", directory.display())
         })?;
-        let child = Self::spawn(launch, stdio, extra)
+        let child = Self::spawn(launch, stdio, passed)
             .map_err(|error| format!("cannot run {}: {error}", launch.program.display()));
         // The keeper must not keep the job's directory busy.
         let _ = std::env::set_current_dir("/");
@@ -44,9 +44,9 @@ impl Child {
     fn spawn(
         launch: &Launch,
         [input, output, error]: [OwnedFd; 3],
-        extra: Option<OwnedFd>,
+        passed: Vec<(OwnedFd, i32)>,
     ) -> io::Result<Self> {
-        launch.limits.apply()?;
+        let limits = launch.limits.clone();
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
         let (deaths, no_signals) = watch_deaths()?;
         // As with `mpiexec`, a bare name may mean a file in the job's directory.
@@ -55,7 +55,6 @@ impl Child {
             Command::new(if here.is_file() { here.as_os_str() } else { &launch.program });
         command.args(&launch.arguments).env_clear().envs(launch.environment.iter().cloned());
         command.stdin(input).stdout(output).stderr(error).process_group(0);
-        let extra_number = extra.as_ref().map(AsRawFd::as_raw_fd);
         // SAFETY: the keeper has one thread, and the closure makes only system calls. The descriptor
         // that it overwrites is one that the keeper opened for itself, before any that `spawn` uses.
         unsafe {
@@ -67,13 +66,14 @@ impl Child {
                 }
                 libc::sigprocmask(libc::SIG_SETMASK, &no_signals, std::ptr::null_mut());
                 libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
-                if let Some(number) = extra_number
-                    && (libc::dup2(number, EXTRA_DESCRIPTOR) < 0
-                        || libc::fcntl(EXTRA_DESCRIPTOR, libc::F_SETFD, 0) < 0)
-                {
-                    return Err(io::Error::last_os_error());
+                for (descriptor, number) in &passed {
+                    if libc::dup2(descriptor.as_raw_fd(), *number) < 0
+                        || libc::fcntl(*number, libc::F_SETFD, 0) < 0
+                    {
+                        return Err(io::Error::last_os_error());
+                    }
                 }
-                Ok(())
+                limits.apply()
             });
         }
         Ok(Self { pid: Pid::from_child(&command.spawn()?), deaths })

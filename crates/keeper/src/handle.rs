@@ -5,13 +5,18 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use causeway_wire::codec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 
+use crate::address::{running_keepers, title};
 use crate::protocol::{FromKeeper, Launch, ToKeeper};
+
+/// A keeper without an agent renews its socket four times a second.
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 /// What a keeper said, or `None` once it is gone.
 pub type Report = Option<FromKeeper>;
@@ -33,7 +38,7 @@ impl Keeper {
         report: impl Fn(Report) + 'static,
     ) -> io::Result<Self> {
         let mut command = tokio::process::Command::new("/proc/self/exe");
-        command.arg0("causeway").arg("keeper").current_dir("/");
+        command.arg0(title(socket)).arg("keeper").current_dir("/");
         command.stdin(OwnedFd::from(UnixListener::bind(socket)?));
         // If the agent dies from here on, the keeper finds this connection closed, and does not wait for a launch.
         let connection = std::os::unix::net::UnixStream::connect(socket)?;
@@ -52,7 +57,9 @@ impl Keeper {
 
     /// Connects to a keeper that runs already. The first report is its hello, or that it is gone.
     pub fn find(socket: PathBuf, report: impl Fn(Report) + 'static) -> Self {
-        Self::over(UnixStream::connect(socket), report)
+        let runs =
+            |socket: &Path| running_keepers().is_ok_and(|all| all.iter().any(|at| at == socket));
+        Self::over(async move { connect(&socket, runs).await }, report)
     }
 
     fn over(
@@ -85,4 +92,27 @@ impl Keeper {
     pub fn send(&self, message: ToKeeper) {
         let _ = self.messages.send(message);
     }
+}
+
+/// Gives a keeper time to renew its socket, for as long as it `runs`.
+async fn connect(socket: &Path, runs: impl Fn(&Path) -> bool) -> io::Result<UnixStream> {
+    loop {
+        match UnixStream::connect(socket).await {
+            Err(_) if runs(socket) => tokio::time::sleep(RECONNECT_DELAY).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Asks a keeper that has no agent for its tag, and gives it if its process still runs. This waits
+/// for ever for a keeper that has ended.
+pub async fn living_tag(socket: &Path) -> Option<Vec<u8>> {
+    let mut stream = connect(socket, |_| true).await.ok()?;
+    let mut received = Vec::new();
+    while let Ok(1..) = stream.read_buf(&mut received).await {
+        if let Some(FromKeeper::Hello { tag, pid }) = codec::take(&mut received).ok()? {
+            return pid.map(|_| tag);
+        }
+    }
+    None
 }

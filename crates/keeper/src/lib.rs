@@ -2,19 +2,24 @@
 //!
 //! A keeper holds what a crash would otherwise lose: the rank's exit status, the output that the
 //! console has not confirmed, and a tag in which the agent notes what it knows of the rank. It
-//! listens on a socket in the agent's state directory, so a new agent finds every keeper by listing it.
+//! listens on a socket in the agent's state directory, where a new agent finds it.
 
+mod address;
 mod child;
 mod handle;
 mod pipes;
+mod pmi;
 mod process;
 mod protocol;
+mod signals;
 
-pub use handle::{Keeper, Report};
+pub use address::running_keepers;
+pub use handle::{Keeper, Report, living_tag};
 pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,
 };
+pub use signals::{RANKS_SIGNALS, block_ranks_signals};
 
 /// The descriptor under which a kept process finds the one that [`Keeper::start`] was given.
 pub const EXTRA_DESCRIPTOR: i32 = 3;

@@ -7,29 +7,40 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::time::{Duration, Instant};
 
 use causeway_wire::codec;
+use causeway_wire::environment::PMI_DESCRIPTOR;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::EXTRA_DESCRIPTOR;
+use crate::address::{Address, PROCESS_NAME};
 use crate::child::{self, Child};
 use crate::pipes::{InputPipe, Outputs};
+use crate::pmi::{self, Pmi};
 use crate::protocol::{Channel, Ending, FromKeeper, Launch, ToKeeper};
+use crate::signals::Signals;
 
 /// With no agent for this long, the job has given the node up, and nobody else would end the rank.
 const ORPHAN_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// The same after a SIGTERM, so that a node's shutdown is not held up. It is Slurm's usual grace.
+const TERMINATED_ORPHAN_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// How long the children of an ended process, such as a `tee`, may go on writing.
 const LINGER_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Runs a keeper. Standard input is its listening socket, and standard output the descriptor to pass on, if any.
 pub fn keep(passes_descriptor: bool) -> io::Result<()> {
+    let signals = Signals::catch()?;
+    rustix::thread::set_name(PROCESS_NAME)?;
     rustix::process::setsid()?;
     let listener = UnixListener::from(io::stdin().as_fd().try_clone_to_owned()?);
     let extra = passes_descriptor.then(|| io::stdout().as_fd().try_clone_to_owned()).transpose()?;
     rustix::stdio::dup2_stdout(File::create("/dev/null")?)?;
-    let (mut agent, _) = listener.accept()?;
+    let address = Address::new(listener)?;
+    let mut agent = address.accept()?;
     let ToKeeper::Launch(launch) = codec::read(&mut agent)? else {
         return Err(io::Error::other("a keeper's first message must be a launch"));
     };
-    let mut keeper = Keeper::launch(listener, launch, extra)?;
+    let mut keeper = Keeper::launch(address, signals, launch, extra)?;
     keeper.greet(agent);
     let result = keeper.run();
     child::kill_descendants();
@@ -37,10 +48,13 @@ pub fn keep(passes_descriptor: bool) -> io::Result<()> {
 }
 
 struct Keeper {
-    listener: UnixListener,
+    address: Address,
+    signals: Signals,
+    pmi: Pmi,
     agent: Option<UnixStream>,
     received: Vec<u8>,
     orphan_since: Option<Instant>,
+    orphan_time_max: Duration,
     tag: Vec<u8>,
     child: Option<Child>,
     ending: Option<Ending>,
@@ -60,22 +74,35 @@ struct Told {
 }
 
 impl Keeper {
-    fn launch(listener: UnixListener, launch: Launch, extra: Option<OwnedFd>) -> io::Result<Self> {
+    fn launch(
+        address: Address,
+        signals: Signals,
+        launch: Launch,
+        extra: Option<OwnedFd>,
+    ) -> io::Result<Self> {
         let mut outputs = Outputs::default();
         let (input, their_input) = match launch.reads_input {
             true => InputPipe::open().map(|(ours, theirs)| (Some(ours), theirs))?,
             false => (None, File::open("/dev/null")?.into()),
         };
         let stdio = [their_input, outputs.open(Channel::Output)?, outputs.open(Channel::Error)?];
-        let (child, ending) = match Child::start(&launch, stdio, extra) {
+        let mut pmi = Pmi::default();
+        let mut passed = Vec::from_iter(extra.map(|descriptor| (descriptor, EXTRA_DESCRIPTOR)));
+        if launch.watches_pmi {
+            passed.push((pmi.open()?, PMI_DESCRIPTOR));
+        }
+        let (child, ending) = match Child::start(&launch, stdio, passed) {
             Ok(child) => (Some(child), None),
             Err(cause) => (None, Some(Ending::NotStarted(cause))),
         };
         Ok(Self {
-            listener,
+            address,
+            signals,
+            pmi,
             agent: None,
             received: Vec::new(),
             orphan_since: None,
+            orphan_time_max: ORPHAN_TIME_MAX,
             tag: launch.tag,
             child,
             ending,
@@ -90,10 +117,20 @@ impl Keeper {
     fn run(&mut self) -> io::Result<()> {
         loop {
             self.pump()?;
-            if self.orphan_since.is_some_and(|since| since.elapsed() > ORPHAN_TIME_MAX) {
-                return Ok(());
+            if let Some(since) = self.orphan_since {
+                if since.elapsed() > self.orphan_time_max {
+                    return Ok(());
+                }
+                let _ = self.address.renew();
             }
-            let [connecting, speaking, ended] = self.wait()?;
+            let [connecting, speaking, ended, signalled, called] = self.wait()?;
+            if signalled {
+                self.hear_signals();
+            }
+            if called && self.pmi.was_called() {
+                self.obey(ToKeeper::Kill)?;
+                self.ending = Some(Ending::NotStarted(pmi::CAUSE.into()));
+            }
             if ended {
                 self.end_child(Child::collect)?;
             }
@@ -107,18 +144,30 @@ impl Keeper {
                 }
             }
             if connecting {
-                let (agent, _) = self.listener.accept()?;
+                let agent = self.address.accept()?;
                 self.greet(agent);
             }
         }
     }
 
-    /// Sleeps until there is work. Says whether it is a new agent, a message, or a process's end.
-    fn wait(&self) -> io::Result<[bool; 3]> {
+    fn hear_signals(&mut self) {
+        while let Some(signal) = self.signals.receive() {
+            if signal == libc::SIGTERM {
+                self.orphan_time_max = TERMINATED_ORPHAN_TIME_MAX;
+            }
+            self.tell(&FromKeeper::Signalled);
+        }
+    }
+
+    /// Sleeps until there is work. Says whether it is a new agent, a message, a process's end, a
+    /// signal, or a call to the launcher.
+    fn wait(&self) -> io::Result<[bool; 5]> {
         let watched = [
-            Some(self.listener.as_fd()),
+            Some(self.address.listener.as_fd()),
             self.agent.as_ref().map(AsFd::as_fd),
             self.child.as_ref().map(|child| child.deaths.as_fd()),
+            Some(self.signals.descriptor()),
+            self.pmi.0.as_ref().map(AsFd::as_fd),
         ];
         let readable =
             watched.into_iter().flatten().chain(self.outputs.readable().map(AsFd::as_fd));
@@ -182,6 +231,8 @@ impl Keeper {
         let pid = self.child.as_ref().map(|child| child.pid.as_raw_pid());
         match message {
             ToKeeper::Tag(tag) => self.tag = tag,
+            ToKeeper::Signal(signal) | ToKeeper::SignalGroup(signal)
+                if self.signals.is_echo(signal) => {}
             ToKeeper::Signal(signal) => {
                 pid.into_iter().for_each(|pid| child::send_signal(pid, signal))
             }

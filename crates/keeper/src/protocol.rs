@@ -20,6 +20,8 @@ pub struct Launch {
     pub namespaces_of: Option<u32>,
     /// Whether standard input is a pipe. Otherwise it is empty.
     pub reads_input: bool,
+    /// Whether to end it if it loads stock MPICH.
+    pub watches_pmi: bool,
     pub tag: Vec<u8>,
 }
 
@@ -133,6 +135,8 @@ pub enum FromKeeper {
     Flushed {
         input_offset: u64,
     },
+    /// The keeper itself has had one of the signals that are meant for ranks.
+    Signalled,
     /// The launched process has ended. Output may follow.
     Ended(Ending),
     /// No descendant is left, and the console has all output.
