@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use causeway_keeper::Launch;
 use causeway_membership::{CopyId, Exit, Job};
+use causeway_wire::environment::{LAUNCHER_VARIABLES, PMI_DESCRIPTOR_TEXT, PMI_VARIABLE};
 use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use causeway_wire::{MemberId, Seat};
 
@@ -83,9 +84,15 @@ impl LocalJob {
         variables.extend(causeway_mover::launch_environment(baseline, |name| {
             variables.get(OsStr::new(name)).cloned()
         }));
-        variables.extend(
-            position(job, seat).map(|(name, value)| (name.into(), value.to_string().into())),
-        );
+        let position = position(job, seat);
+        variables.extend(position.map(|(name, value)| (name.into(), value.to_string().into())));
+        // `run` may itself be another launcher's process.
+        variables.retain(|name, _| LAUNCHER_VARIABLES.iter().all(|theirs| name != theirs));
+        // On stock MPICH, a world of one rank is still right.
+        let watches_pmi = !position.contains(&("PMI_SIZE", 1));
+        if watches_pmi {
+            variables.insert(PMI_VARIABLE.into(), PMI_DESCRIPTOR_TEXT.into());
+        }
         variables.entry("GFORTRAN_UNBUFFERED_PRECONNECTED".into()).or_insert_with(|| "y".into());
         variables.extend(
             [("MPI_APPNUM", program.number.to_string().into()), ("PWD", program.directory.clone())]
@@ -97,6 +104,7 @@ impl LocalJob {
             arguments: program.arguments.clone(),
             environment: variables.into_iter().collect(),
             directory: program.directory.clone(),
+            watches_pmi,
             ..bare
         })
     }

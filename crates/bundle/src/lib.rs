@@ -10,13 +10,10 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
+use causeway_wire::environment::{SONAME, substitute};
 pub use program::{ProgramError, Report, check};
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/library.so"));
-
-/// The name that conda, PyPI and Intel binaries ask for. Those with `DT_RPATH` ignore
-/// `LD_LIBRARY_PATH`, and take a preloaded library only if this is its soname.
-const SONAME: &str = "libmpi.so.12";
 
 /// Debian's name, and the one that mpi4py tries first. They are links, so the loader sees one file.
 const OTHER_NAMES: [&str; 2] = ["libmpich.so.12", "libmpi.so"];
@@ -88,17 +85,8 @@ impl Installed {
         &self,
         inherited: impl Fn(&OsStr) -> Option<OsString>,
     ) -> Vec<(OsString, OsString)> {
-        let join = |first: OsString, second: OsString| match (first.is_empty(), second.is_empty()) {
-            (false, false) => [first, second].join(OsStr::new(":")),
-            (true, _) => second,
-            (_, true) => first,
-        };
-        let old = |name: &str| inherited(OsStr::new(name)).unwrap_or_default();
-        vec![
-            ("LD_LIBRARY_PATH".into(), join(self.directory.clone().into(), old("LD_LIBRARY_PATH"))),
-            // The user's come first: a preloaded profiler wraps MPI calls and forwards them to us.
-            ("LD_PRELOAD".into(), join(old("LD_PRELOAD"), self.library().into())),
-        ]
+        let variables = substitute(&self.library(), |name| inherited(OsStr::new(name)));
+        variables.map(|(name, value)| (name.into(), value)).into()
     }
 }
 
@@ -119,14 +107,6 @@ mod tests {
         fs::write(&library, "torn").unwrap();
         install(parent.path()).unwrap();
         assert!(fs::read(&library).unwrap() == LIBRARY);
-    }
-
-    #[test]
-    fn the_users_own_libraries_stay_in_the_environment() {
-        let installed = Installed { directory: "/state".into() };
-        let values: Vec<_> =
-            installed.environment(|_| Some("/own".into())).into_iter().map(|pair| pair.1).collect();
-        assert_eq!(values, ["/state:/own", "/own:/state/libmpi.so.12"]);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 mod clocks;
+mod exec;
 mod next;
 mod signal_stacks;
 
@@ -18,4 +19,5 @@ extern "C" fn at_load() {
     next::getrusage();
     next::sigaltstack();
     signal_stacks::equip();
+    exec::prepare();
 }

@@ -3,6 +3,8 @@
 use std::ffi::{c_int, c_ulong, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering};
 
+use crate::exec::Strings;
+
 /// A thread's first function. `pthread_exit` and cancellation unwind through it.
 pub type Routine = unsafe extern "C-unwind" fn(*mut c_void) -> *mut c_void;
 
@@ -19,6 +21,10 @@ macro_rules! hidden {
 
 hidden! {
     clock_gettime(libc::clockid_t, *mut libc::timespec);
+    execve(*const libc::c_char, Strings, Strings);
+    execvpe(*const libc::c_char, Strings, Strings);
+    posix_spawn(*mut libc::pid_t, *const libc::c_char, *const c_void, *const c_void, Strings, Strings);
+    posix_spawnp(*mut libc::pid_t, *const libc::c_char, *const c_void, *const c_void, Strings, Strings);
     getrusage(c_int, *mut libc::rusage);
     sigaltstack(*const libc::stack_t, *mut libc::stack_t);
     pthread_create(*mut libc::pthread_t, *const libc::pthread_attr_t, Routine, *mut c_void);

@@ -66,10 +66,9 @@ impl Cause {
         )
     }
 
-    /// The status that a shell would report. Only `MPI_Abort` with zero gives zero.
+    /// The status that a shell would report. It is never zero, which says that the job finished.
     fn exit_code(&self) -> u8 {
         match *self {
-            Self::Aborted(0) => 0,
             Self::Aborted(code) | Self::Exited(Exit::Code(code)) => (code as u8).max(1),
             Self::Exited(Exit::Signal(signal)) => 128 | signal as u8,
             Self::Exited(Exit::NotStarted(_)) => 127,

@@ -5,7 +5,6 @@ use std::sync::Once;
 
 use causeway_mpi::handler::Scope;
 use causeway_mpi::{Error, Result, info, lifecycle, returned, runtime};
-use causeway_wire::local::TICKET_VARIABLE;
 
 use crate::argument::{Out, items};
 
@@ -28,14 +27,13 @@ pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
         runtime::disown();
     }
     static DONE: Once = Once::new();
+    crate::launcher::check()?;
     let started = call()?;
     DONE.call_once(|| {
         crate::conversion::publish_markers();
         // SAFETY: the handler only stores to an atomic, and the library is never unloaded.
         unsafe { libc::pthread_atfork(None, None, Some(in_forked_child)) };
-        // An MPI program that this rank starts is then a job of its own, and does not claim this rank's place.
-        // SAFETY: the C library frees nothing here, so a thread that reads the environment meets no dangling pointer.
-        unsafe { std::env::remove_var(TICKET_VARIABLE) };
+        crate::launcher::release();
     });
     Ok(started)
 }

@@ -29,6 +29,7 @@ mod group;
 mod hand_over;
 mod handler;
 mod info;
+mod launcher;
 mod op;
 mod partitioned;
 mod point;

@@ -1,0 +1,129 @@
+//! Decides which MPI library the programs get that a rank starts.
+//!
+//! A wrapper that has yet to start the rank's program passes ours on, whatever it has done to the
+//! loader's variables. Another launcher's processes get the library that they were built with.
+
+use std::ffi::{CStr, CString, OsStr, OsString, c_char, c_int, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::OnceLock;
+
+use causeway_wire::environment::{SONAME, has_other_launcher, substitute, withdraw};
+use causeway_wire::local::TICKET_VARIABLE;
+use libc::pid_t;
+
+use crate::next;
+
+/// An array of strings that ends in a null pointer.
+pub type Strings = *const *const c_char;
+
+unsafe extern "C" {
+    static mut environ: Strings;
+}
+
+static LIBRARY: OnceLock<&'static Path> = OnceLock::new();
+
+/// Does what would take locks in the child of a `fork`.
+pub fn prepare() {
+    let _ = (next::execve(), next::execvpe());
+    // SAFETY: `dladdr` fills in plain data, and its name lasts as long as this library.
+    let path = unsafe {
+        let mut found: libc::Dl_info = std::mem::zeroed();
+        if libc::dladdr((&raw const LIBRARY).cast(), &mut found) == 0 {
+            return;
+        }
+        Path::new(OsStr::from_bytes(CStr::from_ptr(found.dli_fname).to_bytes()))
+    };
+    if path.ends_with(SONAME) {
+        LIBRARY.get_or_init(|| path);
+    }
+}
+
+/// # Safety
+/// The array may be null, and must otherwise outlive the iterator.
+unsafe fn each<'a>(strings: Strings) -> impl Iterator<Item = &'a CStr> {
+    // SAFETY: nothing is read past the null pointer at the end.
+    (0..).map_while(move |at| unsafe {
+        let string = if strings.is_null() { std::ptr::null() } else { *strings.add(at) };
+        (!string.is_null()).then(|| CStr::from_ptr(string))
+    })
+}
+
+fn value_of<'a>(entry: &'a CStr, name: &str) -> Option<&'a [u8]> {
+    entry.to_bytes().strip_prefix(name.as_bytes())?.strip_prefix(b"=")
+}
+
+/// Calls `start` with the environment that the new program should have.
+///
+/// # Safety
+/// `given` must be null or an environment.
+unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int) -> c_int {
+    // SAFETY: the caller keeps the environment until this returns.
+    let entries = || unsafe { each(given) };
+    let find = |name: &str| entries().find_map(|entry| value_of(entry, name));
+    let look_up = |name: &str| find(name).map(|value| OsStr::from_bytes(value).to_owned());
+    let changes: [(&str, OsString); 3] = match LIBRARY.get() {
+        Some(library) if has_other_launcher(look_up) => withdraw(library, look_up),
+        Some(library) if find(TICKET_VARIABLE).is_some() => substitute(library, look_up),
+        _ => return start(given),
+    };
+    if changes.iter().all(|(name, value)| find(name).unwrap_or_default() == value.as_bytes()) {
+        // After a `vfork`, whatever is allocated here would stay in the parent.
+        drop(changes);
+        return start(given);
+    }
+    let added: Vec<_> = (changes.iter().filter(|(_, value)| !value.is_empty()))
+        .flat_map(|(name, value)| CString::new([name.as_bytes(), b"=", value.as_bytes()].concat()))
+        .collect();
+    let is_kept = |entry: &&CStr| changes.iter().all(|(name, _)| value_of(entry, name).is_none());
+    let all = entries().filter(is_kept).chain(added.iter().map(CString::as_c_str));
+    let pointers: Vec<_> = all.map(CStr::as_ptr).chain([std::ptr::null()]).collect();
+    start(pointers.as_ptr())
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execve(path: *const c_char, words: Strings, given: Strings) -> c_int {
+    // SAFETY: these are the caller's arguments.
+    unsafe { with_environment(given, |environment| next::execve()(path, words, environment)) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execvpe(name: *const c_char, words: Strings, given: Strings) -> c_int {
+    // SAFETY: these are the caller's arguments.
+    unsafe { with_environment(given, |environment| next::execvpe()(name, words, environment)) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execv(path: *const c_char, words: Strings) -> c_int {
+    // SAFETY: these are the caller's arguments, and the C library's environment.
+    unsafe { execve(path, words, environ) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn execvp(name: *const c_char, words: Strings) -> c_int {
+    // SAFETY: as above.
+    unsafe { execvpe(name, words, environ) }
+}
+
+macro_rules! spawns {
+    ($($name:ident),*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(
+            pid: *mut pid_t,
+            path: *const c_char,
+            actions: *const c_void,
+            attributes: *const c_void,
+            words: Strings,
+            given: Strings,
+        ) -> c_int {
+            // SAFETY: these are the caller's arguments.
+            unsafe {
+                with_environment(given, |environment| {
+                    next::$name()(pid, path, actions, attributes, words, environment)
+                })
+            }
+        }
+    )*};
+}
+
+spawns!(posix_spawn, posix_spawnp);
