@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{anyhow, bail};
-use causeway_membership::messages::{ProtectionRequest, Reply, Request};
+use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
     DomainView, History, Job, Outcome, Overview, Requester, Resize, Token, Unanswered,
@@ -123,6 +123,11 @@ impl Client {
     /// Returns once the log has a new policy or the console's word, or no longer needs it.
     pub async fn protect(&self, job: JobId, request: ProtectionRequest) -> anyhow::Result<()> {
         self.ask(Request::Protect(job, request)).await.map(drop)
+    }
+
+    /// Returns once the log has the request, or will not take it now. The job shows which.
+    pub async fn console(&self, job: JobId, request: ConsoleRequest) -> anyhow::Result<()> {
+        self.ask(Request::Console(job, request)).await.map(drop)
     }
 
     async fn outcome(&self, request: Request) -> Outcome {

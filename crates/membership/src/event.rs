@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use causeway_wire::local::CallSite;
 use causeway_wire::{
-    Change, ChangeError, Digest, Epoch, MemberId, NodeId, RankMap, WorldId, codec,
+    Change, ChangeError, Digest, Epoch, HostId, MemberId, NodeId, RankMap, WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Cause, Death, Ending, Job, Leaver, Life, MEMBERS_MAX, NodeEntry, Phase, Protect,
-    Resize, Snapshot, Spawn, Token, Verdict,
+    Attempt, Cause, ConsoleSite, Death, Ending, Job, Leaver, Life, MEMBERS_MAX, NodeEntry, Phase,
+    Protect, Resize, Snapshot, Spawn, Token, Verdict,
 };
 
 /// A job remembers how this many requests ended.
@@ -63,6 +63,8 @@ pub enum Event {
     Protect(Protect),
     /// As `Lost`, for a command that gives up a domain in which the job has no rank.
     Abandon(Token, Vec<NodeId>),
+    /// Names the job's console.
+    Console(HostId, ConsoleSite),
 }
 
 /// Why an event cannot follow a job's log.
@@ -136,6 +138,7 @@ impl Job {
                 self.lose(&nodes.iter().copied().collect())?;
                 self.record(*token, Verdict::Done { epoch: self.epoch(), stall: None });
             }
+            (Event::Console(id, site), _) => self.console = Some(Arc::new((*id, site.clone()))),
             (Event::Protect(event), _) => self.protect(event)?,
             (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),
             (Event::End(ending), _) if !self.is_doomed() => self.end(*ending),

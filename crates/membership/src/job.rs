@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causeway_wire::{
-    AttemptId, Change, DomainId, Epoch, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
-    RankMap, Seat, WorldId, codec, stored,
+    AttemptId, Change, DomainId, Epoch, HostId, JobId, JobSpec, MemberId, NodeId, Program,
+    ProgramId, RankMap, Seat, WorldId, codec, stored,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,9 @@ use crate::history::replay;
 use crate::numbered::Numbered;
 use crate::planted::{Bug, planted};
 use crate::protection::Protection;
-use crate::{Attempt, Death, Ending, Incarnation, Mark, Misfit, NodeEntry, Token, Verdict};
+use crate::{
+    Attempt, ConsoleSite, Death, Ending, Incarnation, Mark, Misfit, NodeEntry, Token, Verdict,
+};
 
 /// The most members that a job holds at once.
 pub const MEMBERS_MAX: usize = 1 << 18;
@@ -76,6 +78,8 @@ pub struct Job {
     pub(crate) deaths: Arc<Numbered<Death>>,
     #[serde(deserialize_with = "stored::since_4")]
     pub(crate) protection: Protection,
+    #[serde(deserialize_with = "stored::since_4")]
+    pub(crate) console: Option<Arc<(HostId, ConsoleSite)>>,
 }
 
 impl Job {
@@ -130,6 +134,7 @@ impl Job {
             signals: Vec::new(),
             deaths: Arc::default(),
             protection: Protection::default(),
+            console: None,
         };
         job.arm();
         Ok(job)

@@ -14,6 +14,7 @@
 
 mod attempt;
 mod chain;
+mod console;
 mod coordinator;
 mod ending;
 mod event;
@@ -42,6 +43,7 @@ pub mod timing;
 
 pub use attempt::{Attempt, Outcome, Phase, Resize, Spawn, Token, Verdict};
 pub use chain::Mark;
+pub use console::ConsoleSite;
 pub use coordinator::{Coordinator, Order, Settings};
 pub use ending::{Cause, Death, Ending, Exit};
 pub use event::{Event, Misfit};

@@ -13,8 +13,8 @@ use causeway_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DomainView, Feed, History, Item, Job, NodeInfo, Outcome, Overview, Parcel, Position, Report,
-    Resize, Token,
+    ConsoleSite, DomainView, Feed, History, Item, Job, NodeInfo, Outcome, Overview, Parcel,
+    Position, Report, Resize, Token,
 };
 
 /// What happened on the link to a host.
@@ -149,6 +149,7 @@ pub enum Request {
     Abandon(JobId),
     Signal(JobId, i32),
     Protect(JobId, ProtectionRequest),
+    Console(JobId, ConsoleRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +163,14 @@ pub enum ProtectionRequest {
     Marked(SnapshotId, Result<(), String>),
     /// From the console: it has taken them back for this timeline, or why it cannot.
     Undone(Timeline, Result<(), String>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ConsoleRequest {
+    /// Describes the job's console, or asks to replace a detached job's if that has fallen silent.
+    Claim(ConsoleSite),
+    /// The ranks of this timeline had files open in a console that is gone, so the job must roll back.
+    LeaveTimeline(Timeline, String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -54,6 +54,9 @@ pub const LEADER_WAIT: Duration = Duration::from_secs(6);
 /// By default, a job whose `run` command is silent for this long is ended.
 pub const CONSOLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A detached job's console that is silent for this long gives way to a standby. Two beats may be late.
+pub const CONSOLE_SUSPECT: Duration = Duration::from_secs(3);
+
 /// How long spawned ranks have to reach `MPI_Init`, not counting cuts.
 pub const SPAWN_DEADLINE: Duration = Duration::from_secs(120);
 

@@ -20,6 +20,7 @@ mod recorder;
 mod restore;
 mod store;
 
+pub use disk::is_local;
 pub use journal::{Journal, Undone};
 pub use recorder::{Places, Recorder, Refusal};
 pub use store::STORE_PREFIX;

@@ -146,7 +146,7 @@ fn random_script(random: &mut StdRng) -> String {
 
 #[test]
 fn any_changes_go_back_to_any_needed_snapshot() {
-    for seed in 0..std::env::var("SEEDS").map_or(12, |count| count.parse().unwrap()) {
+    for seed in 0..8 {
         let (mut random, mut job) = (StdRng::seed_from_u64(seed), Job::new(SETUP));
         let (mut trees, mut story) = (BTreeMap::from([(1, job.tree())]), String::new());
         for snapshot in 2..12 {

@@ -117,15 +117,19 @@ fn descendants() -> Vec<u32> {
     found.split_off(1)
 }
 
-/// The name of a living descendant that has no more filters than this process.
-fn unwatched() -> Option<String> {
-    let describe = |pid: u32| {
+/// Whether a descendant has ended, or has more filters than this process.
+pub fn is_watched(pid: u32) -> bool {
+    let filters = |pid: u32| {
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
         field("State:").filter(|state| !state.starts_with('Z'))?;
-        Some((field("Seccomp_filters:")?.parse::<u32>().ok()?, field("Name:")?.to_owned()))
+        Some(field("Seccomp_filters:").and_then(|count| count.parse().ok()).unwrap_or(0u32))
     };
-    let (own, _) = describe(std::process::id())?;
-    let mut all = descendants().into_iter().filter_map(describe);
-    all.find(|(filters, _)| *filters <= own).map(|(_, name)| name)
+    filters(pid).is_none_or(|count| Some(count) > filters(std::process::id()))
+}
+
+/// The name of a descendant that is not.
+fn unwatched() -> Option<String> {
+    let pid = descendants().into_iter().find(|&pid| !is_watched(pid))?;
+    Some(std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default().trim().into())
 }

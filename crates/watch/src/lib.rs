@@ -14,4 +14,4 @@ mod thread;
 
 pub use call::{Call, Edit, Found};
 pub use filter::Watched;
-pub use handover::{Watcher, submit};
+pub use handover::{Watcher, is_watched, submit};

@@ -3,6 +3,7 @@
 //! A coordinator lives for one term. All that it knows beyond the log is restated to the next one.
 
 mod ballot;
+mod consoles;
 mod decide;
 mod domains;
 #[cfg(test)]
@@ -176,7 +177,7 @@ impl Coordinator {
         let Some(watched) = self.commands.get_mut(&command) else { return };
         match message {
             FromCommand::Beat => {
-                let own = self.registry.live().values().filter(|job| job.spec().console == command);
+                let own = self.registry.live().values().filter(|job| job.console() == command);
                 for job in own {
                     self.timers.entry(job.id()).and_modify(|timers| timers.console_heard = now);
                 }
@@ -227,6 +228,9 @@ impl Coordinator {
             self.domains.clear_reports(job.id());
         }
         self.stale.insert(job.id());
+        if matches!(&item, Item::Event { event, .. } if matches!(**event, Event::Console(..))) {
+            self.timers.entry(job.id()).and_modify(|timers| timers.console_heard = now);
+        }
         if job.is_closed() {
             self.timers.remove(&job.id());
         } else {

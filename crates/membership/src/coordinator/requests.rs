@@ -89,6 +89,9 @@ impl Coordinator {
                 let nodes: Vec<_> = job.hosts().iter().filter(is_cut_off).copied().collect();
                 this.log_unless(nodes.is_empty() || !job.is_doomed(), job, Event::Lost(nodes))
             }),
+            Request::Console(id, request) => {
+                self.with_job(*id, |this, job| this.serve_console(held, job, request))
+            }
             Request::Protect(id, request) => {
                 self.with_job(*id, |this, job| this.protect(held, job, request))
             }

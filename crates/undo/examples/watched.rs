@@ -1,0 +1,29 @@
+//! Runs a command as one writer of a job in the current directory, to time what watching costs it.
+//!
+//!     watched idle|recording COMMAND...
+
+use std::os::unix::process::CommandExt;
+
+use causeway_undo::{Journal, Places, Recorder, STORE_PREFIX};
+use causeway_watch::{Watched, Watcher};
+use causeway_wire::{SnapshotId, Timeline};
+
+#[allow(unsafe_code)]
+fn main() -> std::io::Result<()> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let roots = vec![std::env::current_dir()?.into()];
+    let places = Places { store: format!("{STORE_PREFIX}timing"), roots, ..Places::default() };
+    let (journal, name) = (Journal::new(&places), rand::random());
+    if arguments[0] == "recording" {
+        journal.mark(Timeline(0), SnapshotId(1))?;
+    }
+    let (watcher, mut recorder) = (Watcher::bind(name)?, Recorder::new(places, None));
+    std::thread::spawn(move || {
+        watcher.serve(Watched::Changes, move |call| drop(recorder.before(call)))
+    });
+    let mut command = std::process::Command::new(&arguments[1]);
+    // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.
+    unsafe { command.pre_exec(move || causeway_watch::submit(name, || {})) };
+    command.args(&arguments[2..]).status()?;
+    journal.close(true).map(drop)
+}
