@@ -187,6 +187,7 @@ impl LocalJob {
             processes: &known,
             moving: moving.as_ref().map(|(attempt, step)| (*attempt, step)),
             unwritten,
+            images: &Default::default(),
         };
         let review = review(job, facts);
         self.node.follower.report(self.id, review.report);

@@ -55,7 +55,10 @@ pub use node::{Incarnation, NodeEntry, NodeInfo};
 pub use overview::{DomainView, EndedJob, Footprint, JobView, Overview};
 pub use ownership::NodeUse;
 pub use parcel::{Fanout, Parcel};
-pub use participant::{Action, CopyId, Facts, MoveStep, Mover, Process, Review, Transfer, review};
+pub use participant::{
+    Action, CopyId, Facts, ImageAction, ImageFacts, MoveStep, Mover, Process, Progress, Review,
+    Transfer, review,
+};
 pub use protection::{Protect, Recovery, Rollback, RollbackPlan, RollbackStep};
 pub use registry::{Position, Record, Registry};
 pub use replica::{Bookmark, Feed, Item, Jobs, Rejection};

@@ -3,12 +3,16 @@
 //! [`review`] keeps no state. An agent calls it whenever the job or a fact changes, and makes each
 //! action show in its facts at once, so that the next call does not ask for it again.
 
+mod images;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_wire::local::{RankState, SpawnRequest, Stage};
 use causeway_wire::{AttemptId, Change, MemberId, NodeId, Seat, WorldId};
 use serde::{Deserialize, Serialize};
 
+use self::images::is_settled;
+pub use self::images::{ImageAction, ImageFacts, Progress};
 use crate::planted::{Bug, planted};
 use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Phase, Report};
 
@@ -55,6 +59,7 @@ pub struct Facts<'a> {
     pub moving: Option<(AttemptId, &'a MoveStep)>,
     /// Whether the node holds file writes that are not home yet.
     pub unwritten: bool,
+    pub images: &'a ImageFacts,
 }
 
 /// One rank's part in a move.
@@ -97,6 +102,8 @@ pub enum Action {
 pub struct Review {
     /// In the order in which to do them.
     pub actions: Vec<Action>,
+    /// To be done before the others, so that no capture goes on beside a rank that is released.
+    pub image_actions: Vec<ImageAction>,
     pub report: Report,
 }
 
@@ -107,18 +114,20 @@ pub fn review(job: &Job, facts: Facts<'_>) -> Review {
         facts,
         unclaimed: facts.processes.iter().map(|process| (process.copy, process)).collect(),
         actions: Vec::new(),
+        image_actions: Vec::new(),
         findings: BTreeSet::new(),
     };
     if let Some((attempt, _)) = facts.moving.filter(|&(attempt, _)| attempt <= job.decided()) {
         reviewer.actions.push(Action::EndMove(attempt));
     }
-    if !job.is_doomed() {
+    reviewer.review_images();
+    if !job.is_doomed() && job.rollback().is_none() {
         reviewer.review_attempt();
         reviewer.review_members();
     }
     reviewer.review_strays();
-    let Reviewer { actions, findings, .. } = reviewer;
-    Review { actions, report: Report { version: job.version(), findings } }
+    let Reviewer { actions, image_actions, findings, .. } = reviewer;
+    Review { actions, image_actions, report: Report { version: job.version(), findings } }
 }
 
 struct Reviewer<'a> {
@@ -127,6 +136,7 @@ struct Reviewer<'a> {
     /// The processes that the job has not been found to want.
     unclaimed: BTreeMap<CopyId, &'a Process>,
     actions: Vec<Action>,
+    image_actions: Vec<ImageAction>,
     findings: BTreeSet<Finding>,
 }
 
@@ -294,6 +304,7 @@ impl Reviewer<'_> {
         let finished = matches!(stage, Some(Stage::Finalizing | Stage::Drained));
         let alive = process.exit.is_none();
         self.find(Finding::Occupied, alive);
+        self.find(Finding::Unsettled, job.can_freeze() && !is_settled(job, process));
         self.find(Finding::UsesMpi, stage.is_some());
         match (stage, &process.exit) {
             (Some(Stage::Aborted(code)), _) => self.report_death(member, Cause::Aborted(code)),
@@ -306,7 +317,11 @@ impl Reviewer<'_> {
         if !alive {
             return;
         }
-        let is_over = |attempt| attempt <= job.decided() || planted(Bug::ReleaseUndecided);
+        let is_over = |attempt| {
+            !job.keeps_stopped(attempt)
+                || self.facts.images.has_given_up(attempt)
+                || planted(Bug::ReleaseUndecided)
+        };
         if process.stopped_for.is_some_and(is_over) {
             self.actions.push(Action::Release(process.copy));
         }

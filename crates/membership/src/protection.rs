@@ -209,7 +209,7 @@ impl Job {
     }
 
     /// Whether a copy that was stopped for this attempt must stay stopped.
-    pub fn keeps_stopped(&self, attempt: AttemptId) -> bool {
+    pub(crate) fn keeps_stopped(&self, attempt: AttemptId) -> bool {
         let frozen = self.unsafe_snapshot().filter(|snapshot| snapshot.is_frozen());
         attempt > self.attempts
             || self.undecided().is_some_and(|open| open.id == attempt)

@@ -202,7 +202,14 @@ impl Bench {
         let NodeInfo { id: node, incarnation, .. } = node(domain);
         let review = review(
             job,
-            Facts { node, incarnation, processes: &[process], moving: None, unwritten: false },
+            Facts {
+                node,
+                incarnation,
+                processes: &[process],
+                moving: None,
+                unwritten: false,
+                images: &Default::default(),
+            },
         );
         if review
             .actions

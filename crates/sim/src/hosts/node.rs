@@ -260,7 +260,14 @@ impl Node {
         let (node, incarnation) = (self.id, self.incarnation);
         let review = review(
             job,
-            Facts { node, incarnation, processes: &processes, moving, unwritten: false },
+            Facts {
+                node,
+                incarnation,
+                processes: &processes,
+                moving,
+                unwritten: false,
+                images: &Default::default(),
+            },
         );
         self.follower.iter_mut().for_each(|follower| follower.report(id, review.report.clone()));
         review.actions.into_iter().for_each(|action| self.act(job, action, context));

@@ -123,7 +123,17 @@ impl Node {
         }
         let moving = self.moving.as_ref().map(|(transfer, step)| (transfer.attempt, step));
         let (node, incarnation, processes) = (self.id, self.incarnation, self.processes.as_slice());
-        let review = review(job, Facts { node, incarnation, processes, moving, unwritten: false });
+        let review = review(
+            job,
+            Facts {
+                node,
+                incarnation,
+                processes,
+                moving,
+                unwritten: false,
+                images: &Default::default(),
+            },
+        );
         self.reports.extend(is_current.then_some(review.report.findings));
         for action in review.actions {
             match action {

@@ -1,0 +1,171 @@
+//! A node's part in snapshots and rollbacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use causeway_wire::{AttemptId, MemberId, NodeId, Seat, SnapshotId};
+
+use super::{CopyId, Process, Reviewer};
+use crate::planted::{Bug, planted};
+use crate::{Cause, Finding, HomeCopy, ImageId, Job, RollbackStep, Snapshot, SnapshotStep};
+
+/// How far an agent is with one piece of work.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Progress {
+    Working,
+    Done,
+    Failed(String),
+}
+
+/// What a node knows of a job's snapshots, apart from the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ImageFacts {
+    /// The last snapshot for which this life of the agent froze its ranks. It is done when they all
+    /// stand still, and their writes and output are home. If it has failed they may run, and so it
+    /// must fail before any runs without the log's word.
+    pub capture: Option<(SnapshotId, Progress)>,
+    /// The images that the node has or is getting.
+    pub images: BTreeMap<ImageId, Progress>,
+    /// The ranks that it has begun to rebuild on this timeline.
+    pub restores: BTreeMap<MemberId, Progress>,
+    /// Whether something of an earlier timeline may still run here.
+    pub has_older_timeline: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum ImageAction {
+    /// Freeze these copies and keep their images. Set the capture, and list the images.
+    Capture(SnapshotId, Vec<CopyId>),
+    /// List the image, and get it from [`Snapshot::suppliers`].
+    Fetch(ImageId),
+    /// Stop any work on the image, and drop it.
+    Discard(ImageId),
+    /// List the restore, and start this copy from the image, stopped for the snapshot's attempt.
+    Restore(CopyId, ImageId),
+}
+
+/// Whether a rank could be frozen now, and restored later with no more than its image and the log.
+pub(super) fn is_settled(job: &Job, process: &Process) -> bool {
+    let is_answered = |serial| job.spawned(process.copy.member, serial).is_some();
+    process.state.is_some_and(|state| state.epoch == Some(job.epoch()))
+        && process.stopped_for.is_none()
+        && process.exit.is_none()
+        && process.spawns.iter().all(|request| is_answered(request.serial))
+}
+
+impl ImageFacts {
+    pub(super) fn has_given_up(&self, attempt: AttemptId) -> bool {
+        matches!(self.capture, Some((id, Progress::Failed(_))) if id.attempt() == attempt)
+    }
+}
+
+impl Job {
+    /// Whether the log has `node` hold this image, or rebuild a rank from it.
+    pub fn wants_image(&self, node: NodeId, image: ImageId) -> bool {
+        let mut sets = self.snapshot(image.snapshot).into_iter().flat_map(|at| at.sets.iter());
+        let restores = self.rollback().is_some_and(|rollback| rollback.snapshot == image.snapshot)
+            && self.seat(image.member).is_some_and(|seat| seat.node == node);
+        restores
+            || sets
+                .any(|set| set.members.contains(&image.member) && set.nodes().any(|at| at == node))
+    }
+}
+
+impl Reviewer<'_> {
+    pub(super) fn review_images(&mut self) {
+        let (job, node) = (self.job, self.facts.node);
+        let mut wanted = BTreeSet::new();
+        if let Some(snapshot) = job.unsafe_snapshot() {
+            self.review_capture(snapshot);
+        }
+        for snapshot in job.snapshots() {
+            for set in snapshot.sets.iter().filter(|set| set.nodes().any(|at| at == node)) {
+                // An owner's images come from its capture, and the others' only after that.
+                let may_fetch = snapshot.is_safe() || (set.owner != node && !snapshot.is_frozen());
+                let is_due = snapshot.step == SnapshotStep::Copying
+                    || (snapshot.home == HomeCopy::Sending && set.home_holders.contains(&node));
+                for &member in &set.members {
+                    let image = ImageId { snapshot: snapshot.id, member };
+                    wanted.insert(image);
+                    match self.seek(image, may_fetch) {
+                        Progress::Failed(reason) if is_due => self.spoil(snapshot.id, reason),
+                        Progress::Working if is_due && !planted(Bug::SavedTooSoon) => {
+                            self.findings.insert(Finding::Unsaved(snapshot.id));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+        if let Some(rollback) = job.rollback() {
+            self.find(Finding::Residue, self.facts.images.has_older_timeline);
+            for seat in self.seats_here(job.map().seats()) {
+                let image = ImageId { snapshot: rollback.snapshot, member: seat.member };
+                let is_new = wanted.insert(image);
+                let progress = self.seek(image, is_new);
+                self.review_restore(seat, image, progress, rollback.step);
+            }
+        }
+        let unwanted = self.facts.images.images.keys().filter(|image| !wanted.contains(image));
+        self.image_actions.extend(unwanted.map(|&image| ImageAction::Discard(image)));
+    }
+
+    fn seek(&mut self, image: ImageId, may_fetch: bool) -> Progress {
+        self.facts.images.images.get(&image).cloned().unwrap_or_else(|| {
+            self.image_actions.extend(may_fetch.then_some(ImageAction::Fetch(image)));
+            Progress::Working
+        })
+    }
+
+    fn spoil(&mut self, snapshot: SnapshotId, reason: impl std::fmt::Display) {
+        if !self.findings.iter().any(|at| matches!(at, Finding::Spoilt(id, _) if *id == snapshot)) {
+            let node = self.job.node_name(self.facts.node);
+            self.findings.insert(Finding::Spoilt(snapshot, format!("{node}: {reason}")));
+        }
+    }
+
+    fn review_capture(&mut self, snapshot: &Snapshot) {
+        let Some(set) = snapshot.sets.iter().find(|set| set.owner == self.facts.node) else {
+            return;
+        };
+        let capture = self.facts.images.capture.as_ref().filter(|(id, _)| *id == snapshot.id);
+        match capture.map(|(_, progress)| progress) {
+            _ if set.incarnation != self.facts.incarnation => {
+                self.spoil(snapshot.id, "its agent restarted");
+            }
+            Some(Progress::Done) => return,
+            Some(Progress::Failed(reason)) => self.spoil(snapshot.id, reason),
+            Some(Progress::Working) => {}
+            None => {
+                let copies = set.members.iter().map(|&member| self.living_copy(member));
+                self.image_actions.push(ImageAction::Capture(snapshot.id, copies.collect()));
+            }
+        }
+        self.findings.insert(Finding::Unsaved(snapshot.id));
+    }
+
+    fn review_restore(&mut self, seat: &Seat, image: ImageId, held: Progress, step: RollbackStep) {
+        let copy = self.living_copy(seat.member);
+        let process = self.unclaimed.remove(&copy);
+        let exit = process.and_then(|process| process.exit.clone());
+        let (reason, lacks_image) = match (self.facts.images.restores.get(&seat.member), held, exit)
+        {
+            (_, Progress::Failed(reason), _) => (reason, true),
+            (Some(Progress::Failed(reason)), ..) => (reason.clone(), false),
+            (Some(Progress::Done), _, None) => return,
+            (Some(Progress::Done), _, Some(exit)) => (format!("it {}", Cause::Exited(exit)), false),
+            (None, ..) if process.is_some() => ("its agent restarted".into(), false),
+            (None, Progress::Done, _) if step == RollbackStep::Restoring => {
+                self.image_actions.push(ImageAction::Restore(copy, image));
+                return self.find(Finding::Unrestored, true);
+            }
+            (None | Some(Progress::Working), ..) => return self.find(Finding::Unrestored, true),
+        };
+        let rank = self.job.map().rank(seat.member).unwrap_or_default();
+        let reason =
+            format!("rank {rank} cannot restart on {}: {reason}", self.job.node_name(seat.node));
+        self.findings.insert(Finding::Unrestored);
+        if !self.findings.iter().any(|finding| matches!(finding, Finding::Unrestorable { .. })) {
+            self.findings.insert(Finding::Unrestorable { node: seat.node, lacks_image, reason });
+        }
+    }
+}
