@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, WaitOptions, WaitStatus};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use crate::protocol::{Ending, Launch};
+use crate::witness::Witness;
 
 pub struct Child {
     pub pid: Pid,
@@ -24,6 +25,7 @@ impl Child {
         launch: &Launch,
         stdio: [OwnedFd; 3],
         passed: Vec<(OwnedFd, i32)>,
+        witness: &Witness,
     ) -> Result<Self, String> {
         if let Some(pid) = launch.namespaces_of {
             enter_namespaces(pid)
@@ -33,7 +35,7 @@ impl Child {
         std::env::set_current_dir(directory).map_err(|error| {
             format!("cannot enter the directory {}: {error}", directory.display())
         })?;
-        let child = Self::spawn(launch, stdio, passed)
+        let child = Self::spawn(launch, stdio, passed, witness)
             .map_err(|error| format!("cannot run {}: {error}", launch.program.display()));
         // The keeper must not keep the job's directory busy.
         let _ = std::env::set_current_dir("/");
@@ -45,17 +47,20 @@ impl Child {
         launch: &Launch,
         [input, output, error]: [OwnedFd; 3],
         passed: Vec<(OwnedFd, i32)>,
+        witness: &Witness,
     ) -> io::Result<Self> {
         let limits = launch.limits.clone();
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
         let (deaths, no_signals) = watch_deaths()?;
+        launch.watch.clone().map(|plan| witness.start(*plan)).transpose()?;
+        let watcher = launch.watch.as_ref().filter(|plan| plan.at_once).map(|plan| plan.name);
         // As with `mpiexec`, a bare name may mean a file in the job's directory.
         let here = Path::new(".").join(&launch.program);
         let mut command =
             Command::new(if here.is_file() { here.as_os_str() } else { &launch.program });
         command.args(&launch.arguments).env_clear().envs(launch.environment.iter().cloned());
         command.stdin(input).stdout(output).stderr(error).process_group(0);
-        // SAFETY: the keeper has one thread, and the closure makes only system calls. The descriptor
+        // SAFETY: the closure takes no lock but the heap's, which a fork leaves usable. The descriptor
         // that it overwrites is one that the keeper opened for itself, before any that `spawn` uses.
         unsafe {
             command.pre_exec(move || {
@@ -73,10 +78,14 @@ impl Child {
                         return Err(io::Error::last_os_error());
                     }
                 }
+                // The keeper finds out for itself whether this has worked.
+                watcher.map(|name| causeway_watch::submit(name, || {}));
                 limits.apply()
             });
         }
-        Ok(Self { pid: Pid::from_child(&command.spawn()?), deaths })
+        let child = command.spawn()?;
+        launch.watch.iter().for_each(|plan| witness.check_launch(plan, child.id()));
+        Ok(Self { pid: Pid::from_child(&child), deaths })
     }
 
     /// Collects whatever has ended, and gives the process's own ending if it is among them. A model

@@ -12,14 +12,18 @@ mod pmi;
 mod process;
 mod protocol;
 mod signals;
+mod witness;
 
 pub use address::running_keepers;
+pub use causeway_undo::Places;
+pub use causeway_watch::Watched;
 pub use handle::{Keeper, Report, living_tag};
 pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,
 };
 pub use signals::{RANKS_SIGNALS, block_ranks_signals};
+pub use witness::WatchPlan;
 
 /// The descriptor under which a kept process finds the one that [`Keeper::start`] was given.
 pub const EXTRA_DESCRIPTOR: i32 = 3;

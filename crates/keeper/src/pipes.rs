@@ -18,6 +18,8 @@ const CHUNK_BYTES_MAX: usize = 64 << 10;
 #[derive(Default)]
 pub struct Outputs {
     pipes: Vec<(Channel, OwnedFd)>,
+    /// Chunks that have no number yet.
+    added: Vec<(Channel, Vec<u8>)>,
     kept: VecDeque<Chunk>,
     kept_bytes: usize,
     next: u64,
@@ -37,6 +39,12 @@ impl Outputs {
         self.pipes.iter().map(|(_, pipe)| pipe).filter(|_| self.kept_bytes < OUTPUT_BYTES_MAX)
     }
 
+    /// Puts in a chunk that came through no pipe. The next [`Self::read`] returns it.
+    pub fn add(&mut self, channel: Channel, bytes: Vec<u8>) {
+        self.kept_bytes += bytes.len();
+        self.added.push((channel, bytes));
+    }
+
     /// Reads what waits in the pipes, as far as there is room, and returns the new chunks.
     pub fn read(&mut self) -> impl Iterator<Item = &Chunk> {
         let known = self.kept.len();
@@ -49,11 +57,14 @@ impl Outputs {
                     Ok(_) => bytes.shrink_to_fit(),
                 }
                 self.kept_bytes += bytes.len();
-                self.kept.push_back(Chunk { number: self.next, channel: *channel, bytes });
-                self.next += 1;
+                self.added.push((*channel, bytes));
             }
             true
         });
+        for (channel, bytes) in self.added.drain(..) {
+            self.kept.push_back(Chunk { number: self.next, channel, bytes });
+            self.next += 1;
+        }
         self.kept.range(known..)
     }
 

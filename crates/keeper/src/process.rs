@@ -17,6 +17,7 @@ use crate::pipes::{InputPipe, Outputs};
 use crate::pmi::{self, Pmi};
 use crate::protocol::{Channel, Ending, FromKeeper, Launch, ToKeeper};
 use crate::signals::Signals;
+use crate::witness::Witness;
 
 /// With no agent for this long, the job has given the node up, and nobody else would end the rank.
 const ORPHAN_TIME_MAX: Duration = Duration::from_secs(120);
@@ -51,6 +52,7 @@ struct Keeper {
     address: Address,
     signals: Signals,
     pmi: Pmi,
+    witness: Witness,
     agent: Option<UnixStream>,
     received: Vec<u8>,
     orphan_since: Option<Instant>,
@@ -91,7 +93,8 @@ impl Keeper {
         if launch.watches_pmi {
             passed.push((pmi.open()?, PMI_DESCRIPTOR));
         }
-        let (child, ending) = match Child::start(&launch, stdio, passed) {
+        let witness = Witness::new()?;
+        let (child, ending) = match Child::start(&launch, stdio, passed, &witness) {
             Ok(child) => (Some(child), None),
             Err(cause) => (None, Some(Ending::NotStarted(cause))),
         };
@@ -99,6 +102,7 @@ impl Keeper {
             address,
             signals,
             pmi,
+            witness,
             agent: None,
             received: Vec::new(),
             orphan_since: None,
@@ -169,8 +173,8 @@ impl Keeper {
             Some(self.signals.descriptor()),
             self.pmi.0.as_ref().map(AsFd::as_fd),
         ];
-        let readable =
-            watched.into_iter().flatten().chain(self.outputs.readable().map(AsFd::as_fd));
+        let sources = self.outputs.readable().map(AsFd::as_fd).chain([self.witness.bell()]);
+        let readable = watched.into_iter().flatten().chain(sources);
         let mut polled: Vec<_> =
             readable.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
         polled.extend(
@@ -251,7 +255,10 @@ impl Keeper {
             ToKeeper::Input(piece) => {
                 self.input.iter_mut().for_each(|input| input.accept(piece.clone()))
             }
-            ToKeeper::Flush => self.flushes_due += 1,
+            ToKeeper::Flush => {
+                self.witness.pause();
+                self.flushes_due += 1;
+            }
             ToKeeper::Launch(_) | ToKeeper::Quit => {}
         }
         Ok(())
@@ -267,6 +274,7 @@ impl Keeper {
 
     /// Moves bytes through the pipes, and tells the agent what is new.
     fn pump(&mut self) -> io::Result<()> {
+        self.witness.pump(&mut self.outputs);
         let mut news: Vec<_> = self.outputs.read().cloned().map(FromKeeper::Output).collect();
         if let Some(input) = &mut self.input {
             input.write();
@@ -295,6 +303,7 @@ impl Keeper {
             }
             if self.ending.is_some() && self.outputs.is_closed() && !self.told.finished {
                 self.told.finished = true;
+                self.witness.finish();
                 news.push(FromKeeper::Finished);
             }
         }

@@ -5,6 +5,8 @@ use std::ffi::OsString;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
+use crate::WatchPlan;
+
 /// The most input that a keeper has been given and its process has not read: one piece, and a full pipe.
 pub const INPUT_BYTES_IN_FLIGHT_MAX: usize = 2 << 20;
 
@@ -22,6 +24,7 @@ pub struct Launch {
     pub reads_input: bool,
     /// Whether to end it if it loads stock MPICH.
     pub watches_pmi: bool,
+    pub watch: Option<Box<WatchPlan>>,
     pub tag: Vec<u8>,
 }
 
@@ -74,9 +77,13 @@ impl Limits {
 pub enum Channel {
     Output,
     Error,
+    /// Each chunk is a command line that the process has run while it was watched.
+    Command,
+    /// Each chunk says what it has done that no rollback can undo.
+    Irreversible,
 }
 
-/// A piece of a process's output. Pieces count from zero, over both channels.
+/// A piece of a process's output. Pieces count from zero, over all channels.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {
     pub number: u64,

@@ -1,0 +1,163 @@
+//! Sees the rank's file calls and commands, and makes sure that a rollback can deal with each.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+
+use causeway_undo::{Places, Recorder, Refusal};
+use causeway_watch::{Call, Watched, Watcher};
+use causeway_wire::Timeline;
+use rustix::event::EventfdFlags;
+use serde::{Deserialize, Serialize};
+
+use crate::pipes::Outputs;
+use crate::protocol::Channel;
+
+/// Of each kind, the console hears of this many effects between two snapshots. They are for people to read.
+const EFFECTS_TOLD_MAX: usize = 4;
+const EFFECT_CHARACTERS_MAX: usize = 400;
+
+/// How to watch a rank, once it submits to that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WatchPlan {
+    /// The name of the [`Watcher`].
+    pub name: u64,
+    pub watched: Watched,
+    pub places: Places,
+    pub timeline: Timeline,
+    /// Whether to watch from the first instruction.
+    pub at_once: bool,
+}
+
+/// The main thread's end.
+pub struct Witness {
+    shared: Arc<Shared>,
+    /// Calls that wait until the console has all output so far. Dropping one lets it go on.
+    waiting: Vec<mpsc::Sender<()>>,
+}
+
+struct Shared {
+    /// Made for the first call, so that a rank that is never watched costs no look at its directories.
+    recorder: Mutex<Option<Recorder>>,
+    effects: Mutex<Effects>,
+    /// Until then, the programs that are tried are the rank's own, and the main thread is busy.
+    is_launched: AtomicBool,
+    /// Readable while some are untold.
+    bell: OwnedFd,
+}
+
+#[derive(Default)]
+struct Effects {
+    since_pause: Vec<(Channel, String)>,
+    untold: Vec<(Channel, String, mpsc::Sender<()>)>,
+}
+
+impl Witness {
+    pub fn new() -> io::Result<Self> {
+        let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let shared = Shared {
+            recorder: Mutex::default(),
+            effects: Mutex::default(),
+            is_launched: false.into(),
+            bell,
+        };
+        Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
+    }
+
+    /// Starts a thread, which must come after the keeper has entered namespaces and blocked signals.
+    pub fn start(&self, plan: WatchPlan) -> io::Result<()> {
+        let (watcher, watched) = (Watcher::bind(plan.name)?, plan.watched);
+        let mut observer = Observer { shared: self.shared.clone(), plan };
+        let serve = move || watcher.serve(watched, move |call| observer.before(call));
+        std::thread::Builder::new().spawn(serve).map(drop)
+    }
+
+    /// Tells the console if a rank that was to be watched from its start is not.
+    pub fn check_launch(&self, plan: &WatchPlan, pid: u32) {
+        self.shared.is_launched.store(true, Ordering::Relaxed);
+        if plan.at_once && !causeway_watch::is_watched(pid) {
+            let cause = "its node cannot watch its file calls, for want of seccomp or of the right to trace";
+            self.shared.note(Channel::Irreversible, cause);
+        }
+    }
+
+    pub fn bell(&self) -> BorrowedFd<'_> {
+        self.shared.bell.as_fd()
+    }
+
+    /// For when the rank stands still.
+    pub fn pause(&self) {
+        self.shared.recorder.lock().unwrap().iter_mut().for_each(Recorder::pause);
+        self.shared.effects.lock().unwrap().since_pause.clear();
+    }
+
+    /// For when it has ended. This does not wait for a file system that hangs.
+    pub fn finish(&self) {
+        self.shared.recorder.try_lock().map(|mut recorder| recorder.take()).ok();
+    }
+
+    /// Puts new effects among the rank's output, which takes them to the console once and in order.
+    pub fn pump(&mut self, outputs: &mut Outputs) {
+        if outputs.is_confirmed() {
+            self.waiting.clear();
+        }
+        let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
+        for (channel, text, waiter) in self.shared.effects.lock().unwrap().untold.drain(..) {
+            outputs.add(channel, text.into());
+            self.waiting.push(waiter);
+        }
+    }
+}
+
+impl Shared {
+    /// Returns what to wait for, if this is the first of its kind: the node may die straight after the
+    /// call, and a rollback must still know that there was one.
+    fn note(&self, channel: Channel, text: &str) -> Option<mpsc::Receiver<()>> {
+        let effect = (channel, text.chars().take(EFFECT_CHARACTERS_MAX).collect::<String>());
+        let mut effects = self.effects.lock().unwrap();
+        let earlier = effects.since_pause.iter().filter(|(kind, _)| *kind == channel).count();
+        if earlier >= EFFECTS_TOLD_MAX || effects.since_pause.contains(&effect) {
+            return None;
+        }
+        let (sender, receiver) = mpsc::channel();
+        effects.since_pause.push(effect.clone());
+        effects.untold.push((channel, effect.1, sender));
+        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+        (earlier == 0).then_some(receiver)
+    }
+}
+
+/// The watching thread's end.
+struct Observer {
+    shared: Arc<Shared>,
+    plan: WatchPlan,
+}
+
+impl Observer {
+    /// The call runs when this returns.
+    fn before(&mut self, call: &Call) {
+        if !self.shared.is_launched.load(Ordering::Relaxed)
+            && matches!(call, Call::Execute(_) | Call::Hidden(_))
+        {
+            return;
+        }
+        let (channel, text) = match call {
+            Call::Execute(command) => (Channel::Command, command.clone()),
+            _ => match self.record(call) {
+                Ok(()) => return,
+                Err(Refusal::Irreversible(cause)) => (Channel::Irreversible, cause),
+                // The rank stays in this call until its agent or the keeper's patience ends it.
+                Err(Refusal::Fenced) => loop {
+                    std::thread::park();
+                },
+            },
+        };
+        self.shared.note(channel, &text).map(|confirmation| confirmation.recv());
+    }
+
+    fn record(&self, call: &Call) -> Result<(), Refusal> {
+        let new = || Recorder::new(self.plan.places.clone(), Some(self.plan.timeline));
+        self.shared.recorder.lock().unwrap().get_or_insert_with(new).before(call)
+    }
+}
