@@ -38,6 +38,11 @@ fn names_that_were_made_moved_or_removed_before_a_barrier_are_so_after_it() {
 }
 
 #[test]
+fn shared_mappings_keep_each_others_bytes() {
+    holds("mappings");
+}
+
+#[test]
 fn a_store_to_a_mapping_is_seen_after_a_barrier() {
     holds("watched_mapping");
 }
@@ -71,4 +76,22 @@ fn nothing_that_follows_a_lost_write_is_seen() {
     job.wait_for("ready");
     job.write_input("\n");
     assert_eq!(job.wait().said("the job is stopped").stdout, "ready\nstatus 1\ngood");
+}
+
+#[test]
+fn files_keep_their_device_and_inode_numbers_through_moves() {
+    let lab = lab_with_program();
+    for folder in ["job", "other"] {
+        fs::create_dir(lab.path(folder)).unwrap();
+    }
+    for [first, second, third] in [["home", "east", "west"], ["east", "home", "west"]] {
+        let line = format!("--name {first} --on {first}:1 -n 1 --wdir job --files other");
+        let job = lab.run(&format!("{line} ../order identity"));
+        for (moves, place) in [second, third, first].into_iter().enumerate() {
+            job.wait_for_lines("ready", moves + 1);
+            lab.resize(&format!("move {first} 0:{place}")).done();
+            job.write_input("\n");
+        }
+        assert!(job.wait().succeeded().stdout.ends_with("identity holds\n"));
+    }
 }

@@ -98,6 +98,10 @@ impl LocalJob {
             [("MPI_APPNUM", program.number.to_string().into()), ("PWD", program.directory.clone())]
                 .map(|(name, value): (&str, OsString)| (name.into(), value)),
         );
+        // A directory with a colon in its path is left out. Files that are open there still keep their numbers.
+        let shares = setting.context.shares.iter().map(|share| share.path());
+        let named = shares.filter(|path| std::env::join_paths([path]).is_ok());
+        variables.insert(causeway_mover::DIRECTORIES_VARIABLE.into(), std::env::join_paths(named)?);
         variables.extend(bare.environment.iter().cloned());
         Ok(Launch {
             program: shipment.program.map_or_else(|| program.path.clone(), Into::into),

@@ -6,6 +6,8 @@
 
 mod clocks;
 mod exec;
+mod identity;
+mod mapping;
 mod next;
 mod signal_stacks;
 

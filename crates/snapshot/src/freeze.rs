@@ -12,6 +12,7 @@ use rustix::net::Shutdown;
 
 use crate::attributes::Attributes;
 use crate::descriptors::Descriptors;
+use crate::identity::Identities;
 use crate::parking::{self, Parking};
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR, Span};
@@ -69,6 +70,7 @@ pub fn freeze(token: u32, stream: OwnedFd) -> Outcome {
 struct Carried {
     attributes: Attributes,
     descriptors: Descriptors,
+    identities: Identities,
     temporary: TemporaryFiles,
     timers: Timers,
     actions: Actions,
@@ -86,7 +88,8 @@ impl Carried {
         if let Some(path) = self.late_directory() {
             rustix::process::chdir(path.as_c_str()).or_cannot(format_args!("enter {path}"))?;
         }
-        self.descriptors.restore(handoff.opened)
+        self.descriptors.restore(handoff.opened)?;
+        self.identities.restore()
     }
 }
 
@@ -110,6 +113,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let carried = Carried {
         attributes: Attributes::save()?,
         descriptors,
+        identities: Identities::save(stream.as_raw_fd())?,
         temporary,
         timers: Timers::save()?,
         actions: Actions::save(),

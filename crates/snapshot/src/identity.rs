@@ -1,0 +1,172 @@
+//! The device and inode numbers that a process has seen for its files, which a new node's kernel does not give.
+//!
+//! Fortran's and HDF5's libraries keep those of each open file, to notice when it is opened again. So a
+//! new copy compares what it knew with what it finds, and whoever reads such numbers translates them.
+//! One rule covers all files of a file system that both nodes reach. An open file that was copied, such
+//! as a scratch file or a pipe, gets a rule of its own.
+
+use std::ffi::{CStr, CString};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use std::os::unix::ffi::OsStringExt;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::fs::{CWD, FileType, Mode, OFlags};
+
+use crate::birth::{self, Inode};
+use crate::list::List;
+use crate::procfs;
+use crate::shared::text::Failure;
+
+/// Names the job's directories, as `PATH` does. Files there keep their numbers even if none is open.
+pub const DIRECTORIES_VARIABLE: &str = "CAUSEWAY_DIRECTORIES";
+
+/// Set in a number that would otherwise be taken for another file's.
+const OTHER_BIT: u64 = 1 << 62;
+
+static DIRECTORIES: OnceLock<Vec<CString>> = OnceLock::new();
+
+/// Null until the first move. Rules are never freed, since a thread may be parked while it reads them.
+static RULES: AtomicPtr<Rules> = AtomicPtr::new(std::ptr::null_mut());
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = at_load;
+
+extern "C" fn at_load() {
+    let named = std::env::var_os(DIRECTORIES_VARIABLE).unwrap_or_default();
+    let paths = std::env::split_paths(&named).filter(|path| path.is_absolute());
+    let texts = paths.filter_map(|path| CString::new(path.into_os_string().into_vec()).ok());
+    DIRECTORIES.get_or_init(|| texts.collect());
+}
+
+struct Rules {
+    devices: List<DeviceRule>,
+    /// Pairs of real and shown numbers, in order of the real.
+    files: List<(Inode, Inode)>,
+    /// The shown numbers among `files`, in order.
+    taken: List<Inode>,
+}
+
+#[derive(Clone, Copy)]
+struct DeviceRule {
+    real: u64,
+    shown: u64,
+    /// A mount of home's files marks each of home's devices in the upper half of the inode number.
+    inode_difference: u64,
+}
+
+impl Rules {
+    fn by_device(&self, (device, inode): Inode) -> Inode {
+        match self.devices.iter().find(|rule| rule.real == device) {
+            Some(rule) => (rule.shown, inode ^ rule.inode_difference),
+            None if self.devices.iter().any(|rule| rule.shown == device) => {
+                (device ^ OTHER_BIT, inode)
+            }
+            None => (device, inode),
+        }
+    }
+
+    fn show(&self, real: Inode) -> Inode {
+        if let Ok(at) = self.files.binary_search_by_key(&real, |rule| rule.0) {
+            return self.files[at].1;
+        }
+        let (device, inode) = self.by_device(real);
+        let is_taken = self.taken.binary_search(&(device, inode)).is_ok();
+        (device, if is_taken { inode ^ OTHER_BIT } else { inode })
+    }
+}
+
+/// Runs `read`, which asks the kernel for a file's device and inode numbers, and gives the ones to show.
+pub fn shown_identity(mut read: impl FnMut() -> Option<(u64, u64)>) -> Option<(u64, u64)> {
+    loop {
+        let rules = RULES.load(SeqCst);
+        let real = read();
+        if rules == RULES.load(SeqCst) {
+            // SAFETY: rules are complete before they are stored, and never change or end.
+            let rules = unsafe { rules.as_ref() };
+            return real.map(|real| rules.map_or(real, |rules| rules.show(real)));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Way {
+    WorkingDirectory,
+    Directory(&'static CStr),
+    Descriptor(RawFd),
+}
+
+impl Way {
+    fn identify(self) -> Option<(Inode, FileType)> {
+        match self {
+            Way::WorkingDirectory => identify_directory(c"."),
+            Way::Directory(path) => identify_directory(path),
+            // SAFETY: no other thread runs, so the descriptor stays open.
+            Way::Descriptor(number) => birth::identify(unsafe { BorrowedFd::borrow_raw(number) }),
+        }
+    }
+}
+
+fn identify_directory(path: &CStr) -> Option<(Inode, FileType)> {
+    /// What the kernel calls the root of a mount until it has first asked about it.
+    const UNASKED_ROOT: u64 = 1;
+    let directory = rustix::fs::openat(CWD, path, OFlags::PATH, Mode::empty()).ok()?;
+    let ((_, inode), _) = birth::identify(directory.as_fd())?;
+    if inode == UNASKED_ROOT {
+        rustix::fs::fstat(&directory).ok()?;
+    }
+    birth::identify(directory.as_fd())
+}
+
+/// What the old copy would have shown for each file that the new one can find again.
+pub(crate) struct Identities(List<(Way, Inode)>);
+
+impl Identities {
+    pub fn save(stream: RawFd) -> Result<Self, Failure> {
+        let directories = DIRECTORIES.get().into_iter().flatten().map(|path| Way::Directory(path));
+        let numbers = procfs::descriptors()?;
+        let descriptors = numbers.iter().copied().filter(|&number| number != stream);
+        let ways = [Way::WorkingDirectory].into_iter().chain(directories);
+        let mut known = List::new();
+        for way in ways.chain(descriptors.map(Way::Descriptor)) {
+            if let Some(shown) = shown_identity(|| Some(way.identify()?.0)) {
+                known.push((way, shown))?;
+            }
+        }
+        Ok(Self(known))
+    }
+
+    /// Call this in a new copy, once its directory and descriptors are in place.
+    pub fn restore(&self) -> Result<(), Failure> {
+        let mut rules = Rules { devices: List::new(), files: List::new(), taken: List::new() };
+        let mut found = List::new();
+        for &(way, shown) in self.0.iter() {
+            let Some((real, kind)) = way.identify() else { continue };
+            found.push((real, shown))?;
+            let inode_difference = real.1 ^ shown.1;
+            // A copy's inode number may match by chance, but a directory is never copied.
+            let is_same_system = inode_difference as u32 == 0 && kind == FileType::Directory;
+            if is_same_system && rules.devices.iter().all(|rule| rule.real != real.0) {
+                rules.devices.push(DeviceRule {
+                    real: real.0,
+                    shown: shown.0,
+                    inode_difference,
+                })?;
+            }
+        }
+        for &(real, shown) in found.iter() {
+            if rules.by_device(real) != shown {
+                rules.files.push((real, shown))?;
+                rules.taken.push(shown)?;
+            }
+        }
+        rules.files.sort_unstable();
+        rules.taken.sort_unstable();
+        let mut place = List::new();
+        place.push(rules)?;
+        RULES.store(std::mem::ManuallyDrop::new(place).as_mut_ptr(), SeqCst);
+        Ok(())
+    }
+}
