@@ -10,6 +10,7 @@ mod endings;
 mod hosts;
 mod load;
 mod phases;
+mod promises;
 mod registrars;
 mod soak;
 mod spawns;

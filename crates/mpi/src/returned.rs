@@ -111,7 +111,7 @@ pub fn report_at(call: &str) -> i32 {
             Scope::Return => {
                 // Nobody reads the code of `MPI_Comm_rank`, or of the `MPI_Error_class` with which
                 // they examine the error before this one.
-                let code = if communicates(call) { code() } else { 0 };
+                let code = if may_carry(call, &error) { code() } else { 0 };
                 if code == 0 {
                     locked(&LATE).errors.push_front(error);
                 }
@@ -121,6 +121,13 @@ pub fn report_at(call: &str) -> i32 {
             scope => _ = scope.invoke(code()),
         }
     }
+}
+
+/// Survivors of a death rely on the barrier to succeed, so it never brings news of one.
+fn may_carry(call: &str, error: &Error) -> bool {
+    let is_spared =
+        error.class() == Class::UnknownEarlier && call.eq_ignore_ascii_case("MPI_Barrier");
+    communicates(call) && !is_spared
 }
 
 /// Whether a call sends, receives, probes, completes or is collective, as its name tells.

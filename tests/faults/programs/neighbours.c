@@ -5,7 +5,7 @@
 int main(int count, char **words) {
     int rank = begin(&count, &words), sent = 0, expected, number;
     if (rank == 0) puts("ready");
-    if (rank > 1) return MPI_Finalize();
+    if (rank > 1) return await("stop"), MPI_Finalize();
     for (; !exists("stop"); sent++, usleep(20000)) {
         int is_cut = exists("cut");
         CHECK(MPI_Send(&sent, 1, MPI_INT, 1 - rank, 0, WORLD) == MPI_SUCCESS);

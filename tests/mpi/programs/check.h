@@ -24,6 +24,9 @@ static inline int class_of(int code) {
     return class;
 }
 
+/* A call's own outcome, without the news of an earlier send whose receiver died. */
+static inline int own_code(int code) { return class_of(code) == CAUSEWAY_ERR_UNKNOWN_EARLIER ? MPI_SUCCESS : code; }
+
 static inline int rank_in(MPI_Comm comm) {
     int rank;
     MPI_Comm_rank(comm, &rank);
@@ -38,7 +41,7 @@ static inline int size_of(MPI_Comm comm) {
 
 static inline int sum_over(MPI_Comm comm, int value) {
     int sum;
-    CHECK(MPI_Allreduce(&value, &sum, 1, MPI_INT, MPI_SUM, comm) == MPI_SUCCESS);
+    CHECK(own_code(MPI_Allreduce(&value, &sum, 1, MPI_INT, MPI_SUM, comm)) == MPI_SUCCESS);
     return sum;
 }
 

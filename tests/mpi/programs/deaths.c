@@ -18,8 +18,8 @@ int main(int count, char **words) {
         int rank = rank_in(WORLD), mine[2] = {step, size}, theirs[2];
         int code = MPI_Sendrecv(mine, 2, MPI_INT, (rank + 1) % size, step, theirs, 2, MPI_INT, (rank + size - 1) % size, step,
                                 WORLD, MPI_STATUS_IGNORE);
-        CHECK(code ? class_of(code) == MPIX_ERR_PROC_FAILED : !memcmp(mine, theirs, sizeof mine));
+        CHECK(own_code(code) ? class_of(code) == MPIX_ERR_PROC_FAILED : !memcmp(mine, theirs, sizeof mine));
     }
     if (sum_over(WORLD, 1) == 4 && rank_in(WORLD) == 0) puts("deaths: ok with 4 ranks");
-    return MPI_Finalize();
+    return own_code(MPI_Finalize());
 }

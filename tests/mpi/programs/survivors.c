@@ -27,8 +27,8 @@ int main(int count, char **words) {
         int rank = rank_in(WORLD), size = size_of(WORLD), totals[2] = {1, exists("stop")};
         int ring = MPI_Sendrecv(&rank, 1, MPI_INT, (rank + 1) % size, 0, &got, 1, MPI_INT, (rank + size - 1) % size, 0, WORLD,
                                 MPI_STATUS_IGNORE);
-        CHECK(ring ? class_of(ring) == MPIX_ERR_PROC_FAILED : got == (rank + size - 1) % size);
-        int code = MPI_Allreduce(MPI_IN_PLACE, totals, 2, MPI_INT, MPI_SUM, duplicate());
+        CHECK(own_code(ring) ? class_of(ring) == MPIX_ERR_PROC_FAILED : got == (rank + size - 1) % size);
+        int code = own_code(MPI_Allreduce(MPI_IN_PLACE, totals, 2, MPI_INT, MPI_SUM, duplicate()));
         CHECK(code ? class_of(code) == MPIX_ERR_PROC_FAILED : totals[0] == size);
         done = !code && totals[1];
         if (rank == 0 && size != before) printf("ranks %d\n", size);
@@ -39,5 +39,5 @@ int main(int count, char **words) {
         if (exists(file)) unlink(file), raise(SIGKILL);
     }
     if (rank_in(WORLD) == 0) puts("survivors: ok");
-    return MPI_Finalize();
+    return own_code(MPI_Finalize());
 }
