@@ -1,5 +1,6 @@
 ! Lagged coupling: surface fields sent at the end of one step are used at the end of the next, so a
-! step's work hides their journey.
+! step's work hides their journey. With a coupler rank the surfaces go through `hub`, and these
+! messages only keep the two components in step.
 module coupler
   use mpi
   use, intrinsic :: iso_fortran_env, only: real64
@@ -11,7 +12,7 @@ module coupler
   public :: make_coupler, start_coupling, finish_coupling
 
   ! A message is the surface, the step that it belongs to, and the last step as the sender knows it.
-  integer, parameter :: cells = n*n, words = cells + 2
+  integer :: cells, words
   integer, allocatable :: partners(:), requests(:)
   real(real64), allocatable, asynchronous :: outgoing(:), incoming(:, :)
   real(real64) :: conductance
@@ -23,7 +24,9 @@ contains
     integer, allocatable :: others(:)
     integer :: rank, pair, pairs
 
-    others = pack([(rank, rank=0, world_size - 1)], [(in_ocean(rank) .neqv. ocean, rank=0, world_size - 1)])
+    cells = merge(0, n*n, coupler_period > 0)
+    words = cells + 2
+    others = pack([(rank, rank=0, model_size - 1)], [(in_ocean(rank) .neqv. ocean, rank=0, model_size - 1)])
     pairs = max(component_size, size(others))
     partners = [(others(mod(pair, size(others)) + 1), pair=component_rank, pairs - 1, component_size)]
     conductance = 0.02_real64*min(component_size, size(others))/pairs
@@ -53,6 +56,7 @@ contains
     do at = 1, size(partners)
       if (nint(incoming(cells + 1, at)) /= step - 1) call fail('a coupling message was lost or repeated')
       last_step = min(last_step, nint(incoming(cells + 2, at)))
+      if (cells == 0) cycle
       temperature(1:n, 1:n) = temperature(1:n, 1:n) &
                               + conductance*reshape(incoming(:cells, at) - outgoing(:cells), [n, n])
     end do

@@ -10,7 +10,9 @@ module grid
   ! A field is (0:n+1, 0:n+1): the tile, and a halo one cell wide.
   integer, parameter, public :: n = 32
   integer, public :: world_rank, world_size, component, component_rank, component_size
-  logical, public :: ocean
+  ! The ranks of the two components. A coupler comes after them, and talks to them on `coupling`.
+  integer, public :: model_size, coupling
+  logical, public :: ocean, is_hub
 
   integer :: west, east, south, north, row_type
 
@@ -21,11 +23,14 @@ contains
 
     call MPI_Comm_rank(MPI_COMM_WORLD, world_rank, error)
     call MPI_Comm_size(MPI_COMM_WORLD, world_size, error)
+    model_size = world_size - merge(1, 0, coupler_period > 0)
+    is_hub = world_rank == model_size
+    if (coupler_period > 0) call MPI_Comm_dup(MPI_COMM_WORLD, coupling, error)
     if (ocean_ranks == 0) ocean_ranks = world_size/2
-    if (ocean_ranks < 1 .or. ocean_ranks >= world_size) call fail('each component needs a rank')
-    ocean = in_ocean(world_rank)
+    if (ocean_ranks < 1 .or. ocean_ranks >= model_size) call fail('each component needs a rank')
+    ocean = in_ocean(world_rank) .and. .not. is_hub
 
-    call MPI_Comm_split(MPI_COMM_WORLD, merge(0, 1, ocean), world_rank, split, error)
+    call MPI_Comm_split(MPI_COMM_WORLD, merge(0, merge(2, 1, is_hub), ocean), world_rank, split, error)
     call MPI_Comm_size(split, component_size, error)
     extents = 0
     call MPI_Dims_create(component_size, 2, extents, error)
@@ -49,7 +54,7 @@ contains
   logical function in_ocean(rank)
     integer, intent(in) :: rank
 
-    in_ocean = merge(mod(rank*ocean_ranks, world_size), rank, interleaved) < ocean_ranks
+    in_ocean = merge(mod(rank*ocean_ranks, model_size), rank, interleaved) < ocean_ranks
   end function
 
   subroutine exchange_halo(field)

@@ -4,28 +4,25 @@ module physics
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use settings
   use grid
+  use ballast
   implicit none
   private
-  public :: start_state, step_ocean, step_atmosphere, step_columns, heat, checksum, transfer_restart
+  public :: start_state, step_ocean, step_atmosphere, step_columns, step_columns_in_team, heat, checksum
 
   real(real64), public :: temperature(0:n + 1, 0:n + 1)
   ! Chaotic, so that a single wrong bit anywhere grows until the checksum shows it.
-  real(real64) :: tracer(n, n)
-  ! Stands for the rest of a real model's fields: dirty, incompressible and part of the answer.
-  integer(int64), allocatable :: bulk(:)
+  real(real64), public :: tracer(n, n)
+  ! What a coupler rank has sent, and the next coupling applies.
+  real(real64), public :: flux(n, n) = 0
 
 contains
 
   subroutine start_state()
-    integer(int64) :: random, at
+    integer(int64) :: random
     integer :: i, j
 
     random = 88172645463325252_int64 + world_rank
-    allocate (bulk(max(16_int64, int(memory_mb*1e6_real64/8, int64))))
-    do at = 1, size(bulk, kind=int64)
-      random = scramble(random)
-      bulk(at) = random
-    end do
+    call start_ballast(random, world_rank)
     temperature = 0
     do j = 1, n
       do i = 1, n
@@ -77,7 +74,6 @@ contains
   subroutine step_columns(step)
     integer, intent(in) :: step
     real(real64) :: x, growth
-    integer(int64) :: first, slice
     integer :: i, j, k, count
 
     count = nint(merge(work, atmosphere_work, ocean)*1e6_real64/(n*n))
@@ -92,9 +88,39 @@ contains
         tracer(i, j) = x
       end do
     end do
-    slice = size(bulk, kind=int64)/16
-    first = mod(step, 16)*slice
-    bulk(first + 1:first + slice) = scramble(ieor(bulk(first + 1:first + slice), transfer(x, first)))
+    call step_ballast(step, x)
+  end subroutine
+
+  ! The same in many short parallel regions. As in real models, a sum's bits depend on the team's size.
+  subroutine step_columns_in_team(step)
+    !$ use omp_lib
+    integer, intent(in) :: step
+    real(real64) :: x, carried, growth
+    real(real64), allocatable :: sums(:)
+    integer :: i, j, k, count, thread, threads
+
+    count = nint(merge(work, atmosphere_work, ocean)*1e6_real64/(n*n))
+    threads = 1
+    !$ threads = omp_get_max_threads()
+    allocate (sums(threads))
+    carried = tracer(n, n)
+    do j = 1, n
+      sums = 0
+      !$omp parallel do private(x, growth, k, thread) schedule(static)
+      do i = 1, n
+        growth = 3.9_real64 + modulo(temperature(i, j), 0.09_real64)
+        x = (carried + tracer(i, j))/2
+        do k = 1, count
+          x = growth*x*(1 - x)
+        end do
+        tracer(i, j) = x
+        thread = 0
+        !$ thread = omp_get_thread_num()
+        sums(thread + 1) = sums(thread + 1) + x
+      end do
+      carried = sum(sums)/n
+    end do
+    call step_ballast(step, carried)
   end subroutine
 
   function laplacian(field)
@@ -121,7 +147,7 @@ contains
     hash = world_rank + 1
     call absorb(transfer(temperature(1:n, 1:n), [hash]))
     call absorb(transfer(tracer, [hash]))
-    if (whole) call absorb(bulk)
+    if (whole) call hash_ballast(hash)
     call MPI_Allreduce(hash, checksum, 1, MPI_INTEGER8, MPI_BXOR, communicator, error)
   contains
     subroutine absorb(words)
@@ -133,32 +159,5 @@ contains
       end do
     end subroutine
   end function
-
-  ! Marsaglia's xorshift, which needs no unsigned arithmetic.
-  elemental integer(int64) function scramble(word)
-    integer(int64), intent(in) :: word
-
-    scramble = ieor(word, ishft(word, 13))
-    scramble = ieor(scramble, ishft(scramble, -7))
-    scramble = ieor(scramble, ishft(scramble, 17))
-  end function
-
-  ! Writes or reads this rank's restart file.
-  subroutine transfer_restart(directory, step, writing)
-    character(*), intent(in) :: directory
-    integer, intent(inout) :: step
-    logical, intent(in) :: writing
-    character(4200) :: path
-    character(200) :: cause
-    integer :: file, status
-
-    write (path, '(2a,i0)') trim(directory), '/restart.', world_rank
-    open (newunit=file, file=path, access='stream', status=trim(merge('replace', 'old    ', writing)), &
-          iostat=status, iomsg=cause)
-    if (status == 0 .and. writing) write (file, iostat=status, iomsg=cause) step, temperature, tracer, bulk
-    if (status == 0 .and. .not. writing) read (file, iostat=status, iomsg=cause) step, temperature, tracer, bulk
-    if (status == 0) close (file, iostat=status, iomsg=cause)
-    if (status /= 0) call fail(trim(path)//': '//trim(cause))
-  end subroutine
 
 end module

@@ -8,7 +8,11 @@ module settings
 
   integer, public :: steps = -1, ocean_ranks = 0, iterations = 20
   real(real64), public :: seconds = huge(1.0_real64), work = 1, atmosphere_work = -1, memory_mb = 1
-  logical, public :: interleaved = .false.
+  ! Each is a number of steps, and zero for never.
+  integer, public :: coupler_period = 0, tile_files_period = 0, shared_file_period = 0, restart_period = 0
+  integer, public :: forcing_period = 12
+  logical, public :: interleaved = .false., openmp = .false., real_memory = .false.
+  character(4096), public :: output = '.', forcing_file = ''
   character(4096), public :: history_file = '', stop_file = '', restart_in = '', restart_out = ''
 
   character(*), parameter :: usage(*) = [character(100) :: &
@@ -24,7 +28,17 @@ module settings
     '  --memory MB          incompressible state a rank (1)', &
     '  --history FILE       write a line a step', &
     '  --restart-in DIR     go on from the restart files in DIR', &
-    '  --restart-out DIR    write restart files at the end']
+    '  --restart-out DIR    write restart files at the end', &
+    'The habits of real models:', &
+    '  --openmp             share the physics among a team of OMP_NUM_THREADS', &
+    '  --real-memory        make the state compress, change and restart as a real model''s does', &
+    '  --coupler N          couple every N steps through the last rank, with blocking sends', &
+    '  --tile-files N       every N steps each rank writes ten small files', &
+    '  --shared-file N      every N steps each component adds a record to one file, with MPI-IO', &
+    '  --restart-every N    write restart files every N steps', &
+    '  --output DIR         where those three go (.)', &
+    '  --forcing FILE       read 64 KiB a rank from FILE as the run goes on', &
+    '  --forcing-every N    how often (12)']
 
 contains
 
@@ -39,6 +53,15 @@ contains
       at = at + 2
       select case (name)
       case ('--interleave'); interleaved = .true.; at = at - 1; status = 0
+      case ('--openmp'); openmp = .true.; at = at - 1; status = 0
+      case ('--real-memory'); real_memory = .true.; at = at - 1; status = 0
+      case ('--coupler'); read (text, *, iostat=status) coupler_period
+      case ('--tile-files'); read (text, *, iostat=status) tile_files_period
+      case ('--shared-file'); read (text, *, iostat=status) shared_file_period
+      case ('--restart-every'); read (text, *, iostat=status) restart_period
+      case ('--forcing-every'); read (text, *, iostat=status) forcing_period
+      case ('--forcing'); forcing_file = text
+      case ('--output'); output = text
       case ('--steps'); read (text, *, iostat=status) steps
       case ('--seconds'); read (text, *, iostat=status) seconds
       case ('--ocean'); read (text, *, iostat=status) ocean_ranks
