@@ -6,7 +6,8 @@ use crate::{finish, program};
 
 #[test]
 fn a_socket_a_child_and_a_file_on_a_local_disk_are_named() {
-    let private = tempfile::tempdir().unwrap();
+    // A file in a temporary directory would follow its rank.
+    let private = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let folder = private.path().display();
     let lab =
         Lab::up(&format!("--domain home:1 --domain east:1 --rtt-ms 10 --private-files {folder}"));

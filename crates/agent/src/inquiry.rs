@@ -7,6 +7,7 @@ use anyhow::ensure;
 use causeway_mesh::Stream;
 use causeway_wire::Role;
 use causeway_wire::inquiry::{Answers, Inquiry, NodeQuestion};
+use causeway_wire::local::Question;
 use futures::future::join_all;
 
 use crate::node::Node;
@@ -44,5 +45,10 @@ pub async fn ask(node: &Node, Inquiry { job, question }: Inquiry) -> Answers {
         Ok(Ok(answer)) => Some((member, answer)),
         _ => None,
     };
-    join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect()
+    let mut answers: Answers =
+        join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect();
+    if let Some(job) = node.find(job).filter(|_| question == Question::Survey) {
+        job.add_ties(&mut answers);
+    }
+    answers
 }

@@ -1,5 +1,7 @@
 //! This node's part in a move, as a source and as a target.
 
+mod ties;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -13,10 +15,10 @@ use causeway_keeper::ToKeeper;
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
 use causeway_mover::{
-    Arrivals, Baggage, Passage, Refusal, Restorer, Served, Source, Staged, Target,
+    Arrivals, Baggage, Passage, Refusal, Restorer, Served, Source, Staged, Survey, Target,
 };
 use causeway_wire::local::{Question, ToRank};
-use causeway_wire::{AttemptId, Change, DomainId, HostId, JobId, Lane, MemberId, codec};
+use causeway_wire::{AttemptId, Change, DomainId, HostId, JobId, Lane, MemberId, NodeId, codec};
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
@@ -178,10 +180,8 @@ impl LocalJob {
             let stream = self.node.mesh.connect(target.0, causeway_mover::SERVICE, Lane::Bulk);
             let unfinished = Unfinished(Some(stream.clone()));
             let passage = Passage { job: self.id, attempt, member: copy.member };
-            let has_company =
-                moves.iter().any(|&(member, node)| node == target && member != copy.member);
-            let outcome =
-                phase(passage, Departing { job: self, copy, attempt, has_company }, stream).await;
+            let source = Departing { job: self, copy, attempt, target, moves };
+            let outcome = phase(passage, source, stream).await;
             unfinished.finish();
             outcome.map_err(|cause| {
                 let rank = job.map().rank(copy.member).unwrap_or_default();
@@ -235,7 +235,9 @@ struct Departing<'a> {
     job: &'a LocalJob,
     copy: CopyId,
     attempt: AttemptId,
-    has_company: bool,
+    target: NodeId,
+    /// All of the attempt's.
+    moves: &'a [(MemberId, NodeId)],
 }
 
 fn ended() -> io::Error {
@@ -265,7 +267,7 @@ impl Source for Departing<'_> {
     }
 
     fn has_company(&self) -> bool {
-        self.has_company
+        self.moves.iter().any(|&(member, node)| node == self.target && member != self.copy.member)
     }
 
     fn baggage(&self) -> Option<Baggage> {
@@ -278,7 +280,14 @@ impl Source for Departing<'_> {
 
     async fn survey(&self) -> io::Result<Vec<u8>> {
         let answer = self.job.with_process(self.copy, |process| process.ask(Question::Survey));
-        answer.ok_or_else(ended)?.await.map_err(|_| ended())
+        let mut survey: Survey =
+            codec::decode(&answer.ok_or_else(ended)?.await.map_err(|_| ended())?)?;
+        let is_parted = |member| !self.moves.contains(&(member, self.target));
+        survey.obstacles.extend(self.job.broken_tie(self.copy, &survey, is_parted).await);
+        if survey.obstacles.is_empty() {
+            survey.obstacles.extend(self.job.outwait_commands(self.copy).await);
+        }
+        Ok(codec::encode(&survey))
     }
 
     async fn freeze(&self, image: OwnedFd) -> io::Result<()> {
@@ -301,6 +310,7 @@ impl Source for Departing<'_> {
     /// copy's output and home has its writes, so both stay in order.
     async fn note(&self) -> Vec<u8> {
         let note = async {
+            self.job.running_command(self.copy).map_or(Ok(()), Err)?;
             let stopped = self
                 .job
                 .with_process(self.copy, |process| (process.flush(), process.tag().signals));

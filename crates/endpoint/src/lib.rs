@@ -25,6 +25,7 @@ pub use clock::now;
 pub use connection::report_abort;
 pub use endpoint::Endpoint;
 pub use membership::Adopted;
+pub use moving::keep_together;
 pub use runtime::{Guard, Layer, Locked, Runtime, StartError};
 
 fn random<const N: usize>() -> std::io::Result<[u8; N]> {

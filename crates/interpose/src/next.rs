@@ -33,7 +33,7 @@ hidden! {
 
 /// Another library's constructor may call ours before our own has run, so this is done on demand.
 #[inline]
-fn find(found: &AtomicPtr<c_void>, name: &str) -> *mut c_void {
+pub fn find(found: &AtomicPtr<c_void>, name: &str) -> *mut c_void {
     let mut address = found.load(Ordering::Relaxed);
     if address.is_null() {
         // SAFETY: the name ends in a zero.

@@ -16,6 +16,9 @@ pub use self::images::{ImageAction, ImageFacts, Progress};
 use crate::planted::{Bug, planted};
 use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Phase, Report};
 
+/// The exit status of a new copy that could not be finished.
+const ABANDONED_STATUS: i32 = 125;
+
 /// One of the processes that have been, or may become, a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CopyId {
@@ -242,9 +245,14 @@ impl Reviewer<'_> {
         if transfer.outgoing.is_empty() && transfer.incoming.is_empty() {
             return;
         }
+        let is_whole = self.facts.moving == Some((attempt.id, &MoveStep::Prepared));
         for mover in &transfer.incoming {
             let copy = CopyId { member: mover.copy.member, made_by: attempt.id };
-            if let Some(exit) = self.unclaimed.remove(&copy).and_then(|held| held.exit.clone()) {
+            let exit = self.unclaimed.remove(&copy).and_then(|held| held.exit.clone());
+            // A copy that gives up has told its source why, and the source's refusal says more.
+            if let Some(exit) =
+                exit.filter(|exit| is_whole || *exit != Exit::Code(ABANDONED_STATUS))
+            {
                 self.refuse(format_args!(
                     "the new copy of {} {}",
                     copy.member,

@@ -163,7 +163,7 @@ fn sources(map: &RankMap, moves: &Moves) -> BTreeSet<NodeId> {
 async fn spread(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
     let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
     let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, scene.options.dry_run).await?;
-    let stays = |rank: usize| !ranks.surveys[rank].obstacles.is_empty();
+    let stays = |rank: usize| !super::ranks::can_move_alone(&ranks.surveys[rank]);
     let moves = scene.pool.spread(scene.job.map(), &offered, stays);
     match ranks.obstacle(|_| true) {
         Some(obstacle) if moves.is_empty() => return refuse(obstacle),

@@ -20,6 +20,11 @@ pub struct Ranks<'a> {
     free_bytes: BTreeMap<NodeId, u64>,
 }
 
+/// A planner moves no other rank: those with companions move only when a user names one node for them.
+pub fn can_move_alone(survey: &Survey) -> bool {
+    survey.obstacles.is_empty() && survey.companions.is_empty()
+}
+
 impl<'a> Ranks<'a> {
     /// Surveys the ranks on `sources`, asks `targets` for their free memory, and perhaps watches the job.
     pub async fn ask(
@@ -38,7 +43,7 @@ impl<'a> Ranks<'a> {
 
     pub fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
         let cargo =
-            |survey: &Survey| Cargo { bytes: survey.bytes, movable: survey.obstacles.is_empty() };
+            |survey: &Survey| Cargo { bytes: survey.bytes, movable: can_move_alone(survey) };
         question(&Situation {
             pool: &self.scene.pool,
             map: self.scene.job.map(),

@@ -60,7 +60,8 @@ impl Memory {
         Ok(Memory { _mapping: mapping, ..Memory::given(flavour, own) })
     }
 
-    /// One stretch that all ranks map, in the order of their ranks. While it exists they cannot move.
+    /// One stretch that all ranks map, in the order of their ranks. While it exists they cannot move,
+    /// and while the communicator does they move only together.
     pub fn share(communicator: &Arc<Communicator>, own: Segment) -> Result<Memory> {
         if communicator.size() == 1 {
             return Memory::allocate(Flavour::Shared, own);
@@ -79,7 +80,14 @@ impl Memory {
         ensure!(
             all.iter().all(|rank| rank[2] == all[0][2]),
             RmaShared,
-            "the ranks are on several nodes; take the communicator from MPI_Comm_split_type"
+            "the ranks are on several nodes, perhaps since a move; take the communicator from \
+             MPI_Comm_split_type"
+        );
+        // A program that has found its neighbours once goes on making windows with them.
+        let others = communicator.local.iter().filter(|&member| member != communicator.member());
+        causeway_endpoint::keep_together(
+            others.collect(),
+            Arc::<Communicator>::downgrade(communicator),
         );
 
         let total = all.iter().fold(0u64, |total, rank| total.saturating_add(rank[0]));

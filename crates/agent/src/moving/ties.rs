@@ -1,0 +1,161 @@
+//! What ties a rank to its node from outside its own process: the commands that it has left running,
+//! and the ranks with which it shares memory or temporary files.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::Duration;
+
+use causeway_membership::CopyId;
+use causeway_mover::{Survey, Usage, children};
+use causeway_wire::local::Question;
+use causeway_wire::{MemberId, codec};
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use crate::job::LocalJob;
+
+/// A move waits this long for a command to end. That covers compressing or copying a step's output.
+const COMMAND_PATIENCE: Duration = Duration::from_secs(20);
+const COMMAND_POLL: Duration = Duration::from_millis(50);
+
+/// A neighbour that is being stopped answers no more, and was asked while the move was staged.
+const NEIGHBOUR_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A process that a rank started and that has lost its parent.
+struct BackgroundCommand {
+    name: String,
+    age: Duration,
+}
+
+impl BackgroundCommand {
+    /// The oldest one of the rank that a keeper started as `pid`. Orphans go to the keeper, or after a
+    /// move to the first process of the rank's namespace.
+    fn oldest(pid: u32, is_restored: bool) -> Option<BackgroundCommand> {
+        let adopter = match is_restored {
+            true => *children(pid).first()?,
+            false => status(pid)?.1.get(1)?.parse().ok()?,
+        };
+        let orphans = children(adopter).into_iter().filter(|&orphan| orphan != pid);
+        orphans.filter_map(Self::of).max_by_key(|command| command.age)
+    }
+
+    fn of(pid: u32) -> Option<BackgroundCommand> {
+        const START_FIELD: usize = 19;
+        const TICK: Duration = Duration::from_millis(10);
+        let (name, fields) = status(pid).filter(|(_, fields)| fields[0] != "Z")?;
+        let started = TICK.mul_f64(fields.get(START_FIELD)?.parse().ok()?);
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        Some(BackgroundCommand { name, age: Duration::try_from(now).ok()?.saturating_sub(started) })
+    }
+
+    fn obstacle(&self) -> String {
+        format!("it has left a command running in the background ({})", self.name.escape_debug())
+    }
+}
+
+/// A process's name, and the fields of its `stat` file from its state on.
+fn status(pid: u32) -> Option<(String, Vec<String>)> {
+    let text = String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/stat")).ok()?).into_owned();
+    let (name, rest) = text.split_once('(')?.1.rsplit_once(") ")?;
+    Some((name.to_owned(), rest.split(' ').map(str::to_owned).collect()))
+}
+
+impl LocalJob {
+    fn background_command(&self, copy: CopyId) -> Option<BackgroundCommand> {
+        let processes = self.processes.borrow();
+        let process = processes.get(&copy)?;
+        BackgroundCommand::oldest(process.pid?, process.tag().restored)
+    }
+
+    /// The obstacle, if ending this copy now would end a command too.
+    pub fn running_command(&self, copy: CopyId) -> Option<String> {
+        self.background_command(copy).map(|command| command.obstacle())
+    }
+
+    /// Waits for a moment in which a rank has no command in the background, or gives the obstacle.
+    pub async fn outwait_commands(&self, copy: CopyId) -> Option<String> {
+        let deadline = Instant::now() + COMMAND_PATIENCE;
+        loop {
+            let command = self.background_command(copy)?;
+            if command.age >= COMMAND_PATIENCE || Instant::now() >= deadline {
+                return Some(command.obstacle());
+            }
+            tokio::time::sleep(COMMAND_POLL).await;
+        }
+    }
+
+    /// The obstacle, if a rank must stay with one of those for which `is_parted` holds.
+    pub async fn broken_tie(
+        &self,
+        copy: CopyId,
+        survey: &Survey,
+        is_parted: impl Fn(MemberId) -> bool,
+    ) -> Option<String> {
+        let job = self.replica().await;
+        let parted = |member| job.map().rank(member).filter(|_| is_parted(member));
+        if let Some(rank) = survey.companions.iter().find_map(|&member| parted(MemberId(member))) {
+            return Some(format!(
+                "it makes shared windows with rank {rank}, so they move only together"
+            ));
+        }
+        let own: BTreeMap<_, _> = survey.temporary.iter().map(|it| (&it.path, it.usage)).collect();
+        if own.is_empty() {
+            return None;
+        }
+        let neighbours =
+            self.survey_neighbours(|member| member != copy.member && is_parted(member));
+        neighbours.await.into_iter().find_map(|(member, theirs)| {
+            let shared = theirs.temporary.iter().find(|file| {
+                own.get(&file.path).is_some_and(|&usage| usage.max(file.usage) == Usage::Writes)
+            })?;
+            let (path, rank) = (shared.path.display(), parted(member)?);
+            Some(format!("it shares the file {path} with rank {rank}, so they move only together"))
+        })
+    }
+
+    async fn survey_neighbours(
+        &self,
+        wanted: impl Fn(MemberId) -> bool,
+    ) -> Vec<(MemberId, Survey)> {
+        let mut asked = Vec::new();
+        for (copy, process) in self.processes.borrow_mut().iter_mut() {
+            if wanted(copy.member) && process.link.as_ref().is_some_and(|link| !link.frozen) {
+                asked.push((copy.member, process.ask(Question::Survey)));
+            }
+        }
+        self.touch();
+        let wait = async |(member, answer)| {
+            let answer: Result<Vec<u8>, _> =
+                tokio::time::timeout(NEIGHBOUR_PATIENCE, answer).await.ok()?;
+            Some((member, codec::decode(&answer.ok()?).ok()?))
+        };
+        join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect()
+    }
+
+    /// Adds to the surveys of a node's ranks what only their agent can see, for a planner.
+    pub fn add_ties(&self, answers: &mut [(MemberId, Vec<u8>)]) {
+        let decode = |(_, answer): &(_, Vec<u8>)| codec::decode::<Survey>(answer).ok();
+        let surveys: Vec<_> = answers.iter().map(decode).collect();
+        let mut users = BTreeMap::<_, Vec<(MemberId, Usage)>>::new();
+        for (&(member, _), survey) in answers.iter().zip(&surveys) {
+            for file in survey.iter().flat_map(|survey| &survey.temporary) {
+                users.entry(file.path.clone()).or_default().push((member, file.usage));
+            }
+        }
+        for ((member, answer), survey) in answers.iter_mut().zip(surveys) {
+            let Some(mut survey) = survey else { continue };
+            let copy = self.processes.borrow().keys().copied().rfind(|copy| copy.member == *member);
+            let command = copy.and_then(|copy| self.background_command(copy));
+            let lasting = command.filter(|command| command.age >= COMMAND_PATIENCE);
+            survey.obstacles.extend(lasting.map(|command| command.obstacle()));
+            for file in std::mem::take(&mut survey.temporary) {
+                let others = users[&file.path].iter().filter(|(other, _)| other != member);
+                let tied = others.filter(|(_, usage)| file.usage.max(*usage) == Usage::Writes);
+                survey.companions.extend(tied.map(|(other, _)| other.0));
+            }
+            survey.companions.sort_unstable();
+            survey.companions.dedup();
+            *answer = codec::encode(&survey);
+        }
+    }
+}

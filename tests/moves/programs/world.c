@@ -1,0 +1,131 @@
+/* Looks at one part of its world, named by the first argument, before and after each move.
+ * Rank 0 prints "ready" and waits for a line of input, or for its end, between the looks. */
+#include "check.h"
+#include <fcntl.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+static int rank, size, looks;
+static char text[4096];
+
+static const char *content(const char *path) {
+    FILE *file = fopen(path, "r");
+    text[file ? fread(text, 1, sizeof text - 1, file) : 0] = 0;
+    if (file) fclose(file);
+    return text;
+}
+
+static void put(const char *path, const char *mode, const char *words) {
+    FILE *file = fopen(path, mode);
+    CHECK(file && fputs(words, file) >= 0 && fclose(file) == 0);
+}
+
+static volatile sig_atomic_t caught;
+static void catch(int number) { caught = number; }
+
+static void signals(void) {
+    for (int number = 1; number < SIGRTMAX && !looks; number++) signal(number, catch);
+    CHECK(caught == 0);
+}
+
+/* No two ranks, and no two of their commands, have the same host name and pid. */
+static void names(void) {
+    static char first[128];
+    char own[2][128] = {0}, all[size][2][128];
+    gethostname(text, 64);
+    sprintf(own[0], "%.64s %d\n", text, getpid());
+    FILE *command = popen("echo $(hostname) $$", "r");
+    CHECK(fgets(own[1], 128, command) && pclose(command) == 0);
+    CHECK(!strcmp(own[0], looks ? first : strcpy(first, own[0])));
+    MPI_Allgather(own, 256, MPI_CHAR, all, 256, MPI_CHAR, MPI_COMM_WORLD);
+    for (int other = 0; other < rank; other++)
+        CHECK(strcmp(all[other][0], own[0]) && strcmp(all[other][1], own[1]));
+}
+
+/* Files that are closed, open, deleted, renamed with their folder, and written by a command. */
+static void temporary(void) {
+    static int open_log;
+    static char folder[4096];
+    char dots[64] = {0};
+    if (!looks) {
+        sprintf(folder, "%s/rankXXXXXX", getenv("TMPDIR"));
+        CHECK(mkdtemp(folder) && chdir(folder) == 0 && mkdir("draft", 0750) == 0);
+        put("draft/table", "w", "fixed");
+        put("lock", "w", "");
+        CHECK(rename("draft", "final") == 0 && symlink("final/table", "latest") == 0);
+        CHECK((open_log = open("log", O_WRONLY | O_CREAT, 0640)) >= 0);
+    }
+    memset(dots, '.', looks);
+    CHECK(!strcmp(content("total"), dots) && !strcmp(content("log"), dots));
+    CHECK(!strcmp(content("by-command"), dots) && !strcmp(content("latest"), "fixed"));
+    CHECK((access("lock", F_OK) == 0) == (looks < 2));
+    struct stat status;
+    CHECK(stat("log", &status) == 0 && (status.st_mode & 0777) == 0640);
+    put("total", "a", ".");
+    CHECK(write(open_log, ".", 1) == 1 && system("printf . >>by-command") == 0);
+    if (looks == 1) CHECK(unlink("lock") == 0);
+    /* More names than a list of them may keep. */
+    for (int count = 0; count < 5000 && !looks; count++) {
+        char name[] = "short-livedXXXXXX";
+        CHECK(close(mkstemp(name)) == 0 && unlink(name) == 0);
+    }
+}
+
+/* Rank 0 rewrites a temporary file, and the others read it. */
+static void common(void) {
+    char path[4096], words[] = {'a' + looks, 0};
+    sprintf(path, "%s/common", getenv("TMPDIR"));
+    if (rank == 0) put(path, "w", words);
+    MPI_Barrier(MPI_COMM_WORLD);
+    CHECK(!strcmp(content(path), words));
+}
+
+/* The file's first page is zeros, and its second begins with "old". */
+static void mapped(void) {
+    static const char *table;
+    if (!looks) {
+        int file = open("table", O_RDONLY);
+        CHECK((table = mmap(NULL, 8192, PROT_READ, MAP_PRIVATE, file, 0)) != MAP_FAILED);
+        close(file);
+    }
+    CHECK(!strncmp(table + 4096, "old", 3));
+}
+
+/* Ranks 0 and 1 make a window at each look, until the file `part` appears. */
+static void windows(void) {
+    static MPI_Comm node;
+    if (!looks) MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &node);
+    if (node == MPI_COMM_NULL) return;
+    MPI_Win window;
+    double *table;
+    MPI_Win_allocate_shared(8, 8, MPI_INFO_NULL, node, &table, &window);
+    MPI_Win_free(&window);
+    if (access("part", F_OK) == 0) MPI_Comm_free(&node);
+}
+
+static void command(void) {
+    sprintf(text, "(sleep 2; echo %d >>archive) >/dev/null 2>&1 </dev/null &", looks);
+    if (looks < 2) CHECK(system(text) == 0);
+}
+
+int main(int count, char **arguments) {
+    MPI_Init(NULL, NULL);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    for (int goes_on = 1; goes_on; looks++) {
+#define PART(name) if (!strcmp(arguments[1], #name)) name()
+        PART(signals);
+        PART(names);
+        PART(temporary);
+        PART(common);
+        PART(mapped);
+        PART(windows);
+        PART(command);
+        all_say("ready");
+        if (rank == 0) goes_on = fgets(text, sizeof text, stdin) != NULL;
+        MPI_Bcast(&goes_on, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    }
+    all_say("ok");
+    MPI_Finalize();
+}
