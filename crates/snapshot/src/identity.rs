@@ -27,7 +27,7 @@ const OTHER_BIT: u64 = 1 << 62;
 
 static DIRECTORIES: OnceLock<Vec<CString>> = OnceLock::new();
 
-/// Null until the first move. Rules are never freed, since a thread may be parked while it reads them.
+/// Null while nothing needs translating. Rules are never freed, since a thread may be parked while it reads them.
 static RULES: AtomicPtr<Rules> = AtomicPtr::new(std::ptr::null_mut());
 
 #[used]
@@ -38,7 +38,27 @@ extern "C" fn at_load() {
     let named = std::env::var_os(DIRECTORIES_VARIABLE).unwrap_or_default();
     let paths = std::env::split_paths(&named).filter(|path| path.is_absolute());
     let texts = paths.filter_map(|path| CString::new(path.into_os_string().into_vec()).ok());
-    DIRECTORIES.get_or_init(|| texts.collect());
+    if !DIRECTORIES.get_or_init(|| texts.collect()).is_empty() {
+        // Without memory for this, only closed files can change their device at a move.
+        let _ = join_mounts();
+    }
+}
+
+/// Shows all mounts of home's files as one device. Their inode numbers differ anyway, and once two of them
+/// have become one device at home, no rule could tell their files apart.
+fn join_mounts() -> Result<(), Failure> {
+    let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let table = String::from_utf8_lossy(&table);
+    let mut rules = Rules::new();
+    for line in table.lines().filter(|line| line.contains(" - fuse.causeway ")) {
+        let numbers = line.split(' ').nth(2).and_then(|device| device.split_once(':'));
+        if let Some((Ok(major), Ok(minor))) = numbers.map(|both| (both.0.parse(), both.1.parse())) {
+            let real = rustix::fs::makedev(major, minor);
+            let shown = rules.devices.first().map_or(real, |first| first.shown);
+            rules.devices.push(DeviceRule { real, shown, inode_difference: 0 })?;
+        }
+    }
+    if rules.devices.len() > 1 { rules.install() } else { Ok(()) }
 }
 
 struct Rules {
@@ -58,6 +78,19 @@ struct DeviceRule {
 }
 
 impl Rules {
+    fn new() -> Self {
+        Self { devices: List::new(), files: List::new(), taken: List::new() }
+    }
+
+    fn install(mut self) -> Result<(), Failure> {
+        self.files.sort_unstable();
+        self.taken.sort_unstable();
+        let mut place = List::new();
+        place.push(self)?;
+        RULES.store(std::mem::ManuallyDrop::new(place).as_mut_ptr(), SeqCst);
+        Ok(())
+    }
+
     fn by_device(&self, (device, inode): Inode) -> Inode {
         match self.devices.iter().find(|rule| rule.real == device) {
             Some(rule) => (rule.shown, inode ^ rule.inode_difference),
@@ -140,7 +173,7 @@ impl Identities {
 
     /// Call this in a new copy, once its directory and descriptors are in place.
     pub fn restore(&self) -> Result<(), Failure> {
-        let mut rules = Rules { devices: List::new(), files: List::new(), taken: List::new() };
+        let mut rules = Rules::new();
         let mut found = List::new();
         for &(way, shown) in self.0.iter() {
             let Some((real, kind)) = way.identify() else { continue };
@@ -162,11 +195,6 @@ impl Identities {
                 rules.taken.push(shown)?;
             }
         }
-        rules.files.sort_unstable();
-        rules.taken.sort_unstable();
-        let mut place = List::new();
-        place.push(rules)?;
-        RULES.store(std::mem::ManuallyDrop::new(place).as_mut_ptr(), SeqCst);
-        Ok(())
+        rules.install()
     }
 }
