@@ -20,6 +20,29 @@ fn runs_as_one_job(lab: &Lab, command: &str) {
 }
 
 #[test]
+fn a_program_may_have_any_amount_of_thread_local_data() {
+    let lab = lab();
+    for bytes in [2 << 20, 200 << 20] {
+        runs_as_one_job(&lab, &build("plain", &[&format!("-DTHREAD_BYTES={bytes}")]).to_string());
+    }
+}
+
+#[test]
+fn a_library_may_lack_a_symbol_that_it_never_uses() {
+    let library = build("unused", &["-shared", "-fPIC"]).to_string();
+    let program = build("plain", &["-Wl,--no-as-needed,--allow-shlib-undefined", &library]);
+    runs_as_one_job(&lab(), &program.to_string());
+}
+
+#[test]
+fn lazy_binding_has_room_for_the_registers_of_a_larger_processor() {
+    let program = build("lazy", &["-Wl,-z,lazy"]);
+    let said = run(&lab(), &format!("-n 1 {program}")).succeeded().stdout;
+    // Seven integer registers, rounded up, and Intel's XSAVE area with AVX-512.
+    assert!(said.trim().parse::<u32>().unwrap() >= 64 + 2688, "{said}");
+}
+
+#[test]
 fn sanitizers_run_and_keep_the_users_options() {
     let lab = lab();
     for sanitizer in ["address", "leak", "undefined"] {

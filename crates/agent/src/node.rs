@@ -1,11 +1,13 @@
 //! The agent's start, and the loop that hands each event to its job.
 
-use std::cell::RefCell;
+mod ending;
+
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use causeway_control::{Capacity, Follower};
 use causeway_files::{Fetcher, Warehouse};
 use causeway_membership::Jobs;
@@ -13,8 +15,8 @@ use causeway_mesh::{Cluster, Mesh};
 use causeway_mover::Mover;
 use causeway_wire::{DomainId, JobId, Role, codec};
 
-use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::job::LocalJob;
 use crate::state::{self, Kept, State};
@@ -44,6 +46,8 @@ pub struct Node {
     pub fetcher: Fetcher,
     jobs: RefCell<BTreeMap<JobId, Rc<LocalJob>>>,
     job_added: Notify,
+    /// When a keeper last had a signal that was meant for its rank.
+    pub keeper_signalled: Cell<Option<Instant>>,
 }
 
 /// Runs an agent until its process is killed, and calls `started` once it is on the mesh. It needs a local runtime.
@@ -59,8 +63,12 @@ pub async fn run(
             Kept::Mount => node.job(job).recover_mount()?,
         }
     }
-    tokio::spawn(node.switch.clone().pump(node.mesh.clone()));
-    node.serve().await
+    let data_path = tokio::spawn(node.switch.clone().pump(node.mesh.clone()));
+    tokio::select! {
+        result = node.serve() => result,
+        ended = data_path => bail!("the data path stopped: {ended:?}"),
+        () = ending::catch(&node)? => bail!("a signal has ended the agent"),
+    }
 }
 
 impl Node {
@@ -73,14 +81,16 @@ impl Node {
         let memory_bytes = machine.totalram * u64::from(machine.mem_unit);
         let capacity =
             Capacity { cores, memory_bytes, cpu_features: codec::encode(&mover.platform()) };
+        let recalled = crate::process::recall_bookmarks(&state).await?;
         let mesh = Mesh::join(&options.cluster, Role::Agent, options.domain, &options.name).await?;
         Ok(Self {
-            follower: Follower::start(&mesh, capacity, state.directory())?,
+            follower: Follower::start(&mesh, capacity, state.directory(), recalled)?,
             warehouse: Warehouse::new(mover.store()),
             fetcher: Fetcher::start(&mesh),
             switch: Switch::default(),
             jobs: RefCell::default(),
             job_added: Notify::new(),
+            keeper_signalled: Cell::default(),
             cores,
             state,
             library_directory,
@@ -90,8 +100,8 @@ impl Node {
     }
 
     async fn serve(self: &Rc<Self>) -> anyhow::Result<()> {
-        let ranks = state::listen(&self.state.rank_socket())?;
-        let mounts = state::listen(&self.state.mount_socket())?;
+        let ranks = state::Listener::bind(&self.state.rank_socket())?;
+        let mounts = state::Listener::bind(&self.state.mount_socket())?;
         let mut moves = self.mesh.listen(causeway_mover::SERVICE);
         let mut turns = self.mesh.listen(crate::turns::SERVICE);
         let mut inquiries = self.mesh.listen(causeway_wire::inquiry::SERVICE);
@@ -102,14 +112,18 @@ impl Node {
             tokio::select! {
                 Ok(()) = jobs.changed() => jobs.borrow_and_update().iter().for_each(|jobs| self.follow(jobs)),
                 Ok(()) = reach.changed() => self.jobs.borrow().values().for_each(|job| job.touch()),
-                stream = accept(&ranks) => attend(rank::serve(self.clone(), stream)),
-                stream = accept(&mounts) => attend(mount::serve(self.clone(), stream)),
+                stream = ranks.accept() => attend(rank::serve(self.clone(), stream)),
+                stream = mounts.accept() => attend(mount::serve(self.clone(), stream)),
                 stream = moves.accept() => attend(moving::serve(self.clone(), stream)),
                 stream = turns.accept() => attend(crate::turns::serve(self.clone(), stream)),
                 stream = inquiries.accept() => attend(inquiry::serve(self.clone(), stream)),
                 stream = questions.accept() => attend(inquiry::serve_node(self.clone(), stream)),
             }
         }
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.borrow().is_empty()
     }
 
     pub fn find(&self, id: JobId) -> Option<Rc<LocalJob>> {
@@ -143,17 +157,6 @@ impl Node {
             job.replica.send_replace(Some(replica.clone()));
             job.touch();
         }
-    }
-}
-
-/// Outlasts a shortage of descriptors.
-async fn accept(listener: &UnixListener) -> UnixStream {
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => return stream,
-            Err(error) => tracing::warn!("cannot accept a local connection: {error}"),
-        }
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 }
 

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
+use std::time::Duration;
 
 use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
-use causeway_membership::{CopyId, Exit};
+use causeway_membership::{Bookmark, CopyId, Exit};
 use causeway_wire::local::{Question, RankState, SpawnRequest};
 use causeway_wire::{AttemptId, codec};
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,10 @@ use tokio::sync::oneshot;
 use crate::console::ToConsole;
 use crate::job::LocalJob;
 use crate::rank::Link;
-use crate::state::Kept;
+use crate::state::{Kept, State};
+
+/// How long a starting agent waits for its keepers' tags. They renew lost sockets in a tenth of it.
+const RECALL_TIME_MAX: Duration = Duration::from_millis(2500);
 
 /// What the agent's next life must know. The keeper holds a copy.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +33,19 @@ pub struct Tag {
     pub restored: bool,
     /// How many of the job's signals are behind it.
     pub signals: usize,
+    /// How much of the log the agent had seen when it started the process.
+    pub bookmark: Bookmark,
+}
+
+/// What running ranks' keepers know of the log. With an empty or old disk, an agent would otherwise
+/// believe a relay that has not heard of those ranks, and kill them.
+pub async fn recall_bookmarks(state: &State) -> std::io::Result<Vec<Bookmark>> {
+    let recall = async |socket: &std::path::PathBuf| {
+        let tag = tokio::time::timeout(RECALL_TIME_MAX, causeway_keeper::living_tag(socket)).await;
+        Some(codec::decode::<Tag>(&tag.ok()??).ok()?.bookmark)
+    };
+    let found = futures::future::join_all(state.running_keepers()?.iter().map(recall)).await;
+    Ok(found.into_iter().flatten().collect())
 }
 
 #[derive(Default)]
@@ -101,6 +118,8 @@ impl Process {
     pub fn end(&mut self, exit: Exit) {
         self.ending.get_or_insert(exit);
         (self.finished, self.unknown, self.pid) = (true, false, None);
+        // The connection may be held by a process that has outlived its keeper.
+        self.link.iter().for_each(Link::hang_up);
         self.flushes.clear();
         self.questions.clear();
     }
@@ -139,6 +158,7 @@ impl LocalJob {
             if process.has_ended() {
                 return;
             }
+            process.tag.bookmark = self.node.follower.bookmark();
             launch.tag = codec::encode(&process.tag);
             match Keeper::start(&socket, launch, extra, self.listener(copy)) {
                 Ok(keeper) => {
@@ -178,7 +198,9 @@ impl LocalJob {
             Some(FromKeeper::InputWanted(offset)) => {
                 return self.tell_console(ToConsole::InputWanted(copy, offset));
             }
-            Some(FromKeeper::Signalled) => return,
+            Some(FromKeeper::Signalled) => {
+                return self.node.keeper_signalled.set(Some(tokio::time::Instant::now()));
+            }
             _ => {}
         }
         self.with_process(copy, |process| match report {

@@ -16,6 +16,7 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
 
 use crate::job::LocalJob;
 use crate::node::Node;
@@ -28,12 +29,14 @@ enum Identity {
     Rank(CopyId),
     /// Another process has used the ticket first.
     Taken,
-    Unknown,
+    /// No keeper here has a running process with the ticket.
+    Orphan,
 }
 
 /// A connection to a rank, and what the rank has been told on it.
 pub struct Link {
     outgoing: mpsc::UnboundedSender<Outgoing>,
+    hang_up: CancellationToken,
     epoch: Option<Epoch>,
     /// The version of the job that it has heard of.
     version: u64,
@@ -48,6 +51,11 @@ impl Link {
     pub fn send(&self, message: ToRank, descriptor: Option<OwnedFd>) {
         // A connection that has broken is removed when its reader sees that.
         let _ = self.outgoing.send((message, descriptor));
+    }
+
+    /// Ends the connection. What the rank has said is still read.
+    pub fn hang_up(&self) {
+        self.hang_up.cancel();
     }
 
     fn inform(
@@ -144,8 +152,11 @@ impl LocalJob {
             copy.member == ticket.member && process.tag().secret == ticket.copy
         };
         let Some((&copy, process)) = processes.iter().find(holds) else {
-            return processes.values().all(|process| !process.unknown).then_some(Identity::Unknown);
+            return processes.values().all(|process| !process.unknown).then_some(Identity::Orphan);
         };
+        if process.finished {
+            return Some(Identity::Orphan);
+        }
         if process.tag().holder.is_some_and(|pid| Some(pid) != caller) {
             return Some(Identity::Taken);
         }
@@ -158,7 +169,7 @@ impl LocalJob {
         job: &Arc<Job>,
         copy: CopyId,
         state: RankState,
-        writer: OwnedWriteHalf,
+        mut writer: OwnedWriteHalf,
     ) -> anyhow::Result<()> {
         ensure!(!self.is_disowned(), "the job has left this node");
         let seats = || job.map().seats().iter().chain(job.joiners());
@@ -170,9 +181,15 @@ impl LocalJob {
             job.program(seat.program).context("the job has no such program")?.number;
         let (slot, segment) = self.node.switch.attach(job, copy.member)?;
         let (outgoing, queue) = mpsc::unbounded_channel();
-        self.spawn(write(writer, queue));
+        let hang_up = CancellationToken::new();
+        let until = hang_up.clone();
+        self.spawn(async move {
+            until.run_until_cancelled(write(&mut writer, queue)).await;
+            rustix::net::shutdown(writer.as_ref(), rustix::net::Shutdown::Both)
+        });
         let link = Link {
             outgoing,
+            hang_up,
             epoch: state.epoch,
             version: 0,
             notice: None,
@@ -221,12 +238,13 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
         bail!("a rank did not say hello")
     };
     let refused = || format!("refused member {} of job {}", ticket.member, ticket.job);
-    let local = node.find(ticket.job).context("the job is not here").with_context(refused)?;
+    let mut turn_away = async |answer| Ok(writer.write_all(&codec::frame(&answer)).await?);
+    let Some(local) = node.find(ticket.job) else { return turn_away(ToRank::Orphaned).await };
     local.replica().await;
     let copy = match local.until(|| local.identify(&ticket, caller)).await {
         Identity::Rank(copy) => copy,
-        Identity::Taken => return Ok(writer.write_all(&codec::frame(&ToRank::Taken)).await?),
-        Identity::Unknown => bail!("{}: no process here has its ticket", refused()),
+        Identity::Taken => return turn_away(ToRank::Taken).await,
+        Identity::Orphan => return turn_away(ToRank::Orphaned).await,
     };
     local.with_process(copy, |process| process.retag(|tag| tag.holder = caller));
     local.welcome(&local.replica().await, copy, state, writer).with_context(refused)?;
@@ -235,7 +253,7 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
 }
 
 async fn write(
-    mut writer: OwnedWriteHalf,
+    writer: &mut OwnedWriteHalf,
     mut queue: mpsc::UnboundedReceiver<Outgoing>,
 ) -> io::Result<()> {
     while let Some((message, descriptor)) = queue.recv().await {

@@ -33,12 +33,19 @@ pub struct Follower {
     node: NodeId,
     incarnation: Incarnation,
     jobs: watch::Receiver<Option<Jobs>>,
+    bookmark: watch::Receiver<Bookmark>,
     reports: mpsc::UnboundedSender<(JobId, Report)>,
 }
 
 impl Follower {
-    /// Announces the node under the mesh's name. `state` is the agent's own directory.
-    pub fn start(mesh: &Mesh, capacity: Capacity, state: &Path) -> anyhow::Result<Self> {
+    /// Announces the node under the mesh's name. `state` is the agent's own directory, and
+    /// `recalled` are the bookmarks that its running processes were started with.
+    pub fn start(
+        mesh: &Mesh,
+        capacity: Capacity,
+        state: &Path,
+        recalled: Vec<Bookmark>,
+    ) -> anyhow::Result<Self> {
         let path = state.join(BOOKMARK_FILE);
         let mut file = File::options()
             .read(true)
@@ -50,6 +57,7 @@ impl Follower {
         // It is never synced, so only a power loss can damage it, and that ends the ranks too.
         let (former, bookmark): (Incarnation, Bookmark) =
             codec::read(&mut file).unwrap_or_default();
+        let bookmark = recalled.into_iter().fold(bookmark, Bookmark::or_later);
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let incarnation = Incarnation(wall.max(former.0.saturating_add(1)));
         store(&file, incarnation, &bookmark)
@@ -59,9 +67,10 @@ impl Follower {
         let info = NodeInfo { id, name, incarnation, cores, memory_bytes, cpu_features };
         let (publisher, jobs) = watch::channel(None);
         let (reports, queue) = mpsc::unbounded_channel();
-        let core = membership::Follower::new(info, bookmark);
-        tokio::spawn(follow(mesh.clone(), core, (file, incarnation), publisher, queue));
-        Ok(Self { node: id, incarnation, jobs, reports })
+        let core = membership::Follower::new(info, bookmark.clone());
+        let (marker, bookmark) = watch::channel(bookmark);
+        tokio::spawn(follow(mesh.clone(), core, (file, incarnation), (publisher, marker), queue));
+        Ok(Self { node: id, incarnation, jobs, bookmark, reports })
     }
 
     pub fn node(&self) -> NodeId {
@@ -80,6 +89,11 @@ impl Follower {
         self.jobs.clone()
     }
 
+    /// Marks how far [`Self::jobs`] has come.
+    pub fn bookmark(&self) -> Bookmark {
+        self.bookmark.borrow().clone()
+    }
+
     /// Says how a job stands here. Call it after every review: repeats go no further.
     pub fn report(&self, job: JobId, report: Report) {
         self.reports.send((job, report)).ok();
@@ -95,7 +109,7 @@ async fn follow(
     mesh: Mesh,
     mut core: membership::Follower,
     (file, incarnation): (File, Incarnation),
-    publisher: watch::Sender<Option<Jobs>>,
+    (publisher, marker): (watch::Sender<Option<Jobs>>, watch::Sender<Bookmark>),
     mut reports: mpsc::UnboundedReceiver<(JobId, Report)>,
 ) {
     let mut clock = Clock::new(BEAT);
@@ -128,6 +142,7 @@ async fn follow(
             if let Err(error) = store(&file, incarnation, &core.bookmark()) {
                 tracing::warn!("{} cannot write its {BOOKMARK_FILE}: {error}", mesh.name());
             }
+            marker.send_replace(core.bookmark());
             publisher.send_replace(core.jobs().cloned());
         }
     }

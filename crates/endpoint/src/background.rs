@@ -1,5 +1,7 @@
 //! The thread that confirms, resends and obeys the agent while the program computes.
 
+mod stack;
+
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -29,7 +31,8 @@ pub fn start<L: Layer>(
     }
     let mask = blocked.thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
     let mut background = Background { runtime, conversation, tick_at: None, calls: 0 };
-    let thread = std::thread::Builder::new().name("causeway".to_owned()).spawn(move || {
+    let builder = std::thread::Builder::new().name("causeway".to_owned());
+    let thread = builder.stack_size(stack::bytes()).spawn(move || {
         let _ = catch_unwind(AssertUnwindSafe(|| background.run()));
         // Without this thread the rank would hang its peers.
         std::process::abort();

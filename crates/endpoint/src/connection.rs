@@ -34,7 +34,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(path: &str) -> io::Result<Self> {
-        let stream = Arc::new(UnixStream::connect(path)?);
+        let stream = Arc::new(causeway_wire::socket::connect(path.as_ref(), path.as_ref())?);
         *NEWEST.lock() = Arc::downgrade(&stream);
         Ok(Self { stream, bytes: Vec::new(), descriptors: VecDeque::new() })
     }

@@ -21,6 +21,8 @@ const RECONNECT_GAP: Duration = Duration::from_millis(50);
 const TAKEN: &str = "another process is or was this rank; run one MPI program in each rank, or unset \
     CAUSEWAY_TICKET to run this one alone";
 
+const ORPHANED: &str = "this rank has lost its keeper, and is no longer part of the job";
+
 pub struct Conversation {
     pub ticket: Ticket,
     pub connection: Option<Connection>,
@@ -56,6 +58,7 @@ impl Conversation {
         let welcome = match wait(&mut connection)? {
             ToRank::Welcome(welcome) => welcome,
             ToRank::Taken => return Err(io::Error::other(TAKEN)),
+            ToRank::Orphaned => return Err(io::Error::other(ORPHANED)),
             _ => return Err(io::Error::other("the agent spoke before its welcome")),
         };
         let joiner = matches!(welcome.origin, Origin::Joiner { .. });
@@ -186,6 +189,7 @@ fn obey<B: Buffer>(
         ToRank::Disrupted => endpoint.delivery.on_new_path(now(), None),
         ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),
         ToRank::Taken => return Err(io::Error::other(TAKEN)),
+        ToRank::Orphaned => return Err(io::Error::other(ORPHANED)),
         ToRank::Ask(question) => return Ok(Some(Request::Ask(question))),
         ToRank::Freeze(attempt) => {
             return Ok(Some(Request::Freeze(attempt, connection.descriptor()?)));

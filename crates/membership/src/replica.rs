@@ -91,6 +91,17 @@ pub struct Bookmark {
     marks: Vec<(JobId, Mark)>,
 }
 
+impl Bookmark {
+    /// The later of the two. Between lineages that is `other`, which must be a running process's.
+    pub fn or_later(self, other: Self) -> Self {
+        match (self.position, other.position) {
+            (Some(own), Some(at)) if own.lineage == at.lineage && own.index >= at.index => self,
+            (_, None) => self,
+            _ => other,
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Replica {
     /// Nothing until the first feed opens.

@@ -25,8 +25,7 @@ pub fn launch_environment(
     baseline: Option<Cpu>,
     inherited: impl Fn(&str) -> Option<OsString>,
 ) -> Vec<(OsString, OsString)> {
-    // The lazy-binding stub sizes its register save area once, and a larger processor overruns it.
-    let mut variables = vec![("LD_BIND_NOW", OsString::from("1"))];
+    let mut variables = Vec::new();
     if let Some(baseline) = baseline {
         let has = |name: &str| baseline.names().any(|each| each == name);
         let masked = GLIBC_FEATURES.into_iter().filter(|name| !has(name));

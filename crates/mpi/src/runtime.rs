@@ -218,7 +218,8 @@ pub fn abort(status: i32, cause: &str) -> ! {
     }
     ENDED.store(true, Ordering::Relaxed);
     drop(library);
-    std::process::exit(status)
+    // Outside a job, and before `MPI_Init`, nothing else tells an abort from a success.
+    std::process::exit((status as u8).max(1).into())
 }
 
 /// Writes one whole line to the job's error stream, which may be closed.

@@ -183,6 +183,10 @@ fn be_warden(process: usize, init: usize, lifeline: File) -> ! {
     unsafe {
         while syscall!(linux::WAIT4, process, &raw mut status, linux::WNOHANG) == Ok(0) {
             let info = sys::wait_for_signal(!0);
+            // A batch system signals every process, so only the keeper's `kill` is for passing on.
+            if info.killer().is_some_and(|killer| Ok(killer) != syscall!(linux::GETPPID)) {
+                continue;
+            }
             let _ = match (info.signal, info.code) {
                 (linux::SIGCHLD, _) => continue,
                 (signal, SignalInfo::QUEUED) => {

@@ -1,5 +1,7 @@
 //! Facts about the process from when the library was loaded.
 
+pub(crate) mod loader;
+
 use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -53,6 +55,7 @@ static AT_LOAD: extern "C" fn() = at_load;
 
 extern "C" fn at_load() {
     note_launcher();
+    loader::widen_save_area();
     *BASELINE.lock().unwrap() =
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
     let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");

@@ -75,6 +75,7 @@ pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey 
     let outcomes = [
         check_process(),
         stacks::check(),
+        birth::loader::check(),
         Timers::save().map(drop),
         survey.add_descriptors(our_descriptors),
         replaced::review(),

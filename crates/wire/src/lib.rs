@@ -8,6 +8,7 @@ mod identity;
 pub mod inquiry;
 mod job;
 pub mod local;
+pub mod socket;
 pub mod stored;
 
 pub use epoch::{Change, ChangeError, Digest, RankMap, Seat};

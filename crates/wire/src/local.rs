@@ -148,6 +148,8 @@ pub enum ToRank {
     Freeze(AttemptId),
     /// In place of a welcome: another process has used this ticket.
     Taken,
+    /// In place of a welcome: the process has no keeper, so the job counts it as dead.
+    Orphaned,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! Watching a job to its end: passing signals on, and saying what went wrong.
 
+mod signals;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,42 +9,12 @@ use std::time::Duration;
 use anyhow::Context;
 use causeway_control::Client;
 use causeway_membership::Job;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::console::Console;
+pub use signals::Signals;
 
 /// After this long, a job that is ending is said to be held up.
 const ENDING_TIME_USUAL: Duration = Duration::from_secs(10);
-
-/// The signals that go on to every rank.
-pub struct Signals(Vec<(i32, Signal)>);
-
-impl Signals {
-    #[allow(unsafe_code)]
-    pub fn catch() -> io::Result<Self> {
-        // SAFETY: no handler is installed. Reading a terminal from the background then fails, and
-        // does not stop the console.
-        let ignored_hangup = unsafe {
-            libc::signal(libc::SIGTTIN, libc::SIG_IGN);
-            libc::signal(libc::SIGHUP, libc::SIG_IGN) == libc::SIG_IGN
-        };
-        let numbers = [libc::SIGINT, libc::SIGTERM, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2];
-        // Under `nohup` a job outlives its terminal.
-        let numbers = numbers.into_iter().chain((!ignored_hangup).then_some(libc::SIGHUP));
-        numbers
-            .map(|number| Ok((number, signal(SignalKind::from_raw(number))?)))
-            .collect::<io::Result<_>>()
-            .map(Self)
-    }
-
-    async fn next(&mut self) -> i32 {
-        let waits = self
-            .0
-            .iter_mut()
-            .map(|(number, signal)| Box::pin(async { (*number, signal.recv().await) }));
-        futures::future::select_all(waits).await.0.0
-    }
-}
 
 /// Returns the job's exit status.
 ///
@@ -74,7 +46,7 @@ pub async fn until_closed(
             changed = versions.changed() => changed.context("lost track of the job")?,
             Ok(()) = broken.changed() => order(client, &job, None),
             number = signals.next() => {
-                let interrupted = matches!(number, libc::SIGINT | libc::SIGTERM);
+                let interrupted = signals.is_interrupt(number);
                 interrupts += u32::from(interrupted);
                 match interrupts {
                     2 if interrupted => order(client, &job, None),

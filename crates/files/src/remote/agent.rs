@@ -16,8 +16,9 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Agent {
     job: JobId,
-    /// Leads through `_directory`, since the socket's own path may lie under one of our mounts.
     socket: PathBuf,
+    /// Leads through `_directory`, since the socket's own path may lie under one of our mounts.
+    route: PathBuf,
     _directory: File,
 }
 
@@ -26,15 +27,21 @@ impl Agent {
         let (parent, name) =
             socket.parent().zip(socket.file_name()).ok_or(io::ErrorKind::InvalidFilename)?;
         let directory = File::open(parent)?;
-        let socket = Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd())).join(name);
-        Ok(Self { job, socket, _directory: directory })
+        let route = Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd())).join(name);
+        Ok(Self { job, socket: socket.to_owned(), route, _directory: directory })
+    }
+
+    fn open(&self) -> io::Result<UnixStream> {
+        let stream = causeway_wire::socket::connect(&self.socket, &self.route)?;
+        stream.set_nonblocking(true)?;
+        UnixStream::from_std(stream)
     }
 
     /// Waits until an agent has been sent the request.
     pub async fn connect(&self, request: impl FnOnce(JobId) -> MountRequest) -> UnixStream {
         let request = codec::frame(&request(self.job));
         loop {
-            if let Ok(mut stream) = UnixStream::connect(&self.socket).await
+            if let Ok(mut stream) = self.open()
                 && stream.write_all(&request).await.is_ok()
             {
                 return stream;

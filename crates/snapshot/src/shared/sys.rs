@@ -223,6 +223,11 @@ impl SignalInfo {
     pub const QUEUED: i32 = -1;
     const MARK: i32 = 0x6361_7573;
 
+    /// The process that sent it with `kill`.
+    pub fn killer(&self) -> Option<usize> {
+        (self.code == 0).then_some(self.sender[1] as usize)
+    }
+
     pub fn ours(signal: i32, value: u64) -> Self {
         Self { signal, mark: Self::MARK, code: Self::QUEUED, value, ..Self::default() }
     }

@@ -10,6 +10,9 @@
 
 static pthread_barrier_t started;
 
+/* Binding these at their first call would take more stack than is left. */
+__attribute__((noplt)) int pause(void), pthread_barrier_wait(pthread_barrier_t *);
+
 static void *fill_stack(void *unused) {
     volatile char used[stack_left() - 2000];
     used[0] = 1;

@@ -1,0 +1,63 @@
+//! Which signals end the agent.
+//!
+//! A service manager signals the agent alone, and wants it gone. A batch system signals every
+//! process, and the ranks then need their agent for a last checkpoint.
+
+use std::io;
+use std::time::Duration;
+
+use causeway_keeper::RANKS_SIGNALS;
+use futures::StreamExt;
+use futures::stream::{poll_fn, select_all};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+
+use crate::node::Node;
+
+/// How far apart the signals to the agent and to a keeper may be heard of, if they are one.
+const SAME_SIGNAL_GAP_MAX: Duration = Duration::from_secs(1);
+
+/// Catches the signals now. The future ends the process, or returns if it cannot.
+pub fn catch(node: &Node) -> io::Result<impl Future<Output = ()>> {
+    let listen = |number| {
+        let mut signal = signal(SignalKind::from_raw(number))?;
+        Ok(poll_fn(move |context| signal.poll_recv(context)).map(move |()| number))
+    };
+    let caught = RANKS_SIGNALS.into_iter().filter(|&number| !is_ignored(number));
+    let mut signals = select_all(caught.map(listen).collect::<io::Result<Vec<_>>>()?);
+    Ok(async move {
+        while let Some(number) = signals.next().await {
+            if matches!(number, libc::SIGUSR1 | libc::SIGUSR2) {
+                continue;
+            }
+            let earliest = Instant::now() - SAME_SIGNAL_GAP_MAX;
+            if node.has_jobs() {
+                sleep(SAME_SIGNAL_GAP_MAX).await;
+            }
+            while node.has_jobs() && node.keeper_signalled.get() > Some(earliest) {
+                sleep(SAME_SIGNAL_GAP_MAX).await;
+            }
+            return die_of(number);
+        }
+    })
+}
+
+/// Whether whoever started the agent wants it to outlive this signal, as `nohup` does.
+#[allow(unsafe_code)]
+fn is_ignored(number: i32) -> bool {
+    // SAFETY: this only reads the action, into plain data on the stack.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(number, std::ptr::null(), &mut action);
+        action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+#[allow(unsafe_code)]
+fn die_of(number: i32) {
+    // SAFETY: neither call takes a pointer.
+    unsafe {
+        libc::signal(number, libc::SIG_DFL);
+        libc::raise(number);
+    }
+}

@@ -1,0 +1,31 @@
+//! How a node's processes reach their agent.
+//!
+//! A process in a job's view of files still sees the old state directory after that was removed
+//! and made anew. So each socket has a twin with an abstract name, which no directory holds.
+
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
+use std::path::Path;
+
+/// What a user namespace shows for every user that it does not map.
+const OVERFLOW_USER: u32 = 65534;
+
+/// Anyone may call it or take its name, so each side must check the other's user.
+pub fn twin(socket: &Path) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(socket.as_os_str().as_bytes())
+}
+
+/// Connects to `socket` by the path `route`, or to its twin if that leads to nothing.
+pub fn connect(socket: &Path, route: &Path) -> io::Result<UnixStream> {
+    match UnixStream::connect(route) {
+        Err(missing) if missing.kind() == io::ErrorKind::NotFound => {
+            let stream = UnixStream::connect_addr(&twin(socket)?)?;
+            let user = rustix::net::sockopt::socket_peercred(&stream)?.uid;
+            let is_ours = user == rustix::process::geteuid() && user.as_raw() != OVERFLOW_USER;
+            if is_ours { Ok(stream) } else { Err(missing) }
+        }
+        outcome => outcome,
+    }
+}
