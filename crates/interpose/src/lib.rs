@@ -9,6 +9,7 @@ mod exec;
 mod identity;
 mod mapping;
 mod next;
+mod restarts;
 mod signal_stacks;
 
 #[used]
@@ -22,4 +23,5 @@ extern "C" fn at_load() {
     next::sigaltstack();
     signal_stacks::equip();
     exec::prepare();
+    restarts::prepare();
 }

@@ -10,8 +10,10 @@ mod decode;
 mod filter;
 mod handover;
 mod listener;
+mod shield;
 mod thread;
 
 pub use call::{Call, Edit, Found};
 pub use filter::Watched;
 pub use handover::{Watcher, is_watched, submit};
+pub use shield::{is_shielded, shield_from_signals};

@@ -1,0 +1,173 @@
+//! Keeps a signal from failing a file call that waits for the rank's keeper.
+//!
+//! A call on a disk's file never ends in `EINTR`, and the C library drops its buffer when a write does.
+//! A watched call could, under a handler without `SA_RESTART`. So in a watched process every handler has
+//! that flag, and a wrapper takes the restart back for the calls that the program meant to interrupt.
+
+use std::ffi::{c_int, c_long, c_void};
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
+
+use libc::{REG_RAX, REG_RCX, REG_RDI, REG_RIP, REG_RSI, SA_RESTART, SA_SIGINFO};
+
+use crate::next;
+
+const SIGNALS: usize = 65;
+const SYSCALL_BYTES: i64 = 2;
+
+/// The kernel puts a handler's context just above its first frame.
+const FRAME_BYTES_MAX: usize = 1024;
+
+/// A thread raises these itself, and so never in a call.
+const FAULTS: [c_int; 7] = [
+    libc::SIGSEGV,
+    libc::SIGBUS,
+    libc::SIGFPE,
+    libc::SIGILL,
+    libc::SIGTRAP,
+    libc::SIGABRT,
+    libc::SIGSYS,
+];
+
+/// These restart only under `SA_RESTART`, and wait for something else than a file.
+const WAITS: [c_long; 17] = [
+    libc::SYS_wait4,
+    libc::SYS_waitid,
+    libc::SYS_ioctl,
+    libc::SYS_flock,
+    libc::SYS_accept,
+    libc::SYS_accept4,
+    libc::SYS_connect,
+    libc::SYS_recvfrom,
+    libc::SYS_recvmsg,
+    libc::SYS_recvmmsg,
+    libc::SYS_sendto,
+    libc::SYS_sendmsg,
+    libc::SYS_sendmmsg,
+    libc::SYS_mq_timedsend,
+    libc::SYS_mq_timedreceive,
+    libc::SYS_getrandom,
+    libc::SYS_tee,
+];
+
+type Handler = unsafe extern "C-unwind" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+
+/// What the program asked for, for each signal that has the wrapper.
+static HANDLERS: [AtomicUsize; SIGNALS] = [const { AtomicUsize::new(0) }; SIGNALS];
+static FLAGS: [AtomicI32; SIGNALS] = [const { AtomicI32::new(0) }; SIGNALS];
+
+/// A rank that is watched from its start, or a command that it runs, has the filter already.
+pub fn prepare() {
+    next::sigaction();
+    // SAFETY: this only asks.
+    if unsafe { libc::prctl(libc::PR_GET_SECCOMP) } == libc::SECCOMP_MODE_FILTER as c_int {
+        causeway_watch::shield_from_signals();
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigaction(
+    signal: c_int,
+    new: *const libc::sigaction,
+    old: *mut libc::sigaction,
+) -> c_int {
+    let (place, ours) = (signal as usize, wrapper as Handler as usize);
+    if !causeway_watch::is_shielded() || place >= SIGNALS || FAULTS.contains(&signal) {
+        // SAFETY: these are the caller's arguments.
+        return unsafe { next::sigaction()(signal, new, old) };
+    }
+    let earlier = (HANDLERS[place].load(Ordering::Relaxed), FLAGS[place].load(Ordering::Relaxed));
+    // SAFETY: the caller gives an action or null.
+    let mut new = unsafe { new.as_ref() }.copied();
+    let interrupts = |action: &&mut libc::sigaction| {
+        action.sa_flags & SA_RESTART == 0
+            && ![libc::SIG_DFL, libc::SIG_IGN, ours].contains(&action.sa_sigaction)
+    };
+    if let Some(action) = new.as_mut().filter(interrupts) {
+        HANDLERS[place].store(action.sa_sigaction, Ordering::Relaxed);
+        FLAGS[place].store(action.sa_flags, Ordering::Relaxed);
+        (action.sa_sigaction, action.sa_flags) = (ours, action.sa_flags | SA_RESTART | SA_SIGINFO);
+    }
+    // SAFETY: `new` is a copy of the caller's, and `old` is the caller's to fill or null.
+    unsafe {
+        let result =
+            next::sigaction()(signal, new.as_ref().map_or(std::ptr::null(), |new| new), old);
+        if let Some(old) = old.as_mut().filter(|old| result == 0 && old.sa_sigaction == ours) {
+            (old.sa_sigaction, old.sa_flags) = earlier;
+        }
+        result
+    }
+}
+
+/// What `signal` means to a program that was compiled as strict ISO C.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __sysv_signal(
+    signal: c_int,
+    handler: libc::sighandler_t,
+) -> libc::sighandler_t {
+    // SAFETY: an action is plain data, and the handler is the caller's.
+    unsafe {
+        let [mut new, mut old]: [libc::sigaction; 2] = std::mem::zeroed();
+        (new.sa_sigaction, new.sa_flags) = (handler, libc::SA_RESETHAND | libc::SA_NODEFER);
+        if sigaction(signal, &new, &mut old) == 0 { old.sa_sigaction } else { libc::SIG_ERR }
+    }
+}
+
+unsafe extern "C-unwind" fn wrapper(
+    signal: c_int,
+    information: *mut libc::siginfo_t,
+    context: *mut c_void,
+) {
+    let here = 0u8;
+    // A handler that got this address from `signal` may call it with one argument.
+    let is_from_kernel =
+        (context as usize).wrapping_sub(&raw const here as usize) < FRAME_BYTES_MAX;
+    // SAFETY: the kernel's context is this handler's to change. The table holds a handler for each
+    // signal that has the wrapper, and one that takes fewer arguments ignores the rest.
+    unsafe {
+        if is_from_kernel {
+            let registers = &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs;
+            // The instruction has left its return address in rcx, and the kernel has stepped back before it.
+            let is_restarting =
+                registers[REG_RCX as usize] == registers[REG_RIP as usize] + SYSCALL_BYTES;
+            let [call, first, second] =
+                [REG_RAX, REG_RDI, REG_RSI].map(|at| registers[at as usize]);
+            if is_restarting && is_wait(call, first, second) {
+                registers[REG_RAX as usize] = -i64::from(libc::EINTR);
+                registers[REG_RIP as usize] += SYSCALL_BYTES;
+            }
+        }
+        let handler = HANDLERS[signal as usize].load(Ordering::Relaxed);
+        std::mem::transmute::<usize, Handler>(handler)(signal, information, context)
+    }
+}
+
+/// Whether a signal would have ended this call with no watcher.
+#[inline(never)]
+fn is_wait(call: c_long, first: i64, second: i64) -> bool {
+    let is_pipe = |directory: i64, path: i64| {
+        // SAFETY: the kernel checks the path's address and fills `found`. `errno` is put back.
+        unsafe {
+            let (mut found, errno): (libc::stat, _) =
+                (std::mem::zeroed(), *libc::__errno_location());
+            libc::syscall(libc::SYS_newfstatat, directory, path, &mut found, 0);
+            *libc::__errno_location() = errno;
+            found.st_mode & libc::S_IFMT == libc::S_IFIFO
+        }
+    };
+    let would_block = |events| {
+        let mut polled = libc::pollfd { fd: first as c_int, events, revents: 0 };
+        // SAFETY: the kernel reads and fills one entry, and does not wait.
+        unsafe { libc::syscall(libc::SYS_poll, &mut polled, 1, 0) == 0 }
+    };
+    match call {
+        libc::SYS_openat => is_pipe(first, second),
+        libc::SYS_futex => matches!(
+            second as c_int & libc::FUTEX_CMD_MASK,
+            libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET
+        ),
+        libc::SYS_fcntl => matches!(second as c_int, libc::F_SETLKW | libc::F_OFD_SETLKW),
+        libc::SYS_read | libc::SYS_readv => would_block(libc::POLLIN),
+        libc::SYS_write | libc::SYS_writev | libc::SYS_sendfile => would_block(libc::POLLOUT),
+        _ => WAITS.contains(&call),
+    }
+}

@@ -1,0 +1,26 @@
+//! Tells the library's `sigaction` that this process is watched. See `interpose/src/restarts.rs`.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+static IS_SHIELDED: AtomicBool = AtomicBool::new(false);
+
+pub fn is_shielded() -> bool {
+    IS_SHIELDED.load(Ordering::Relaxed)
+}
+
+/// Sets each handler again that lacks `SA_RESTART`, so that the library's `sigaction` can wrap it.
+#[allow(unsafe_code)]
+pub fn shield_from_signals() {
+    IS_SHIELDED.store(true, Ordering::Relaxed);
+    for signal in 1..=libc::SIGRTMAX() {
+        // SAFETY: an action is plain data, and this sets only what was set before.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(signal, std::ptr::null(), &mut action);
+            let has_handler = ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction);
+            if has_handler && action.sa_flags & libc::SA_RESTART == 0 {
+                libc::sigaction(signal, &action, std::ptr::null_mut());
+            }
+        }
+    }
+}
