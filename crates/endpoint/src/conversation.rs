@@ -119,6 +119,7 @@ impl Conversation {
                 descriptors.extend(self.connection.as_ref().map(|open| open.stream.as_raw_fd()));
                 moving::survey(&descriptors, &ranges)
             }
+            Question::Watch(watcher) => moving::watch(watcher),
             Question::Profile => codec::encode(&endpoint.profiler.profile(
                 now(),
                 clock::processor(),

@@ -35,6 +35,13 @@ pub(crate) fn survey(descriptors: &[RawFd], ranges: &[Range<usize>]) -> Vec<u8> 
     codec::encode(&survey)
 }
 
+/// The answer to `Question::Watch`.
+pub(crate) fn watch(watcher: u64) -> Vec<u8> {
+    causeway_watch::shield_from_signals();
+    let verdict = causeway_watch::submit(watcher, causeway_snapshot::note_own_filter);
+    codec::encode(&verdict.map_err(|error| error.to_string()))
+}
+
 /// Obeys `ToRank::Freeze`, and returns once the attempt is decided or has failed: with a ticket in
 /// the new copy, and without one in a rank that stayed. Either must then say hello again.
 pub(crate) fn freeze(attempt: AttemptId, image: OwnedFd) -> Option<Ticket> {

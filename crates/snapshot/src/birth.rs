@@ -82,6 +82,11 @@ pub fn has_confined_itself() -> bool {
     seccomp_filters() > SECCOMP_FILTERS.load(Ordering::Relaxed)
 }
 
+/// Counts a seccomp filter that is not the program's, and that a new copy therefore need not have.
+pub fn note_own_filter() {
+    SECCOMP_FILTERS.fetch_add(1, Ordering::Relaxed);
+}
+
 /// Takes descriptors 0 to 2, and the seccomp filters, to be the launcher's.
 pub fn note_launcher() {
     SECCOMP_FILTERS.store(seccomp_filters(), Ordering::Relaxed);

@@ -37,7 +37,7 @@ mod usage;
 mod vectors;
 mod verdict;
 
-pub use birth::{NEW_IDS_VARIABLE, Needs, REAL_NODES_VARIABLE};
+pub use birth::{NEW_IDS_VARIABLE, Needs, REAL_NODES_VARIABLE, note_own_filter};
 pub use clock::now;
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use freeze::{Outcome, freeze};

@@ -111,6 +111,9 @@ pub enum Question {
     Profile,
     /// What the rank waits for now, as a [`Wait`].
     Waits,
+    /// Whether its keeper, whose watcher has this name, sees its file calls from now on. The answer is a
+    /// `Result<(), String>`.
+    Watch(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
