@@ -40,6 +40,10 @@ A new agent found its keepers by listing their sockets, so with an empty state d
 | Keepers bind again, and the agent waits a while | It cannot tell a slow keeper from a dead one |
 | **Keepers bind again, and the agent finds them in `/proc`** (chosen) | |
 
+That was enough for an emptied directory, and I expected it to do for a removed one. It did not: the mount, and any rank in the job's view of files, still saw
+the old directory and never reached the new agent. So the agent's two sockets do have abstract twins, used only when the path leads nowhere, and both sides
+check the other's user. A squatter can then take away only the fallback.
+
 The disk also held the bookmark, which stops an agent from believing a relay that is behind. Without it, such a relay says that the job does not exist,
 and the agent kills the ranks that it has just found. So each keeper's tag holds the bookmark from when its process was started. Nothing later is
 needed: no version since then makes the process a stray unless it is one, and reports on old versions are ignored.

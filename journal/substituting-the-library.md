@@ -29,7 +29,9 @@ is common in site builds, and it overrides `RTLD_LAZY` for every plug-in and eve
 The trampoline makes its room with `and $-64,%rsp; sub SIZE(%rip),%rsp`. The library searches the loader's code for those bytes as it loads,
 and raises the word to 3,072. If it finds none, moves are refused. Only glibc 2.36 was tried.
 
-The test has no smaller processor, so its program shrinks the word before any library starts.
+There was no second processor to try, so the test reads the word, which it finds by another way: 2,496 on stock MPICH here. A first test shrank it to
+640 before any library started. That showed the danger is real, since the process died before our constructor could mend it, and so it was no use as a test.
+One of the mover's test programs had relied on `LD_BIND_NOW`: it made a first call with 2,000 bytes of stack left.
 
 Two things are left, both reasoned. A thread that is stopped inside the trampoline, in the microseconds of a first call, holds an
 area that a lesser processor may refuse. And an `ifunc` resolver that runs `cpuid` itself now runs at the first call, perhaps on a better node, like any
@@ -39,7 +41,7 @@ other code that asks late. glibc's resolvers and gcc's `target_clones` use what 
 
 Its runtime exits unless it is the first library, lest another hide its `malloc`. Preloading it ahead of ours needs its path, which
 a wrapper hides. Ours has no `malloc`, and each function that it stands in for calls the next one, so the check is switched off in
-`ASAN_OPTIONS`, ahead of the user's own options.
+`ASAN_OPTIONS`, ahead of the user's own options. Such a rank cannot move, because its shadow memory lies where the restorer goes.
 
 ## Wrappers that reset the loader's variables
 

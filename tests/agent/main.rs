@@ -1,6 +1,6 @@
 //! Agents and keepers that fail, lose their disk, or are signalled by a batch system.
 
-use causeway_harness::{Lab, Process, Signal, Witness, compile, compile_with, eventually, example};
+use causeway_harness::{Lab, Process, Signal, Witness, compile, compile_with, eventually};
 
 const LAB: &str = "--domain home:2 --domain east:1 --rtt-ms 10 --registrars 1";
 
@@ -80,12 +80,10 @@ fn an_agent_with_an_empty_disk_does_not_believe_a_relay_that_is_behind() {
 #[test]
 fn a_rank_behind_a_wrapper_ends_with_its_keeper() {
     let lab = Lab::up(LAB);
-    lab.write(
-        "wrapper",
-        &format!("echo $PPID >keeper; {} --stop-file stop; true", example("traffic")),
-    );
+    let program = compile("tests/faults/programs/idle.c");
+    lab.write("wrapper", &format!("echo $PPID >keeper; {program}; true"));
     let job = lab.run("--hosts home-0 -n 1 sh wrapper");
-    job.wait_for("second 1");
+    job.wait_for("joined");
     lab.exec("home-0", &format!("kill -KILL {}", lab.read("keeper"))).succeeded();
     job.wait().exited(1).said("its keeper was killed");
     lab.wait_until_nodes_are_empty();
