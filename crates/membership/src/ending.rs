@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Job, Life};
 
 const SIGKILL: i32 = 9;
-const SIGTERM: i32 = 15;
+pub(crate) const SIGTERM: i32 = 15;
 
 /// The most deaths that one message spells out.
 pub(crate) const DEATHS_NAMED_MAX: usize = 8;

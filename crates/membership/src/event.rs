@@ -418,8 +418,11 @@ impl Job {
 
     pub(crate) fn end(&mut self, ending: Ending) {
         self.abort("the job ended");
-        self.drop_snapshots("the job ended");
+        self.spoil("the job ended");
         self.life = Life::Ending(ending);
+        if self.is_doomed() {
+            self.drop_snapshots("the job ended");
+        }
         if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt()
             && self.is_doomed()
         {
@@ -431,6 +434,7 @@ impl Job {
         if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt() {
             self.conclude(Verdict::Done { epoch, stall: None });
         }
+        self.drop_snapshots("the job ended");
         self.life = Life::Closed(self.ending().unwrap_or(Ending::Finished));
         self.hosts = Arc::default();
         self.offered = Arc::default();

@@ -103,7 +103,9 @@ pub enum Protect {
     },
     Frozen,
     Marked,
-    Saved,
+    Saved {
+        is_tied: bool,
+    },
     /// Drops the unsafe snapshot, for this reason.
     Spoil(String),
     /// Gives each set of the newest safe snapshot its holders at home.
@@ -240,7 +242,7 @@ impl Job {
         let taking = self.unsafe_snapshot().map(|snapshot| snapshot.step);
         let sending = self.snapshots().iter().position(|at| at.home == HomeCopy::Sending);
         match (event, taking, self.rollback().map(|rollback| rollback.step), sending) {
-            _ if self.life != Life::Running => return Err(Misfit::Ending),
+            _ if self.is_doomed() => return Err(Misfit::Ending),
             (Protect::SetPolicy(policy), _, None, _) => {
                 self.protection.policy = Some(*policy);
                 self.protection.tried_in = None;
@@ -253,7 +255,7 @@ impl Job {
             }
             (Protect::Frozen, Some(Freezing), ..) => self.enter_snapshot_step(Marking),
             (Protect::Marked, Some(Marking), ..) => self.enter_snapshot_step(Copying),
-            (Protect::Saved, Some(Copying), ..) => self.save(),
+            (&Protect::Saved { is_tied }, Some(Copying), ..) => self.save(is_tied),
             (Protect::Spoil(reason), Some(_), ..) => {
                 self.spoil(reason);
                 self.protection.trouble = Some(reason.clone());
@@ -295,6 +297,7 @@ impl Job {
             step: SnapshotStep::Freezing,
             home: if is_all_home { HomeCopy::Held } else { HomeCopy::Absent },
             sets: sets.clone(),
+            is_tied: false,
         });
         self.protection.is_armed = true;
         self.protection.tried_in = Some(self.epoch());
@@ -312,16 +315,17 @@ impl Job {
         self.protection.snapshots.last_mut().expect("a snapshot is being taken").step = step;
     }
 
-    fn save(&mut self) {
+    fn save(&mut self, is_tied: bool) {
         if let Some(token) = self.unsafe_snapshot().and_then(|snapshot| snapshot.token) {
             self.record(token, Verdict::Done { epoch: self.epoch(), stall: None });
         }
-        self.enter_snapshot_step(SnapshotStep::Safe);
+        let snapshot = self.protection.snapshots.last_mut().expect("a snapshot is being taken");
+        (snapshot.step, snapshot.is_tied) = (SnapshotStep::Safe, is_tied);
         self.protection.trouble = None;
     }
 
     /// Drops the unsafe snapshot, if there is one.
-    fn spoil(&mut self, reason: &str) {
+    pub(crate) fn spoil(&mut self, reason: &str) {
         let spoilt = self.protection.snapshots.pop_if(|snapshot| !snapshot.is_safe());
         if let Some(token) = spoilt.and_then(|snapshot| snapshot.token) {
             self.record(token, Verdict::Refused(reason.into()));
@@ -352,6 +356,8 @@ impl Job {
         }
 
         let reason = format!("the job rolled back, since {}", plan.cause);
+        // A rank may have had work left after `MPI_Finalize`.
+        self.life = Life::Running;
         self.abort(&reason);
         self.spoil(&reason);
         self.protection.snapshots.retain(|snapshot| snapshot.id <= plan.snapshot);

@@ -54,6 +54,8 @@ pub enum Finding {
     Unsaved(SnapshotId),
     /// Nor will it be, for this reason.
     Spoilt(SnapshotId, String),
+    /// Some ranks of a node could not be parted when they were last frozen.
+    Tied,
     /// A rank has not been rebuilt from the rollback's snapshot.
     Unrestored,
     Unrestorable {

@@ -17,6 +17,8 @@ pub struct Snapshot {
     pub step: SnapshotStep,
     pub home: HomeCopy,
     pub(crate) sets: Arc<Vec<ImageSet>>,
+    /// Whether some ranks of one node share memory or temporary files, and so cannot be parted.
+    pub(crate) is_tied: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

@@ -20,6 +20,9 @@ pub const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A wrong guess costs a job with a snapshot only a rollback, so its nodes get this part of the time-out.
 pub const PROTECTED_TIMEOUT_PERCENT: u32 = 35;
 
+/// How long a job with a snapshot waits to see whether a rank's node follows it, after a stray `SIGTERM`.
+pub const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(20);
+
 /// A snapshot is dropped if its ranks have stood still for this long. A thread may take 10 s to stop.
 pub const FREEZE_TIME_MAX: Duration = Duration::from_secs(15);
 

@@ -11,6 +11,7 @@ use super::domains::Cut;
 use super::rollbacks::{self, next_of_rollback};
 use super::snapshots::{Schedule, is_needed_by_resize};
 use crate::planted::{Bug, planted};
+use crate::timing::SHUTDOWN_TIME_MAX;
 use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase, Protect};
 
 /// The most characters of a node's own words that go into the log.
@@ -24,6 +25,8 @@ pub(super) struct Timers {
     pub console_heard: Duration,
     pub attempt: Option<AttemptTimers>,
     snapshots: Schedule,
+    /// When a rank was first seen to have died of what may be its node's shutdown.
+    terminated: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -37,7 +40,7 @@ pub(super) struct AttemptTimers {
 
 impl Timers {
     pub fn new(now: Duration) -> Self {
-        Self { console_heard: now, attempt: None, snapshots: Schedule::new(now) }
+        Self { console_heard: now, attempt: None, snapshots: Schedule::new(now), terminated: None }
     }
 
     fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
@@ -86,7 +89,10 @@ impl Coordinator {
         {
             attempt.since = now;
         }
-        let event = self.after_faults(job, &ballot, &timers).or_else(|| {
+        let event = self.after_faults(job, &ballot, &mut timers).or_else(|| {
+            if timers.terminated.is_some() {
+                return None;
+            }
             if job.rollback().is_some() {
                 return next_of_rollback(job, &ballot).map(Event::Protect);
             }
@@ -137,7 +143,7 @@ impl Coordinator {
         }
     }
 
-    fn after_faults(&self, job: &Job, ballot: &Ballot, timers: &Timers) -> Option<Event> {
+    fn after_faults(&self, job: &Job, ballot: &Ballot, timers: &mut Timers) -> Option<Event> {
         let lost: Vec<_> =
             self.domains.lost(&self.vigil).filter(|at| job.hosts().contains(at)).collect();
         let console_lost = self.vigil.watched(timers.console_heard) > self.settings.console_timeout;
@@ -146,9 +152,13 @@ impl Coordinator {
         let plan =
             rollbacks::loss(job, ballot, &lost, dead).map(|loss| self.plan_rollback(job, loss));
         let recovery = plan.map(|plan| plan.map_or_else(Protect::GiveUp, Protect::RollBack));
+        let may_be_shutdown = recovery.is_none() && rollbacks::may_be_shutdown(job, dead);
+        timers.terminated = may_be_shutdown.then(|| timers.terminated.unwrap_or(self.vigil.now()));
+        let is_awaited =
+            timers.terminated.is_some_and(|at| self.vigil.watched(at) < SHUTDOWN_TIME_MAX);
         recovery
             .map(Event::Protect)
-            .or(deaths)
+            .or(deaths.filter(|_| !is_awaited))
             .or((!lost.is_empty()).then_some(Event::Lost(lost)))
             .or((console_lost && !job.is_doomed()).then_some(Event::End(Ending::ConsoleLost)))
     }

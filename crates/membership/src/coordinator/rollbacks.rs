@@ -8,6 +8,7 @@ use causeway_wire::{DomainId, MemberId, NodeId, Seat};
 use super::Coordinator;
 use super::ballot::Ballot;
 use super::decide::clip;
+use crate::ending::SIGTERM;
 use crate::planted::{Bug, planted};
 use crate::{
     Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, RollbackPlan, RollbackStep, Token,
@@ -53,7 +54,11 @@ pub(super) fn loss(
     lost: &[NodeId],
     deaths: &[(MemberId, Cause)],
 ) -> Option<Loss> {
-    if job.snapshots().is_empty() || deaths.iter().any(|at| at.1 != Cause::Exited(Exit::Vanished)) {
+    let went_with_node = |(member, cause): &(MemberId, Cause)| {
+        let is_lost = job.seat(*member).is_some_and(|seat| lost.contains(&seat.node));
+        *cause == Cause::Exited(Exit::Vanished) || (is_lost && cause.is_external())
+    };
+    if job.snapshots().is_empty() || !deaths.iter().all(went_with_node) {
         return None;
     }
     let mut loss = Loss { lost: lost.iter().copied().collect(), ..Loss::default() };
@@ -78,6 +83,15 @@ pub(super) fn loss(
     Some(loss)
 }
 
+/// Whether these deaths may be the first sign that their nodes are shutting down, as a reclaimed spot
+/// instance does: each came from a `SIGTERM` that was not sent through the job.
+pub(super) fn may_be_shutdown(job: &Job, deaths: &[(MemberId, Cause)]) -> bool {
+    job.safe_snapshot().is_some()
+        && !deaths.is_empty()
+        && deaths.iter().all(|(_, cause)| *cause == Cause::Exited(Exit::Signal(SIGTERM)))
+        && job.signals().all(|signal| signal != SIGTERM)
+}
+
 fn list(job: &Job, nodes: &BTreeSet<NodeId>) -> String {
     let mut names: Vec<_> = nodes.iter().map(|&node| job.node_name(node)).collect();
     names.sort_unstable();
@@ -88,7 +102,7 @@ fn list(job: &Job, nodes: &BTreeSet<NodeId>) -> String {
 }
 
 /// Gives each displaced rank the node with the fewest of the job's ranks for each core: one of its own
-/// domain, or else of home. The ranks of a lost domain thus stay together.
+/// domain, or else of home, or else of another cloud. The ranks of a lost domain thus stay together.
 pub(super) fn plan<'a>(
     job: &Job,
     loss: Loss,
@@ -100,7 +114,7 @@ pub(super) fn plan<'a>(
     let mut snapshots = job.snapshots().iter().rev().filter(|at| Some(at.id) != spent);
     let snapshot = snapshots.find(|snapshot| snapshot.survives(|node| lost.contains(&node)));
     let snapshot =
-        snapshot.ok_or_else(|| format!("{cause}, and no snapshot is left to go back to"))?.id;
+        snapshot.ok_or_else(|| format!("{cause}, and no snapshot is left to go back to"))?;
 
     let is_displaced = |seat: &&Seat| {
         let is_newcomer = rollback.is_some_and(|at| at.displaced.contains(&seat.member));
@@ -108,46 +122,71 @@ pub(super) fn plan<'a>(
     };
     let (displaced, staying): (Vec<&Seat>, Vec<&Seat>) =
         job.map().seats().iter().partition(is_displaced);
-    let mut loads: BTreeMap<NodeId, u64> = BTreeMap::new();
-    staying.iter().for_each(|seat| *loads.entry(seat.node).or_default() += 1);
-    let has_failed =
-        |node| failed == Some(node) || rollback.is_some_and(|at| at.failed.contains(&node));
-    // The best node has the greatest key. Cores are counted in 1,024ths.
-    let key = |node: &NodeInfo, load: u64, at: usize| {
-        Reverse((has_failed(node.id), (load + 1) * 1024 / u64::from(node.cores.max(1)), at))
+    let mut seating = Seating {
+        loads: BTreeMap::new(),
+        failed: rollback.iter().flat_map(|at| &at.failed).copied().chain(failed).collect(),
     };
+    staying.iter().for_each(|seat| *seating.loads.entry(seat.node).or_default() += 1);
+    let mut groups: BTreeMap<DomainId, Vec<Vec<MemberId>>> = BTreeMap::new();
+    let mut positions = BTreeMap::new();
+    for seat in displaced {
+        let groups = groups.entry(seat.node.domain()).or_default();
+        match *positions.entry(seat.node).or_insert(groups.len()) {
+            at if snapshot.is_tied && at < groups.len() => groups[at].push(seat.member),
+            _ => groups.push(vec![seat.member]),
+        }
+    }
 
     let candidates =
         |domain| Vec::from_iter(usable(domain).into_iter().filter(|at| !lost.contains(&at.id)));
-    let mut bound_for: BTreeMap<DomainId, Vec<&Seat>> = BTreeMap::new();
-    displaced
-        .into_iter()
-        .for_each(|seat| bound_for.entry(seat.node.domain()).or_default().push(seat));
     let (mut moves, mut targets) = (Vec::new(), BTreeMap::new());
-    for (domain, seats) in bound_for {
-        let nodes = Some(candidates(domain)).filter(|nodes| !nodes.is_empty());
-        let nodes = nodes.unwrap_or_else(|| candidates(DomainId::HOME));
-        let load = |node: &NodeInfo| loads.get(&node.id).copied().unwrap_or(0);
-        let mut best: BinaryHeap<_> =
-            nodes.iter().enumerate().map(|(at, node)| key(node, load(node), at)).collect();
-        let mut places = Vec::new();
-        for _ in &seats {
-            let Reverse((.., at)) =
-                best.pop().ok_or_else(|| format!("{cause}, and no node is left for the ranks"))?;
-            let load = loads.entry(nodes[at].id).or_default();
-            *load += 1;
-            best.push(key(nodes[at], *load, at));
-            places.push(at);
-        }
-        // Neighbours in rank order share nodes.
-        places.sort_unstable();
-        for (seat, node) in seats.iter().zip(places.into_iter().map(|at| nodes[at])) {
-            moves.push((seat.member, node.id));
+    for (domain, groups) in groups {
+        let domains = [domain, DomainId::HOME].into_iter().chain(job.domains());
+        let nodes = domains.map(candidates).find(|nodes| !nodes.is_empty());
+        let nodes = nodes.ok_or_else(|| format!("{cause}, and no node is left for the ranks"))?;
+        for (members, node) in groups.iter().zip(seating.place(&groups, &nodes)) {
+            moves.extend(members.iter().map(|&member| (member, node.id)));
             targets.entry(node.id).or_insert_with(|| NodeEntry::from(node));
         }
     }
     let (lost, targets) = (lost.into_iter().collect(), targets.into_values().collect());
-    Ok(RollbackPlan { snapshot, lost, failed, moves, targets, cause, token })
+    Ok(RollbackPlan { snapshot: snapshot.id, lost, failed, moves, targets, cause, token })
+}
+
+/// How many of the job's ranks each node has so far.
+struct Seating {
+    loads: BTreeMap<NodeId, u64>,
+    /// These could not restore a rank, and are the last resort.
+    failed: BTreeSet<NodeId>,
+}
+
+impl Seating {
+    /// A node for each group of members, out of `nodes`, which is not empty.
+    fn place<'a>(&mut self, groups: &[Vec<MemberId>], nodes: &[&'a NodeInfo]) -> Vec<&'a NodeInfo> {
+        let mut best: BinaryHeap<_> = (0..nodes.len()).map(|at| self.key(nodes, at)).collect();
+        let mut places = Vec::new();
+        for group in groups {
+            let Reverse((.., at)) = best.pop().expect("each node that is taken is put back");
+            *self.loads.entry(nodes[at].id).or_default() += group.len() as u64;
+            best.push(self.key(nodes, at));
+            places.push(at);
+        }
+        if groups.iter().all(|group| group.len() == 1) {
+            // Neighbours in rank order share nodes.
+            places.sort_unstable();
+        }
+        places.into_iter().map(|at| nodes[at]).collect()
+    }
+
+    /// The best node has the greatest. Ranks for each core are counted in 1,024ths.
+    fn key(&self, nodes: &[&NodeInfo], at: usize) -> Reverse<(bool, u64, usize)> {
+        let (node, load) = (nodes[at], self.loads.get(&nodes[at].id).copied().unwrap_or(0));
+        Reverse((
+            self.failed.contains(&node.id),
+            (load + 1) * 1024 / u64::from(node.cores.max(1)),
+            at,
+        ))
+    }
 }
 
 impl Coordinator {

@@ -102,7 +102,9 @@ pub(super) fn next_of_snapshots(job: &Job, ballot: &Ballot) -> Option<Protect> {
     let taking = job.unsafe_snapshot().and_then(|snapshot| match snapshot.step {
         _ if let Some(reason) = spoilt(ballot, snapshot) => Some(Protect::Spoil(reason)),
         SnapshotStep::Freezing if is_in(snapshot) => Some(Protect::Frozen),
-        SnapshotStep::Copying if is_in(snapshot) => Some(Protect::Saved),
+        SnapshotStep::Copying if is_in(snapshot) => Some(Protect::Saved {
+            is_tied: ballot.findings().any(|(_, finding)| *finding == Finding::Tied),
+        }),
         _ => None,
     });
     taking.or_else(|| {

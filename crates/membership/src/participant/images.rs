@@ -23,6 +23,8 @@ pub struct ImageFacts {
     /// stand still, and their writes and output are home. If it has failed they may run, and so it
     /// must fail before any runs without the log's word.
     pub capture: Option<(SnapshotId, Progress)>,
+    /// Whether that capture found ranks that share memory or temporary files.
+    pub is_tied: bool,
     /// The images that the node has or is getting.
     pub images: BTreeMap<ImageId, Progress>,
     /// The ranks that it has begun to rebuild on this timeline.
@@ -132,7 +134,7 @@ impl Reviewer<'_> {
             _ if set.incarnation != self.facts.incarnation => {
                 self.spoil(snapshot.id, "its agent restarted");
             }
-            Some(Progress::Done) => return,
+            Some(Progress::Done) => return self.find(Finding::Tied, self.facts.images.is_tied),
             Some(Progress::Failed(reason)) => self.spoil(snapshot.id, reason),
             Some(Progress::Working) => {}
             None => {

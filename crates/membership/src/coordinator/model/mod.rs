@@ -5,6 +5,7 @@
 //! mix of the reports that nodes have ever made on the current version.
 
 mod node;
+mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
@@ -22,7 +23,7 @@ use super::ballot::Ballot;
 use super::decide::{deaths, next_of_attempt, next_of_life};
 use crate::fold::Fold;
 use crate::planted::{Bug, plant};
-use crate::{Event, Finding, Job, NodeEntry, Report, Resize, Token, Verdict};
+use crate::{Event, Finding, Job, NodeEntry, Protect, Report, Resize, Token, Verdict};
 
 /// A request: members and the places of nodes in [`State::nodes`].
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +31,7 @@ enum Ask {
     Move(&'static [(u32, usize)]),
     Join(usize),
     Leave(u32),
+    Snapshot,
 }
 
 struct Protocol {
@@ -70,6 +72,7 @@ enum Step {
     Kill(usize, usize),
     RestartAgent(usize),
     LosePower(usize),
+    GiveUpCapture(usize),
 }
 
 impl State {
@@ -91,6 +94,7 @@ impl State {
         job.apply(event).ok()?;
         match event {
             Event::Commit => self.ghost.judge_commit(&self.log[self.log.len() - 1].0),
+            Event::Protect(event) => self.judge_protection(event),
             Event::Lost(nodes) => self.ghost.lost.extend(nodes),
             Event::Settle { .. } | Event::SettleAndForget { .. } => {
                 self.ghost.judge_done(&self.log[self.log.len() - 1].0, &job, &self.nodes);
@@ -108,6 +112,12 @@ impl State {
             Ask::Move(moves) => {
                 Change::Move(moves.iter().map(|&(who, to)| (MemberId(who), id(to))).collect())
             }
+            Ask::Snapshot => {
+                self.asked += 1;
+                let freeze = self.freeze();
+                let is_too_late = self.job().ending().is_some().then_some(());
+                return freeze.map_or(is_too_late, |freeze| self.append(&freeze));
+            }
             Ask::Join(at) => Change::Join(vec![seat(job.next_member(), id(at))]),
             Ask::Leave(who) => Change::Leave(vec![MemberId(who)]),
         };
@@ -119,7 +129,7 @@ impl State {
             deadline: Duration::MAX,
         };
         let (token, resize) = (Token(self.asked as u64), Arc::new(resize));
-        let is_free = job.attempt().is_none();
+        let is_free = job.attempt().is_none() && !job.stands_still();
         self.asked += 1;
         // One that no longer fits is refused, and leaves no trace.
         self.append(&Event::Begin { token, resize, spawn: None, nodes: self.entries() });
@@ -152,9 +162,14 @@ impl State {
             let reports: BTreeMap<_, _> = job.domains().into_iter().map(fold).collect();
             let ballot =
                 Ballot(reports.iter().map(|(&at, news)| (at, news.iter().collect())).collect());
-            let event = deaths(job, &ballot)
-                .or_else(|| next_of_attempt(job, &ballot, None))
-                .or_else(|| next_of_life(job, &ballot));
+            let deaths = deaths(job, &ballot);
+            let fault = self.recovery(&ballot, &[], deaths.as_ref()).or(deaths);
+            let mut event = fault.or_else(|| recovery::next_step(job, &ballot));
+            if !job.stands_still() {
+                event = event
+                    .or_else(|| next_of_attempt(job, &ballot, None))
+                    .or_else(|| next_of_life(job, &ballot));
+            }
             events.extend(event.filter(|event| !events.contains(event)));
         }
         events
@@ -200,11 +215,16 @@ impl Model for Protocol {
             steps.extend((0..node.processes.len()).map(|process| Step::Run(at, process)));
             if may_fail && job.hosts().contains(&node.id) {
                 steps.extend((0..node.processes.len()).map(|process| Step::Kill(at, process)));
-                let lost = Step::Misjudge(Event::Lost(vec![node.id]));
+                let recovery = state.recovery(&Ballot(BTreeMap::new()), &[node.id], None);
+                let lost = Step::Misjudge(recovery.unwrap_or(Event::Lost(vec![node.id])));
+                steps.extend(job.stands_still().then_some(Step::GiveUpCapture(at)));
                 steps.extend([Step::RestartAgent(at), Step::LosePower(at), lost]);
             }
         }
         steps.extend(may_fail.then(|| Step::Misjudge(Event::Abort("a cut or a deadline".into()))));
+        let spoil = Event::Protect(Protect::Spoil("a cut or a deadline".into()));
+        steps
+            .extend((may_fail && job.unsafe_snapshot().is_some()).then_some(Step::Misjudge(spoil)));
     }
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
@@ -213,8 +233,14 @@ impl Model for Protocol {
         let is_current = |at: usize| before.nodes[at].cursor + 1 == before.log.len();
         let is_fault = matches!(
             step,
-            Step::Misjudge(_) | Step::Kill(..) | Step::RestartAgent(_) | Step::LosePower(_)
+            Step::Misjudge(_)
+                | Step::Kill(..)
+                | Step::RestartAgent(_)
+                | Step::LosePower(_)
+                | Step::GiveUpCapture(_)
         );
+        let is_protected = before.faults == 0 && before.job().safe_snapshot().is_some();
+        state.ghost.is_excused |= is_fault && (!is_protected || matches!(step, Step::Kill(..)));
         match step {
             Step::Ask => state.ask(self.script[state.asked])?,
             Step::Log(event) | Step::Misjudge(event) => state.append(&event)?,
@@ -222,7 +248,11 @@ impl Model for Protocol {
             Step::Review(at) => {
                 state.nodes[at].review(replica(at), is_current(at), &mut state.ghost)
             }
-            Step::Work(at) => state.nodes[at].work(&mut state.ghost),
+            Step::Work(at) => {
+                state.nodes[at].work(&mut state.ghost);
+                state.fetch(at, replica(at));
+            }
+            Step::GiveUpCapture(at) => state.nodes[at].give_up_capture(),
             Step::Run(at, process) => {
                 let may_finish = before.asked == self.script.len();
                 state.nodes[at].run(process, replica(at), may_finish, &mut state.ghost);
@@ -231,7 +261,9 @@ impl Model for Protocol {
             Step::RestartAgent(at) => state.nodes[at].restart(),
             Step::LosePower(at) => state.nodes[at].lose_power(),
         }
-        (state != *before).then(|| State { faults: state.faults + u8::from(is_fault), ..state })
+        let has_changed =
+            state.log != before.log || state.nodes != before.nodes || state.asked != before.asked;
+        has_changed.then(|| State { faults: state.faults + u8::from(is_fault), ..state })
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -241,18 +273,27 @@ impl Model for Protocol {
             }),
             Property::always("at most one copy of a member runs", |_, state: &State| {
                 let mut members = BTreeSet::new();
-                state.nodes.iter().flat_map(Node::running).all(|member| members.insert(member))
+                let is_fenced = |node: &Node| {
+                    state.ghost.lost.contains(&node.id) && state.job().timeline().0 > 0
+                };
+                state
+                    .nodes
+                    .iter()
+                    .filter(|node| !is_fenced(node))
+                    .flat_map(Node::running)
+                    .all(|member| members.insert(member))
             }),
-            Property::always("only a fault fails a job", |_, state: &State| {
-                state.faults > 0 || state.job().exit_code() == 0
-            }),
+            Property::always(
+                "only a fault fails a job, and no loss of a node fails a protected one",
+                |_, state: &State| state.ghost.is_excused || state.job().exit_code() == 0,
+            ),
             Property::eventually("the job closes and leaves no process", |_, state: &State| {
                 state.job().is_closed() && state.nodes.iter().all(|node| node.processes.is_empty())
             }),
             Property::sometimes("every resize is done", |model: &Self, state: &State| {
                 let verdicts = state.job().verdicts().iter();
                 verdicts.filter(|(_, it)| matches!(it, Verdict::Done { .. })).count()
-                    == model.script.len()
+                    == model.script.iter().filter(|ask| !matches!(ask, Ask::Snapshot)).count()
             }),
         ]
     }
@@ -292,14 +333,19 @@ fn a_leave() {
 }
 
 #[test]
+fn a_snapshot() {
+    check(&[Ask::Snapshot], false, 1);
+}
+
+#[test]
 fn the_model_finds_planted_bugs() {
-    for bug in [Bug::FoldOneShort, Bug::ReleaseUndecided, Bug::StartAgain, Bug::DoneWithResidue] {
-        let protocol = Protocol {
-            script: &[Ask::Move(&[(0, 2)])],
-            is_elastic: false,
-            faults: 1,
-            bug: Some(bug),
-        };
+    let of_moves =
+        [Bug::FoldOneShort, Bug::ReleaseUndecided, Bug::StartAgain, Bug::DoneWithResidue];
+    let of_snapshots = [Bug::ReleaseUndecided, Bug::SavedTooSoon, Bug::UndoBesideOldRanks];
+    let of_moves = of_moves.map(|bug| (bug, &[Ask::Move(&[(0, 2)])]));
+    for (bug, script) in of_moves.into_iter().chain(of_snapshots.map(|bug| (bug, &[Ask::Snapshot])))
+    {
+        let protocol = Protocol { script, is_elastic: false, faults: 1, bug: Some(bug) };
         let checker =
             protocol.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
         let mut found = checker.discoveries().into_keys();
@@ -314,4 +360,6 @@ fn two_resizes_or_two_faults() {
     check(&[Ask::Join(2), Ask::Leave(0)], true, 1);
     check(&[Ask::Move(&[(0, 2)])], false, 2);
     check(&[Ask::Leave(1)], true, 2);
+    check(&[Ask::Snapshot, Ask::Move(&[(0, 2)])], false, 1);
+    check(&[Ask::Snapshot], false, 2);
 }

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use causeway_wire::local::{CallSite, RankState, Stage};
-use causeway_wire::{AttemptId, Change, MemberId, NodeId};
+use causeway_wire::{AttemptId, Change, MemberId, NodeId, SnapshotId, Timeline};
 
+use super::recovery::Images;
 use crate::{
-    Action, CopyId, Exit, Facts, Finding, Incarnation, Job, MoveStep, Process, Transfer, review,
+    Action, CopyId, Exit, Facts, Finding, ImageFacts, Incarnation, Job, MoveStep, Process,
+    Progress, Transfer, review,
 };
 
 /// Marks a process that has been killed, and exits at its next step.
@@ -20,6 +22,8 @@ pub struct Node {
     pub cursor: usize,
     pub processes: Vec<Process>,
     moving: Option<(Transfer, MoveStep)>,
+    pub images: ImageFacts,
+    timeline: Timeline,
     /// All that it has said of the log's newest version.
     pub reports: BTreeSet<BTreeSet<Finding>>,
 }
@@ -33,11 +37,14 @@ pub struct Ghost {
     held: BTreeSet<(MemberId, AttemptId)>,
     /// The nodes that the log has given up, which may run on.
     pub lost: BTreeSet<NodeId>,
+    pub images: Images,
+    /// Whether there has been a fault that the job need not outlive.
+    pub is_excused: bool,
     pub broken: Option<&'static str>,
 }
 
 impl Ghost {
-    fn require(&mut self, holds: bool, promise: &'static str) {
+    pub fn require(&mut self, holds: bool, promise: &'static str) {
         self.broken = self.broken.or((!holds).then_some(promise));
     }
 
@@ -81,6 +88,8 @@ impl Node {
             cursor: 0,
             processes: vec![],
             moving: None,
+            images: ImageFacts::default(),
+            timeline: Timeline(0),
             reports: BTreeSet::new(),
         }
     }
@@ -97,44 +106,48 @@ impl Node {
 
     pub fn restart(&mut self) {
         self.incarnation.0 += 1;
-        self.moving = None;
+        self.forget_work();
+        self.images.images.retain(|_, progress| *progress == Progress::Done);
+    }
+
+    fn forget_work(&mut self) {
+        (self.moving, self.images.capture) = (None, None);
+        self.images.restores.clear();
     }
 
     /// Its bookmark goes too, so any relay's old copy of the log will do for it.
     pub fn lose_power(&mut self) {
         self.restart();
         self.processes.clear();
+        self.images.images.clear();
         self.cursor = 0;
     }
 
-    fn add(&mut self, copy: CopyId, stopped_for: Option<AttemptId>) {
+    pub fn add(&mut self, copy: CopyId, stopped_for: Option<AttemptId>) {
         self.processes.push(Process { copy, state: None, stopped_for, exit: None, spawns: vec![] });
         self.processes.sort_by_key(|process| process.copy);
     }
 
-    fn change(&mut self, copy: CopyId, change: impl Fn(&mut Process)) {
+    pub fn change(&mut self, copy: CopyId, change: impl Fn(&mut Process)) {
         self.processes.iter_mut().filter(|process| process.copy == copy).for_each(change);
     }
 
     pub fn review(&mut self, job: &Job, is_current: bool, ghost: &mut Ghost) {
         if !job.hosts().contains(&self.id) {
-            self.moving = None;
+            (self.moving, self.images) = (None, ImageFacts::default());
             return self.processes.clear();
+        } else if std::mem::replace(&mut self.timeline, job.timeline()) != job.timeline() {
+            self.forget_work();
+            self.images.images.retain(|_, progress| !matches!(progress, Progress::Failed(_)));
         }
         let moving = self.moving.as_ref().map(|(transfer, step)| (transfer.attempt, step));
         let (node, incarnation, processes) = (self.id, self.incarnation, self.processes.as_slice());
         let review = review(
             job,
-            Facts {
-                node,
-                incarnation,
-                processes,
-                moving,
-                unwritten: false,
-                images: &Default::default(),
-            },
+            Facts { node, incarnation, processes, moving, unwritten: false, images: &self.images },
         );
         self.reports.extend(is_current.then_some(review.report.findings));
+        review.image_actions.into_iter().for_each(|action| self.act_on_images(action, ghost));
         for action in review.actions {
             match action {
                 Action::Start(copy, _) => {
@@ -154,7 +167,15 @@ impl Node {
                     self.moving = Some((transfer, MoveStep::Preparing));
                 }
                 Action::EndMove(_) => self.moving = None,
-                Action::Release(copy) => self.change(copy, |process| process.stopped_for = None),
+                Action::Release(copy) => {
+                    let process = self.processes.iter().find(|process| process.copy == copy);
+                    if let Some(attempt) = process.and_then(|process| process.stopped_for)
+                        && job.snapshot(SnapshotId(attempt.0)).is_some()
+                    {
+                        ghost.images.note_release(SnapshotId(attempt.0));
+                    }
+                    self.change(copy, |process| process.stopped_for = None);
+                }
                 Action::Kill(copy) => self.change(copy, |process| process.stopped_for = DYING),
                 Action::Forget(copy) => self.processes.retain(|process| process.copy != copy),
             }

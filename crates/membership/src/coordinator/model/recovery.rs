@@ -1,0 +1,167 @@
+//! Snapshots and rollbacks in the model: a node's images, the leader's and the console's steps, and
+//! what must hold of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use causeway_wire::{DomainId, NodeId, SnapshotId};
+
+use super::State;
+use super::node::{Ghost, Node};
+use crate::coordinator::ballot::Ballot;
+use crate::coordinator::rollbacks::{loss, next_of_rollback, plan};
+use crate::coordinator::snapshots::next_of_snapshots;
+use crate::{
+    Event, Finding, ImageAction, ImageId, ImageSet, Job, NodeInfo, Progress, Protect, RollbackStep,
+    SnapshotStep,
+};
+
+/// What has truly happened to snapshots.
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Images {
+    /// Each image that a node has ever had.
+    had: BTreeSet<(NodeId, ImageId)>,
+    /// The snapshots of which one rank ran on before another was frozen.
+    torn: BTreeSet<SnapshotId>,
+    /// Those of which some rank has run on.
+    thawed: BTreeSet<SnapshotId>,
+}
+
+impl Images {
+    pub fn note_release(&mut self, snapshot: SnapshotId) {
+        self.thawed.insert(snapshot);
+    }
+}
+
+impl Node {
+    pub fn act_on_images(&mut self, action: ImageAction, ghost: &mut Ghost) {
+        match action {
+            ImageAction::Capture(snapshot, copies) => {
+                if ghost.images.thawed.contains(&snapshot) {
+                    ghost.images.torn.insert(snapshot);
+                }
+                let is_alive =
+                    |copy| self.processes.iter().any(|at| at.copy == copy && at.exit.is_none());
+                if !copies.iter().copied().all(is_alive) {
+                    return self.images.capture = Some((snapshot, Progress::Failed(String::new())));
+                }
+                self.images.capture = Some((snapshot, Progress::Done));
+                for copy in copies {
+                    self.change(copy, |process| process.stopped_for = Some(snapshot.attempt()));
+                    let image = ImageId { snapshot, member: copy.member };
+                    self.images.images.insert(image, Progress::Done);
+                    ghost.images.had.insert((self.id, image));
+                }
+            }
+            ImageAction::Fetch(image) => drop(self.images.images.insert(image, Progress::Working)),
+            ImageAction::Discard(image) => drop(self.images.images.remove(&image)),
+            ImageAction::Restore(copy, image) => {
+                self.add(copy, Some(image.snapshot.attempt()));
+                self.images.restores.insert(copy.member, Progress::Done);
+            }
+        }
+    }
+
+    /// Its ranks have stood still for too long.
+    pub fn give_up_capture(&mut self) {
+        self.images.capture.iter_mut().for_each(|(_, at)| *at = Progress::Failed(String::new()));
+    }
+}
+
+impl State {
+    /// The last node, which starts with no rank, is every image's second holder.
+    pub fn freeze(&self) -> Option<Event> {
+        let job = self.job();
+        let is_settled =
+            |node: &Node| node.reports.iter().any(|at| !at.contains(&Finding::Unsettled));
+        let mut hosts = self.nodes.iter().filter(|node| job.hosts().contains(&node.id));
+        let spare = self.entries().pop().filter(|spare| !self.ghost.lost.contains(&spare.id));
+        let sets = self.nodes.iter().filter_map(|node| {
+            let seats = job.map().seats().iter().filter(|seat| seat.node == node.id);
+            let members: Vec<_> = seats.map(|seat| seat.member).collect();
+            let others = spare.iter().map(|spare| spare.id).filter(|&id| id != node.id);
+            let holders = [node.id].into_iter().chain(others).collect();
+            let (owner, incarnation) = (node.id, node.incarnation);
+            let set = ImageSet { members, owner, incarnation, holders, home_holders: vec![] };
+            (!set.members.is_empty()).then_some(set)
+        });
+        let sets = Arc::new(sets.collect());
+        let freeze = Protect::Freeze { token: None, sets, spares: Vec::from_iter(spare) };
+        (job.can_freeze() && hosts.all(is_settled)).then_some(Event::Protect(freeze))
+    }
+
+    /// Ends each of a node's fetches that can end now.
+    pub fn fetch(&mut self, at: usize, job: &Job) {
+        let (id, images) = (self.nodes[at].id, self.nodes[at].images.images.clone());
+        for (image, _) in images.into_iter().filter(|(_, progress)| *progress == Progress::Working)
+        {
+            let Some(snapshot) = job.snapshot(image.snapshot) else { continue };
+            let suppliers = snapshot.suppliers(image.member, id);
+            let has = |node: &Node| node.images.images.get(&image) == Some(&Progress::Done);
+            let mut holders = self.nodes.iter().filter(|node| has(node));
+            if holders.any(|node| suppliers.iter().any(|supplier| supplier.node == node.id)) {
+                self.nodes[at].images.images.insert(image, Progress::Done);
+                self.ghost.images.had.insert((id, image));
+            } else if suppliers.iter().all(|supplier| !supplier.is_awaited) {
+                self.nodes[at].images.images.insert(image, Progress::Failed(String::new()));
+            }
+        }
+    }
+
+    /// The rollback that these losses call for, if any does.
+    pub fn recovery(
+        &self,
+        ballot: &Ballot,
+        lost: &[NodeId],
+        deaths: Option<&Event>,
+    ) -> Option<Event> {
+        let describe = |node: &Node| NodeInfo {
+            id: node.id,
+            name: String::new(),
+            incarnation: node.incarnation,
+            cores: 1,
+            memory_bytes: 0,
+            cpu_features: vec![],
+        };
+        let live = self.nodes.iter().filter(|node| !self.ghost.lost.contains(&node.id));
+        let live: Vec<_> = live.map(describe).collect();
+        let usable = |domain: DomainId| live.iter().filter(|at| at.id.domain() == domain).collect();
+        let dead = if let Some(Event::Died(dead)) = deaths { &dead[..] } else { &[] };
+        let plan = plan(self.job(), loss(self.job(), ballot, lost, dead)?, usable);
+        Some(Event::Protect(plan.map_or_else(Protect::GiveUp, Protect::RollBack)))
+    }
+
+    pub fn judge_protection(&mut self, event: &Protect) {
+        let job = self.log[self.log.len() - 1].0.clone();
+        match (event, job.unsafe_snapshot()) {
+            (Protect::Saved { .. }, Some(snapshot)) => {
+                let is_torn = self.ghost.images.torn.contains(&snapshot.id);
+                self.ghost.require(!is_torn, "a safe snapshot is of one instant");
+                for set in snapshot.sets.iter() {
+                    let image = ImageId { snapshot: snapshot.id, member: set.members[0] };
+                    let is_held =
+                        set.nodes().all(|at| self.ghost.images.had.contains(&(at, image)));
+                    self.ghost.require(is_held, "every holder has had a safe snapshot");
+                }
+            }
+            (Protect::RollBack(plan), _) => self.ghost.lost.extend(&plan.lost),
+            (Protect::Stopped, _) => {
+                let mut hosts = self.nodes.iter().filter(|node| job.hosts().contains(&node.id));
+                let is_quiet = hosts.all(|node| node.processes.iter().all(|at| at.exit.is_some()));
+                self.ghost.require(is_quiet, "files go back when no old rank can write");
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The next step of a snapshot or rollback, by the nodes' votes or the console's word.
+pub fn next_step(job: &Job, ballot: &Ballot) -> Option<Event> {
+    let step = match (job.rollback(), job.unsafe_snapshot()) {
+        (Some(rollback), _) if rollback.step == RollbackStep::Undoing => Some(Protect::Undone),
+        (Some(_), _) => next_of_rollback(job, ballot),
+        (_, Some(snapshot)) if snapshot.step == SnapshotStep::Marking => Some(Protect::Marked),
+        _ => next_of_snapshots(job, ballot),
+    };
+    step.map(Event::Protect)
+}
