@@ -1,6 +1,7 @@
 //! A job's files and programs on nodes that do not share home's disk.
 
 mod order;
+mod outside;
 mod posix;
 
 use std::fs;
@@ -56,12 +57,11 @@ fn only_named_directories_are_served_and_programs_are_shipped() {
     );
     let build = "cd tools && cc -shared -o libpart.so part.c && cc -o tool tool.c -L. -lpart -Wl,-rpath,$PWD";
     lab.exec("home-login", &format!("sh -c '{build}'")).succeeded();
-    std::os::unix::fs::symlink(lab.path("secret"), lab.path("deep/job/link")).unwrap();
 
     let run =
         |command: &str| lab.run(&format!("--on east:2 -n 2 --wdir deep/job {command}")).wait();
     assert_eq!(run("../../tools/tool").succeeded().stdout, "42\n42\n");
-    let finished = run("sh -c 'cat link ../../secret; touch ../lost || echo refused'").succeeded();
+    let finished = run("sh -c 'cat ../../secret; touch ../lost || echo refused'").exited(1);
     assert_eq!(finished.stdout, "refused\nrefused\n");
 }
 

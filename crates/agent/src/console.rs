@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 
-use causeway_files::{Cargo, Share};
+use causeway_files::{Cargo, MountTable, Share};
 use causeway_keeper::{Chunk, Input, Limits};
 use causeway_membership::CopyId;
 use causeway_mover::Cpu;
@@ -23,6 +23,7 @@ pub struct Context {
     pub limits: Limits,
     pub baseline: Option<Cpu>,
     pub shares: Vec<Share>,
+    pub mount_table: MountTable,
     /// Absolute paths of each node's own directories in which ranks may write.
     pub scratch: Vec<OsString>,
     /// One for each program of the command line.

@@ -21,6 +21,7 @@ mod state;
 mod switch;
 mod terminal;
 mod turns;
+mod view;
 
 pub use gauges::Gauges;
 pub use node::{Options, run};

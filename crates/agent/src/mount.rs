@@ -46,9 +46,10 @@ impl LocalJob {
         self: &Rc<Self>,
         roots: &[PathBuf],
         writable: &[&Path],
+        has_view: bool,
     ) -> anyhow::Result<u32> {
         if self.mount.borrow().is_none() && !self.is_disowned() {
-            self.start_mount(roots, writable)?;
+            self.start_mount(roots, writable, has_view)?;
         }
         let mut status =
             self.mount.borrow().as_ref().context("the job is ending")?.status.subscribe();
@@ -59,7 +60,12 @@ impl LocalJob {
         status.pid.filter(|_| !status.ended).ok_or_else(cause)
     }
 
-    fn start_mount(self: &Rc<Self>, roots: &[PathBuf], writable: &[&Path]) -> anyhow::Result<()> {
+    fn start_mount(
+        self: &Rc<Self>,
+        roots: &[PathBuf],
+        writable: &[&Path],
+        has_view: bool,
+    ) -> anyhow::Result<()> {
         let node = &self.node;
         let mut arguments: Vec<OsString> =
             vec!["mount".into(), self.id.0.to_string().into(), node.state.mount_socket().into()];
@@ -69,6 +75,11 @@ impl LocalJob {
             arguments.extend(["--local".into(), local.into()]);
         }
         arguments.extend(writable.iter().flat_map(|path| ["--writable".into(), path.into()]));
+        if has_view {
+            let _ = std::fs::remove_dir_all(self.view_directory());
+            std::fs::create_dir(self.view_directory())?;
+            arguments.extend(["--view".into(), self.view_directory().into()]);
+        }
         arguments.extend(roots.iter().map(OsString::from));
         let launch = Launch {
             program: "/proc/self/exe".into(),
@@ -129,6 +140,7 @@ impl LocalJob {
             mount.keeper.send(ToKeeper::Quit);
             mount.fence.fail();
             let _ = std::fs::remove_file(self.node.state.fence(self.id));
+            let _ = std::fs::remove_dir_all(self.view_directory());
             let _ = std::fs::remove_file(self.node.state.keeper_socket(self.id, Kept::Mount));
         }
     }
@@ -167,8 +179,10 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
     let mut reader = MessageReader::new(stream);
     let request = reader.expect().await?;
     let (mut stream, early) = reader.into_parts();
-    let (MountRequest::Session(id) | MountRequest::Block(id, _) | MountRequest::Ready(id)) =
-        request;
+    let (MountRequest::Session(id)
+    | MountRequest::Block(id, _)
+    | MountRequest::Code(id, _)
+    | MountRequest::Ready(id)) = request;
     let Some(local) = node.find(id) else { return Ok(()) };
     let job = local.clone();
     local.spawn(async move {
@@ -187,6 +201,10 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
             }
             MountRequest::Block(_, key) => {
                 write_block(stream, node.fetcher.fetch(console, key).await).await?;
+            }
+            MountRequest::Code(_, cargo) => {
+                let landed = node.warehouse.land(&node.fetcher, console, &cargo).await;
+                causeway_mesh::MessageWriter::new(stream).send(&landed.ok()).await?;
             }
             MountRequest::Ready(_) => {
                 let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();

@@ -3,7 +3,8 @@
 mod ties;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -17,6 +18,7 @@ use causeway_mesh::Stream;
 use causeway_mover::{
     Arrivals, Baggage, Passage, Refusal, Restorer, Served, Source, Staged, Survey, Target,
 };
+use causeway_store::Shown;
 use causeway_wire::local::{Question, ToRank};
 use causeway_wire::{AttemptId, Change, DomainId, HostId, JobId, Lane, MemberId, NodeId, codec};
 use futures::future::{try_join, try_join_all};
@@ -327,6 +329,10 @@ impl Source for Departing<'_> {
     fn serves(&self, path: &Path) -> bool {
         self.job.serves(path)
     }
+
+    async fn look_in_view(&self, paths: Vec<OsString>) -> io::Result<HashMap<OsString, Shown>> {
+        self.job.look_in_view(paths).await
+    }
 }
 
 /// This node, as one source sees it.
@@ -413,6 +419,14 @@ impl Target for Arriving {
 
     fn serves(&self, job: JobId, path: &Path) -> bool {
         self.node.find(job).is_some_and(|job| job.serves(path))
+    }
+
+    async fn look_in_view(
+        &self,
+        job: JobId,
+        paths: Vec<OsString>,
+    ) -> io::Result<HashMap<OsString, Shown>> {
+        self.node.find(job).ok_or_else(ended)?.look_in_view(paths).await
     }
 }
 

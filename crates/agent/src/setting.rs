@@ -6,12 +6,13 @@ use std::rc::Rc;
 
 use anyhow::Context as _;
 use causeway_bundle::Installed;
-use causeway_files::{Cargo, Landed};
+use causeway_files::{Cargo, Landed, MountTable};
 use causeway_wire::{DomainId, Lane};
 
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext};
 use crate::job::LocalJob;
 use crate::state::private_directory;
+use crate::view::View;
 
 /// How a job's ranks start on this node.
 pub struct Setting {
@@ -21,6 +22,8 @@ pub struct Setting {
     pub served: Vec<PathBuf>,
     /// The process in whose namespaces they are mounted.
     pub mounted_by: Option<u32>,
+    /// Present if ranks here see the rest of home's paths through that process too.
+    pub view: Option<View>,
     /// Where each program's files are on this node, by their position in the context.
     landed: tokio::sync::Mutex<BTreeMap<usize, Shipment>>,
 }
@@ -56,16 +59,26 @@ impl LocalJob {
         let writable: Vec<_> = (shared.iter().map(|share| share.path()).chain(scratch))
             .chain(in_home_domain.then_some(Path::new("/")))
             .collect();
-        let mounted_by = match served.first() {
-            Some(first) => Some(self.mount(&served, &writable).await.with_context(|| {
-                format!(
-                    "it does not see the job's directory {}, and cannot mount it from home",
-                    first.display()
-                )
-            })?),
-            None => None,
-        };
-        Ok(Setting { context, library, served, mounted_by, landed: Default::default() })
+        let sees_all = in_home_domain || context.mount_table == MountTable::of_this_host()?;
+        let is_own_world = writable.contains(&Path::new("/")) || sees_all && served.is_empty();
+        let view = (!is_own_world).then(|| View::new(self, &served, &writable));
+        let mut mounted_by = None;
+        if view.is_some() || !served.is_empty() {
+            let mounted = self.mount(&served, &writable, view.is_some()).await;
+            mounted_by = Some(mounted.with_context(|| {
+                match served.first() {
+                    Some(first) => format!(
+                        "it does not see the job's directory {}, and cannot mount it from home",
+                        first.display()
+                    ),
+                    None => {
+                        "it cannot mount home's programs and libraries; `--scratch /` uses its own"
+                            .into()
+                    }
+                }
+            })?);
+        }
+        Ok(Setting { context, library, served, mounted_by, view, landed: Default::default() })
     }
 
     /// Fetches what this node lacks of one of the command line's programs.
@@ -86,7 +99,8 @@ impl LocalJob {
             .await
         {
             Ok(Landed::InPlace) => Ok(None),
-            Ok(Landed::Stored(path)) => Ok(Some(path)),
+            _ if setting.view.as_ref().is_some_and(|view| view.shows(cargo)) => Ok(None),
+            Ok(Landed::Stored(path)) => Ok(Some(PathBuf::from(path))),
             Err(error) => {
                 Err(error).with_context(|| format!("cannot fetch {}", cargo.path().display()))
             }

@@ -29,6 +29,8 @@ pub enum Command {
         local: Vec<PathBuf>,
         #[arg(long)]
         writable: Vec<PathBuf>,
+        #[arg(long)]
+        view: Option<PathBuf>,
     },
 }
 
@@ -57,9 +59,17 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     match command {
         Command::Agent(agent) => agent.run(globals)?,
         Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
-        Command::Mount { job, agent_socket, fence, roots, local, writable } => {
+        Command::Mount { job, agent_socket, fence, roots, local, writable, view } => {
             let job = JobId(job);
-            causeway_files::mount(MountPlan { job, agent_socket, fence, roots, local, writable })?;
+            causeway_files::mount(MountPlan {
+                job,
+                agent_socket,
+                fence,
+                roots,
+                local,
+                writable,
+                view,
+            })?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -6,13 +6,15 @@
 
 mod blocks;
 mod cache;
+mod descriptors;
 mod home;
 mod programs;
 mod protocol;
 mod remote;
+mod sight;
 
 pub use blocks::{Fetcher, serve_domain, write_block};
-pub use home::{Marker, Scope, Server, Share, Trouble};
+pub use home::{Marker, MountTable, Scope, Server, Share, Trouble};
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
-pub use remote::{MountPlan, id_maps, mount};
+pub use remote::{MountPlan, VIEW_SOCKET, id_maps, lies_in_view, mount};

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use causeway_store::{Content, Store};
@@ -16,26 +16,36 @@ use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey};
 
 const BLOCKS_IN_FLIGHT: usize = 16;
 
-/// A file at home that a rank needs in order to start.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A file at home that a rank runs or loads.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cargo {
     path: OsString,
     /// The same name, in a directory that is given with no link and no `..`.
     plain_path: OsString,
+    /// With no link at all.
+    real_path: OsString,
     content: Content,
 }
 
 impl Cargo {
-    pub(crate) fn of(path: PathBuf) -> io::Result<(Self, File)> {
-        let file = File::open(&path)?;
+    pub(crate) fn describe(path: &Path, file: &File) -> io::Result<Self> {
         let (directory, name) =
             path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidFilename)?;
         let plain_path = directory.canonicalize()?.join(name).into();
-        Ok((Self { path: path.into(), plain_path, content: Content::of(&file)? }, file))
+        let real_path = path.canonicalize()?.into();
+        Ok(Self { path: path.into(), plain_path, real_path, content: Content::of(file)? })
+    }
+
+    pub(crate) fn content(&self) -> Content {
+        self.content
     }
 
     pub fn path(&self) -> &Path {
         Path::new(&self.path)
+    }
+
+    pub fn real_path(&self) -> &Path {
+        Path::new(&self.real_path)
     }
 
     pub(crate) fn blob(&self) -> BlobId {
@@ -44,12 +54,12 @@ impl Cargo {
 }
 
 /// Where a node has a [`Cargo`].
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Landed {
     /// At home's path.
     InPlace,
     /// At this path, under the same file name.
-    Stored(PathBuf),
+    Stored(OsString),
 }
 
 /// Fills a node's store with what a job's ranks need. Clones share it.
@@ -78,7 +88,7 @@ impl Warehouse {
             if own.and_then(|own| store.content(sought.path(), &own).ok()) == Some(sought.content) {
                 return Some(Landed::InPlace);
             }
-            store.holds(&stored, sought.content).then_some(Landed::Stored(stored))
+            store.holds(&stored, sought.content).then_some(Landed::Stored(stored.into()))
         };
         if let Some(landed) = tokio::task::spawn_blocking(look).await? {
             return Ok(landed);
@@ -99,6 +109,6 @@ impl Warehouse {
         let (store, Cargo { plain_path, content, .. }) = (self.0.clone(), cargo.clone());
         tokio::task::spawn_blocking(move || store.keep(file, plain_path.as_ref(), content))
             .await??;
-        Ok(Landed::Stored(place))
+        Ok(Landed::Stored(place.into()))
     }
 }

@@ -10,6 +10,9 @@ use bytes::Bytes;
 use causeway_wire::JobId;
 use serde::{Deserialize, Serialize};
 
+use crate::programs::Cargo;
+use crate::sight::{Finding, Query};
+
 /// The console's service for a mount's calls: a session's id, then [`Call`]s one way and [`Reply`]s the other.
 pub const SESSION_SERVICE: &str = "files";
 
@@ -22,6 +25,8 @@ pub enum MountRequest {
     Session(JobId),
     /// Answer with the block, through [`crate::write_block`].
     Block(JobId, BlockKey),
+    /// Answer with an `Option<Landed>`, once this node has the file.
+    Code(JobId, Cargo),
     /// The directories are mounted. To each `()` that the agent then sends, the mount answers once
     /// all earlier writes are home, with a `Result<(), String>` that says whether all succeeded.
     Ready(JobId),
@@ -173,6 +178,7 @@ pub enum Request {
         path: OsString,
         directory: bool,
     },
+    Outside(Query),
 }
 
 /// Where a write's bytes go.
@@ -234,6 +240,7 @@ pub enum Answer {
         room: u64,
     },
     Bytes(Bytes),
+    Found(Finding),
     Entries {
         entries: Vec<Entry>,
         more: bool,

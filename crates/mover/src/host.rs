@@ -1,11 +1,13 @@
 //! What the mover needs from the agent that it runs in.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use causeway_store::Shown;
 use causeway_wire::{AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +50,11 @@ pub trait Source: Turn {
     fn serves(&self, _path: &Path) -> bool {
         false
     }
+
+    /// What the rank finds at those of the paths that lie in its node's view of home.
+    async fn look_in_view(&self, _paths: Vec<OsString>) -> io::Result<HashMap<OsString, Shown>> {
+        Ok(HashMap::new())
+    }
 }
 
 /// The node that ranks arrive on.
@@ -67,6 +74,15 @@ pub trait Target {
     /// Whether the job's own file service supplies `path`, so that only the rank can see it.
     fn serves(&self, _job: JobId, _path: &Path) -> bool {
         false
+    }
+
+    /// As [`Source::look_in_view`]. The code among the paths is on this node when it returns.
+    async fn look_in_view(
+        &self,
+        _job: JobId,
+        _paths: Vec<OsString>,
+    ) -> io::Result<HashMap<OsString, Shown>> {
+        Ok(HashMap::new())
     }
 }
 

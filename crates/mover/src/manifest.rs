@@ -1,5 +1,6 @@
 //! What a rank needs of a node, and whether this node has it.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, Metadata};
 use std::io;
@@ -8,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use causeway_snapshot::carrier::{SHIPPED_DIRECTORY, is_on_overlay};
 use causeway_snapshot::{Needs, Survey, Usage};
-use causeway_store::{Content, Store};
+use causeway_store::{Content, Shown, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
@@ -146,9 +147,23 @@ impl Manifest {
         self.open.retain(|entry| !served(entry));
     }
 
-    /// Checks the directory and the open files, and looks for each mapped file.
-    pub fn check(&self, store: &Store) -> Result<Vec<Found>, Refusal> {
-        if let Some(directory) = self.directory.as_ref().filter(|entry| !entry.is_shared()) {
+    pub fn paths(&self) -> Vec<OsString> {
+        let entries = self.directory.iter().chain(&self.open).chain(&self.mapped);
+        entries.map(|entry| entry.path.clone()).collect()
+    }
+
+    /// Checks the directory and the open files, and looks for each mapped file. The `view` says what
+    /// the rank will find wherever that is not simply the node's own file.
+    pub fn check(
+        &self,
+        store: &Store,
+        view: &HashMap<OsString, Shown>,
+    ) -> Result<Vec<Found>, Refusal> {
+        let shown = |entry: &Entry| view.get(&entry.path).copied();
+        let is_unseen = |entry: &&Entry| {
+            !matches!(shown(entry), Some(Shown::Target { .. })) && !entry.is_shared()
+        };
+        if let Some(directory) = self.directory.as_ref().filter(is_unseen) {
             return Err(Refusal::new(format_args!(
                 "the target does not see its working directory, {}",
                 directory.path.display()
@@ -156,20 +171,27 @@ impl Manifest {
         }
         for entry in &self.open {
             let path = entry.path.display();
-            if entry.is_shared() {
+            let is_there = match shown(entry) {
+                // Fortran opens its inputs for writing too.
+                Some(Shown::Target { output }) => !output || entry.usage != Usage::Writes,
+                Some(Shown::Code(_)) => entry.usage != Usage::Locks,
+                Some(Shown::Own | Shown::Nothing) => false,
+                None => entry.is_shared(),
+            };
+            if is_there {
                 continue;
             } else if entry.usage != Usage::Reads {
                 let verb = if entry.usage == Usage::Writes { "writes" } else { "has locked" };
                 return Err(Refusal::new(format_args!(
                     "it {verb} {path}, which is not on storage that the target shares"
                 )));
-            } else if !entry.has_copy(store) {
+            } else if shown(entry) == Some(Shown::Nothing) || !entry.has_copy(store) {
                 return Err(Refusal::new(format_args!(
                     "it reads {path}, which is missing or different on the target"
                 )));
             }
         }
-        self.mapped.iter().map(|entry| entry.find(store)).collect()
+        self.mapped.iter().map(|entry| entry.find(store, shown(entry))).collect()
     }
 }
 
@@ -194,9 +216,17 @@ impl Entry {
         }
     }
 
-    fn find(&self, store: &Store) -> Result<Found, Refusal> {
-        if self.has_copy(store) {
-            return Ok(Found::InPlace);
+    fn find(&self, store: &Store, shown: Option<Shown>) -> Result<Found, Refusal> {
+        match shown {
+            Some(Shown::Code(content)) if self.content == Some(content) => {
+                return Ok(Found::InPlace);
+            }
+            Some(Shown::Target { .. }) if !self.is_shipped => return Ok(Found::Served),
+            Some(Shown::Own) if !self.is_shipped && self.has_copy(store) => {
+                return Ok(Found::InPlace);
+            }
+            None if self.has_copy(store) => return Ok(Found::InPlace),
+            _ => {}
         }
         let place = self.content.and_then(|content| store.place(Path::new(&self.path), content));
         match place.zip(self.content) {
@@ -235,7 +265,7 @@ mod tests {
             let other = self.directory.path().join("other");
             fs::write(&other, content).unwrap();
             fs::rename(other, self.file()).unwrap();
-            manifest.check(&self.store)
+            manifest.check(&self.store, &HashMap::new())
         }
 
         fn open(&self, usage: Usage) -> Survey {

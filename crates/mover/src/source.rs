@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use causeway_snapshot::Survey;
 use causeway_snapshot::carrier::{ACCEPTED, REFUSAL};
+use causeway_store::Shown;
 use causeway_wire::codec;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
@@ -172,8 +173,17 @@ impl Mover {
         if source.is_at_home() {
             self.platform().admit_return(survey.needs)?;
         }
-        let unserved = |path: &std::ffi::OsString| !source.serves(Path::new(path));
-        survey.open.retain(|file| unserved(&file.path));
+        let open = survey.open.iter().map(|file| &file.path);
+        let paths = open
+            .chain(survey.mapped.iter().map(|file| &file.local_path))
+            .chain([&survey.directory]);
+        let view = source.look_in_view(paths.cloned().collect()).await?;
+        let unserved = |path: &std::ffi::OsString| {
+            !source.serves(Path::new(path)) && !matches!(view.get(path), Some(Shown::Target { .. }))
+        };
+        survey.open.retain(|file| {
+            unserved(&file.path) && !matches!(view.get(&file.path), Some(Shown::Code(_)))
+        });
         survey.mapped.retain(|file| unserved(&file.local_path));
         if !unserved(&survey.directory) {
             survey.directory.clear();

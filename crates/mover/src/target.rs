@@ -79,11 +79,12 @@ impl Mover {
         let arrivals = target.admit(passage).await.map_err(Refusal)?;
         self.platform().admit(manifest.needs)?;
         manifest.forget(|path| target.serves(passage.job, path));
+        let view = target.look_in_view(passage.job, manifest.paths()).await?;
         let is_served =
             |entry: &Entry| !entry.is_shipped && target.serves(passage.job, entry.path.as_ref());
         let served: Vec<_> = manifest.mapped.iter().map(is_served).collect();
         self.blocking(move |shared| {
-            let found = manifest.check(&shared.store)?;
+            let found = manifest.check(&shared.store, &view)?;
             let found = found.into_iter().zip(served);
             let found = found.map(|(found, served)| if served { Found::Served } else { found });
             Ok(Checked {

@@ -33,6 +33,20 @@ impl Content {
     }
 }
 
+/// What a rank would get if it opened a path that lies in its node's view of home.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Shown {
+    /// Home's code, which is now on the node.
+    Code(Content),
+    /// Home's file or directory behind a link. It is an `output` if it has changed since the job began.
+    Target {
+        output: bool,
+    },
+    /// The node's own file, to read, unless home has a different one.
+    Own,
+    Nothing,
+}
+
 /// Device, inode, size and time of last change.
 type Version = (u64, u64, u64, i64, i64);
 

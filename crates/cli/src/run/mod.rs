@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use causeway_agent::console::Context;
 use causeway_control::Client;
-use causeway_files::{Scope, Server, Trouble};
+use causeway_files::{MountTable, Scope, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::Limits;
 use causeway_membership::Job;
@@ -85,8 +85,8 @@ async fn run(
         programs.iter().map(|program| program.directory.clone().into()).chain(history.clone()),
     );
 
-    let write_failed = Arc::new(AtomicBool::new(false));
-    let noted = write_failed.clone();
+    let files_failed = Arc::new(AtomicBool::new(false));
+    let noted = files_failed.clone();
     let secrets = [cluster.file.clone(), cluster.file.with_file_name("credentials")];
     let scope = Scope {
         directories: roots,
@@ -94,8 +94,9 @@ async fn run(
         home: std::env::home_dir().and_then(|home| home.canonicalize().ok()),
     };
     let files = Server::new(scope, move |trouble| {
-        noted.fetch_or(matches!(trouble, Trouble::FailedWrite(_)), Ordering::Relaxed);
-        let (Trouble::FailedWrite(text) | Trouble::Warning(text)) = trouble;
+        noted.fetch_or(!matches!(trouble, Trouble::Warning(_)), Ordering::Relaxed);
+        let (Trouble::FailedWrite(text) | Trouble::Refused(text) | Trouble::Warning(text)) =
+            trouble;
         eprintln!("causeway: {text}");
     })?;
     let offer = |(program, part): (_, &Part)| {
@@ -111,6 +112,7 @@ async fn run(
         limits,
         baseline: options.cpu_baseline,
         shares: Vec::new(),
+        mount_table: MountTable::of_this_host()?,
         programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
     };
     let console = Console::start(client.mesh(), context, files.clone(), options.label)?;
@@ -139,7 +141,7 @@ async fn run(
         files,
     ));
     let status = match supervise::until_closed(client, job, &console, signals).await? {
-        0 if write_failed.load(Ordering::Relaxed) => 1,
+        0 if files_failed.load(Ordering::Relaxed) => 1,
         status => status,
     };
     record.map(|record| record.ended(status.into(), options.elastic)).transpose()?;

@@ -13,7 +13,12 @@ use rustix::fs::Access;
 
 use super::options::Part;
 
-/// These belong to the node's own loader, which cannot use another system's.
+const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
+
+/// Stands in for a script, of which the loader can say nothing, to find what is preloaded.
+const SHELL: &str = "/bin/sh";
+
+/// These belong to the loader, and a node that has no view of home's uses its own.
 const C_LIBRARY: [&str; 9] = [
     "ld-linux",
     "libc.so",
@@ -88,19 +93,24 @@ fn libraries(
     };
     let substitution = causeway_bundle::install(scratch.path())?
         .environment(|name| own(name).or_else(|| std::env::var_os(name)));
-    let mut loader = Command::new("/lib64/ld-linux-x86-64.so.2");
-    loader
-        .arg("--list")
-        .arg(&program.path)
-        .envs(substitution)
-        .current_dir(&program.directory)
-        .stdin(Stdio::null());
-    let listing =
-        loader.output().context("cannot ask the loader for the program's libraries")?.stdout;
+    let list = |file: &OsStr| {
+        let mut loader = Command::new(LOADER);
+        loader.arg("--list").arg(file).envs(substitution.clone());
+        let output = loader.current_dir(&program.directory).stdin(Stdio::null()).output();
+        output
+            .context("cannot ask the loader for the program's libraries")
+            .map(|output| output.stdout)
+    };
+    let listing = match list(&program.path)? {
+        listing if listing.is_empty() => list(SHELL.as_ref())?,
+        listing => listing,
+    };
     let paths = String::from_utf8_lossy(&listing);
-    let paths = paths
-        .lines()
-        .filter_map(|line| Some(Path::new(line.split_once(" => ")?.1.rsplit_once(" (0x")?.0)));
+    // A line is "NAME => PATH (ADDRESS)", or lacks the name if that was a path.
+    let paths = paths.lines().filter_map(|line| {
+        let path = line.split_once(" => ").map_or(line.trim_start(), |(_, path)| path);
+        Some(Path::new(path.rsplit_once(" (0x")?.0))
+    });
     let is_wanted = |path: &&Path| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         !path.starts_with(scratch.path()) && !C_LIBRARY.iter().any(|part| name.starts_with(part))

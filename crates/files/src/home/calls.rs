@@ -10,7 +10,7 @@ use nix::sched::CloneFlags;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, StatxFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
-use super::tree::path_of;
+use crate::descriptors::{path_of, reopen};
 use crate::protocol::{Answer, Entry, NewMode, Stat, Time, inode_number};
 
 /// The most entries in one answer.
@@ -39,15 +39,6 @@ pub fn make<T>(mode: NewMode, make: impl FnOnce(Mode) -> io::Result<T>) -> io::R
     let made = make(asked);
     rustix::process::umask(before);
     made
-}
-
-/// Opens a regular file or directory for real.
-pub fn reopen(found: &File, flags: OFlags) -> io::Result<File> {
-    let kind = found.metadata()?.file_type();
-    if !kind.is_file() && !kind.is_dir() {
-        return Err(Errno::NXIO.into());
-    }
-    Ok(rustix::fs::open(path_of(found), flags | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
 pub fn alter(

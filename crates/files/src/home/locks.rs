@@ -13,8 +13,8 @@ use nix::fcntl::{FcntlArg, fcntl};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::Errno;
 
-use super::calls::reopen;
 use super::open_file::OpenFile;
+use crate::descriptors::reopen;
 use crate::protocol::{Answer, Handle, Lock, Records};
 
 /// The last byte of a lock that reaches past any end of the file.

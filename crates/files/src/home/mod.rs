@@ -2,23 +2,27 @@
 
 mod blobs;
 mod calls;
+mod keys;
+mod links;
 mod locks;
 mod nfs;
 mod open_file;
+mod outside;
 mod room;
 mod session;
 mod share;
 mod tree;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use causeway_mesh::Mesh;
 use causeway_wire::{NodeId, Role};
-use rustix::fs::{Access, Mode, OFlags};
-pub use share::{Marker, Share};
+use rustix::fs::{Mode, OFlags};
+pub use share::{Marker, MountTable, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{SetOnce, mpsc};
 
@@ -26,6 +30,8 @@ use crate::blocks::{BLOCK_SERVICE, Counter};
 use crate::programs::Cargo;
 use crate::protocol::{Call, Request};
 use blobs::Blobs;
+use links::Targets;
+use outside::Outside;
 use room::Rooms;
 use session::Session;
 pub use tree::Scope;
@@ -50,6 +56,8 @@ pub struct Server {
 pub enum Trouble {
     /// A change that a rank was told is done has failed. No later call runs, and the job must end.
     FailedWrite(String),
+    /// A rank was refused what it could have done at home, so the job must not succeed.
+    Refused(String),
     Warning(String),
 }
 
@@ -61,7 +69,8 @@ struct Home {
     rooms: Rooms,
     /// The error of the first deferred change that failed.
     loss: SetOnce<i32>,
-    reported_links: Mutex<HashSet<PathBuf>>,
+    targets: Targets,
+    outside: Outside,
 }
 
 impl Home {
@@ -75,23 +84,6 @@ impl Home {
             )));
         }
     }
-
-    /// Explains, once, why a rank may fail to read or write through a link that works at home.
-    fn examine_link(&self, link: PathBuf) {
-        let Ok(target) = link.canonicalize() else { return };
-        if target.is_dir()
-            && !self.tree.roots().any(|root| target.starts_with(root))
-            && rustix::fs::access(&target, Access::WRITE_OK).is_ok()
-            && self.reported_links.lock().unwrap().insert(link.clone())
-        {
-            let (link, target) = (link.display(), target.display());
-            (self.report)(Trouble::Warning(format!(
-                "warning: the link {link} leads out of the job's directories, so a remote rank finds its \
-                 own node's {target} there, if any; \
-                 to serve home's, run with --files {target}"
-            )));
-        }
-    }
 }
 
 impl Server {
@@ -102,7 +94,8 @@ impl Server {
             report: Box::new(report),
             rooms: Rooms::default(),
             loss: SetOnce::new(),
-            reported_links: Mutex::default(),
+            targets: Targets::default(),
+            outside: Outside::new(),
         };
         Ok(Self { home: Arc::new(home), sessions: Arc::default(), awaited_calls: Arc::default() })
     }
@@ -124,9 +117,20 @@ impl Server {
 
     /// Lets nodes fetch a program or library by its hash.
     pub fn ship(&self, path: PathBuf) -> io::Result<Cargo> {
-        let (cargo, file) = Cargo::of(path)?;
+        let file = File::open(&path)?;
+        if keys::is_key(&file) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        let cargo = Cargo::describe(&path, &file)?;
         self.home.blobs.pin(cargo.blob(), file)?;
+        self.home.outside.shipped.lock().unwrap().insert(cargo.real_path().into());
         Ok(cargo)
+    }
+
+    /// Pins and prints the targets of the user's links, when the first node mounts the directories.
+    fn begin_search(&self) {
+        let home = self.home.clone();
+        tokio::task::spawn_blocking(move || home.search_for_links(home.outside.began.0));
     }
 
     /// Answers the relays' requests for blocks.
@@ -156,6 +160,7 @@ impl Server {
         let (mut reader, mut writer) = causeway_mesh::messages(stream);
         let id: u64 = reader.expect().await?;
         let mut reader = reader.cast::<Call>();
+        self.begin_search();
         let session = {
             let mut sessions = self.sessions.lock().unwrap();
             let session = sessions.entry((node, id)).or_default().clone();

@@ -43,6 +43,9 @@ impl OpenFile {
     /// Describes the file, and offers its present contents to the caches.
     pub fn look(&mut self, home: &Home) -> io::Result<Answer> {
         let stat = calls::stat(&self.file)?;
+        if self.readable {
+            home.keep_key(&self.file)?;
+        }
         self.offered = self.readable.then(|| home.blobs.offer(&self.file, stat)).flatten();
         let blob = self.offered.as_ref().map(|blob| blob.id);
         Ok(Answer::Opened(Opened {

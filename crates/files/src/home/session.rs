@@ -1,6 +1,8 @@
 //! One mount's open files, and the calls that it makes.
 
-use std::collections::{HashMap, VecDeque};
+mod screen;
+
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
@@ -9,11 +11,10 @@ use std::sync::Arc;
 use rustix::fs::{Access, AtFlags, FallocateFlags, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
-use super::Home;
-use super::calls::{self, reopen};
 use super::locks::Locks;
 use super::open_file::{OpenFile, error_number};
-use super::tree::{name_of, path_of};
+use super::{Home, calls, links};
+use crate::descriptors::{link_contents, path_of, reopen};
 use crate::protocol::{Answer, Call, Handle, Reply, Request, Stat, Target};
 
 #[derive(Default)]
@@ -22,6 +23,8 @@ pub struct Session {
     /// Replies that the mount may have missed.
     replies: VecDeque<Reply>,
     open: OpenFiles,
+    /// The open files that lie behind links, outside the job's directories.
+    link_targets: HashSet<Handle>,
     locks: Locks,
 }
 
@@ -49,6 +52,9 @@ impl Session {
         if let Some(&loss) = home.loss.get() {
             return Err(io::Error::from_raw_os_error(loss));
         }
+        if let Some(answer) = self.screen(home, &request)? {
+            return Ok(answer);
+        }
         let (Self { open, locks, .. }, tree) = (self, &home.tree);
         match request {
             Request::Stat(target) => {
@@ -60,10 +66,8 @@ impl Session {
                 return calls::stat(&found).map(Answer::Stat);
             }
             Request::ReadLink(target) => {
-                let link = open.find(home, &target)?;
-                let contents = rustix::fs::readlinkat(&link, "", Vec::new())?;
-                home.examine_link(name_of(&*link));
-                return Ok(Answer::Bytes(contents.into_bytes().into()));
+                let contents = link_contents(&*open.find(home, &target)?)?;
+                return Ok(Answer::Bytes(contents.into_encoded_bytes().into()));
             }
             Request::List { target, position } => {
                 return calls::list(&*open.find(home, &target)?, position);
@@ -131,7 +135,7 @@ impl Session {
             }
             Request::Symlink { path, contents } => {
                 let (parent, name) = tree.parent(&path)?;
-                rustix::fs::symlinkat(contents, parent, name)?;
+                links::make_marked(&contents, &parent, name)?;
                 return stat(home, &path).map(Answer::Stat);
             }
             Request::Link { from, to } => {
@@ -150,6 +154,7 @@ impl Session {
                 rustix::fs::unlinkat(parent, name, flags)?;
                 return Ok(Answer::Stat(removed));
             }
+            Request::Outside(query) => return home.answer_query(query),
         }
         Ok(Answer::Done)
     }

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
+use crate::sight::{KERNEL, is_under};
+
 /// A directory of the job, and how a node can recognise it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Share {
@@ -59,5 +61,28 @@ impl Share {
                 in_home_domain && self.path().metadata().is_ok_and(|found| found.ino() == *inode)
             }
         }
+    }
+}
+
+/// Equal on two hosts only if they are containers on one kernel, with the same files at the same paths.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MountTable([u8; 32]);
+
+impl MountTable {
+    pub fn of_this_host() -> std::io::Result<Self> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&std::fs::read("/proc/sys/kernel/random/boot_id")?);
+        let table = std::fs::read("/proc/self/mountinfo")?;
+        let table = String::from_utf8_lossy(&table);
+        // The device, the directory on it, and where that is mounted; see proc_pid_mountinfo(5).
+        let mounts = table.lines().map(|line| line.split(' ').skip(2).take(3).collect::<Vec<_>>());
+        let is_nodes_own =
+            |point: &Path| is_under(point, &KERNEL) || is_under(point, &["/etc", "/run"]);
+        let mounts =
+            mounts.filter(|mount| !mount.last().is_some_and(|point| is_nodes_own(point.as_ref())));
+        for mount in mounts.collect::<std::collections::BTreeSet<_>>() {
+            hasher.update(mount.join(" ").as_bytes()).update(b"\n");
+        }
+        Ok(Self(hasher.finalize().into()))
     }
 }

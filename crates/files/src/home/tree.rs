@@ -1,12 +1,16 @@
 //! Turns a mount's paths into descriptors, without ever leaving the served directories.
 
 use std::ffi::OsStr;
+use std::fs::Metadata;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
+
+pub use crate::descriptors::path_of;
 
 /// What to serve. All paths are canonical.
 #[derive(Default)]
@@ -66,6 +70,40 @@ impl Tree {
         self.roots.iter().map(|(root, _)| root)
     }
 
+    pub fn holds(&self, path: &Path) -> bool {
+        self.roots().any(|root| path.starts_with(root))
+    }
+
+    /// The root that is this very directory.
+    pub fn root_like(&self, directory: &Metadata) -> Option<&PathBuf> {
+        let is_same = |root: &OwnedFd| {
+            rustix::fs::fstat(root)
+                .is_ok_and(|root| (root.st_dev, root.st_ino) == (directory.dev(), directory.ino()))
+        };
+        self.roots.iter().find(|(_, root)| is_same(root)).map(|(path, _)| path)
+    }
+
+    /// Whether it is the cluster file or a credential.
+    pub fn is_secret(&self, path: &Path) -> bool {
+        self.scope.secrets.iter().any(|secret| path.starts_with(secret))
+    }
+
+    /// Whether it is a secret, or one of the user's dot files.
+    pub fn is_private(&self, path: &Path) -> bool {
+        self.scope.hides(path)
+    }
+
+    /// Whether no link can open it. Outside the job's directories, that holds for every dot file.
+    pub fn hides(&self, path: &Path) -> bool {
+        let is_dotted = |place: &Path| {
+            place.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+        };
+        let leads_to_root = |place: &Path| self.roots().any(|root| root.starts_with(place));
+        self.is_private(path)
+            || !self.holds(path)
+                && path.ancestors().any(|place| is_dotted(place) && !leads_to_root(place))
+    }
+
     /// Opens a path. The kernel refuses every symbolic link, and every `..` that would leave the root.
     pub fn open(&self, path: &OsStr, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
         if self.scope.hides(Path::new(path)) {
@@ -96,9 +134,12 @@ impl Tree {
     }
 }
 
-/// A path to exactly the file that a descriptor holds, for the calls that refuse an `O_PATH` descriptor.
-pub fn path_of(descriptor: &impl AsRawFd) -> PathBuf {
-    format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into()
+/// Whether any user could read this file or list this directory.
+pub fn is_public(path: &Path, metadata: &Metadata) -> bool {
+    let is_open = |directory: &Path| {
+        directory.metadata().is_ok_and(|found| found.mode() & libc::S_IXOTH != 0)
+    };
+    metadata.mode() & libc::S_IROTH != 0 && path.ancestors().skip(1).all(is_open)
 }
 
 /// The name that a descriptor's file now has.

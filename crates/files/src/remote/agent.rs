@@ -27,7 +27,8 @@ impl Agent {
         let (parent, name) =
             socket.parent().zip(socket.file_name()).ok_or(io::ErrorKind::InvalidFilename)?;
         let directory = File::open(parent)?;
-        let route = Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd())).join(name);
+        let route =
+            Path::new(&format!("/proc/thread-self/fd/{}", directory.as_raw_fd())).join(name);
         Ok(Self { job, socket: socket.to_owned(), route, _directory: directory })
     }
 

@@ -58,6 +58,15 @@ impl Filesystem {
         let asker = (caller.pid(), self.0.asking());
         self.call(request, move |volume, outcome| entry(volume, asker, path, outcome, reply));
     }
+
+    pub fn look_up(&self, thread: u32, path: PathBuf, reply: ReplyEntry) {
+        let asker = (thread, self.0.asking());
+        if let Some(stat) = self.0.successor(thread, &path) {
+            return entry(&self.0, asker, path, Ok(Answer::Stat(stat)), reply);
+        }
+        let request = Request::Stat(Target::Path(path.clone().into()));
+        self.call(request, move |volume, outcome| entry(volume, asker, path, outcome, reply));
+    }
 }
 
 fn entry(
@@ -98,15 +107,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let path = self.0.child(parent, name);
-        match self.0.successor(caller.pid(), &path) {
-            Some(stat) => {
-                entry(&self.0, (caller.pid(), self.0.asking()), path, Ok(Answer::Stat(stat)), reply)
-            }
-            None => {
-                self.entry(caller, path.clone(), Request::Stat(Target::Path(path.into())), reply)
-            }
-        }
+        self.look_up(caller.pid(), self.0.child(parent, name), reply);
     }
 
     fn forget(&self, _: &Caller, ino: INodeNo, lookups: u64) {

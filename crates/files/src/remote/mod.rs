@@ -14,23 +14,27 @@ mod reader;
 mod replies;
 mod session;
 mod settling;
+mod view;
 mod volume;
 
 use std::io;
-use std::path::PathBuf;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use causeway_fence::Fence;
 use causeway_wire::JobId;
 use fuser::{Config, SessionACL};
+use tokio::sync::oneshot;
 
 use crate::protocol::{MountRequest, Request};
 use agent::Agent;
 use filesystem::Filesystem;
 use namespace::Namespace;
-pub use namespace::id_maps;
+pub use namespace::{id_maps, lies_in_view};
 use reader::Reader;
 use session::Session;
+use view::{OwnRoot, View, ViewFilesystem};
 use volume::Volume;
 
 /// What a mount process is to do.
@@ -46,53 +50,81 @@ pub struct MountPlan {
     pub local: Vec<PathBuf>,
     /// Where else ranks may write on this node.
     pub writable: Vec<PathBuf>,
+    /// If given, all other paths are seen as at home. This directory is the view's to fill: with a
+    /// socket named [`VIEW_SOCKET`], and with the `writable` directories that the node lacks.
+    pub view: Option<PathBuf>,
 }
+
+/// Takes a list of paths on each connection, and answers with what the view shows at each.
+pub const VIEW_SOCKET: &str = "socket";
 
 /// Moves this process, which must have one thread, into new user and mount namespaces, and serves
 /// the job's directories there until it is killed. Ranks are started inside those namespaces.
 pub fn mount(plan: MountPlan) -> io::Result<()> {
-    let namespace = Namespace::enter(&plan.local, &plan.writable)?;
+    let mut namespace = Namespace::enter(&plan)?;
     let agent = Arc::new(Agent::new(plan.job, &plan.agent_socket)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let session = Session::new(Arc::new(Fence::open(&plan.fence)?));
     let spill_directory = plan.fence.parent().ok_or(io::ErrorKind::InvalidFilename)?;
     let reader = Reader::new(agent.clone());
-    let mut volumes = Vec::new();
-    let devices = namespace.mount(&plan.roots)?;
-    for (root, device) in plan.roots.iter().zip(devices) {
-        let volume = Volume::new(
-            root.clone(),
-            plan.local.clone(),
+    let new_volume = |root: &Path| {
+        let (local, runtime) = (plan.local.clone(), runtime.handle().clone());
+        Volume::new(
+            root.into(),
+            local,
             spill_directory.into(),
             session.clone(),
             reader.clone(),
-            runtime.handle().clone(),
-        );
-        let fuse = fuser::Session::from_fd(
-            Filesystem(volume.clone()),
-            device,
-            SessionACL::Owner,
-            Config::default(),
-        )?;
-        volumes.push((volume, fuse.notifier()));
-        std::thread::spawn(|| fuse.run());
+            runtime,
+        )
+    };
+    let mut volumes = Vec::new();
+    for root in &plan.roots {
+        let volume = new_volume(root);
+        volumes.push((volume.clone(), serve(Filesystem(volume), namespace.add_root(root)?)?));
+    }
+    if let Some(directory) = &plan.view {
+        let (own, targets) =
+            (OwnRoot::new(std::fs::File::open("/")?.into()), new_volume("/".as_ref()));
+        let (device, mount_points) = namespace.add_view()?;
+        let view = View::new(session.clone(), agent.clone(), own, mount_points);
+        let filesystem = ViewFilesystem::new(view.clone(), Filesystem(targets.clone()));
+        volumes.push((targets, serve(filesystem, device)?));
+        let _inside = runtime.enter();
+        runtime.spawn(view.advise(tokio::net::UnixListener::bind(directory.join(VIEW_SOCKET))?));
     }
     let fence = session.fence.clone();
     std::thread::spawn(move || fence.serve_refreshes(|| mappings::refresh(&volumes)));
-    runtime.block_on(async {
-        let control = async {
-            // This looks names up in the new mounts, so the session must be running beside it.
-            tokio::task::spawn_blocking(move || namespace.uncover_local(&plan.roots)).await??;
-            loop {
-                let _ = obey(&agent, &session).await;
+    let (begin, begun) = oneshot::channel();
+    let (arranged, is_arranged) = oneshot::channel();
+    let server = std::thread::spawn(move || {
+        let _ = begun.blocking_recv();
+        runtime.block_on(async {
+            let control = async {
+                is_arranged.await.map_err(io::Error::other)?;
+                loop {
+                    let _ = obey(&agent, &session).await;
+                }
+            };
+            tokio::select! {
+                result = control => result,
+                never = session.run(&agent) => never,
+                never = settling::run(&session) => never,
             }
-        };
-        tokio::select! {
-            result = control => result,
-            never = session.run(&agent) => never,
-            never = settling::run(&session) => never,
-        }
-    })
+        })
+    });
+    namespace.part_from_servers()?;
+    let _ = begin.send(());
+    namespace.arrange()?;
+    let _ = arranged.send(());
+    server.join().map_err(|_| io::Error::other("the mount's server has crashed"))?
+}
+
+fn serve(filesystem: impl fuser::Filesystem, device: OwnedFd) -> io::Result<fuser::Notifier> {
+    let fuse = fuser::Session::from_fd(filesystem, device, SessionACL::Owner, Config::default())?;
+    let notifier = fuse.notifier();
+    std::thread::spawn(|| fuse.run());
+    Ok(notifier)
 }
 
 /// Tells the agent, whenever it asks, that all writes so far are home.

@@ -1,9 +1,10 @@
 //! Private user and mount namespaces, in which an ordinary user can mount at any path.
 
-use std::ffi::{CStr, CString, OsStr};
+use std::collections::BTreeSet;
+use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -15,11 +16,18 @@ use rustix::mount::{
 use rustix::process::{getegid, geteuid};
 use rustix::thread::UnshareFlags;
 
-use super::own_disk;
+use super::{MountPlan, own_disk};
+use crate::sight::{is_under, temporary_folder};
 
 pub struct Namespace {
     /// Directories of this node, held from before anything covered them.
-    local: Vec<(PathBuf, OwnedFd)>,
+    own: Vec<(PathBuf, OwnedFd)>,
+    /// The job's directories, which are not attached yet.
+    served: Vec<(PathBuf, OwnedFd)>,
+    /// It will be the root directory.
+    view: Option<OwnedFd>,
+    /// The FUSE devices, which their servers own.
+    devices: Vec<RawFd>,
 }
 
 fn explain<E: Into<io::Error>>(what: impl std::fmt::Display) -> impl FnOnce(E) -> io::Error {
@@ -38,7 +46,8 @@ pub fn id_maps(user: u32, group: u32) -> [(&'static CStr, String); 3] {
 
 impl Namespace {
     #[allow(unsafe_code)]
-    pub fn enter(local: &[PathBuf], writable: &[PathBuf]) -> io::Result<Self> {
+    pub fn enter(plan: &MountPlan) -> io::Result<Self> {
+        let (MountPlan { roots, local, writable, .. }, has_view) = (plan, plan.view.is_some());
         let maps = id_maps(geteuid().as_raw(), getegid().as_raw());
         // SAFETY: the descriptor table is not unshared, and no other thread exists.
         unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS) }
@@ -50,59 +59,157 @@ impl Namespace {
             "/",
             MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,
         )?;
-        own_disk::seal(&[local, writable].concat()).map_err(explain(
+        let open = own_disk::seal(&[&local[..], writable].concat()).map_err(explain(
             "cannot make the node's own disk read-only, which needs Linux 5.12",
         ))?;
-        let local = local
-            .iter()
-            .map(|path| Ok((path.clone(), copy_tree(path)?)))
-            .collect::<io::Result<_>>()?;
-        Ok(Self { local })
-    }
-
-    /// Mounts a FUSE file system at each root, and returns their devices. Until those are served,
-    /// any use of the roots blocks.
-    pub fn mount(&self, roots: &[PathBuf]) -> io::Result<Vec<OwnedFd>> {
-        for root in roots.iter().filter(|root| !root.is_dir()) {
-            make_mount_point(root)
-                .map_err(explain(format!("cannot make a place for {}", root.display())))?;
+        // A served directory covers all that is in it, but for the agent's own.
+        let is_covered = |place: &PathBuf| is_under(place, roots);
+        let sockets = own_disk::SERVICES.iter().map(PathBuf::from).filter(|place| place.is_dir());
+        let beside_view =
+            open.into_iter().chain(sockets).filter(|place| has_view && !is_covered(place));
+        let own =
+            beside_view.chain(local.iter().filter(|place| has_view || is_covered(place)).cloned());
+        let mut own: Vec<_> =
+            own.map(|path| Ok((path.clone(), copy_tree(&path)?))).collect::<io::Result<_>>()?;
+        // Slurm makes a job's TMPDIR only on the nodes of its allocation.
+        let missing = writable.iter().filter(|place| !place.exists() && !is_covered(place));
+        for (index, place) in missing.enumerate() {
+            let Some(backing) = plan.view.as_ref().map(|view| view.join(index.to_string())) else {
+                break;
+            };
+            fs::create_dir(&backing)?;
+            own.push((place.clone(), copy_tree(&backing)?));
         }
-        roots.iter().map(|root| mount_fuse(root)).collect()
+        Ok(Self { own, served: Vec::new(), view: None, devices: Vec::new() })
     }
 
-    /// Puts the node's own directories back on top of the roots that covered them.
-    pub fn uncover_local(self, roots: &[PathBuf]) -> io::Result<()> {
-        let mut covered =
-            self.local.iter().filter(|(path, _)| roots.iter().any(|root| path.starts_with(root)));
-        covered.try_for_each(|(path, tree)| attach(tree, CWD, path))
+    /// Makes a FUSE file system for a root, and returns its device.
+    pub fn add_root(&mut self, root: &Path) -> io::Result<OwnedFd> {
+        if root.parent().is_none() {
+            return Err(io::Error::other(
+                "the whole of / cannot be served; start the job in a directory of its own",
+            ));
+        }
+        let (device, tree) =
+            make_fuse().map_err(explain(format!("cannot mount {}", root.display())))?;
+        self.devices.push(device.as_raw_fd());
+        self.served.push((root.to_owned(), tree));
+        Ok(device)
+    }
+
+    /// Makes the FUSE file system for the view. Returns its device, and where others will be mounted in it.
+    pub fn add_view(&mut self) -> io::Result<(OwnedFd, Vec<PathBuf>)> {
+        let (device, tree) = make_fuse().map_err(explain("cannot mount a view of home"))?;
+        self.devices.push(device.as_raw_fd());
+        self.view = Some(tree);
+        Ok((device, self.own.iter().chain(&self.served).map(|(path, _)| path.clone()).collect()))
+    }
+
+    /// Gives the calling thread, which must be the first, the namespace that ranks will enter. The other
+    /// threads keep the node's own paths, and so never wait for a file system that they serve.
+    ///
+    /// It also lets go of the devices. If it were killed in a lookup while it held one, it could never end.
+    #[allow(unsafe_code)]
+    pub fn part_from_servers(&self) -> io::Result<()> {
+        // SAFETY: from here on this thread uses only the descriptors in `self`, and no other thread uses
+        // those. It closes only its own copies of the devices, which it has no objects for.
+        unsafe {
+            rustix::thread::unshare_unsafe(UnshareFlags::NEWNS | UnshareFlags::FILES)?;
+            self.devices.iter().for_each(|&device| rustix::io::close(device));
+        }
+        Ok(())
+    }
+
+    /// Attaches everything. That looks names up in the new file systems, so they must be running.
+    pub fn arrange(self) -> io::Result<()> {
+        let roots: Vec<_> = self.served.iter().map(|(root, _)| root.clone()).collect();
+        let own: Vec<_> = self.own.iter().map(|(place, _)| place.clone()).collect();
+        let mut trees = Vec::new();
+        if let Some(view) = &self.view {
+            let windows = windows(&roots, &own);
+            // The view cannot give these a place, since they lie on the node's own disk.
+            let points = windows.iter().chain(&roots).chain(&own);
+            for point in
+                points.filter(|point| !is_viewed(point.parent().unwrap_or(point), &windows, &own))
+            {
+                let _ = fs::create_dir_all(point);
+            }
+            attach(view, CWD, Path::new("/"))?;
+            pivot(view)?;
+            for window in windows {
+                trees.push((window.clone(), copy_tree(&window)?));
+            }
+        }
+        trees.extend(self.own.into_iter().chain(self.served));
+        // Outer ones go first, and among equals the order stays.
+        trees.sort_by_key(|(path, _)| path.components().count());
+        trees.iter().try_for_each(|(path, tree)| {
+            if !path.is_dir() {
+                make_mount_point(path)
+                    .map_err(explain(format!("cannot make a place for {}", path.display())))?;
+            }
+            attach(tree, CWD, path).map_err(explain(format!("cannot mount {}", path.display())))
+        })
     }
 }
 
-fn mount_fuse(root: &Path) -> io::Result<OwnedFd> {
-    if root.parent().is_none() {
-        return Err(io::Error::other(
-            "the whole of / cannot be served; start the job in a directory of its own",
-        ));
-    }
+/// The folders in the node's own `/tmp` that show the view, because they hold a root.
+fn windows(roots: &[PathBuf], own: &[PathBuf]) -> Vec<PathBuf> {
+    let folders = roots.iter().filter_map(|root| temporary_folder(root));
+    let folders: BTreeSet<_> =
+        folders.filter(|folder| !roots.contains(folder) && !own.contains(folder)).collect();
+    folders.into_iter().collect()
+}
+
+/// Whether the innermost of these mounts around a path is the view.
+fn is_viewed(path: &Path, windows: &[PathBuf], own: &[PathBuf]) -> bool {
+    let around = |places: &[PathBuf]| {
+        places
+            .iter()
+            .filter(|place| path.starts_with(place))
+            .map(|place| place.components().count())
+            .max()
+    };
+    around(own) <= around(windows)
+}
+
+/// Whether a rank reaches this path through the view, on a node that has one.
+/// The node's `own` places are a `MountPlan`'s local and writable ones.
+pub fn lies_in_view(path: &Path, roots: &[PathBuf], own: &[PathBuf]) -> bool {
+    let fixed = own_disk::TEMPORARY.iter().chain(&own_disk::SERVICES).map(PathBuf::from);
+    let own: Vec<_> = fixed.chain(own.iter().cloned()).collect();
+    !is_under(path, roots) && is_viewed(path, &windows(roots, &own), &own)
+}
+
+/// Returns the device, and the file system, which is attached nowhere.
+fn make_fuse() -> io::Result<(OwnedFd, OwnedFd)> {
     let device = File::options()
         .read(true)
         .write(true)
         .open("/dev/fuse")
         .map_err(explain("cannot open /dev/fuse"))?;
-    let (user, group) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
-    let options = CString::new(format!(
-        "fd={},rootmode=40000,user_id={user},group_id={group}",
-        device.as_raw_fd()
-    ))?;
-    rustix::mount::mount(
-        "causeway",
-        root,
-        "fuse.causeway",
-        MountFlags::NOSUID | MountFlags::NODEV,
-        options.as_c_str(),
-    )
-    .map_err(explain(format!("cannot mount {}", root.display())))?;
-    Ok(device.into())
+    let context = rustix::mount::fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for (name, value) in [
+        ("source", "causeway".to_owned()),
+        ("subtype", "causeway".to_owned()),
+        ("fd", device.as_raw_fd().to_string()),
+        ("rootmode", "40000".to_owned()),
+        ("user_id", rustix::process::getuid().as_raw().to_string()),
+        ("group_id", rustix::process::getgid().as_raw().to_string()),
+    ] {
+        rustix::mount::fsconfig_set_string(&context, name, value)?;
+    }
+    rustix::mount::fsconfig_create(&context)?;
+    let limits = MountAttrFlags::MOUNT_ATTR_NOSUID | MountAttrFlags::MOUNT_ATTR_NODEV;
+    Ok((device.into(), rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, limits)?))
+}
+
+/// A mount on top of the root directory is not seen until it is made the root.
+fn pivot(tree: &OwnedFd) -> io::Result<()> {
+    rustix::process::fchdir(tree)?;
+    rustix::process::pivot_root(".", ".")?;
+    rustix::mount::unmount(".", UnmountFlags::DETACH)?;
+    std::env::set_current_dir("/")
 }
 
 pub fn copy_tree(path: &Path) -> io::Result<OwnedFd> {
@@ -151,11 +258,7 @@ fn make_mount_point(path: &Path) -> io::Result<()> {
     attach(&cover, CWD, base)?;
     trees.iter().try_for_each(|(name, tree)| attach(tree, &cover, name))?;
     if base.parent().is_none() {
-        // A mount on top of the root directory is not seen until it is made the root.
-        rustix::process::fchdir(&cover)?;
-        rustix::process::pivot_root(".", ".")?;
-        rustix::mount::unmount(".", UnmountFlags::DETACH)?;
-        std::env::set_current_dir("/")?;
+        pivot(&cover)?;
     }
     Ok(rustix::mount::mount_remount(base, MountFlags::BIND | MountFlags::RDONLY, "")?)
 }

@@ -8,20 +8,25 @@ use rustix::fs::CWD;
 use super::namespace::{attach, copy_tree};
 
 /// Nobody expects to find these again, and programs cannot run without them.
-const TEMPORARY: [&str; 3] = ["/dev", "/proc", "/tmp"];
+pub const TEMPORARY: [&str; 3] = ["/dev", "/proc", "/tmp"];
 
-/// Makes all of this mount namespace read-only, but for the temporary places and those of `writable` that exist.
-pub fn seal(writable: &[PathBuf]) -> io::Result<()> {
+/// The kernel's description of the node, and the sockets of its daemons. They stay the node's own under a view.
+pub const SERVICES: [&str; 3] = ["/run", "/sys", "/var/lib/sss"];
+
+/// Makes all of this mount namespace read-only, but for the temporary places and those of `writable` that exist,
+/// which it returns.
+pub fn seal(writable: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
     let named = writable.iter().map(PathBuf::as_path).chain(TEMPORARY.map(Path::new));
     let mut places: Vec<_> = named.filter_map(|path| path.canonicalize().ok()).collect();
     places.sort();
-    places.dedup_by(|inner, outer| inner.starts_with(outer));
-    if places == [Path::new("/")] {
-        return Ok(());
+    places.dedup();
+    if places[0] == Path::new("/") {
+        return Ok(Vec::new());
     }
     let trees: Vec<_> = places.iter().map(|place| copy_tree(place)).collect::<io::Result<_>>()?;
     make_all_read_only()?;
-    places.iter().zip(&trees).try_for_each(|(place, tree)| attach(tree, CWD, place))
+    places.iter().zip(&trees).try_for_each(|(place, tree)| attach(tree, CWD, place))?;
+    Ok(places)
 }
 
 #[allow(unsafe_code)]

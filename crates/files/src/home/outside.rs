@@ -1,0 +1,308 @@
+//! Answers a node's queries about paths outside the job's directories, and names each refusal.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
+use std::fs::{File, Metadata};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::{Instant, SystemTime};
+
+use rustix::fs::{Access, OFlags};
+use rustix::io::Errno;
+
+use super::keys::is_key;
+use super::links::Walk;
+use super::open_file::error_number;
+use super::tree::is_public;
+use super::{Home, Trouble};
+use crate::descriptors::{is_program, link_contents, open_plain, path_of, reopen};
+use crate::programs::Cargo;
+use crate::protocol::{Answer, Stat};
+use crate::sight::{Finding, Fingerprint, KERNEL, Query, Sight, is_system, is_under};
+
+/// After so many the user has the idea.
+const NAMED_REFUSALS_MAX: usize = 20;
+
+pub struct Outside {
+    pub began: (Instant, SystemTime),
+    /// The canonical paths of the job's programs and of the libraries that they start with.
+    pub shipped: Mutex<HashSet<PathBuf>>,
+    /// Every node asks about the same files, which are read once.
+    code: Mutex<HashMap<PathBuf, (Stat, Cargo)>>,
+    fingerprints: Mutex<HashMap<PathBuf, (Stat, Fingerprint)>>,
+    refused: Mutex<HashSet<PathBuf>>,
+}
+
+/// Why a rank cannot do what it could at home.
+#[derive(Clone, Copy)]
+pub enum Refusal {
+    Unserved,
+    Different,
+    Unlisted,
+    ReadOnly,
+    Key,
+}
+
+impl Outside {
+    pub fn new() -> Self {
+        Self {
+            began: (Instant::now(), SystemTime::now()),
+            shipped: Mutex::default(),
+            code: Mutex::default(),
+            fingerprints: Mutex::default(),
+            refused: Mutex::default(),
+        }
+    }
+}
+
+impl Home {
+    pub fn answer_query(&self, query: Query) -> io::Result<Answer> {
+        let finding = match query {
+            Query::Find(path) => Finding::Trail(self.trail(path.as_ref())),
+            Query::List { path, own } => Finding::Names(self.names(path.as_ref(), &own)?),
+            Query::Want { path, own } => return self.compare(path.as_ref(), own),
+            Query::Change(path) => return Err(self.refuse_change(path.as_ref())),
+        };
+        Ok(Answer::Found(finding))
+    }
+
+    /// Tells the user, fails the job, and gives the rank's error.
+    pub fn refuse(&self, path: &Path, refusal: Refusal) -> io::Error {
+        let mut refused = self.outside.refused.lock().unwrap();
+        if refused.len() < NAMED_REFUSALS_MAX && refused.insert(path.to_owned()) {
+            let folder = path.ancestors().find(|place| place.is_dir()).unwrap_or(path).display();
+            let (remedy, shown) = (format!("run with --files {folder}"), path.display());
+            let cause = match refusal {
+                _ if self.tree.is_secret(path) => "tried to use a cluster's own file".into(),
+                Refusal::Key => "tried to use a private key, and none is ever served".into(),
+                Refusal::Unserved => format!("tried to use a path that is not served; {remedy}"),
+                Refusal::Different => format!("has a different file at this path; {remedy}"),
+                Refusal::Unlisted => {
+                    format!("tried to list a directory that is not served; {remedy}")
+                }
+                Refusal::ReadOnly => {
+                    format!("tried to write outside the job's directories; {remedy}")
+                }
+            };
+            (self.report)(Trouble::Refused(format!(
+                "{shown}: the job fails, since a remote rank {cause}"
+            )));
+        }
+        if let Refusal::ReadOnly = refusal { Errno::ROFS } else { Errno::ACCESS }.into()
+    }
+
+    /// A change that would fail at home too is no difference.
+    pub fn refuse_change(&self, path: &Path) -> io::Error {
+        let existing = path.ancestors().find(|place| place.symlink_metadata().is_ok());
+        if let Some(Err(error)) = existing.map(|place| rustix::fs::access(place, Access::WRITE_OK))
+        {
+            return error.into();
+        }
+        match is_cache(path) {
+            true => Errno::ROFS.into(),
+            false => self.refuse(path, Refusal::ReadOnly),
+        }
+    }
+
+    /// Opens the file that a link has pinned, for its attributes only.
+    pub fn open_target(&self, path: &Path) -> io::Result<File> {
+        match self.is_target(path) {
+            true => open_plain(path),
+            false => Err(Errno::ACCESS.into()),
+        }
+    }
+
+    fn is_target(&self, path: &Path) -> bool {
+        self.targets.hold(path) && !self.tree.hides(path) && !is_under(path, &KERNEL)
+    }
+
+    fn trail(&self, path: &Path) -> Vec<(OsString, Sight)> {
+        let (mut walk, mut trail, asked) = (Walk::to(path), Vec::new(), Instant::now());
+        while let Some(place) = walk.step() {
+            let mut sight = self.sight(&place);
+            if let Sight::Withheld = sight {
+                // A moved rank opens its inputs by their real paths, and follows no link to them.
+                self.search_for_links(asked);
+                sight = self.sight(&place);
+            }
+            let goes_on = match &sight {
+                Sight::Link(contents) => walk.turn(contents).is_some(),
+                Sight::Directory { .. } => !self.tree.holds(&place),
+                _ => false,
+            };
+            trail.push((place.into(), sight));
+            if !goes_on {
+                break;
+            }
+        }
+        trail
+    }
+
+    fn sight(&self, path: &Path) -> Sight {
+        self.examine(path).unwrap_or_else(|error| Sight::Error(error_number(error)))
+    }
+
+    fn examine(&self, path: &Path) -> io::Result<Sight> {
+        let found = match (open_outside(path), path.parent().zip(path.file_name())) {
+            // The node has a directory of its own on the way, where home has a link.
+            (Err(error), Some((parent, name))) if error.raw_os_error() == Some(libc::ELOOP) => {
+                return self.examine_alias(parent, name);
+            }
+            (found, _) => found?,
+        };
+        let metadata = found.metadata()?;
+        if metadata.is_dir() {
+            // A bind mount or an automounter can give a served directory a second name.
+            let root = self.tree.root_like(&metadata).filter(|root| *root != path);
+            let directory =
+                Sight::Directory { stat: (&metadata).into(), is_target: self.is_target(path) };
+            return Ok(root.map_or(directory, |root| Sight::Link(root.into())));
+        }
+        if metadata.is_symlink() {
+            return self.examine_link(path, &found);
+        }
+        if !metadata.is_file() || self.tree.is_secret(path) {
+            return Ok(Sight::Withheld);
+        }
+        if let Some(code) = self.code(path, &found, &metadata) {
+            return Ok(code);
+        }
+        Ok(match self.is_target(path) {
+            true => Sight::Target { output: metadata.modified()? > self.outside.began.1 },
+            false => Sight::Withheld,
+        })
+    }
+
+    fn examine_alias(&self, parent: &Path, name: &OsStr) -> io::Result<Sight> {
+        // A link in the job's directories, or in `/proc`, may be a node's own or lead to a secret.
+        let mut walk = Walk::from_root(parent);
+        while let Some(place) = walk.step() {
+            let found = open_outside(&place)
+                .ok()
+                .filter(|_| !self.tree.holds(&place))
+                .ok_or(Errno::NOENT)?;
+            if found.metadata()?.is_symlink() {
+                walk.turn(&link_contents(&found)?).ok_or(Errno::LOOP)?;
+            }
+        }
+        let real = walk.at.join(name);
+        open_outside(&real)?;
+        Ok(Sight::Link(real.into()))
+    }
+
+    fn examine_link(&self, path: &Path, link: &File) -> io::Result<Sight> {
+        if self.is_target(path) {
+            self.follow(path);
+        }
+        let is_needed = |target: PathBuf| target.is_dir() || self.is_shipped(&target);
+        if self.tree.is_private(path) && !path.canonicalize().is_ok_and(is_needed) {
+            return Ok(Sight::Withheld);
+        }
+        link_contents(link).map(Sight::Link)
+    }
+
+    fn is_shipped(&self, path: &Path) -> bool {
+        self.outside.shipped.lock().unwrap().contains(path)
+    }
+
+    /// Offers a file by its hash, if it is a program or library that nodes may read.
+    fn code(&self, path: &Path, found: &File, metadata: &Metadata) -> Option<Sight> {
+        let is_public = !self.tree.is_private(path) && is_public(path, metadata);
+        let is_known_code = self.is_shipped(path) || is_public && is_system(path);
+        if !is_known_code && !is_public && !self.is_target(path) {
+            return None;
+        }
+        let stat = Stat::from(metadata);
+        let mut known = self.outside.code.lock().unwrap();
+        if let Some((_, cargo)) =
+            known.get(path).filter(|(then, _)| then.version() == stat.version())
+        {
+            return Some(Sight::Code(stat, cargo.clone()));
+        }
+        let file = reopen(found, OFlags::RDONLY).ok()?;
+        if !is_known_code && !is_program(&file) || is_key(&file) {
+            return None;
+        }
+        let cargo = Cargo::describe(path, &file).ok()?;
+        self.blobs.pin(cargo.blob(), file).ok()?;
+        known.insert(path.to_owned(), (stat, cargo.clone()));
+        Some(Sight::Code(stat, cargo))
+    }
+
+    /// A wrong guess at a file's content fails the job, so this tells a node nothing that goes unnoticed.
+    fn compare(&self, path: &Path, own: Option<Fingerprint>) -> io::Result<Answer> {
+        let found = open_outside(path).map_err(|_| Errno::NOENT)?;
+        if is_cache(path) {
+            return Err(Errno::NOENT.into());
+        }
+        // A rank at home could not read it either.
+        rustix::fs::access(path_of(&found), Access::READ_OK)?;
+        let Some(own) = own else {
+            return Err(
+                self.refuse(path, if is_key(&found) { Refusal::Key } else { Refusal::Unserved })
+            );
+        };
+        let stat = Stat::from(&found.metadata()?);
+        let mut known = self.outside.fingerprints.lock().unwrap();
+        let fingerprint = match known.get(path).filter(|(then, _)| then.version() == stat.version())
+        {
+            Some(&(_, fingerprint)) => Ok(fingerprint),
+            None => reopen(&found, OFlags::RDONLY).and_then(|file| Fingerprint::of(&file)),
+        };
+        known.extend(
+            fingerprint.as_ref().map(|&fingerprint| (path.to_owned(), (stat, fingerprint))),
+        );
+        match fingerprint.is_ok_and(|fingerprint| fingerprint == own) {
+            true => Ok(Answer::Done),
+            false => Err(self.refuse(path, Refusal::Different)),
+        }
+    }
+
+    /// A directory's names, if the node knows them all or may read them all. To leave some out would
+    /// make them look absent.
+    fn names(&self, path: &Path, own: &[OsString]) -> io::Result<Vec<(OsString, u32)>> {
+        let found = open_outside(path).map_err(|_| Errno::NOENT)?;
+        let is_open =
+            self.is_target(path) || is_system(path) && is_public(path, &found.metadata()?);
+        let own: HashSet<_> = own.iter().collect();
+        let mut names = Vec::new();
+        for entry in path_of(&found).read_dir()? {
+            let entry = entry?;
+            let (name, kind) = (entry.file_name(), entry.file_type()?);
+            if !is_open && !own.contains(&name) && !self.is_named_anyway(&path.join(&name)) {
+                return Err(self.refuse(path, Refusal::Unlisted));
+            }
+            names.push((
+                name,
+                match kind {
+                    _ if kind.is_dir() => libc::S_IFDIR,
+                    _ if kind.is_symlink() => libc::S_IFLNK,
+                    _ => libc::S_IFREG,
+                },
+            ));
+        }
+        Ok(names)
+    }
+
+    /// Whether it is served, is on the way to something that is, or is code that anybody can read.
+    fn is_named_anyway(&self, path: &Path) -> bool {
+        let is_public_program = || {
+            let metadata = path.metadata().ok().filter(Metadata::is_file)?;
+            Some(is_public(path, &metadata) && is_program(&File::open(path).ok()?))
+        };
+        self.tree.roots().any(|root| root.starts_with(path))
+            || self.targets.lie_in(path)
+            || self.is_shipped(path)
+            || !self.tree.is_private(path) && is_public_program() == Some(true)
+    }
+}
+
+fn open_outside(path: &Path) -> io::Result<File> {
+    if is_under(path, &KERNEL) { Err(Errno::NOENT.into()) } else { open_plain(path) }
+}
+
+/// Python does as well without its compiled modules.
+fn is_cache(path: &Path) -> bool {
+    path.iter().any(|part| part == "__pycache__")
+}

@@ -1,0 +1,122 @@
+//! The requests that touch a link, a link's target or something hidden.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use rustix::fs::{Access, Mode, OFlags};
+use rustix::io::Errno;
+
+use super::Session;
+use crate::descriptors::{open_plain, path_of, reopen};
+use crate::home::keys::is_key;
+use crate::home::outside::Refusal;
+use crate::home::tree::name_of;
+use crate::home::{Home, calls};
+use crate::protocol::{Answer, Request, Target};
+
+impl Session {
+    /// Answers or refuses a request, or leaves it to run in the job's directories.
+    pub(super) fn screen(&mut self, home: &Home, request: &Request) -> io::Result<Option<Answer>> {
+        match request {
+            Request::Stat(Target::Path(path)) if home.tree.is_private(path.as_ref()) => {
+                return stat_hidden(home, path.as_ref()).map(Some);
+            }
+            Request::Stat(target) => {
+                if let Some(found) = self.link_target(home, target)? {
+                    return Ok(Some(Answer::Stat(calls::stat(&found)?)));
+                }
+            }
+            Request::Access { target, mask } => {
+                if let Target::Path(path) = target {
+                    guard(home, path, false)?;
+                }
+                if let Some(found) = self.link_target(home, target)? {
+                    rustix::fs::access(path_of(&found), Access::from_bits_truncate(*mask))?;
+                    return Ok(Some(Answer::Done));
+                }
+            }
+            Request::Open { target, handle, flags } => {
+                if let Some(found) = self.link_target(home, target)? {
+                    self.link_targets.insert(*handle);
+                    let file = reopen(&found, OFlags::RDONLY)?;
+                    return self.open.add(home, *handle, file, OFlags::RDONLY).map(Some);
+                }
+                if let Target::Path(path) = target {
+                    guard(
+                        home,
+                        path,
+                        flags & libc::O_ACCMODE as u32 != 0 || flags & libc::O_TRUNC as u32 != 0,
+                    )?;
+                }
+            }
+            Request::Alter { target, .. } => {
+                if self.link_target(home, target)?.is_some() {
+                    return Err(Errno::ROFS.into());
+                }
+                if let Target::Path(path) = target {
+                    guard(home, path, true)?;
+                }
+            }
+            Request::Close(handle) => drop(self.link_targets.remove(handle)),
+            Request::Read { handle, .. } => home.keep_key(&self.open.get(*handle)?.file)?,
+            Request::ReadLink(Target::Path(path)) if home.tree.holds(path.as_ref()) => {
+                home.examine_served_link(path.as_ref())?
+            }
+            Request::List { target: Target::Path(path), .. }
+            | Request::MakeDirectory { path, .. }
+            | Request::Symlink { path, .. } => guard(home, path, false)?,
+            Request::Create { path, .. } | Request::Remove { path, .. } => guard(home, path, true)?,
+            Request::Link { from, to } | Request::Rename { from, to, .. } => {
+                guard(home, from, true)?;
+                guard(home, to, true)?;
+                home.tree.parent(from)?;
+                home.mark_links(from.as_ref())?;
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// The file, if it lies outside the job's directories.
+    fn link_target(&mut self, home: &Home, target: &Target) -> io::Result<Option<File>> {
+        match target {
+            Target::Path(path) if !home.tree.holds(path.as_ref()) => {
+                home.open_target(path.as_ref()).map(Some)
+            }
+            Target::Open(handle) if self.link_targets.contains(handle) => {
+                self.open.get(*handle)?.file.try_clone().map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+impl Home {
+    /// Fails for a file that holds a private key.
+    pub(in crate::home) fn keep_key(&self, file: &File) -> io::Result<()> {
+        if is_key(file) { Err(self.refuse(&name_of(file), Refusal::Key)) } else { Ok(()) }
+    }
+}
+
+/// Programs look for many dot files, and a hidden one that is not there is merely absent.
+fn stat_hidden(home: &Home, path: &Path) -> io::Result<Answer> {
+    if !home.tree.holds(path) {
+        return Err(Errno::ACCESS.into());
+    }
+    let metadata = open_plain(path)?.metadata()?;
+    match metadata.is_dir() {
+        true => Ok(Answer::Stat((&metadata).into())),
+        false => Err(home.refuse(path, Refusal::Unserved)),
+    }
+}
+
+/// Refuses a hidden path aloud, and a key if the request `changes` the file that is there.
+fn guard(home: &Home, path: &OsStr, changes: bool) -> io::Result<()> {
+    if home.tree.is_private(path.as_ref()) {
+        return Err(home.refuse(path.as_ref(), Refusal::Unserved));
+    }
+    let found = changes.then(|| home.tree.open(path, OFlags::PATH, Mode::empty()).ok()).flatten();
+    found.map_or(Ok(()), |found| home.keep_key(&found.into()))
+}

@@ -1,0 +1,466 @@
+//! The kernel's FUSE requests for the view. Those for a link's target go on to an ordinary volume.
+
+use std::collections::HashMap;
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use fuser::{
+    AccessFlags, Errno, FileHandle, FileType, FopenFlags, Generation, INodeNo, IoctlFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
+    ReplyStatfs, ReplyWrite, Request as Caller, RequestId, SecurityContext, SetAttr, WriteFlags,
+};
+
+use super::{Node, View, error_number};
+use crate::protocol::Stat;
+use crate::remote::filesystem::Filesystem;
+use crate::remote::replies::{attributes, errno, kind, waypoint};
+use crate::sight::Query;
+
+#[derive(Clone)]
+pub struct ViewFilesystem {
+    view: Arc<View>,
+    targets: Arc<Filesystem>,
+    tables: Arc<Mutex<Tables>>,
+}
+
+#[derive(Default)]
+struct Tables {
+    /// With the count of lookups of each. Every other inode is a target's.
+    nodes: HashMap<INodeNo, (PathBuf, Node, u64)>,
+    files: HashMap<FileHandle, Arc<File>>,
+    listings: HashMap<FileHandle, Vec<(OsString, u32)>>,
+}
+
+/// A file's number changes with its contents, so the kernel may keep its pages for as long as it likes.
+fn stat_of(path: &Path, node: &Node) -> Stat {
+    let number = |version| BuildHasherDefault::<DefaultHasher>::default().hash_one((path, version));
+    let (stat, inode) = match node {
+        Node::Code(stat, _) | Node::Own(stat) => (*stat, number(Some(stat.version()))),
+        Node::Directory(stat) => (*stat, number(None)),
+        Node::Link(contents) => {
+            let link =
+                Stat { mode: libc::S_IFLNK | 0o777, size: contents.len() as u64, ..waypoint(path) };
+            (link, BuildHasherDefault::<DefaultHasher>::default().hash_one((path, contents)))
+        }
+        Node::Target => unreachable!("targets have their own volume"),
+    };
+    Stat { device: 0, inode, ..stat }
+}
+
+impl ViewFilesystem {
+    pub fn new(view: Arc<View>, targets: Filesystem) -> Self {
+        let (mut tables, path) = (Tables::default(), PathBuf::from("/"));
+        let root = Node::Directory(Stat { mode: libc::S_IFDIR | 0o755, ..waypoint(&path) });
+        tables.nodes.insert(INodeNo::ROOT, (path, root, 1));
+        Self { view, targets: Arc::new(targets), tables: Arc::new(Mutex::new(tables)) }
+    }
+
+    fn node(&self, ino: INodeNo) -> Option<(PathBuf, Node)> {
+        let tables = self.tables.lock().unwrap();
+        tables.nodes.get(&ino).map(|(path, node, _)| (path.clone(), node.clone()))
+    }
+
+    fn is_target(&self, ino: INodeNo) -> bool {
+        !self.tables.lock().unwrap().nodes.contains_key(&ino)
+    }
+
+    fn path(&self, ino: INodeNo) -> PathBuf {
+        let target = || self.targets.0.state().inodes.get(ino).path.clone();
+        self.node(ino).map_or_else(target, |(path, _)| path)
+    }
+
+    fn spawn<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Self) -> F) {
+        self.targets.0.runtime.spawn(work(self.clone()));
+    }
+
+    /// Home says whether a rank there could have made the change, and if so fails the job.
+    fn refuse(&self, path: PathBuf, reply: impl FnOnce(Errno) + Send + 'static) {
+        self.spawn(async |this| reply(errno(this.view.ask(Query::Change(path.into())).await)));
+    }
+
+    fn new_handle(&self) -> FileHandle {
+        FileHandle(self.view.session.new_handle().0)
+    }
+
+    fn page(&self, handle: FileHandle, position: u64, mut reply: ReplyDirectory) {
+        let tables = self.tables.lock().unwrap();
+        let names = tables.listings.get(&handle).into_iter().flatten();
+        for (next, (name, mode)) in (1..).zip(names).skip(position as usize) {
+            // The number is not known before a lookup, and zero would hide the entry.
+            if reply.add(INodeNo(u32::MAX.into()), next, kind(*mode), name) {
+                break;
+            }
+        }
+        reply.ok();
+    }
+}
+
+impl fuser::Filesystem for ViewFilesystem {
+    fn init(&mut self, caller: &Caller, config: &mut KernelConfig) -> io::Result<()> {
+        Filesystem(self.targets.0.clone()).init(caller, config)
+    }
+
+    fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (path, thread) = (self.path(parent).join(name), caller.pid());
+        self.spawn(async move |this| match this.view.find(&path).await {
+            Err(number) => reply.error(Errno::from_i32(number)),
+            Ok(Node::Target) => this.targets.look_up(thread, path, reply),
+            Ok(node) => {
+                let (attributes, trust) =
+                    (attributes(&stat_of(&path, &node)), this.view.trust_time(&path));
+                let mut tables = this.tables.lock().unwrap();
+                let lookups = tables.nodes.get(&attributes.ino).map_or(0, |known| known.2);
+                tables.nodes.insert(attributes.ino, (path, node, lookups + 1));
+                reply.entry(&trust, &attributes, Generation(0));
+            }
+        });
+    }
+
+    fn forget(&self, caller: &Caller, ino: INodeNo, lookups: u64) {
+        let mut tables = self.tables.lock().unwrap();
+        match tables.nodes.get_mut(&ino) {
+            Some((.., left)) if *left > lookups => *left -= lookups,
+            Some(_) => drop(tables.nodes.remove(&ino)),
+            None => self.targets.forget(caller, ino, lookups),
+        }
+    }
+
+    fn getattr(&self, caller: &Caller, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        match self.node(ino) {
+            Some((path, node)) => {
+                reply.attr(&self.view.trust_time(&path), &attributes(&stat_of(&path, &node)))
+            }
+            None => self.targets.getattr(caller, ino, handle, reply),
+        }
+    }
+
+    fn access(&self, caller: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        let Some((path, node)) = self.node(ino) else {
+            return self.targets.access(caller, ino, mask, reply);
+        };
+        let stat = stat_of(&path, &node);
+        let cannot_run = kind(stat.mode) == FileType::RegularFile && stat.mode & 0o111 == 0;
+        if mask.contains(AccessFlags::X_OK) && cannot_run {
+            reply.error(Errno::EACCES);
+        } else if mask.contains(AccessFlags::W_OK) {
+            reply.error(Errno::EROFS);
+        } else {
+            reply.ok();
+        }
+    }
+
+    fn readlink(&self, _: &Caller, ino: INodeNo, reply: ReplyData) {
+        match self.node(ino) {
+            Some((_, Node::Link(contents))) => reply.data(contents.as_bytes()),
+            _ => reply.error(Errno::ESTALE),
+        }
+    }
+
+    /// Fortran opens its inputs for writing too, so only the write itself fails.
+    fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, kills: bool, reply: ReplyOpen) {
+        if flags.0 & libc::O_TRUNC != 0 {
+            return self.refuse(self.path(ino), |error| reply.error(error));
+        }
+        let Some((path, node)) = self.node(ino) else {
+            return self.targets.open(caller, ino, flags, kills, reply);
+        };
+        self.spawn(async move |this| {
+            let opened = match &node {
+                Node::Code(_, cargo) => this.view.open_code(cargo).await,
+                _ => this.view.own.open(&path).map_err(error_number),
+            };
+            match opened {
+                Ok(file) => {
+                    let handle = this.new_handle();
+                    this.tables.lock().unwrap().files.insert(handle, Arc::new(file));
+                    reply.opened(handle, FopenFlags::FOPEN_KEEP_CACHE);
+                }
+                Err(number) => reply.error(Errno::from_i32(number)),
+            }
+        });
+    }
+
+    fn read(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u32,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let Some(file) = self.tables.lock().unwrap().files.get(&handle).cloned() else {
+            return self.targets.read(caller, ino, handle, offset, length, flags, owner, reply);
+        };
+        let mut bytes = vec![0; length as usize];
+        match file.read_at(&mut bytes, offset) {
+            Ok(read) => reply.data(&bytes[..read]),
+            Err(error) => reply.error(error.into()),
+        }
+    }
+
+    fn flush(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        if self.is_target(ino) {
+            self.targets.flush(caller, ino, handle, owner, reply)
+        } else {
+            reply.ok()
+        }
+    }
+
+    fn release(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+        flush: bool,
+        reply: ReplyEmpty,
+    ) {
+        let own = self.tables.lock().unwrap().files.remove(&handle);
+        match own {
+            Some(_) => reply.ok(),
+            None => self.targets.release(caller, ino, handle, flags, owner, flush, reply),
+        }
+    }
+
+    fn fsync(&self, _: &Caller, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn opendir(&self, _: &Caller, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.opened(self.new_handle(), FopenFlags::empty());
+    }
+
+    fn readdir(
+        &self,
+        _: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        position: u64,
+        reply: ReplyDirectory,
+    ) {
+        if position > 0 {
+            return self.page(handle, position, reply);
+        }
+        let path = self.path(ino);
+        self.spawn(async move |this| match this.view.list(&path).await {
+            Ok(names) => {
+                let dots = [".", ".."].map(|name| (name.into(), libc::S_IFDIR));
+                this.tables
+                    .lock()
+                    .unwrap()
+                    .listings
+                    .insert(handle, dots.into_iter().chain(names).collect());
+                this.page(handle, 0, reply);
+            }
+            Err(number) => reply.error(Errno::from_i32(number)),
+        });
+    }
+
+    fn releasedir(
+        &self,
+        _: &Caller,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.tables.lock().unwrap().listings.remove(&handle);
+        reply.ok();
+    }
+
+    fn statfs(&self, _: &Caller, _: INodeNo, reply: ReplyStatfs) {
+        reply.statfs(0, 0, 0, 0, 0, 4096, 255, 4096);
+    }
+
+    fn interrupt(&self, caller: &Caller, request: RequestId) -> Result<(), Errno> {
+        self.targets.interrupt(caller, request)
+    }
+
+    fn getlk(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock: LockType,
+        reply: ReplyLock,
+    ) {
+        match self.is_target(ino) {
+            true => self.targets.getlk(caller, ino, handle, owner, start, end, lock, reply),
+            false => reply.locked(start, end, LockType::Unlock, 0),
+        }
+    }
+
+    /// A lock on a copy could keep nobody out, so one for writing is refused.
+    fn setlk(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        match lock {
+            _ if self.is_target(ino) => {
+                self.targets.setlk(caller, ino, handle, owner, start, end, lock, pid, wait, reply)
+            }
+            LockType::Write => self.refuse(self.path(ino), |error| reply.error(error)),
+            _ => reply.ok(),
+        }
+    }
+
+    fn flock(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        match self.is_target(ino) {
+            true => self.targets.flock(caller, ino, handle, owner, lock, pid, wait, reply),
+            false => self.setlk(caller, ino, handle, owner, 0, 0, lock, pid, wait, reply),
+        }
+    }
+
+    fn ioctl(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        handle: FileHandle,
+        flags: IoctlFlags,
+        command: u32,
+        input: &[u8],
+        room: u32,
+        reply: ReplyIoctl,
+    ) {
+        match self.is_target(ino) {
+            true => self.targets.ioctl(caller, ino, handle, flags, command, input, room, reply),
+            false => reply.error(Errno::ENOTTY),
+        }
+    }
+
+    fn write(
+        &self,
+        _: &Caller,
+        ino: INodeNo,
+        _: FileHandle,
+        _: u64,
+        _: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        self.refuse(self.path(ino), |error| reply.error(error));
+    }
+
+    fn setattr(
+        &self,
+        _: &Caller,
+        ino: INodeNo,
+        _: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        self.refuse(self.path(ino), |error| reply.error(error));
+    }
+
+    fn create(
+        &self,
+        _: &Caller,
+        parent: INodeNo,
+        name: &OsStr,
+        _: Mode,
+        _: Mode,
+        _: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyCreate,
+    ) {
+        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+    }
+
+    fn mkdir(
+        &self,
+        _: &Caller,
+        parent: INodeNo,
+        name: &OsStr,
+        _: Mode,
+        _: Mode,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+    }
+
+    fn symlink(
+        &self,
+        _: &Caller,
+        parent: INodeNo,
+        name: &OsStr,
+        _: &Path,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+    }
+
+    fn link(&self, _: &Caller, _: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+    }
+
+    fn unlink(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+    }
+
+    fn rmdir(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.unlink(caller, parent, name, reply);
+    }
+
+    fn rename(
+        &self,
+        caller: &Caller,
+        parent: INodeNo,
+        name: &OsStr,
+        _: INodeNo,
+        _: &OsStr,
+        _: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        self.unlink(caller, parent, name, reply);
+    }
+}

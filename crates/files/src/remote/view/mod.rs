@@ -1,0 +1,207 @@
+//! What a rank outside home finds at the paths that lie outside the job's directories.
+//!
+//! Home decides: it shows its directories, links, code and the targets of the user's links. The node's
+//! own file stands in only where home has none or an equal one. Anything else fails, and home says so.
+
+mod arrival;
+mod filesystem;
+mod own;
+
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+pub use filesystem::ViewFilesystem;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+pub use own::OwnRoot;
+
+use super::agent::Agent;
+use super::replies::waypoint;
+use super::session::Session;
+use crate::programs::{Cargo, Landed};
+use crate::protocol::{Answer, MountRequest, Request, Stat};
+use crate::sight::{Finding, Fingerprint, Query, Sight, is_system, is_under};
+
+/// A change at home must reach a rank within a second.
+const TRUST_TIME: Duration = Duration::from_secs(1);
+const FOREVER: Duration = Duration::from_secs(1 << 32);
+
+/// These describe the machine, its network and its users, so a node's own come first.
+const SETTINGS: [&str; 3] = ["/etc", "/var/cache", "/var/db"];
+
+pub struct View {
+    session: Arc<Session>,
+    agent: Arc<Agent>,
+    own: OwnRoot,
+    /// Where other file systems are mounted. The way to them never waits for home.
+    mount_points: Vec<PathBuf>,
+    /// Home's answers, and until when each may be believed.
+    sights: Mutex<HashMap<PathBuf, (Sight, Instant)>>,
+    landings: Mutex<HashMap<Cargo, Shared<BoxFuture<'static, Option<Landed>>>>>,
+}
+
+/// What is at a path.
+#[derive(Clone)]
+enum Node {
+    Directory(Stat),
+    Link(OsString),
+    Code(Stat, Cargo),
+    Own(Stat),
+    /// It is read like a served file.
+    Target,
+}
+
+fn error_number(error: io::Error) -> i32 {
+    error.raw_os_error().unwrap_or(libc::EIO)
+}
+
+fn is_setting(path: &Path) -> bool {
+    is_under(path, &SETTINGS) && !is_system(path)
+}
+
+impl View {
+    pub fn new(
+        session: Arc<Session>,
+        agent: Arc<Agent>,
+        own: OwnRoot,
+        mount_points: Vec<PathBuf>,
+    ) -> Arc<Self> {
+        let (sights, landings) = Default::default();
+        Arc::new(Self { session, agent, own, mount_points, sights, landings })
+    }
+
+    fn is_waypoint(&self, path: &Path) -> bool {
+        self.mount_points.iter().any(|point| point.starts_with(path))
+    }
+
+    /// How long a path is taken to stay as it is. A job keeps the system's files as it first saw them.
+    fn trust_time(&self, path: &Path) -> Duration {
+        if self.is_waypoint(path) || is_system(path) { FOREVER } else { TRUST_TIME }
+    }
+
+    async fn ask(&self, query: Query) -> Result<Answer, i32> {
+        self.session.ask(Request::Outside(query)).await
+    }
+
+    async fn sight(&self, path: &Path) -> Result<Sight, i32> {
+        let asked = Instant::now();
+        if let Some((sight, _)) =
+            self.sights.lock().unwrap().get(path).filter(|(_, until)| asked < *until)
+        {
+            return Ok(sight.clone());
+        }
+        let Answer::Found(Finding::Trail(trail)) = self.ask(Query::Find(path.into())).await? else {
+            return Err(libc::EIO);
+        };
+        let first = trail.first().ok_or(libc::EIO)?.1.clone();
+        let mut sights = self.sights.lock().unwrap();
+        for (place, sight) in trail {
+            let place = PathBuf::from(place);
+            // Another rank may make the file, or a link to it, and then tell this one.
+            let may_appear =
+                matches!(sight, Sight::Error(_) | Sight::Withheld) && !is_system(&place);
+            let until = Instant::now() + self.trust_time(&place);
+            match may_appear {
+                true => sights.remove(&place),
+                false => sights.insert(place, (sight, until)),
+            };
+        }
+        Ok(first)
+    }
+
+    async fn find(self: &Arc<Self>, path: &Path) -> Result<Node, i32> {
+        if self.is_waypoint(path) {
+            return Ok(Node::Directory(Stat { mode: libc::S_IFDIR | 0o755, ..waypoint(path) }));
+        }
+        if let Some(own) = is_setting(path).then(|| self.own.find(path).ok()).flatten() {
+            return Ok(own);
+        }
+        match self.sight(path).await? {
+            Sight::Directory { stat, .. } => Ok(Node::Directory(stat)),
+            Sight::Link(contents) => Ok(Node::Link(contents)),
+            Sight::Code(stat, cargo) => Ok(Node::Code(stat, cargo)),
+            Sight::Target { .. } => Ok(Node::Target),
+            Sight::Error(number) if self.hides_own(path) => Err(number),
+            Sight::Error(number) => self.own.find(path).map_err(|_| number),
+            Sight::Withheld => self.equal_copy(path).await,
+        }
+    }
+
+    /// The node's own code would come before home's in some search path, so it is not shown.
+    fn hides_own(&self, path: &Path) -> bool {
+        is_system(path) || self.own.is_code(path)
+    }
+
+    async fn equal_copy(self: &Arc<Self>, path: &Path) -> Result<Node, i32> {
+        let (view, place) = (self.clone(), path.to_owned());
+        let own = tokio::task::spawn_blocking(move || view.own.fingerprint(&place).ok());
+        let own: Option<(Stat, Fingerprint)> = own.await.map_err(|_| libc::EIO)?;
+        self.ask(Query::Want { path: path.into(), own: own.map(|own| own.1) }).await?;
+        own.map(|(stat, _)| Node::Own(stat)).ok_or(libc::EIO)
+    }
+
+    /// A directory's names, each with the file type bits of its mode.
+    async fn list(&self, path: &Path) -> Result<BTreeMap<OsString, u32>, i32> {
+        let mut names = if is_system(path) { BTreeMap::new() } else { self.own.list(path) };
+        let inner = self.mount_points.iter().filter_map(|point| point.strip_prefix(path).ok());
+        names.extend(inner.filter_map(|rest| Some((rest.iter().next()?.into(), libc::S_IFDIR))));
+        if is_setting(path) && !names.is_empty() {
+            return Ok(names);
+        }
+        match self
+            .ask(Query::List { path: path.into(), own: names.keys().cloned().collect() })
+            .await
+        {
+            Ok(Answer::Found(Finding::Names(homes))) => Ok(homes.into_iter().collect()),
+            Err(libc::ENOENT) => Ok(names),
+            other => Err(other.err().unwrap_or(libc::EIO)),
+        }
+    }
+
+    /// Has the agent find or fetch a file with the contents of home's, once.
+    async fn land(&self, cargo: &Cargo) -> Option<Landed> {
+        let (agent, wanted) = (self.agent.clone(), cargo.clone());
+        let land = async move {
+            loop {
+                let stream = agent.connect(|job| MountRequest::Code(job, wanted.clone())).await;
+                match causeway_mesh::MessageReader::new(stream).expect().await {
+                    Ok(landed) => return landed,
+                    Err(_) => tokio::time::sleep(super::agent::RETRY_DELAY).await,
+                }
+            }
+        };
+        let landing = self
+            .landings
+            .lock()
+            .unwrap()
+            .entry(cargo.clone())
+            .or_insert_with(|| land.boxed().shared())
+            .clone();
+        landing.await
+    }
+
+    async fn open_code(&self, cargo: &Cargo) -> Result<File, i32> {
+        // The store may have dropped it since, or an upgrade of the node replaced it.
+        for _ in 0..2 {
+            let opened = match self.land(cargo).await {
+                Some(Landed::InPlace) => self.own.open(cargo.path()).ok(),
+                Some(Landed::Stored(place)) => self.own.open(place.as_ref()).ok(),
+                None => None,
+            };
+            match opened.filter(|file| {
+                file.metadata().is_ok_and(|file| file.size() == cargo.content().size)
+            }) {
+                Some(file) => return Ok(file),
+                None => self.landings.lock().unwrap().remove(cargo),
+            };
+        }
+        self.sights.lock().unwrap().remove(cargo.path());
+        Err(libc::ESTALE)
+    }
+}

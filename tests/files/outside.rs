@@ -1,0 +1,271 @@
+//! What a rank in a cloud finds outside the job's directories: links' targets, code, and refusals.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use causeway_harness::{Finished, Lab, Process, compile};
+
+const LAB: &str = "--domain home:1 --domain east:2 --rtt-ms 10 --private-files .";
+
+/// A lab with `job`, and `outside` beside it, after a shell script has run at home.
+fn lab_after(options: &str, script: &str) -> Lab {
+    let lab = Lab::up(options);
+    fs::set_permissions(lab.path(".."), fs::Permissions::from_mode(0o755)).unwrap();
+    lab.write("prepare", &format!("set -e; umask 022; mkdir job outside; {script}"));
+    lab.exec("home-login", "sh prepare").succeeded();
+    lab
+}
+
+/// Runs a shell command as a rank in east.
+fn in_east(lab: &Lab, options: &str, command: &str) -> Finished {
+    lab.run(&format!("--hosts east-0 {options} -n 1 --wdir job sh -c '{command}'")).wait()
+}
+
+/// A rank that does as it is told.
+struct Shell(Process);
+
+impl Shell {
+    fn start(lab: &Lab, options: &str) -> Self {
+        fs::copy(&*compile("tests/files/programs/shell.c"), lab.path("job/shell")).unwrap();
+        let job = lab.run(&format!("--name j {options} -n 1 --wdir job ./shell"));
+        job.wait_for("done");
+        Self(job)
+    }
+
+    fn ask(&self, line: &str) -> String {
+        let (before, answers) = (self.0.stdout().len(), self.0.lines_with("done").len());
+        self.0.write_input(&format!("{line}\n"));
+        self.0.wait_for_lines("done", answers + 1);
+        self.0.stdout()[before..].trim_end_matches("done\n").trim().to_owned()
+    }
+
+    fn end(self) -> Finished {
+        self.0.write_input("exit\n");
+        self.0.wait()
+    }
+}
+
+fn shown(lab: &Lab, path: &str) -> String {
+    lab.path(path).display().to_string()
+}
+
+#[test]
+fn inputs_behind_links_stay_after_a_move() {
+    let lab = lab_after(
+        LAB,
+        "cd outside; mkdir grids deep; echo abc > held; echo wind > wind; echo sst > deep/sst; echo late > late
+         ln -s wind chain; ln -s ../deep/sst grids/sst; chmod 600 wind
+         cd ../job; mkdir run; ln -s ../../outside/chain run/wind; ln -s $PWD/../outside/grids grids; ln -s ../outside/held held",
+    );
+    let rank = Shell::start(&lab, "");
+    rank.ask("open held");
+    assert_eq!(rank.ask("read"), "byte a");
+    lab.resize("move j 0:east-0").done();
+    assert_eq!(rank.ask("read"), "byte b");
+    assert_eq!(
+        rank.ask("cat run/wind grids/sst ../outside/wind; ls grids/"),
+        "wind\nsst\nwind\nsst"
+    );
+    assert_eq!(rank.ask("test -e ../outside/absent || test -e grids/absent"), "failed");
+
+    symlink("../outside/late", lab.path("job/late")).unwrap();
+    lab.write("outside/wind", "storm");
+    assert_eq!(rank.ask("cat late run/wind; echo"), "late\nstorm");
+    lab.resize("move j 0:east-1").done();
+    lab.resize("move j 0:home").done();
+    assert_eq!(rank.ask("read"), "byte c");
+    rank.end().succeeded().said("read-only").said(&shown(&lab, "outside/grids"));
+}
+
+#[test]
+fn a_served_directory_has_all_its_names() {
+    let lab = lab_after(
+        LAB,
+        "mkdir -p outside/lustre/me; ln -s lustre outside/scratch; ln -s outside/scratch/me short; ln -s job alias",
+    );
+    let rank = Shell::start(&lab, "--files outside/scratch/me");
+    lab.resize("move j 0:east").done();
+    assert_eq!(
+        rank.ask("echo 1 > ../outside/scratch/me/a; echo 2 > ../short/b; echo 3 > ../alias/c"),
+        ""
+    );
+    rank.end().succeeded();
+    let written =
+        ["outside/lustre/me/a", "outside/lustre/me/b", "job/c"].map(|name| lab.read(name));
+    assert_eq!(written.concat(), "1\n2\n3\n");
+}
+
+#[test]
+fn what_is_not_served_never_looks_absent() {
+    let lab = lab_after(
+        LAB,
+        "echo text > outside/restart; mkdir outside/inputs outside/inputs/.git; echo text > outside/inputs/a
+         echo text > outside/inputs/.git/config; ln -s ../outside/inputs job/inputs",
+    );
+    for (command, named) in [
+        ("test -e ../outside/restart", "outside/restart"),
+        ("cat ../outside/restart", "outside/restart"),
+        ("echo ../outside/*", "outside"),
+        ("cat inputs/.git/config", "outside/inputs/.git/config"),
+        ("touch ../outside/new", "outside/new"),
+        ("echo more >> inputs/a", "outside/inputs/a"),
+        ("rm inputs/a", "outside/inputs/a"),
+    ] {
+        let finished = in_east(&lab, "", &format!("{command}; true")).exited(1);
+        let stdout =
+            finished.said(&format!("{}: the job fails", shown(&lab, named))).said("--files").stdout;
+        assert!(!stdout.contains("text") && !stdout.contains("restart"), "{command} gave {stdout}");
+    }
+    assert_eq!(lab.read("outside/inputs/a"), "text\n");
+
+    let elsewhere = tempfile::NamedTempFile::new_in("/tmp").unwrap();
+    symlink(elsewhere.path(), lab.path("job/temporary")).unwrap();
+    in_east(&lab, "", "cat temporary; true")
+        .exited(1)
+        .said(&elsewhere.path().display().to_string());
+}
+
+#[test]
+fn a_nodes_own_file_stands_in_only_for_an_equal_one() {
+    let lab = lab_after(LAB, "echo new > outside/equal; echo new > outside/stale");
+    let copies = "mkdir outside; cd outside; echo new > equal; echo old > stale; echo own > staged";
+    lab.exec("east-0", &format!("sh -c '{copies}'")).succeeded();
+    assert_eq!(
+        in_east(&lab, "", "cd ../outside; cat equal staged").succeeded().stdout,
+        "new\nown\n"
+    );
+    let finished = in_east(&lab, "", "cat ../outside/stale; true").exited(1);
+    assert_eq!(finished.said("different file").stdout, "");
+}
+
+#[test]
+fn a_link_that_a_cloud_makes_or_moves_opens_nothing_in_any_job() {
+    let lab = lab_after(
+        LAB,
+        "echo private > outside/secret; mkdir -p job/a/b/c job/outside; echo own > job/outside/secret
+         ln -s ../../../outside/secret job/a/b/c/link; ln -s ../outside/secret job/a/moved; ln -s ../outside/secret job/a/twin
+         ln -s hop/secret job/through",
+    );
+    let plant = "ln -s ../outside/secret made; ln -s ../outside hop; mv a/moved .; ln a/twin twin; mv a/b b";
+    in_east(&lab, "", &format!("{plant}; ln -s outside/secret inner")).succeeded();
+    for link in ["made", "through", "moved", "twin", "b/c/link"] {
+        assert_eq!(lab.read(&format!("job/{link}")), "private\n");
+        let finished = in_east(&lab, "", &format!("cat {link}; true")).exited(1);
+        assert_eq!(finished.said("outside/secret: the job fails").stdout, "", "{link}");
+    }
+    assert_eq!(
+        in_east(&lab, "", "cat inner; readlink made").succeeded().stdout,
+        "own\n../outside/secret\n"
+    );
+    assert_eq!(in_east(&lab, "", "ln -s ../outside/secret now; cat now").failed().stdout, "");
+}
+
+#[test]
+fn no_clusters_key_is_served_under_any_name() {
+    let lab = lab_after(
+        LAB,
+        "for site in job/site outside/site; do causeway init $site --relay home=127.0.0.1 --registrar 127.0.0.1; done
+         cp job/site/credentials/home/operator.pem job/notes.txt; chmod 644 job/notes.txt; ln -s ../outside/site job/linked",
+    );
+    let key = lab.read("job/site/credentials/authority.key");
+    for command in [
+        "cat site/credentials/authority.key",
+        "cat linked/credentials/authority.key",
+        "cat notes.txt",
+        "cat <> notes.txt",
+        "mv site renamed; cat renamed/credentials/authority.key; mv renamed site",
+        "echo forged > site/credentials/authority.key",
+        "rm -f site/credentials/authority.key",
+    ] {
+        let finished = in_east(&lab, "", &format!("({command}); true")).exited(1);
+        assert_eq!(finished.said("private key").stdout, "", "{command}");
+    }
+    assert_eq!(lab.read("job/site/credentials/authority.key"), key);
+}
+
+#[test]
+fn the_users_dot_files_stay_hidden_and_absent_ones_are_absent() {
+    let lab =
+        lab_after(LAB, "mkdir job/.ssh job/.local; echo key > job/.ssh/id; ln -s .ssh/id job/id");
+    let run = |command: &str| {
+        let line = format!(
+            "env HOME={} causeway run --on east:1 -n 1 --wdir job sh -c '{command}; true'",
+            shown(&lab, "job")
+        );
+        lab.exec("home-login", &line)
+    };
+    assert_eq!(
+        run("cat .modelrc .local/lib/module 2>&1 | grep -c \"No such\"").succeeded().stdout,
+        "2\n"
+    );
+    for command in ["cat .ssh/id", "cat id", "ls .ssh"] {
+        assert_eq!(run(command).exited(1).said("job/.ssh").stdout, "");
+    }
+}
+
+const LIBRARY: &str =
+    "library() { echo \"int answer(void) { return $2; }\" | cc -x c -shared -fPIC - -o $1; }";
+
+#[test]
+fn code_that_is_opened_or_spawned_after_a_move_is_homes() {
+    let converters = "/usr/lib/x86_64-linux-gnu/gconv";
+    let tool = |word| format!("printf \"#!/bin/sh\\necho {word}\\n\" > tool; chmod 755 tool");
+    let lab = lab_after(
+        &format!("{LAB} --private-files {converters}"),
+        &format!(
+            "{LIBRARY}; cd outside; library lib.so.1 1; ln -s lib.so.1 lib.so; library both.so 2; cp /bin/echo say; {}
+             mkdir closed; library closed/lib.so 3; chmod 700 closed; library own.so 4; chmod 700 own.so
+             echo '{LIBRARY}; mkdir outside; cd outside; library both.so 9; library extra.so 9; {}' > ../cloud",
+            tool("home"),
+            tool("cloud")
+        ),
+    );
+    let cloud = lab.spawn("east-0", "sh");
+    cloud.write_input(&lab.read("cloud"));
+    cloud.close_input();
+    cloud.wait().succeeded();
+
+    let rank = Shell::start(&lab, "");
+    lab.resize("move j 0:east-0").done();
+    let load = |name: &str| rank.ask(&format!("load ../outside/{name}"));
+    assert_eq!(["lib.so", "both.so", "extra.so"].map(load), ["answer 1", "answer 2", "answer -1"]);
+    assert_eq!(rank.ask("../outside/tool; PATH=../outside say hello"), "home\nhello");
+    assert_eq!(rank.ask("echo abc | iconv -t EBCDIC-US | iconv -f EBCDIC-US"), "abc");
+    for place in ["east-1", "home", "east-0"] {
+        lab.resize(&format!("move j 0:{place}")).done();
+        assert_eq!(["lib.so", "both.so"].map(load), ["answer 1", "answer 2"]);
+    }
+    assert!(!rank.0.stderr().contains("fails"));
+    assert_eq!(["closed/lib.so", "own.so"].map(load), ["answer -1"; 2]);
+    rank.end().exited(1).said("closed/lib.so").said("own.so");
+}
+
+#[test]
+fn a_preloaded_library_reaches_ranks_that_start_in_a_cloud() {
+    let source = "#include <stdio.h>\n__attribute__((constructor)) void hello(void) { puts(\"tool\"); fflush(0); }";
+    // The second lab's clouds see the job's directory, and lack only the tool.
+    let hidden = tempfile::tempdir_in("/var/tmp").unwrap();
+    let temporary = tempfile::tempdir_in("/tmp").unwrap();
+    for private in [".".as_ref(), hidden.path()] {
+        let options = LAB.replace(
+            "files .",
+            &format!("files {} --private-files {}", private.display(), temporary.path().display()),
+        );
+        let lab = lab_after(&options, "printf '#!/bin/sh\\n' > job/script; chmod +x job/script");
+        lab.write("tool.c", source);
+        for folder in [lab.path("outside").as_path(), hidden.path()] {
+            let tool = folder.join("tool.so").display().to_string();
+            lab.exec(
+                "home-login",
+                &format!("sh -c 'umask 077; cc -shared -fPIC tool.c -o {tool}'"),
+            )
+            .succeeded();
+            for program in ["true", "./script"] {
+                let job = lab.run(&format!(
+                    "--genv LD_PRELOAD={tool} --on east:1 -n 1 --wdir job {program}"
+                ));
+                assert_eq!(job.wait().succeeded().stdout, "tool\n", "{tool} in {program}");
+            }
+        }
+    }
+}
