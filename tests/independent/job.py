@@ -91,6 +91,8 @@ class Job:
 
         line = ["run", "--name", self.name, "--label", "--files", str(self.logs), "--sends", plan.sends]
         line += ["--elastic"] * plan.is_elastic + ["--send-timeout", "0.7"] * plan.has_send_timeout
+        # Clients tell where they are by their host name, which a moved rank would otherwise keep.
+        line += ["--genv", "CAUSEWAY_REAL_NODES=1"]
         line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}", "--genv", f"UNNAMED={scratch.parent}"]
         line += ["--on", ",".join(f"{domain}:{ranks}" for domain, ranks in plan.places.items())]
         line += ["-n", str(sum(plan.places.values())), "./client", str(self.logs), str(plan.bytes_max), *plan.features]

@@ -1,5 +1,7 @@
 //! Starting a rank: its command line and environment.
 
+mod temporary;
+
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::rc::Rc;
@@ -93,6 +95,7 @@ impl LocalJob {
         if watches_pmi {
             variables.insert(PMI_VARIABLE.into(), PMI_DESCRIPTOR_TEXT.into());
         }
+        variables.extend(self.temporary_environment(setting));
         variables.entry("GFORTRAN_UNBUFFERED_PRECONNECTED".into()).or_insert_with(|| "y".into());
         variables.extend(
             [("MPI_APPNUM", program.number.to_string().into()), ("PWD", program.directory.clone())]

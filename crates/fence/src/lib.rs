@@ -66,7 +66,9 @@ impl Fence {
     }
 
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).open(path)?;
+        // Opened through the C library, it could be taken for a temporary file of the rank's own.
+        let how = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::open(path, how, rustix::fs::Mode::empty())?);
         if file.metadata()?.len() != PAGE_BYTES as u64 {
             return Err(io::ErrorKind::InvalidData.into());
         }

@@ -11,6 +11,7 @@ mod mapping;
 mod next;
 mod restarts;
 mod signal_stacks;
+mod temporary;
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -21,6 +22,7 @@ extern "C" fn at_load() {
     next::clock_gettime();
     next::getrusage();
     next::sigaltstack();
+    temporary::prepare();
     signal_stacks::equip();
     exec::prepare();
     restarts::prepare();

@@ -60,7 +60,7 @@ extern "C" fn at_load() {
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
     let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");
     ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
-    let sees = std::env::var_os(REAL_NODES_VARIABLE).is_none_or(|value| value == "1");
+    let sees = std::env::var_os(REAL_NODES_VARIABLE).is_some_and(|value| value == "1");
     SEES_REAL_NODES.store(sees, Ordering::Relaxed);
 }
 

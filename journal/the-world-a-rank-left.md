@@ -1,0 +1,60 @@
+# What a moved rank still finds
+
+Release 0.3.0 was tried with real programs, and five things outside a rank's memory turned out to differ after a move. Each has a
+test in `tests/moves/world.rs`.
+
+## The verdict signal
+
+An agent repeats its verdict until the rank calls back, so one nearly always came late. It was a `SIGURG` for the whole process, chosen
+because it is ignored by default. PETSc catches every signal and ends the job.
+
+| Way | Why not |
+|---|---|
+| The stop signal, 33, which no program can catch | A late one still interrupts some thread's sleep |
+| A socket | A restarted agent must find it again, by a name that other users could take first |
+| **The same signal, for one thread** | Chosen. Our thread always blocks it. The agent finds the thread by the name that it has during a stop, since ids differ inside the rank's namespace |
+
+The old wait also swallowed a `SIGURG` that was meant for the program. That is now raised again.
+
+## Mapped files
+
+A kernel marks a mapping as deleted only when the name goes on its own node. So a cloud rank took a rebuilt program for its own, and the restorer
+compared one page: a program was refused for ever, and a table with an equal first page silently changed. The survey now looks every mapped name up,
+all at once since each may cross the link, and a file that has lost its name travels page by page. The restorer compares inodes unless the agents have compared contents.
+
+Shipping every mapped file by content would have been simpler. But a served program would then cross once a node instead of once a domain, and
+`/proc/self/exe` would point into the store. The refusal said only "status 125" because the new copy's exit reached the log a round trip before its reason.
+
+## Host name and pid
+
+A rank kept its pid and took its target's host name, and on like nodes pids are often equal. Making pids unique at birth needs a
+namespace for every rank, also in jobs that never move. A new name only on a clash needs the job's whole history, and leaves a name that is worked out twice
+different the second time. So the rank keeps both. A sibling: each namespace counted its pids from 2, so the commands of two moved ranks had the same `$$`.
+
+`MPI_Get_processor_name` stays true, because a group that is made from it after a move must be right. A name of its own for each rank, to match
+`MPI_Comm_split_type`, would break every program that uses it as a host name. Refusing to part any communicator that happens to fill a node would stop
+most models, since they print the name and a component often fills a node. So the tie begins when a communicator really shares memory.
+
+## Temporary files
+
+The hard part is to know whose a file in `/tmp` is.
+
+| Way | Why not |
+|---|---|
+| A `$TMPDIR` for each rank | Misses `/tmp` itself, and hides what the job script staged |
+| A private mount or overlay after a move | Hides the rank's files from the job's epilogue, and a shared `$TMPDIR` from other ranks |
+| All of the user's files that changed since the start | Sends other jobs' files to a cloud |
+| inotify, or fanotify without root | Neither names the writer |
+| **Standing in for the calls that open and name files** | Chosen. It costs one `readlink` an open |
+
+The list is a memfd and not a table in memory, so that a wrapper before its `exec` and the rank's commands add to it, and `open` stays safe in a signal handler.
+Contents go into the image, so a snapshot has them too. Files are put in place before the verdict, since open ones must be opened again by then. That is
+harmless because only the rank's own old versions, known by size and time, are replaced. Removing them from the source was left out: a job that ends in a cloud
+would then have lost output that it wrote at home.
+
+Two ranks that share such a file move only together. Copying it would serve a table that is written once, and silently go stale for any other.
+
+## Commands in the background
+
+An orphan belongs to the keeper, which killed it with the old copy. Letting it run on would hold a node that `shrink` has called free, and its temporary
+files would miss the image. So a move waits for it, with the rank running, and looks once more after the stop.

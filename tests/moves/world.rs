@@ -1,0 +1,137 @@
+//! A moved rank finds the world that it left.
+
+use std::fs;
+
+use causeway_harness::{Lab, Process};
+
+use crate::program;
+
+/// A job of `world.c`, whose clouds see neither its directory nor home's `$TMPDIR`.
+struct World {
+    job: Process,
+    lab: Lab,
+    temporary: tempfile::TempDir,
+}
+
+impl World {
+    fn start(hosts: &str, ranks: usize, part: &str) -> World {
+        let temporary = tempfile::tempdir().unwrap();
+        let folder = temporary.path().display();
+        let lab = Lab::up(&format!(
+            "--domain home:2 --domain east:2 --rtt-ms 10 --private-files . --private-files {folder}"
+        ));
+        fs::copy(&*program("world"), lab.path("model")).unwrap();
+        lab.write("table", &format!("{}old", "\0".repeat(4096)));
+        let job = lab.run(&format!(
+            "--name j --genv TMPDIR={folder} --hosts {hosts} -n {ranks} ./model {part}"
+        ));
+        job.wait_for("ready");
+        World { job, lab, temporary }
+    }
+
+    fn look(&self) {
+        let looks = self.job.lines_with("ready").len();
+        self.job.write_input("\n");
+        self.job.wait_for_lines("ready", looks + 1);
+    }
+
+    fn move_and_look(&self, moves: &str) {
+        self.lab.resize(&format!("move j {moves}")).done();
+        self.look();
+    }
+
+    fn refuses(&self, moves: &str, cause: &str) {
+        self.lab.resize(&format!("move j {moves}")).refused().said(cause);
+        self.look();
+    }
+
+    /// Gives a name to a new file, as a linker does.
+    fn replace(&self, name: &str, bytes: &[u8]) {
+        fs::remove_file(self.lab.path(name)).unwrap();
+        fs::write(self.lab.path(name), bytes).unwrap();
+    }
+
+    fn finish(&self) {
+        self.job.close_input();
+        self.job.wait().succeeded().said("ok");
+        self.lab.assert_daemons_survived();
+    }
+}
+
+#[test]
+fn a_move_runs_none_of_the_programs_handlers() {
+    let world = World::start("home-0", 8, "signals");
+    ["home-1", "east", "home"].iter().for_each(|to| world.move_and_look(&format!("0-7:{to}")));
+    world.finish();
+}
+
+#[test]
+fn host_name_and_pid_stay_the_same_and_unique() {
+    let world = World::start("home-0:2,home-1:2", 4, "names");
+    ["0-3:east-0", "0-3:home-1"].into_iter().for_each(|moves| world.move_and_look(moves));
+    world.finish();
+}
+
+#[test]
+fn temporary_files_follow_their_rank() {
+    let world = World::start("home-0", 2, "temporary");
+    for place in ["east-0", "home-0", "home-1", "east-0", "east-1", "home-0"] {
+        world.move_and_look(&format!("0-1:{place}"));
+    }
+    world.finish();
+}
+
+#[test]
+fn ranks_that_share_a_temporary_file_move_together_and_overwrite_no_other() {
+    let world = World::start("home-0", 2, "common");
+    world.refuses("0:east", "common with rank 1");
+    world.refuses("1:east", "common with rank 0");
+    world.move_and_look("0-1:east-0");
+
+    let at_home = world.temporary.path().join("common");
+    fs::write(&at_home, "another job's").unwrap();
+    world.refuses("0-1:home-0", "common on the target: already in use");
+    assert_eq!(fs::read_to_string(&at_home).unwrap(), "another job's");
+    fs::remove_file(at_home).unwrap();
+    world.move_and_look("0-1:home-0");
+    world.finish();
+}
+
+#[test]
+fn a_rank_comes_home_after_its_program_was_rebuilt() {
+    let world = World::start("home-0", 2, "signals");
+    world.move_and_look("1:east");
+    world.replace("model", &fs::read(&*program("holder")).unwrap());
+    world.move_and_look("1:home 0:east");
+    world.finish();
+}
+
+#[test]
+fn a_mapped_file_keeps_its_content_when_another_takes_its_name() {
+    let world = World::start("home-0", 1, "mapped");
+    world.move_and_look("0:east-0");
+    world.replace("table", format!("{}new", "\0".repeat(4096)).as_bytes());
+    ["0:east-1", "0:home"].into_iter().for_each(|moves| world.move_and_look(moves));
+    world.finish();
+}
+
+#[test]
+fn a_group_that_makes_shared_windows_stays_on_one_node_while_it_lasts() {
+    let world = World::start("home-0", 2, "windows");
+    world.refuses("1:east", "shared windows with rank 0");
+    world.move_and_look("0-1:east-0");
+    world.lab.write("part", "");
+    causeway_harness::eventually("the ranks can part", || {
+        world.look();
+        world.lab.resize("move j 1:home").0.code == 0
+    });
+    world.finish();
+}
+
+#[test]
+fn a_command_in_the_background_finishes() {
+    let world = World::start("home-0", 1, "command");
+    ["0:east", "0:home"].into_iter().for_each(|moves| world.move_and_look(moves));
+    assert_eq!(world.lab.read("archive"), "0\n1\n");
+    world.finish();
+}
