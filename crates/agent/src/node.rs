@@ -13,6 +13,7 @@ use causeway_files::{Fetcher, Warehouse};
 use causeway_membership::Jobs;
 use causeway_mesh::{Cluster, Mesh};
 use causeway_mover::Mover;
+use causeway_transport::handshake::Tls;
 use causeway_wire::{DomainId, JobId, Role, codec};
 
 use tokio::sync::Notify;
@@ -39,6 +40,8 @@ pub struct Node {
     pub state: State,
     pub library_directory: PathBuf,
     pub mesh: Mesh,
+    /// For the handshakes that give ranks their keys.
+    pub tls: Tls,
     pub follower: Follower,
     pub switch: Switch,
     pub mover: Mover,
@@ -84,6 +87,7 @@ impl Node {
         let recalled = crate::process::recall_bookmarks(&state).await?;
         let mesh = Mesh::join(&options.cluster, Role::Agent, options.domain, &options.name).await?;
         Ok(Self {
+            tls: rank::keys::credentials(&options.cluster, options.domain)?,
             follower: Follower::start(&mesh, capacity, state.directory(), recalled)?,
             warehouse: Warehouse::new(mover.store()),
             fetcher: Fetcher::start(&mesh),
@@ -103,6 +107,7 @@ impl Node {
         let ranks = state::Listener::bind(&self.state.rank_socket())?;
         let mounts = state::Listener::bind(&self.state.mount_socket())?;
         let mut moves = self.mesh.listen(causeway_mover::SERVICE);
+        let mut keys = self.mesh.listen(rank::keys::SERVICE);
         let mut turns = self.mesh.listen(crate::turns::SERVICE);
         let mut inquiries = self.mesh.listen(causeway_wire::inquiry::SERVICE);
         let mut questions = self.mesh.listen(causeway_wire::inquiry::NODE_SERVICE);
@@ -115,6 +120,7 @@ impl Node {
                 stream = ranks.accept() => attend(rank::serve(self.clone(), stream)),
                 stream = mounts.accept() => attend(mount::serve(self.clone(), stream)),
                 stream = moves.accept() => attend(moving::serve(self.clone(), stream)),
+                stream = keys.accept() => attend(rank::keys::serve(self.clone(), stream)),
                 stream = turns.accept() => attend(crate::turns::serve(self.clone(), stream)),
                 stream = inquiries.accept() => attend(inquiry::serve(self.clone(), stream)),
                 stream = questions.accept() => attend(inquiry::serve_node(self.clone(), stream)),

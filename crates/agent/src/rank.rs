@@ -1,5 +1,7 @@
 //! The agent's end of its conversation with each rank.
 
+pub mod keys;
+
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
@@ -116,6 +118,7 @@ impl Process {
                 self.spawns.retain(|known| known.serial != request.serial);
                 self.spawns.push(request);
             }
+            ToAgent::Key(_) => unreachable!("it concerns the job, and no process"),
             ToAgent::Answer { question, answer } => {
                 for (_, waiter) in self.questions.extract_if(.., |(open, _)| *open == question) {
                     let _ = waiter.send(answer.clone());
@@ -220,7 +223,10 @@ impl LocalJob {
 
     async fn converse(&self, copy: CopyId, mut reader: MessageReader<ToAgent, OwnedReadHalf>) {
         while let Ok(message) = reader.expect().await {
-            self.with_process(copy, |process| process.hear(message));
+            match message {
+                ToAgent::Key(request) => self.fetch_key(copy.member, request),
+                message => _ = self.with_process(copy, |process| process.hear(message)),
+            }
         }
         if !self.is_disowned() {
             self.node.switch.detach(self.id, copy.member);

@@ -12,6 +12,9 @@ use causeway_wire::local::{RankState, Stage, ToAgent, ToRank};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
+use zeroize::{Zeroize, Zeroizing};
+
+const READ_BYTES: usize = 8192;
 
 static NEWEST: Mutex<Weak<UnixStream>> = Mutex::new(Weak::new());
 
@@ -25,10 +28,17 @@ pub fn report_abort(status: i32) {
     }
 }
 
+/// Overwrites what reading messages has left below the caller's frame. They may have held keys.
+#[inline(always)]
+pub fn wipe_stack() {
+    zeroize::zeroize_stack::<{ 4 * READ_BYTES }>();
+}
+
 /// The reading side. Whoever holds the library's lock writes to `stream`.
 pub struct Connection {
     pub stream: Arc<UnixStream>,
-    bytes: Vec<u8>,
+    /// Keys pass through here, so no byte is left behind in it or freed unwiped.
+    bytes: Zeroizing<Vec<u8>>,
     descriptors: VecDeque<OwnedFd>,
 }
 
@@ -36,24 +46,27 @@ impl Connection {
     pub fn open(path: &str) -> io::Result<Self> {
         let stream = Arc::new(causeway_wire::socket::connect(path.as_ref(), path.as_ref())?);
         *NEWEST.lock() = Arc::downgrade(&stream);
-        Ok(Self { stream, bytes: Vec::new(), descriptors: VecDeque::new() })
+        Ok(Self { stream, bytes: Zeroizing::default(), descriptors: VecDeque::new() })
     }
 
     /// The next message, if all of it has come. Never blocks, and fails once the agent has gone.
     pub fn next(&mut self) -> io::Result<Option<ToRank>> {
         loop {
             if let Some(message) = codec::take(&mut self.bytes)? {
-                self.bytes.shrink_to(self.bytes.len().max(4096));
+                self.bytes.spare_capacity_mut().zeroize();
+                if self.bytes.is_empty() {
+                    self.bytes = Zeroizing::default();
+                }
                 return Ok(Some(message));
             }
-            let mut block = [0; 8192];
+            let mut block = [0; READ_BYTES];
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
             let mut control = RecvAncillaryBuffer::new(&mut space);
             let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
             let into = &mut [IoSliceMut::new(&mut block)];
             match rustix::net::recvmsg(&*self.stream, into, &mut control, flags) {
                 Ok(read) if read.bytes == 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(read) => self.bytes.extend_from_slice(&block[..read.bytes]),
+                Ok(read) => self.append(&block[..read.bytes]),
                 Err(Errno::AGAIN) => return Ok(None),
                 Err(Errno::INTR) => {}
                 Err(error) => return Err(error.into()),
@@ -64,6 +77,16 @@ impl Connection {
                 }
             }
         }
+    }
+
+    fn append(&mut self, bytes: &[u8]) {
+        let length = self.bytes.len() + bytes.len();
+        if length > self.bytes.capacity() {
+            let mut larger = Zeroizing::new(Vec::with_capacity(2 * length));
+            larger.extend_from_slice(&self.bytes);
+            self.bytes = larger;
+        }
+        self.bytes.extend_from_slice(bytes);
     }
 
     /// The descriptor that came with the last message.

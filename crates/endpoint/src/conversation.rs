@@ -76,6 +76,13 @@ impl Conversation {
 
     /// Connects if that is due, and obeys the agent's messages up to the first request.
     pub fn listen<B: Buffer>(&mut self, endpoint: &mut Endpoint<B>) -> Option<Request> {
+        let request = self.obey_all(endpoint);
+        connection::wipe_stack();
+        request
+    }
+
+    #[inline(never)]
+    fn obey_all<B: Buffer>(&mut self, endpoint: &mut Endpoint<B>) -> Option<Request> {
         if self.connection.is_none() && now() >= self.reconnect_at {
             self.reconnect_at = now() + RECONNECT_GAP;
             self.connection = hello(&self.ticket, endpoint.membership.state).ok();
@@ -187,6 +194,7 @@ fn obey<B: Buffer>(
         ToRank::Address(address) => {
             endpoint.paths.direct.set_address(direct::allowed_cipher().and(Some(address)))
         }
+        ToRank::Key(scope, secret) => endpoint.paths.direct.on_key(scope, secret),
         ToRank::Disrupted => endpoint.delivery.on_new_path(now(), None),
         ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),
         ToRank::Taken => return Err(io::Error::other(TAKEN)),

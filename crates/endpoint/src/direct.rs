@@ -1,20 +1,22 @@
 //! Datagrams straight from rank to rank, for busy pairs on two nodes of one domain.
 //!
 //! Through the agents a frame waits for two more processes to wake. A pair that talks often therefore
-//! opens a *session* for each direction: the sender's key and the receiver's address are exchanged
-//! through the agents, and the path is tried with a frame of the largest size before it is used.
+//! opens a *session* for each direction: their agents give both ranks a key, the receiver
+//! answers with its address, and the path is tried with a frame of the largest size before it is used.
 //! A session is only a short cut. Bursts and recovery stay with the agents, and the first loss closes it.
 
 mod cipher;
 mod datagram;
+mod replay;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::{Arc, LazyLock};
 
 use causeway_delivery::Route;
+use causeway_wire::direct::{Cipher, KeyRequest, KeyScope, Secret};
 use causeway_wire::{FRAME_BYTES_MAX, Lane, MemberId};
-use cipher::{Cipher, Key};
+use cipher::Key;
 use datagram::{Opener, Sealer, Socket};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -36,15 +38,13 @@ const SESSIONS_MAX: usize = 128;
 const RETRY_TICKS_MIN: u64 = 8;
 const RETRY_TICKS_MAX: u64 = 2048;
 const READS_A_POLL: usize = 2048;
-/// The count of a session's first bundle, which only tries the path.
-const TRIAL: u64 = 1;
 
 /// The best cipher of this rank, if it may open sessions. The environment and the processor are read once,
 /// before the program or a move can change them.
 pub fn allowed_cipher() -> Option<Cipher> {
     static ALLOWED: LazyLock<Option<Cipher>> = LazyLock::new(|| {
         let is_off = std::env::var_os("CAUSEWAY_DIRECT").is_some_and(|value| value == "off");
-        if is_off { None } else { Cipher::best() }
+        if is_off { None } else { cipher::best() }
     });
     *ALLOWED
 }
@@ -52,10 +52,7 @@ pub fn allowed_cipher() -> Option<Cipher> {
 /// What two ranks say to each other through their agents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Handshake {
-    Offer {
-        session: u64,
-        key: Key,
-    },
+    /// The receiver has its key.
     Accept {
         session: u64,
         address: SocketAddr,
@@ -64,18 +61,18 @@ pub enum Handshake {
         cipher: Cipher,
     },
     /// The trial has arrived.
-    Works {
-        session: u64,
-    },
+    Works { session: u64 },
     /// Wakes a rank that computes, since datagrams do not.
     Nudge,
 }
 
 struct Session {
     id: u64,
-    key: Key,
-    count: u64,
-    address: Option<SocketAddr>,
+    /// The key comes from the agent and the address from the receiver, in either order.
+    key: Option<Key>,
+    accepted: Option<(SocketAddr, Cipher)>,
+    /// How many pieces have been sealed. The first bundle only tries the path.
+    sent: u64,
     /// The receiver's socket has room for chunks.
     roomy: bool,
     works: bool,
@@ -129,6 +126,8 @@ pub struct Direct {
     pub heard: bool,
     /// For the caller to send through the agent.
     pub handshakes: Vec<(MemberId, Handshake)>,
+    /// For the caller to put to the agent.
+    pub key_requests: Vec<KeyRequest>,
 }
 
 impl Direct {
@@ -136,7 +135,7 @@ impl Direct {
         Self { member, address, cipher: allowed_cipher(), ..Self::default() }
     }
 
-    /// Sessions outlive an agent, but not a change of address.
+    /// Sessions outlive an agent, but not a change of address, and so no freeze. Their keys are wiped.
     pub fn set_address(&mut self, address: Option<IpAddr>) {
         if address != self.address {
             *self = Self::new(self.member, address);
@@ -224,10 +223,11 @@ impl Direct {
     fn offer(&mut self, to: MemberId) -> io::Result<()> {
         self.open()?;
         let cipher = self.cipher.ok_or(io::ErrorKind::Unsupported)?;
-        let (id, key) = (u64::from_ne_bytes(random()?), Key { cipher, secret: random()? });
-        let session = Session { id, key, count: 0, address: None, roomy: false, works: false };
+        let id = u64::from_ne_bytes(random()?);
+        let session =
+            Session { id, key: None, accepted: None, sent: 0, roomy: false, works: false };
         self.outbound.entry(to).or_default().session = Some(Box::new(session));
-        self.handshakes.push((to, Handshake::Offer { session: id, key }));
+        self.key_requests.push(KeyRequest { to, session: id, cipher });
         Ok(())
     }
 
@@ -270,10 +270,11 @@ impl Direct {
 
     fn send_bundle(&mut self, to: MemberId) {
         if let Some(session) = self.outbound.get_mut(&to).and_then(|own| own.session.as_mut())
-            && let (Some(socket), Some(address)) = (&self.socket, session.address)
+            && let Session { key: Some(key), accepted: Some((address, _)), sent, .. } =
+                &mut **session
+            && let Some(socket) = &self.socket
         {
-            session.count += 1;
-            socket.send(address, self.sealer.seal(self.member, &session.key, session.count));
+            socket.send(*address, self.sealer.seal(self.member, key, sent));
         }
         self.sealer.clear();
     }
@@ -288,10 +289,10 @@ impl Direct {
         for _ in 0..READS_A_POLL {
             let (stretches, more) = socket.receive();
             for stretch in stretches {
-                let (from, count) = (stretch.first.from, stretch.first.count);
+                let (from, is_trial) = (stretch.first.from, stretch.first.is_of_first_bundle());
                 let Some((session, opener)) = self.inbound.get_mut(&from) else { continue };
                 opener.open(stretch, &mut self.spare, |frame| {
-                    if count == TRIAL {
+                    if is_trial {
                         return self
                             .handshakes
                             .push((from, Handshake::Works { session: *session }));
@@ -309,31 +310,47 @@ impl Direct {
         frames
     }
 
+    /// The agent has a key for this rank, as the sender or as the receiver.
+    pub fn on_key(&mut self, KeyScope { from, request, .. }: KeyScope, secret: Secret) {
+        let KeyRequest { to, session, cipher } = request;
+        if from == self.member {
+            if let Some(own) = self.session(to, session).filter(|own| own.key.is_none()) {
+                own.key = Some(Key { cipher, secret });
+                self.try_path(to, session);
+            }
+        } else if (self.inbound.len() < SESSIONS_MAX || self.inbound.contains_key(&from))
+            && let Some(cipher) = self.cipher.min(Some(cipher))
+            && let Ok(socket) = self.open()
+            && let Ok(address) = socket.udp.local_addr()
+        {
+            let accept = Handshake::Accept { session, address, roomy: socket.is_roomy(), cipher };
+            self.inbound.insert(from, (session, Opener::new(Key { cipher, secret })));
+            self.handshakes.push((from, accept));
+        }
+    }
+
+    /// Sends a session's first bundle, once it has both its key and its address.
+    fn try_path(&mut self, to: MemberId, session: u64) {
+        if let Some(Session { key: Some(key), accepted: Some((_, cipher)), sent: 0, .. }) =
+            self.session(to, session)
+        {
+            key.cipher = key.cipher.min(*cipher);
+            self.send(to, FRAME_BYTES_MAX, |trial| trial.fill(0));
+            self.flush();
+        }
+    }
+
     pub fn on_handshake(&mut self, from: MemberId, handshake: Handshake) {
         match handshake {
-            Handshake::Offer { session, key } => {
-                if (self.inbound.len() < SESSIONS_MAX || self.inbound.contains_key(&from))
-                    && let Some(cipher) = self.cipher.min(Some(key.cipher))
-                    && let Ok(socket) = self.open()
-                    && let Ok(address) = socket.udp.local_addr()
-                {
-                    let accept =
-                        Handshake::Accept { session, address, roomy: socket.is_roomy(), cipher };
-                    self.inbound.insert(from, (session, Opener::new(Key { cipher, ..key })));
-                    self.handshakes.push((from, accept));
-                }
-            }
             Handshake::Accept { session, address, roomy, cipher } => {
-                if let Some(session) = self.session(from, session).filter(|own| own.count < TRIAL) {
-                    (session.address, session.roomy) = (Some(address), roomy);
-                    session.key.cipher = session.key.cipher.min(cipher);
-                    self.send(from, FRAME_BYTES_MAX, |trial| trial.fill(0));
-                    self.flush();
+                if let Some(own) = self.session(from, session).filter(|own| own.sent == 0) {
+                    (own.accepted, own.roomy) = (Some((address, cipher)), roomy);
+                    self.try_path(from, session);
                 }
             }
             Handshake::Works { session } => {
                 if let Some(session) = self.session(from, session) {
-                    session.works = session.count >= TRIAL;
+                    session.works = session.sent > 0;
                 }
             }
             Handshake::Nudge => {}

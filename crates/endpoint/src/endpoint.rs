@@ -6,7 +6,7 @@ use causeway_delivery::{
 };
 use causeway_placement::Profiler;
 use causeway_segment::Port;
-use causeway_wire::local::{Stage, Welcome};
+use causeway_wire::local::{Stage, ToAgent, Welcome};
 use causeway_wire::{MemberId, RankSettings};
 
 use crate::membership::Membership;
@@ -268,6 +268,9 @@ impl<B: Buffer> Endpoint<B> {
         }
         self.delivery.unblock();
         self.transmit();
+        while let Some(request) = self.paths.direct.key_requests.pop() {
+            self.membership.tell(&ToAgent::Key(request));
+        }
     }
 
     #[inline]

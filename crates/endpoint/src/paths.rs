@@ -137,7 +137,7 @@ impl Paths {
     /// One that finds no room is dropped, and its session is tried again later.
     fn send_handshakes(&mut self) {
         for (to, handshake) in self.direct.handshakes.drain(..) {
-            let urgent = matches!(handshake, Handshake::Offer { .. } | Handshake::Nudge);
+            let urgent = matches!(handshake, Handshake::Nudge);
             let address = Address { from: self.member, to, lane: Lane::Control, urgent };
             let bytes = codec::encode(&handshake);
             if let Some(port) = &mut self.port {

@@ -1,5 +1,6 @@
 //! Authenticated connections between two hosts: TLS over TCP, and QUIC datagrams beside it.
 
+pub mod exporter;
 pub mod handshake;
 mod patience;
 pub mod quic;

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::direct::{KeyRequest, KeyScope, Secret};
 use crate::{
     AttemptId, Change, DomainId, Epoch, JobId, MemberId, Program, RankMap, RankSettings, Timeline,
     WorldId,
@@ -53,6 +54,8 @@ pub enum ToAgent {
     State(RankState),
     /// Asks for a new world. Sent again on each new connection until it is answered.
     Spawn(SpawnRequest),
+    /// Asks for a [`ToRank::Key`] for itself and its peer. It may get no answer.
+    Key(KeyRequest),
     /// Answers [`ToRank::Ask`], in the encoding of the crate that asked.
     Answer {
         question: Question,
@@ -141,6 +144,8 @@ pub enum ToRank {
     Address(std::net::IpAddr),
     /// A relay or a connection has failed, so frames in flight may be lost.
     Disrupted,
+    /// For a direct session of which this rank is the sender or the receiver.
+    Key(KeyScope, Secret),
     /// Follows the change that seats the new world.
     Spawned {
         serial: u32,

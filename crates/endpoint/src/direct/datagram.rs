@@ -1,7 +1,8 @@
-//! Frames as datagrams. A *bundle* is frames for one peer, each after its length. It is sealed whole,
-//! then cut into pieces that the kernel sends in one call.
+//! Frames as datagrams. A *bundle* is frames for one peer, each after its length. It is cut into pieces
+//! that the kernel sends in one call. Each piece is sealed by itself, with its header as associated
+//! data and its number as the nonce, so nothing is kept or joined that is not authentic.
 //!
-//! Each piece's header takes the place of sealed bytes, which move to the bundle's end. So a bundle
+//! Each piece's header and tag take the place of the bundle's bytes, which move to its end. So a bundle
 //! is cut and joined where it lies, with no copy.
 
 use std::io::{self, IoSliceMut};
@@ -12,18 +13,19 @@ use causeway_wire::{FRAME_BYTES_MAX, MemberId};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt;
 
-use super::cipher::{Key, TAG_BYTES};
+use super::cipher::{Key, TAG_BYTES, wipe_stack};
+use super::replay::ReplayWindow;
 
-/// A piece starts with its sender, the bundle's count in its session, its own index, and the last index.
+/// A piece starts with its sender, its number in its session, its index in its bundle, and the last index.
 const HEADER_BYTES: usize = 14;
+/// The tag follows the header.
+const PREFIX_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// This fits an MTU of 1,400 with IPv6.
 const PIECE_BYTES: usize = 1352;
 const LENGTH_BYTES: usize = 2;
 /// The kernel takes less than 64 KiB in one call.
 const PIECES_MAX: usize = 48;
-const SEALED_BYTES_MAX: usize = PIECES_MAX * (PIECE_BYTES - HEADER_BYTES);
-const CUT_BYTES_MAX: usize = PIECES_MAX * PIECE_BYTES;
-const BUNDLE_BYTES_MAX: usize = SEALED_BYTES_MAX - TAG_BYTES;
+const BUNDLE_BYTES_MAX: usize = PIECES_MAX * (PIECE_BYTES - PREFIX_BYTES);
 const _: () = assert!(LENGTH_BYTES + FRAME_BYTES_MAX <= BUNDLE_BYTES_MAX);
 /// The most that the kernel joins into one read.
 const READ_BYTES: usize = 64 << 10;
@@ -31,13 +33,11 @@ const READ_BYTES: usize = 64 << 10;
 const READS_A_CALL: usize = 2;
 /// The kernel may allow less.
 const SOCKET_BYTES: usize = 4 << 20;
-/// A bundle may be overtaken by this many. Delivery drops repeats among them.
-const REORDERING_MAX: u64 = 1024;
 
 /// Collects a bundle and seals it, in an allocation that it reuses.
 #[derive(Default)]
 pub struct Sealer {
-    /// The bundle starts after room for the first header.
+    /// The bundle starts after room for the first piece's header and tag.
     pieces: Vec<u8>,
     filled: usize,
 }
@@ -49,7 +49,7 @@ impl Sealer {
 
     /// Has `write` fill the next frame.
     pub fn add(&mut self, length: usize, write: impl FnOnce(&mut [u8])) {
-        let start = HEADER_BYTES + self.filled;
+        let start = PREFIX_BYTES + self.filled;
         self.filled += LENGTH_BYTES + length;
         let (_, cut_bytes) = self.cut_size();
         self.pieces.resize(self.pieces.len().max(cut_bytes), 0);
@@ -60,49 +60,50 @@ impl Sealer {
 
     /// How many pieces the bundle makes, and their bytes.
     fn cut_size(&self) -> (usize, usize) {
-        let pieces = (self.filled + TAG_BYTES).div_ceil(PIECE_BYTES - HEADER_BYTES);
-        (pieces, self.filled + TAG_BYTES + pieces * HEADER_BYTES)
+        let pieces = self.filled.div_ceil(PIECE_BYTES - PREFIX_BYTES);
+        (pieces, self.filled + pieces * PREFIX_BYTES)
     }
 
     pub fn clear(&mut self) {
         self.filled = 0;
     }
 
-    /// The pieces, end to end, of a bundle that has at least one frame.
-    pub fn seal(&mut self, from: MemberId, key: &Key, count: u64) -> &[u8] {
+    /// The pieces, end to end, of a bundle that has at least one frame. Each takes a number from `sent`.
+    pub fn seal(&mut self, from: MemberId, key: &Key, sent: &mut u64) -> &[u8] {
         let (pieces, cut_bytes) = self.cut_size();
-        let (bundle, tag) = self.pieces[HEADER_BYTES..].split_at_mut(self.filled);
-        tag[..TAG_BYTES].copy_from_slice(&key.seal(count, bundle));
-        let mut end = HEADER_BYTES + self.filled + TAG_BYTES;
-        for index in 0..pieces {
-            let at = index * PIECE_BYTES;
-            if index > 0 {
-                let displaced = HEADER_BYTES.min(end - at);
-                end += HEADER_BYTES;
-                self.pieces.copy_within(at..at + displaced, end - displaced);
-            }
-            let header = Header { from, count, index: index as u8, last: pieces as u8 - 1 };
-            header.write(&mut self.pieces[at..]);
+        let mut end = PREFIX_BYTES + self.filled;
+        for at in (1..pieces).map(|index| index * PIECE_BYTES) {
+            let displaced = PREFIX_BYTES.min(end - at);
+            end += PREFIX_BYTES;
+            self.pieces.copy_within(at..at + displaced, end - displaced);
         }
+        for (index, piece) in (0..).zip(self.pieces[..cut_bytes].chunks_mut(PIECE_BYTES)) {
+            let (prefix, body) = piece.split_at_mut(PREFIX_BYTES);
+            let (header, tag) = prefix.split_at_mut(HEADER_BYTES);
+            Header { from, number: *sent, index, last: pieces as u8 - 1 }.write(header);
+            tag.copy_from_slice(&key.seal(*sent, header, body));
+            *sent += 1;
+        }
+        wipe_stack();
         &self.pieces[..cut_bytes]
     }
 }
 
-/// Puts back the bytes that the headers of a bundle's pieces displaced, and gives the sealed bundle.
-fn join(pieces: &mut [u8]) -> Option<&mut [u8]> {
+/// Puts back the bytes that the prefixes of a bundle's opened pieces displaced, and gives the bundle.
+fn join(pieces: &mut [u8]) -> Option<&[u8]> {
     let mut end = pieces.len();
     for at in (1..end.div_ceil(PIECE_BYTES)).rev().map(|index| index * PIECE_BYTES) {
-        let displaced = HEADER_BYTES.min(end.checked_sub(at + HEADER_BYTES)?);
+        let displaced = PREFIX_BYTES.min(end.checked_sub(at + PREFIX_BYTES)?);
         pieces.copy_within(end - displaced..end, at);
-        end -= HEADER_BYTES;
+        end -= PREFIX_BYTES;
     }
-    pieces.get_mut(HEADER_BYTES..end)
+    pieces.get(PREFIX_BYTES..end)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Header {
     pub from: MemberId,
-    pub count: u64,
+    number: u64,
     index: u8,
     last: u8,
 }
@@ -110,23 +111,31 @@ pub struct Header {
 impl Header {
     fn write(self, piece: &mut [u8]) {
         piece[..4].copy_from_slice(&self.from.0.to_le_bytes());
-        piece[4..12].copy_from_slice(&self.count.to_le_bytes());
+        piece[4..12].copy_from_slice(&self.number.to_le_bytes());
         piece[12..HEADER_BYTES].copy_from_slice(&[self.index, self.last]);
     }
 
     fn read(piece: &[u8]) -> Option<Self> {
         let (from, rest) = piece.split_first_chunk()?;
-        let (count, &[index, last, ..]) = rest.split_first_chunk()? else { return None };
-        let (from, count) = (MemberId(u32::from_le_bytes(*from)), u64::from_le_bytes(*count));
-        Some(Self { from, count, index, last })
+        let (number, &[index, last, ..]) = rest.split_first_chunk()? else { return None };
+        let (from, number) = (MemberId(u32::from_le_bytes(*from)), u64::from_le_bytes(*number));
+        Some(Self { from, number, index, last })
+    }
+
+    /// The header of the bundle's next piece, if it has one.
+    fn next(self) -> Option<Self> {
+        let next = || Self { number: self.number.wrapping_add(1), index: self.index + 1, ..self };
+        (self.index < self.last).then(next)
+    }
+
+    pub fn is_of_first_bundle(self) -> bool {
+        self.number == u64::from(self.index)
     }
 }
 
-/// Consecutive pieces of one bundle, end to end.
+/// Datagrams, end to end, whose headers claim that they are consecutive pieces of one bundle.
 pub struct Stretch<'a> {
     pub first: Header,
-    /// The index of its last piece.
-    through: u8,
     pieces: &'a mut [u8],
 }
 
@@ -136,11 +145,10 @@ impl<'a> Stretch<'a> {
         std::iter::from_fn(move || {
             let mut headers = datagrams.chunks(stride.max(1)).map(Header::read);
             let first = headers.next()??;
-            let later = (first.index..first.last).map(|index| Header { index: index + 1, ..first });
+            let later = std::iter::successors(first.next(), |header| header.next());
             let more = later.zip(headers).take_while(|&(due, found)| found == Some(due)).count();
             let bytes = datagrams.len().min((1 + more) * stride.max(1));
-            let pieces = datagrams.split_off_mut(..bytes)?;
-            Some(Self { first, through: first.index + more as u8, pieces })
+            Some(Self { first, pieces: datagrams.split_off_mut(..bytes)? })
         })
     }
 }
@@ -148,56 +156,65 @@ impl<'a> Stretch<'a> {
 /// The receiving end of a session.
 pub struct Opener {
     key: Key,
-    newest: u64,
-    /// The bundle whose pieces are arriving. They must come in order; otherwise it is lost.
+    window: Box<ReplayWindow>,
+    /// The opened pieces of a bundle that is arriving. They must come in order; otherwise it is lost.
     partial: Vec<u8>,
-    expected: (u64, u8),
+    expected: Option<Header>,
 }
 
 impl Opener {
     pub fn new(key: Key) -> Self {
-        Self { key, newest: 0, partial: Vec::new(), expected: (0, 0) }
+        Self { key, window: Box::new(ReplayWindow::new()), partial: Vec::new(), expected: None }
     }
 
-    /// Passes on the frames of the bundle that a stretch completes, if it is authentic and recent. `spare` lends the
+    /// Passes on the frames of the bundle that a stretch completes, if it is authentic and new. `spare` lends the
     /// room to join stretches in, so that idle sessions hold none.
     pub fn open(&mut self, stretch: Stretch<'_>, spare: &mut Vec<u8>, take: impl FnMut(&[u8])) {
-        let Stretch { first: Header { count, index, last, .. }, through, pieces } = stretch;
-        if (index, through) == (0, last) {
-            return self.unseal(count, pieces, take);
+        let Stretch { first, pieces } = stretch;
+        let last = self.open_pieces(first, pieces);
+        wipe_stack();
+        let Some(last) = last else { return };
+        if first.index == 0 && last.next().is_none() {
+            return split_frames(pieces, take);
         }
-        if index == 0 {
+        if first.index == 0 {
             self.partial = std::mem::take(spare);
             self.partial.clear();
-        } else if self.expected != (count, index)
-            || self.partial.len() + pieces.len() > CUT_BYTES_MAX
-        {
+        } else if self.expected != Some(first) {
             return;
         }
         self.partial.extend_from_slice(pieces);
-        self.expected = (count, through.wrapping_add(1));
-        if through == last {
+        self.expected = last.next();
+        if self.expected.is_none() {
             *spare = std::mem::take(&mut self.partial);
-            self.unseal(count, spare, take);
+            split_frames(spare, take);
         }
     }
 
-    fn unseal(&mut self, count: u64, pieces: &mut [u8], mut take: impl FnMut(&[u8])) {
-        if self.newest.saturating_sub(count) < REORDERING_MAX
-            && let Some(sealed) = join(pieces)
-            && let Some((bundle, tag)) = sealed.split_last_chunk_mut()
-            && self.key.open(count, bundle, tag)
-        {
-            self.newest = self.newest.max(count);
-            let mut rest = &*bundle;
-            while let Some((&length, frames)) = rest.split_first_chunk::<LENGTH_BYTES>()
-                && let Some((frame, later)) =
-                    frames.split_at_checked(u16::from_le_bytes(length).into())
-            {
-                take(frame);
-                rest = later;
+    /// Decrypts pieces where they lie. Gives the last one's header if all are authentic, new and consecutive.
+    fn open_pieces(&mut self, first: Header, pieces: &mut [u8]) -> Option<Header> {
+        let (mut due, mut last) = (Some(first), None);
+        for piece in pieces.chunks_mut(PIECE_BYTES) {
+            let header = Header::read(piece).filter(|&header| Some(header) == due)?;
+            let (associated, rest) = piece.split_at_mut(HEADER_BYTES);
+            let (tag, body) = rest.split_first_chunk_mut()?;
+            let is_authentic = self.key.open(header.number, associated, body, tag);
+            if !(is_authentic && self.window.accept(header.number)) {
+                return None;
             }
+            (due, last) = (header.next(), Some(header));
         }
+        last
+    }
+}
+
+fn split_frames(pieces: &mut [u8], mut take: impl FnMut(&[u8])) {
+    let mut rest = join(pieces).unwrap_or_default();
+    while let Some((&length, frames)) = rest.split_first_chunk::<LENGTH_BYTES>()
+        && let Some((frame, later)) = frames.split_at_checked(u16::from_le_bytes(length).into())
+    {
+        take(frame);
+        rest = later;
     }
 }
 

@@ -1,10 +1,15 @@
+use std::io::Write;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixListener;
 use std::time::Duration;
 
-use causeway_wire::DomainId;
+use causeway_wire::local::ToRank;
+use causeway_wire::{DomainId, JobId, Timeline, codec};
 
 use super::*;
+use crate::connection::{Connection, wipe_stack};
 use crate::waiting::sleep_on;
 
 const SENDER: MemberId = MemberId(0);
@@ -43,10 +48,21 @@ fn opened() -> (Direct, Direct) {
     open(direct(SENDER), direct(RECEIVER))
 }
 
+fn scope(sender: &mut Direct) -> KeyScope {
+    assert!(!converses(sender));
+    let request = sender.key_requests.pop().unwrap();
+    KeyScope { job: JobId(1), timeline: Timeline(0), from: SENDER, request }
+}
+
 fn open(mut sender: Direct, mut receiver: Direct) -> (Direct, Direct) {
-    assert!(!converses(&mut sender));
-    pass(&mut sender, &mut receiver);
+    let (scope, secret) = (scope(&mut sender), Secret(Box::new(random().unwrap())));
+    sender.on_key(scope, secret.clone());
+    receiver.on_key(scope, secret);
     pass(&mut receiver, &mut sender);
+    tried(sender, receiver)
+}
+
+fn tried(mut sender: Direct, mut receiver: Direct) -> (Direct, Direct) {
     assert!(!sender.takes(LIGHT), "the trial has not been answered");
     while receiver.handshakes.is_empty() {
         await_datagram(&receiver);
@@ -75,7 +91,10 @@ fn two_ranks_settle_on_the_cipher_that_both_may_use() {
         [(Wide, Wide, Wide), (Wide, Narrow, Narrow), (Narrow, Wide, Narrow)]
     {
         let (mut sender, mut receiver) = open(using(SENDER, offered), using(RECEIVER, allowed));
-        assert_eq!(sender.outbound[&RECEIVER].session.as_ref().unwrap().key.cipher, settled);
+        assert_eq!(
+            sender.outbound[&RECEIVER].session.as_ref().unwrap().key.as_ref().unwrap().cipher,
+            settled
+        );
         assert_carries(&mut sender, &mut receiver);
     }
 }
@@ -86,9 +105,9 @@ fn a_session_carries_frames_until_a_loss_and_is_tried_again_later() {
     assert_carries(&mut sender, &mut receiver);
     assert!(!sender.takes(Route { light: false, after_loss: true, ..LIGHT }));
     sender.tick();
-    assert!(!converses(&mut sender) && sender.handshakes.is_empty());
+    assert!(!converses(&mut sender) && sender.key_requests.is_empty());
     (0..RETRY_TICKS_MIN).for_each(|_| sender.tick());
-    assert!(!converses(&mut sender) && sender.handshakes.len() == 1);
+    assert!(!converses(&mut sender) && sender.key_requests.len() == 1);
 }
 
 #[test]
@@ -120,6 +139,70 @@ fn only_so_many_pairs_that_talk_slowly_are_offered_a_session() {
         (1..1000).for_each(|peer| _ = sender.takes(Route { to: MemberId(peer), ..LIGHT }));
     }
     let offered: std::collections::BTreeSet<_> =
-        sender.handshakes.iter().map(|(to, _)| to).collect();
+        sender.key_requests.iter().map(|request| request.to).collect();
     assert_eq!(offered.len(), SLOW_SESSIONS_MAX);
+}
+
+#[test]
+fn a_key_is_never_printed() {
+    let message = ToRank::Key(scope(&mut direct(SENDER)), Secret(Box::new([171; 16])));
+    assert!(format!("{message:?}").ends_with("Secret(..))"));
+}
+
+/// How often this process's writable memory holds the bytes whose complement is `hidden`.
+fn copies_in_memory(hidden: &[u8; 16]) -> usize {
+    let (maps, memory) =
+        (std::fs::read_to_string("/proc/self/maps"), std::fs::File::open("/proc/self/mem"));
+    let (maps, memory, mut copies) = (maps.unwrap(), memory.unwrap(), 0);
+    for line in maps.lines().filter(|line| line.contains(" rw")) {
+        let mut bounds = line.split([' ', '-']).map(|word| u64::from_str_radix(word, 16));
+        let (start, end) = (bounds.next().unwrap().unwrap(), bounds.next().unwrap().unwrap());
+        let mut bytes = zeroize::Zeroizing::new(vec![0; (end - start) as usize]);
+        if memory.read_exact_at(&mut bytes, start).is_ok() {
+            let is_copy = |window: &&[u8]| window.iter().zip(hidden).all(|(a, b)| a ^ b == 0xff);
+            copies += bytes.windows(hidden.len()).filter(is_copy).count();
+        }
+    }
+    copies
+}
+
+/// Has a key reach two ranks by an agent's socket, and leaves no copy on the agent's side.
+#[inline(never)]
+fn keys_from_an_agent(scope: KeyScope, hidden: &[u8; 16]) -> [Secret; 2] {
+    let path = std::env::temp_dir().join(format!("causeway-key-{}", scope.request.session));
+    let listener = UnixListener::bind(&path).unwrap();
+    let mut connection = Connection::open(path.to_str().unwrap()).unwrap();
+    std::fs::remove_file(path).unwrap();
+    let mut agent = listener.accept().unwrap().0;
+    let frame = codec::frame(&ToRank::Key(scope, Secret::default()));
+    for _ in 0..2 {
+        agent.write_all(&frame[..frame.len() - hidden.len()]).unwrap();
+        hidden.iter().for_each(|byte| agent.write_all(&[!byte]).unwrap());
+    }
+    [(); 2].map(|()| match connection.next().unwrap() {
+        Some(ToRank::Key(_, secret)) => secret,
+        other => panic!("{other:?}"),
+    })
+}
+
+#[test]
+fn no_key_stays_in_memory_for_an_image_to_take() {
+    for cipher in [Cipher::Narrow, Cipher::Wide] {
+        let using = |member| Direct { cipher: Some(cipher), ..direct(member) };
+        let (mut sender, mut receiver, hidden) =
+            (using(SENDER), using(RECEIVER), random().unwrap());
+        let scope = scope(&mut sender);
+        let [first, second] = keys_from_an_agent(scope, &hidden);
+        wipe_stack();
+        // The receiver's answer may overtake the sender's key.
+        receiver.on_key(scope, first);
+        pass(&mut receiver, &mut sender);
+        sender.on_key(scope, second);
+        let (mut sender, mut receiver) = tried(sender, receiver);
+        assert_carries(&mut sender, &mut receiver);
+        assert!(copies_in_memory(&hidden) >= 2);
+        sender.set_address(None);
+        receiver.set_address(None);
+        assert_eq!(copies_in_memory(&hidden), 0);
+    }
 }
