@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use causeway_harness::{Lab, Resize, example};
+use causeway_harness::{Lab, Resize, compile, example};
 
 use crate::{assert_same_bits, domains, nodes};
 
@@ -18,6 +18,38 @@ fn ever_used(lab: &Lab, job: &str) -> Vec<String> {
 fn fill_memory(lab: &Lab, node: &str) {
     lab.write("meminfo", "MemTotal: 64000000 kB\nMemAvailable: 1000 kB\n");
     lab.exec(node, "mount --bind meminfo /proc/meminfo").succeeded();
+}
+
+#[test]
+fn a_job_that_was_started_on_named_nodes_keeps_to_them_at_home() {
+    let lab = Lab::up("--domain home:4 --domain east:1 --rtt-ms 10");
+    let other = lab.run("--name other --hosts home-2,home-3 -n 1 sh -c 'echo up; exec sleep 600'");
+    let ring = format!("{} --stop-file stop", example("elastic"));
+    let job = lab.run(&format!("--name j --elastic --hosts home-0:3,home-1 -n 3 {ring}"));
+    other.wait_for("up");
+    job.wait_for("ranks 3");
+
+    lab.resize("move j 0-2:east").done();
+    lab.resize("shrink j east").done();
+    lab.resize("move j 0-2:east").done();
+    lab.resize("move j 0-2:home").done();
+    lab.resize("join j home:3").done();
+    lab.resize("grow j home --spread").done();
+    assert_eq!(ever_used(&lab, "j"), ["east-0", "home-0", "home-1"]);
+
+    lab.resize("move j 0:home-3").done();
+    assert_eq!(nodes(&lab, "j")[0], "home-3");
+    lab.write("stop", "");
+    job.wait().succeeded().said("elastic: ok");
+}
+
+#[test]
+fn spawned_ranks_keep_to_the_allocation_too() {
+    let lab = Lab::up("--domain home:3");
+    let family = compile("tests/mpi/programs/family.c");
+    lab.write("stop", "");
+    lab.run(&format!("--name j --hosts home-1 -n 2 {family} home")).wait().succeeded();
+    assert_eq!(ever_used(&lab, "j"), ["home-1"]);
 }
 
 #[test]

@@ -21,9 +21,13 @@ impl Job {
         self.hosts().clone()
     }
 
-    /// A test for the nodes that it may use without a new offer: those that it holds, and home's.
+    /// A test for the nodes that it may use without a new offer: those that it holds, and at home
+    /// its allocation, or all nodes if it has none.
     pub fn may_use(&self) -> impl Fn(NodeId) -> bool {
-        let held = self.held_nodes();
-        move |node| node.domain() == DomainId::HOME || held.contains(&node)
+        let (held, allocation) = (self.held_nodes(), &self.spec().allocation);
+        move |node| {
+            let has_all_home = allocation.is_empty() && node.domain() == DomainId::HOME;
+            has_all_home || allocation.contains(&node) || held.contains(&node)
+        }
     }
 }

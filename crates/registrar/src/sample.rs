@@ -168,6 +168,7 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
         programs: vec![program],
         settings: settings(),
         snapshots: Default::default(),
+        allocation: Default::default(),
     };
     let (token, seats) =
         (Token(id.0.into()), Vec::from_iter((0..3).map(|member| seat(member, home, 0))));

@@ -83,6 +83,7 @@ impl Site {
         let client = patiently(|| Client::connect(&self.loopback.cluster)).await;
         let spec = JobSpec {
             snapshots: Default::default(),
+            allocation: Default::default(),
             name: "job".into(),
             console: client.mesh().id(),
             programs: vec![Program {

@@ -120,7 +120,14 @@ impl World {
             Program { path: "model".into(), arguments: vec![], directory: "/".into(), number: 0 };
         let (name, programs) = (format!("job {index}"), vec![program]);
         self.launch(|console| Request::Create {
-            spec: JobSpec { name, console, programs, settings, snapshots: Default::default() },
+            spec: JobSpec {
+                name,
+                console,
+                programs,
+                settings,
+                snapshots: Default::default(),
+                allocation: Default::default(),
+            },
             seats,
         });
     }

@@ -1,12 +1,13 @@
 //! What the user asked to run.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, stored};
+use crate::{HostId, NodeId, stored};
 
 /// The part of a job that never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub struct JobSpec {
     /// The policy that it starts with.
     #[serde(deserialize_with = "stored::since_4")]
     pub snapshots: SnapshotPolicy,
+    /// The nodes at home that it was started on by name. With none, it may use all of home's.
+    #[serde(deserialize_with = "stored::since_4")]
+    pub allocation: BTreeSet<NodeId>,
 }
 
 /// When a fixed-size job is copied, so that it can outlive its nodes.

@@ -68,7 +68,7 @@ async fn run(
     programs: Vec<Program>,
     limits: Limits,
 ) -> anyhow::Result<u8> {
-    let (seats, _allocation) = place(client, cluster, options, parts).await?;
+    let (seats, allocation) = place(client, cluster, options, parts).await?;
     let mut roots = options
         .files
         .iter()
@@ -123,6 +123,7 @@ async fn run(
     };
     let spec = JobSpec {
         snapshots: Default::default(),
+        allocation,
         name: options.name.clone().unwrap_or_else(|| default_name(&programs[0])),
         console: client.mesh().id(),
         settings: RankSettings {

@@ -35,6 +35,9 @@ impl Coordinator {
             for node in job.held_nodes() {
                 uses.entry(node).or_default().held_by.push(id);
             }
+            for &node in &job.spec().allocation {
+                uses.entry(node).or_default().allocated_to.push(id);
+            }
         }
         uses
     }

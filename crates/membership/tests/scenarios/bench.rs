@@ -49,6 +49,7 @@ pub fn seats() -> Vec<Seat> {
 pub fn spec(elastic: bool) -> JobSpec {
     JobSpec {
         snapshots: Default::default(),
+        allocation: Default::default(),
         name: "job".into(),
         console: host(0, Role::Operator),
         programs: vec![Program {

@@ -193,6 +193,7 @@ impl Model for Protocol {
         let settings = RankSettings { elastic: self.is_elastic, ..RankSettings::default() };
         let spec = JobSpec {
             snapshots: Default::default(),
+            allocation: Default::default(),
             name: "job".into(),
             console: state.nodes[0].id.0,
             programs: vec![program],
