@@ -91,7 +91,7 @@ fn a_rank_behind_a_wrapper_ends_with_its_keeper() {
 
 #[test]
 fn a_signal_to_all_processes_reaches_each_rank_once_and_leaves_time_for_a_checkpoint() {
-    let lab = Lab::up(&format!("{LAB} --domain west:1"));
+    let lab = Lab::up(&format!("{LAB} --domain west:1 --private-files ."));
     let program = compile("tests/agent/programs/last_checkpoint.c");
     let line = format!(
         "env SLURM_JOB_ID=1 causeway run --name job --on home:2,east:1,west:1 -n 4 {program}"

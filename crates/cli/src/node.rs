@@ -60,6 +60,8 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         Command::Agent(agent) => agent.run(globals)?,
         Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
         Command::Mount { job, agent_socket, fence, roots, local, writable, view } => {
+            // A rank that a batch system has told to stop still writes its checkpoint.
+            causeway_keeper::block_ranks_signals();
             let job = JobId(job);
             causeway_files::mount(MountPlan {
                 job,
