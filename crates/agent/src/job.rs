@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_keeper::ToKeeper;
-use causeway_membership::{Action, CopyId, Ending, Facts, Job, review};
+use causeway_membership::{Action, CopyId, Ending, Facts, ImageAction, Job, review};
 use causeway_wire::JobId;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio_util::sync::CancellationToken;
@@ -16,6 +16,7 @@ use crate::mount::Mount;
 use crate::moving::Move;
 use crate::node::Node;
 use crate::process::Process;
+use crate::recovery::Recovery;
 use crate::setting::Setting;
 use crate::state::Kept;
 use crate::terminal::Terminal;
@@ -26,6 +27,7 @@ const REPEAT_DELAY: Duration = Duration::from_millis(100);
 /// How long the console of a job that is over here may be silent before its output and writes are dropped.
 const CONSOLE_SILENCE_MAX: Duration = Duration::from_secs(10);
 
+/// It lasts for one of the job's timelines, so that nothing of an older one can be left in it.
 pub struct LocalJob {
     pub node: Rc<Node>,
     pub id: JobId,
@@ -34,6 +36,7 @@ pub struct LocalJob {
     disowned: Cell<bool>,
     pub processes: RefCell<BTreeMap<CopyId, Process>>,
     pub moving: RefCell<Option<Move>>,
+    pub recovery: Recovery,
     pub mount: RefCell<Option<Mount>>,
     pub setting: OnceCell<Setting>,
     pub terminal: RefCell<Option<Terminal>>,
@@ -51,6 +54,7 @@ impl LocalJob {
             disowned: Cell::new(false),
             processes: RefCell::default(),
             moving: RefCell::default(),
+            recovery: Recovery::default(),
             mount: RefCell::default(),
             setting: OnceCell::new(),
             terminal: RefCell::default(),
@@ -151,6 +155,12 @@ impl LocalJob {
         self.touch();
     }
 
+    /// As [`Self::disown`], for a timeline that was rolled back. Its ranks will print their output again.
+    pub fn abandon(&self) {
+        self.disown();
+        self.processes.borrow().values().for_each(|process| process.send(ToKeeper::Quit));
+    }
+
     pub fn is_disowned(&self) -> bool {
         self.disowned.get()
     }
@@ -187,10 +197,18 @@ impl LocalJob {
             processes: &known,
             moving: moving.as_ref().map(|(attempt, step)| (*attempt, step)),
             unwritten,
-            images: &Default::default(),
+            images: &self.image_facts(),
         };
         let review = review(job, facts);
         self.node.follower.report(self.id, review.report);
+        for action in review.image_actions {
+            match action {
+                ImageAction::Capture(snapshot, copies) => self.capture(snapshot, copies),
+                ImageAction::Fetch(image) => self.node.fetch_image(self.id, image),
+                ImageAction::Discard(image) => self.node.discard_image(self.id, image),
+                ImageAction::Restore(copy, image) => self.restore(copy, image),
+            }
+        }
         let mut repeat = false;
         for action in review.actions {
             repeat |= self.act(job, action);

@@ -6,8 +6,10 @@
 //! successor finds them there.
 
 pub mod console;
+mod copying;
 mod fence;
 mod gauges;
+mod images;
 mod inquiry;
 mod job;
 mod launch;
@@ -16,6 +18,7 @@ mod moving;
 mod node;
 mod process;
 mod rank;
+mod recovery;
 mod setting;
 mod state;
 mod switch;

@@ -1,38 +1,30 @@
 //! This node's part in a move, as a source and as a target.
 
-mod ties;
-
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_keeper::ToKeeper;
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
-use causeway_mover::{
-    Arrivals, Baggage, Passage, Refusal, Restorer, Served, Source, Staged, Survey, Target,
-};
+use causeway_mover::{Arrivals, Passage, Refusal, Restorer, Served, Staged, Target};
 use causeway_store::Shown;
-use causeway_wire::local::{Question, ToRank};
-use causeway_wire::{AttemptId, Change, DomainId, HostId, JobId, Lane, MemberId, NodeId, codec};
+use causeway_wire::{AttemptId, Change, HostId, JobId, Lane, MemberId};
 use futures::future::{try_join, try_join_all};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::copying::{Original, Unfinished, ended};
 use crate::job::LocalJob;
 use crate::node::Node;
-use crate::process::{Process, Tag};
 use crate::turns::Turn;
 
 /// How long a target waits to hear of an attempt from the log, once a source has spoken of it.
-const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
+pub const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
 
 /// By then the streams of an attempt have ended.
 const TRIM_DELAY: Duration = Duration::from_millis(500);
@@ -64,13 +56,6 @@ impl Drop for Ledger {
             unsafe { libc::malloc_trim(0) };
         });
     }
-}
-
-/// What the target's agent needs to go on where the source's stopped.
-#[derive(Serialize, Deserialize)]
-struct Note {
-    input_offset: u64,
-    signals: usize,
 }
 
 impl LocalJob {
@@ -171,7 +156,7 @@ impl LocalJob {
     async fn each_outgoing(
         &self,
         transfer: &Transfer,
-        phase: impl AsyncFn(Passage, Departing<'_>, Stream) -> Result<(), Refusal>,
+        phase: impl AsyncFn(Passage, Original<'_>, Stream) -> Result<(), Refusal>,
     ) -> Result<(), String> {
         let (job, attempt) = (self.replica().await, transfer.attempt);
         let moves = match job.attempt().map(|open| &open.resize.change) {
@@ -180,9 +165,9 @@ impl LocalJob {
         };
         let one = async |&Mover { copy, target, .. }: &Mover| {
             let stream = self.node.mesh.connect(target.0, causeway_mover::SERVICE, Lane::Bulk);
-            let unfinished = Unfinished(Some(stream.clone()));
+            let unfinished = Unfinished::new(&stream);
             let passage = Passage { job: self.id, attempt, member: copy.member };
-            let source = Departing { job: self, copy, attempt, target, moves };
+            let source = Original { job: self, copy, attempt, departure: Some((target, moves)) };
             let outcome = phase(passage, source, stream).await;
             unfinished.finish();
             outcome.map_err(|cause| {
@@ -192,61 +177,9 @@ impl LocalJob {
         };
         try_join_all(transfer.outgoing.iter().map(one)).await.map(drop)
     }
-
-    /// Lets a stopped copy run. Says whether to do this again, because it has not called back yet.
-    pub fn release(&self, copy: CopyId) -> bool {
-        let mut processes = self.processes.borrow_mut();
-        let process = processes.get_mut(&copy).expect("the review names only listed processes");
-        if process.link.as_ref().is_some_and(|link| !link.frozen) {
-            process.retag(|tag| tag.stopped_for = None);
-            process.baggage.iter_mut().for_each(Baggage::note_release);
-            self.touch();
-            return false;
-        }
-        if let Some((pid, attempt)) = process.pid.zip(process.tag().stopped_for)
-            && let Err(error) = causeway_mover::release(pid, attempt)
-        {
-            tracing::debug!("cannot release {} of job {}: {error}", copy.member, self.id);
-        }
-        true
-    }
-
-    fn serves(&self, path: &Path) -> bool {
-        self.setting
-            .get()
-            .is_some_and(|setting| setting.served.iter().any(|root| path.starts_with(root)))
-    }
 }
 
-/// Drops what an abandoned move has queued, which would otherwise still cross the link.
-struct Unfinished(Option<Stream>);
-
-impl Unfinished {
-    fn finish(mut self) {
-        self.0 = None;
-    }
-}
-
-impl Drop for Unfinished {
-    fn drop(&mut self) {
-        self.0.iter().for_each(Stream::abort);
-    }
-}
-
-struct Departing<'a> {
-    job: &'a LocalJob,
-    copy: CopyId,
-    attempt: AttemptId,
-    target: NodeId,
-    /// All of the attempt's.
-    moves: &'a [(MemberId, NodeId)],
-}
-
-fn ended() -> io::Error {
-    io::Error::other("it has ended")
-}
-
-impl causeway_mover::Turn for Departing<'_> {
+impl causeway_mover::Turn for Original<'_> {
     async fn wait(&self) {
         if let Some(ledger) = self.job.ledger(self.attempt) {
             ledger.turn.wait().await;
@@ -255,83 +188,6 @@ impl causeway_mover::Turn for Departing<'_> {
 
     fn pass_on(&self) {
         self.job.ledger(self.attempt).inspect(|ledger| ledger.turn.count_sent());
-    }
-}
-
-impl Source for Departing<'_> {
-    fn pid(&self) -> u32 {
-        self.job
-            .processes
-            .borrow()
-            .get(&self.copy)
-            .and_then(|process| process.pid)
-            .unwrap_or_default()
-    }
-
-    fn has_company(&self) -> bool {
-        self.moves.iter().any(|&(member, node)| node == self.target && member != self.copy.member)
-    }
-
-    fn baggage(&self) -> Option<Baggage> {
-        self.job.processes.borrow().get(&self.copy)?.baggage.clone()
-    }
-
-    fn is_at_home(&self) -> bool {
-        self.job.node.follower.node().0.domain() == DomainId::HOME
-    }
-
-    async fn survey(&self) -> io::Result<Vec<u8>> {
-        let answer = self.job.with_process(self.copy, |process| process.ask(Question::Survey));
-        let mut survey: Survey =
-            codec::decode(&answer.ok_or_else(ended)?.await.map_err(|_| ended())?)?;
-        let is_parted = |member| !self.moves.contains(&(member, self.target));
-        survey.obstacles.extend(self.job.broken_tie(self.copy, &survey, is_parted).await);
-        if survey.obstacles.is_empty() {
-            survey.obstacles.extend(self.job.outwait_commands(self.copy).await);
-        }
-        Ok(codec::encode(&survey))
-    }
-
-    async fn freeze(&self, image: OwnedFd) -> io::Result<()> {
-        let is_between_connections =
-            |process: &Process| process.link.is_none() && !process.has_ended();
-        let is_settled =
-            || !self.job.processes.borrow().get(&self.copy).is_some_and(is_between_connections);
-        self.job.until(|| is_settled().then_some(())).await;
-        let sent = self.job.with_process(self.copy, |process| {
-            process.retag(|tag| tag.stopped_for = Some(self.attempt));
-            let link = process.link.as_mut()?;
-            link.frozen = true;
-            link.send(ToRank::Freeze(self.attempt), Some(image));
-            Some(())
-        });
-        sent.flatten().ok_or_else(ended)
-    }
-
-    /// The new copy cannot be released before this has arrived. By then the console has the old
-    /// copy's output and home has its writes, so both stay in order.
-    async fn note(&self) -> Vec<u8> {
-        let note = async {
-            self.job.running_command(self.copy).map_or(Ok(()), Err)?;
-            let stopped = self
-                .job
-                .with_process(self.copy, |process| (process.flush(), process.tag().signals));
-            let (flushed, signals) = stopped.ok_or("it has ended")?;
-            self.job.sync_files().await?;
-            Ok::<_, String>(Note {
-                input_offset: flushed.await.map_err(|_| "it has ended")?,
-                signals,
-            })
-        };
-        codec::encode(&note.await)
-    }
-
-    fn serves(&self, path: &Path) -> bool {
-        self.job.serves(path)
-    }
-
-    async fn look_in_view(&self, paths: Vec<OsString>) -> io::Result<HashMap<OsString, Shown>> {
-        self.job.look_in_view(paths).await
     }
 }
 
@@ -374,11 +230,7 @@ impl Arriving {
 impl Target for Arriving {
     async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String> {
         let job = self.expected(passage).await?;
-        let setting = job.setting().await.map_err(|error| format!("{error:#}"))?;
-        // From the domain's cache. Whatever is still missing then comes from the rank's own node.
-        if let Some(seat) = job.replica().await.seat(passage.member) {
-            let _ = job.land_program(setting, seat.program.index()).await;
-        }
+        job.ready_for(passage.member).await?;
         // This node begins its own part once its outgoing ranks can be surveyed.
         let decided = job.replica_when(|job| job.decided() >= passage.attempt);
         let ledger = tokio::select! {
@@ -391,30 +243,13 @@ impl Target for Arriving {
 
     async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()> {
         let job = self.expected(passage).await.map_err(io::Error::other)?;
-        let setting = job.setting().await.map_err(io::Error::other)?;
-        let (copy, secret) =
-            (CopyId { member: passage.member, made_by: passage.attempt }, rand::random());
-        if job.processes.borrow().contains_key(&copy) {
-            return Err(io::Error::other("it has arrived already"));
-        }
-        let tag =
-            Tag { secret, stopped_for: Some(passage.attempt), restored: true, ..Tag::default() };
-        job.processes.borrow_mut().insert(copy, Process::new(tag));
-        let mut launch = job.bare_launch(setting, copy.member, secret);
-        (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
-        job.start_keeper(copy, launch, Some(restorer.image), None);
-        Ok(())
+        let copy = CopyId { member: passage.member, made_by: passage.attempt };
+        job.start_restorer(copy, passage.attempt, restorer).await
     }
 
     async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
-        let note = codec::decode::<Result<_, String>>(&note).map_err(|error| error.to_string())?;
-        let Note { input_offset, signals } = note?;
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        let taken = self.expected(passage).await?.with_process(copy, |process| {
-            process.retag(|tag| tag.signals = signals);
-            process.send(ToKeeper::InputFrom(input_offset));
-        });
-        taken.ok_or_else(|| "its new copy has ended".into())
+        self.expected(passage).await?.take_note(copy, &note)
     }
 
     fn serves(&self, job: JobId, path: &Path) -> bool {

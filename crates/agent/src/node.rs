@@ -19,6 +19,7 @@ use causeway_wire::{DomainId, JobId, Role, codec};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::images::{self, Images};
 use crate::job::LocalJob;
 use crate::state::{self, Kept, State};
 use crate::switch::Switch;
@@ -45,6 +46,7 @@ pub struct Node {
     pub follower: Follower,
     pub switch: Switch,
     pub mover: Mover,
+    pub images: Images,
     pub warehouse: Warehouse,
     pub fetcher: Fetcher,
     jobs: RefCell<BTreeMap<JobId, Rc<LocalJob>>>,
@@ -60,6 +62,7 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let node = Rc::new(Node::start(options).await?);
     started(&node.mesh, Gauges::start(node.clone())).await?;
+    node.recover_images().await;
     for (job, kept) in node.state.keepers()? {
         match kept {
             Kept::Rank(copy) => node.job(job).recover(copy),
@@ -92,6 +95,7 @@ impl Node {
             warehouse: Warehouse::new(mover.store()),
             fetcher: Fetcher::start(&mesh),
             switch: Switch::default(),
+            images: Images::default(),
             jobs: RefCell::default(),
             job_added: Notify::new(),
             keeper_signalled: Cell::default(),
@@ -108,6 +112,7 @@ impl Node {
         let mounts = state::Listener::bind(&self.state.mount_socket())?;
         let mut moves = self.mesh.listen(causeway_mover::SERVICE);
         let mut keys = self.mesh.listen(rank::keys::SERVICE);
+        let mut images = self.mesh.listen(images::SERVICE);
         let mut turns = self.mesh.listen(crate::turns::SERVICE);
         let mut inquiries = self.mesh.listen(causeway_wire::inquiry::SERVICE);
         let mut questions = self.mesh.listen(causeway_wire::inquiry::NODE_SERVICE);
@@ -121,6 +126,7 @@ impl Node {
                 stream = mounts.accept() => attend(mount::serve(self.clone(), stream)),
                 stream = moves.accept() => attend(moving::serve(self.clone(), stream)),
                 stream = keys.accept() => attend(rank::keys::serve(self.clone(), stream)),
+                stream = images.accept() => attend(images::serve(self.clone(), stream)),
                 stream = turns.accept() => attend(crate::turns::serve(self.clone(), stream)),
                 stream = inquiries.accept() => attend(inquiry::serve(self.clone(), stream)),
                 stream = questions.accept() => attend(inquiry::serve_node(self.clone(), stream)),
@@ -158,8 +164,12 @@ impl Node {
             .borrow_mut()
             .extract_if(.., |id, _| !jobs.contains_key(id))
             .for_each(|(_, job)| job.disown());
+        self.retain_images(|id| jobs.contains_key(&id));
         for (&id, replica) in jobs {
+            let older = self.find(id).filter(|job| job.is_superseded_by(replica));
+            older.iter().for_each(|_| drop(self.jobs.borrow_mut().remove(&id)));
             let job = self.job(id);
+            older.into_iter().for_each(|older| job.succeed(older));
             job.replica.send_replace(Some(replica.clone()));
             job.touch();
         }

@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 /// A round of this size fills its writes without a pause, and may have left more behind.
 const FULL_ROUND_BYTES: usize = 48 << 10;
 
-/// Clones share it. A datagram is a job's number, then parcels.
+/// Clones share it. A datagram is a job's number and its timeline, then parcels.
 #[derive(Clone, Default)]
 pub struct Switch(Arc<Shared>);
 
@@ -172,7 +172,8 @@ impl Switch {
     fn drain(&self, mesh: &Mesh, pace: &mut Pace, scatter: &mut Scatter) -> Round {
         let mut round = Round::Empty;
         for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
-            let (number, mut bytes) = (job.id().0.to_le_bytes(), 0);
+            let (number, timeline, mut bytes) =
+                (job.id().0.to_le_bytes(), job.timeline().0.to_le_bytes(), 0);
             if scatter.is_on() && hub.is_anyone_waiting() {
                 scatter.hurry();
             }
@@ -180,7 +181,7 @@ impl Switch {
                 // For a rank of this node that has not attached yet, the mesh loops back to the hub.
                 let Some(seat) = job.seat(parcel.address.to) else { return true };
                 let (node, lane) = (seat.node.0, parcel.address.lane);
-                let parts = [&number, parcel.bytes()];
+                let parts = [&number, &timeline, parcel.bytes()];
                 pace.sent(node, lane);
                 let stays = node.domain() == mesh.id().domain();
                 // Probes multiply when frames are late, and must not pass for a load that is worth connections.
@@ -209,10 +210,13 @@ impl Switch {
     }
 
     fn deliver(&self, source: HostId, payload: &[u8], deliver: impl Fn(&mut Hub, Parcel<'_>)) {
-        let Some((&number, parcels)) = payload.split_first_chunk() else { return };
+        let Some((&number, rest)) = payload.split_first_chunk() else { return };
+        let Some((&timeline, parcels)) = rest.split_first_chunk() else { return };
         self.with_port(JobId(u32::from_le_bytes(number)), |port| {
             // This also fences a node that the job has given up.
-            if port.job.hosts().contains(&NodeId(source)) {
+            if port.job.hosts().contains(&NodeId(source))
+                && port.job.timeline().0 == u32::from_le_bytes(timeline)
+            {
                 Parcel::split(parcels).for_each(|parcel| deliver(&mut port.hub, parcel));
             }
         });

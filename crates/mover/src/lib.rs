@@ -2,10 +2,12 @@
 //!
 //! Each phase is one stream from the source to the target, and `protocol.rs` gives the conversations.
 //! What lasts from one phase to the next is in the agents' hands: a [`Staged`] for each rank that
-//! leaves, and the [`Arrivals`] of each node.
+//! leaves, and the [`Arrivals`] of each node. A snapshot's image is the same transfer, kept in a file (`saving.rs`).
 
+mod archive;
 mod arrivals;
 mod baggage;
+mod capture;
 mod chunk;
 mod environment;
 mod host;
@@ -14,6 +16,7 @@ mod memory;
 mod pages;
 mod platform;
 mod protocol;
+mod saving;
 mod scan;
 mod source;
 mod target;
@@ -34,6 +37,8 @@ use causeway_wire::AttemptId;
 pub use environment::launch_environment;
 pub use host::{Passage, Restorer, Source, Target};
 pub use platform::Platform;
+pub use protocol::{read as read_message, write as write_message};
+pub use saving::Captured;
 pub use source::Staged;
 pub use target::Served;
 pub use transfer::{Sent, Turn};
@@ -70,6 +75,7 @@ struct Shared {
     platform: Platform,
     restorer: PathBuf,
     store: Arc<Store>,
+    archive: archive::Archive,
 }
 
 impl Mover {
@@ -86,6 +92,7 @@ impl Mover {
         Ok(Self(Arc::new(Shared {
             platform: Platform::detect(&restorer)?,
             restorer,
+            archive: archive::Archive::new(state.join("images")),
             store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),
         })))
     }

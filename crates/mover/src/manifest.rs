@@ -39,7 +39,7 @@ pub struct Manifest {
 }
 
 /// A file on the source.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub path: OsString,
     identity: Identity,
@@ -50,7 +50,7 @@ pub struct Entry {
     usage: Usage,
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Identity {
     inode: u64,
     size: u64,

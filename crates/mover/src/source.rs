@@ -132,24 +132,10 @@ impl Mover {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Sent, Refusal> {
         self.open(Phase::Prepare, passage, source, &mut stream).await?;
-        let (socket, theirs) = ImageSocket::pair()?;
-        source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
-        let start = socket.read_up_to(REFUSAL.len() as u64).await?;
-        if start == REFUSAL {
-            return Err(Refusal::new(String::from_utf8_lossy(
-                &socket.read_up_to(REASON_BYTES_MAX).await?,
-            )));
-        } else if start.is_empty() {
-            return Err(Refusal::new("it ended, or lost its agent, before it could be stopped"));
-        }
+        let (_socket, image) = stop(source).await?;
         protocol::write(&mut stream, &()).await?;
 
         let (mut answers, mut stream) = tokio::io::split(stream);
-        let image = Read::chain(io::Cursor::new(start), socket.0.try_clone()?);
-        let accept = |image: io::Chain<_, UnixStream>| {
-            let accepted = image.into_inner().1.write_all(&[ACCEPTED]);
-            accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
-        };
         let sending = async {
             let image = transfer::send(image, staged.known, source, accept, &mut stream);
             let (sent, note) = tokio::try_join!(image, async { Ok(source.note().await) })?;
@@ -169,6 +155,15 @@ impl Mover {
         source: &impl Source,
         stream: &mut (impl AsyncWrite + Unpin),
     ) -> Result<Survey, Refusal> {
+        let survey = self.survey(source).await?;
+        let (manifest, survey) =
+            self.blocking(|shared| (Manifest::describe(&survey, &shared.store), survey)).await;
+        protocol::write(stream, &Opening { phase, passage, manifest: manifest? }).await?;
+        Ok(survey)
+    }
+
+    /// What a rank needs of another node, with its mapped files named as the agent reaches them.
+    pub(crate) async fn survey(&self, source: &impl Source) -> Result<Survey, Refusal> {
         let mut survey = clear_survey(source).await?;
         if source.is_at_home() {
             self.platform().admit_return(survey.needs)?;
@@ -194,11 +189,33 @@ impl Mover {
         for file in &mut survey.mapped {
             file.local_path = [root.as_ref(), &*file.local_path].join(OsStr::new(""));
         }
-        let (manifest, survey) =
-            self.blocking(|shared| (Manifest::describe(&survey, &shared.store), survey)).await;
-        protocol::write(stream, &Opening { phase, passage, manifest: manifest? }).await?;
         Ok(survey)
     }
+}
+
+/// The image of a stopped rank. It can be read for as long as its [`ImageSocket`] is kept.
+pub type Image = io::Chain<io::Cursor<Vec<u8>>, UnixStream>;
+
+/// Freezes a rank.
+pub async fn stop(source: &impl Source) -> Result<(ImageSocket, Image), Refusal> {
+    let (socket, theirs) = ImageSocket::pair()?;
+    source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
+    let start = socket.read_up_to(REFUSAL.len() as u64).await?;
+    if start == REFUSAL {
+        return Err(Refusal::new(String::from_utf8_lossy(
+            &socket.read_up_to(REASON_BYTES_MAX).await?,
+        )));
+    } else if start.is_empty() {
+        return Err(Refusal::new("it ended, or lost its agent, before it could be stopped"));
+    }
+    let image = Read::chain(io::Cursor::new(start), socket.0.try_clone()?);
+    Ok((socket, image))
+}
+
+/// Tells the rank that all of its image has been read, so that it waits to be released.
+pub fn accept(image: Image) -> io::Result<()> {
+    let accepted = image.into_inner().1.write_all(&[ACCEPTED]);
+    accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
 }
 
 /// A survey that shows no obstacle.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use causeway_snapshot::carrier::{self, PAGE, READY};
 use causeway_store::SHIPPED_BYTES_MAX;
+use causeway_wire::MemberId;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
@@ -70,7 +71,7 @@ impl Mover {
         }
     }
 
-    async fn check(
+    pub(crate) async fn check(
         &self,
         target: &impl Target,
         passage: Passage,
@@ -104,7 +105,7 @@ impl Mover {
     ) -> Outcome {
         let (arrivals, member) = (checked.arrivals.clone(), passage.member);
         let available = self.blocking(|_| memory::available_bytes()).await;
-        arrivals.reserve(member, checked.bytes, available)?;
+        checked.reserve(member, available)?;
         let (files, entries): (Vec<_>, Vec<_>) = checked.missing()?.into_iter().unzip();
 
         let mut offer: Offer = protocol::read(stream).await?;
@@ -131,14 +132,18 @@ impl Mover {
         Ok(protocol::write(stream, &Held::Ok(held)).await?)
     }
 
-    async fn fetch(&self, entry: Entry, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    pub(crate) async fn fetch(
+        &self,
+        entry: Entry,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<()> {
         let content = entry.content.ok_or(io::ErrorKind::InvalidData)?;
         let file = self.blocking(|shared| shared.store.incoming()).await?;
         let file = transfer::receive(stream, Arc::default(), file, content.size).await?;
         self.blocking(move |shared| shared.store.keep(file, entry.path.as_ref(), content)).await
     }
 
-    async fn restore(
+    pub(crate) async fn restore(
         &self,
         target: &impl Target,
         passage: Passage,
@@ -206,13 +211,18 @@ async fn take_leave(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
 }
 
 /// A manifest that this node can meet.
-struct Checked {
+pub(crate) struct Checked {
     arrivals: Arc<Arrivals>,
     bytes: u64,
     mapped: Vec<(Entry, Found)>,
 }
 
 impl Checked {
+    /// Counts the rank against the node's `available` memory.
+    pub fn reserve(&self, member: MemberId, available: u64) -> Result<(), Refusal> {
+        self.arrivals.reserve(member, self.bytes, available)
+    }
+
     /// The files to fetch, and their positions in the manifest.
     fn missing(self) -> Result<Vec<(usize, Entry)>, Refusal> {
         let missing =

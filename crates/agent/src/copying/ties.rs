@@ -134,28 +134,36 @@ impl LocalJob {
 
     /// Adds to the surveys of a node's ranks what only their agent can see, for a planner.
     pub fn add_ties(&self, answers: &mut [(MemberId, Vec<u8>)]) {
-        let decode = |(_, answer): &(_, Vec<u8>)| codec::decode::<Survey>(answer).ok();
-        let surveys: Vec<_> = answers.iter().map(decode).collect();
-        let mut users = BTreeMap::<_, Vec<(MemberId, Usage)>>::new();
-        for (&(member, _), survey) in answers.iter().zip(&surveys) {
-            for file in survey.iter().flat_map(|survey| &survey.temporary) {
-                users.entry(file.path.clone()).or_default().push((member, file.usage));
-            }
-        }
-        for ((member, answer), survey) in answers.iter_mut().zip(surveys) {
-            let Some(mut survey) = survey else { continue };
+        let decode = |(member, answer): &(_, Vec<u8>)| Some((*member, codec::decode(answer).ok()?));
+        let mut surveys: Vec<_> = answers.iter().filter_map(decode).collect();
+        tie(&mut surveys);
+        let mut surveys = BTreeMap::from_iter(surveys);
+        for (member, answer) in answers {
+            let Some(mut survey) = surveys.remove(member) else { continue };
             let copy = self.processes.borrow().keys().copied().rfind(|copy| copy.member == *member);
             let command = copy.and_then(|copy| self.background_command(copy));
             let lasting = command.filter(|command| command.age >= COMMAND_PATIENCE);
             survey.obstacles.extend(lasting.map(|command| command.obstacle()));
-            for file in std::mem::take(&mut survey.temporary) {
-                let others = users[&file.path].iter().filter(|(other, _)| other != member);
-                let tied = others.filter(|(_, usage)| file.usage.max(*usage) == Usage::Writes);
-                survey.companions.extend(tied.map(|(other, _)| other.0));
-            }
-            survey.companions.sort_unstable();
-            survey.companions.dedup();
             *answer = codec::encode(&survey);
         }
+    }
+}
+
+/// Turns the temporary files that a node's ranks share, and that one of them writes, into companions.
+pub fn tie(surveys: &mut [(MemberId, Survey)]) {
+    let mut users = BTreeMap::<_, Vec<(MemberId, Usage)>>::new();
+    for (member, survey) in surveys.iter() {
+        for file in &survey.temporary {
+            users.entry(file.path.clone()).or_default().push((*member, file.usage));
+        }
+    }
+    for (member, survey) in surveys {
+        for file in std::mem::take(&mut survey.temporary) {
+            let others = users[&file.path].iter().filter(|(other, _)| other != member);
+            let tied = others.filter(|(_, usage)| file.usage.max(*usage) == Usage::Writes);
+            survey.companions.extend(tied.map(|(other, _)| other.0));
+        }
+        survey.companions.sort_unstable();
+        survey.companions.dedup();
     }
 }

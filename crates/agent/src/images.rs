@@ -1,0 +1,230 @@
+//! The snapshots' images that this node holds, and how it gets them from other nodes.
+//!
+//! They belong to the node and not to a [`LocalJob`](crate::job::LocalJob), which lasts one timeline.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_membership::{ImageId, Job, Jobs, Progress, Supplier};
+use causeway_mesh::Stream;
+use causeway_mover::{Passage, read_message, write_message};
+use causeway_wire::{JobId, Lane, NodeId, SnapshotId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::copying::Unfinished;
+use crate::moving::LOG_DELAY_MAX;
+use crate::node::Node;
+
+pub const SERVICE: &str = "image";
+
+/// Every supplier is asked this often, and this far apart, since its agent may be restarting.
+const ROUNDS: u32 = 3;
+const ROUND_PAUSE: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Images {
+    held: RefCell<BTreeMap<JobId, BTreeMap<ImageId, Holding>>>,
+    changed: Notify,
+}
+
+struct Holding {
+    progress: Progress,
+    _work: Option<AbortOnDropHandle<()>>,
+}
+
+/// Opens a stream to a supplier.
+#[derive(Serialize, Deserialize)]
+struct Order {
+    job: JobId,
+    /// The version of the job in which the image is wanted.
+    version: u64,
+    image: ImageId,
+    is_awaited: bool,
+}
+
+pub fn passage(job: JobId, ImageId { snapshot, member }: ImageId) -> Passage {
+    Passage { job, attempt: snapshot.attempt(), member }
+}
+
+impl Images {
+    pub fn of(&self, job: JobId) -> BTreeMap<ImageId, Progress> {
+        let held = self.held.borrow();
+        let images = held.get(&job).into_iter().flatten();
+        images.map(|(&image, holding)| (image, holding.progress.clone())).collect()
+    }
+
+    fn progress(&self, job: JobId, image: ImageId) -> Option<Progress> {
+        Some(self.held.borrow().get(&job)?.get(&image)?.progress.clone())
+    }
+
+    fn insert(&self, job: JobId, image: ImageId, holding: Holding) {
+        self.held.borrow_mut().entry(job).or_default().insert(image, holding);
+    }
+
+    /// What could not be had on one timeline is tried again on the next.
+    pub fn forget_failures(&self, job: JobId) {
+        if let Some(images) = self.held.borrow_mut().get_mut(&job) {
+            images.retain(|_, holding| !matches!(holding.progress, Progress::Failed(_)));
+        }
+    }
+}
+
+impl Node {
+    /// Waits for a version of a job of which `holds` is true, on whichever timeline.
+    async fn replica_when(&self, job: JobId, holds: impl Fn(&Job) -> bool) -> Arc<Job> {
+        let mut jobs = self.follower.jobs();
+        loop {
+            let replica =
+                jobs.borrow_and_update().as_ref().and_then(|jobs| jobs.get(&job).cloned());
+            match replica.filter(|replica| holds(replica)) {
+                Some(replica) => return replica,
+                None => jobs.changed().await.expect("the node holds its follower"),
+            }
+        }
+    }
+
+    pub async fn recover_images(&self) {
+        for Passage { job, attempt, member } in self.mover.recover_images().await {
+            let image = ImageId { snapshot: SnapshotId(attempt.0), member };
+            self.images.insert(job, image, Holding { progress: Progress::Done, _work: None });
+        }
+    }
+
+    /// Lists an image, which `work` puts into the archive.
+    pub fn acquire_image(
+        self: &Rc<Self>,
+        job: JobId,
+        image: ImageId,
+        work: impl Future<Output = Result<(), String>> + 'static,
+    ) {
+        let node = self.clone();
+        let task = tokio::task::spawn_local(async move {
+            let progress = work.await.map_or_else(Progress::Failed, |()| Progress::Done);
+            let mut held = node.images.held.borrow_mut();
+            if let Some(holding) = held.get_mut(&job).and_then(|images| images.get_mut(&image)) {
+                holding.progress = progress;
+            }
+            node.images.changed.notify_waiters();
+            node.find(job).inspect(|local| local.touch());
+        });
+        let _work = Some(AbortOnDropHandle::new(task));
+        self.images.insert(job, image, Holding { progress: Progress::Working, _work });
+    }
+
+    pub fn discard_image(&self, job: JobId, image: ImageId) {
+        self.images.held.borrow_mut().get_mut(&job).map(|images| images.remove(&image));
+        self.mover.discard_image(passage(job, image));
+        self.images.changed.notify_waiters();
+    }
+
+    /// Discards the images of every job but those that are `wanted`.
+    pub fn retain_images(&self, wanted: impl Fn(JobId) -> bool) {
+        let gone =
+            Vec::from_iter(self.images.held.borrow_mut().extract_if(.., |&job, _| !wanted(job)));
+        for (job, images) in gone {
+            images.into_keys().for_each(|image| self.discard_image(job, image));
+        }
+    }
+
+    pub fn fetch_image(self: &Rc<Self>, job: JobId, image: ImageId) {
+        let node = self.clone();
+        self.acquire_image(job, image, async move {
+            let mut cause = "no other node has it".to_owned();
+            for round in 0..ROUNDS {
+                tokio::time::sleep(ROUND_PAUSE * round).await;
+                let replica = node.replica_when(job, |_| true).await;
+                let snapshot = replica.snapshot(image.snapshot);
+                let suppliers = snapshot.map(|at| at.suppliers(image.member, node.follower.node()));
+                for supplier in suppliers.unwrap_or_default() {
+                    match node.fetch_from(&replica, image, supplier).await {
+                        Ok(()) => return Ok(()),
+                        Err(why) => {
+                            cause = format!("from {}: {why}", replica.node_name(supplier.node))
+                        }
+                    }
+                }
+            }
+            let rank = node.replica_when(job, |_| true).await.map().rank(image.member);
+            Err(format!("cannot get the image of rank {} ({cause})", rank.unwrap_or_default()))
+        });
+    }
+
+    async fn fetch_from(
+        &self,
+        job: &Job,
+        image: ImageId,
+        supplier: Supplier,
+    ) -> Result<(), String> {
+        let Supplier { node, is_awaited } = supplier;
+        let mut stream = self.mesh.connect(node.0, SERVICE, Lane::Bulk);
+        let unfinished = Unfinished::new(&stream);
+        let fetch = async {
+            let order = Order { job: job.id(), version: job.version(), image, is_awaited };
+            write_message(&mut stream, &order).await?;
+            self.mover.fetch_image(passage(job.id(), image), &mut stream).await
+        };
+        // A stream to a dead node waits for ever.
+        let lost = self.replica_when(job.id(), |job| !job.hosts().contains(&node));
+        tokio::select! {
+            fetched = fetch => fetched.map(|()| unfinished.finish()).map_err(|cause| cause.0),
+            _ = lost => Err("it stopped answering".into()),
+        }
+    }
+
+    /// The image, once it is here, if the job's log lets `peer` have it.
+    async fn grant(&self, peer: NodeId, order: Order) -> Result<Passage, String> {
+        let Order { job, version, image, is_awaited } = order;
+        let heard = self.replica_when(job, |replica| replica.version() >= version);
+        tokio::time::timeout(LOG_DELAY_MAX, heard)
+            .await
+            .map_err(|_| "it has not heard of the snapshot")?;
+        loop {
+            let changed = self.images.changed.notified();
+            let replica = self.replica_when(job, |_| true).await;
+            let is_coming = is_awaited && replica.wants_image(self.follower.node(), image);
+            match self.images.progress(job, image) {
+                _ if !replica.wants_image(peer, image) => return Err("it is not wanted".into()),
+                Some(Progress::Done) => return Ok(passage(job, image)),
+                Some(Progress::Failed(cause)) => return Err(cause),
+                None | Some(Progress::Working) if is_coming => {}
+                None | Some(Progress::Working) => return Err("it has lost its copy".into()),
+            }
+            tokio::select! {
+                () = changed => {}
+                _ = self.replica_when(job, |newer| newer.version() > replica.version()) => {}
+            }
+        }
+    }
+}
+
+/// Answers one stream from a node that wants an image.
+pub async fn serve(node: Rc<Node>, mut stream: Stream) -> anyhow::Result<()> {
+    let (peer, order): (_, Order) = (NodeId(stream.peer()), read_message(&mut stream).await?);
+    let (job, unfinished) = (order.job, Unfinished::new(&stream));
+    let supply = async {
+        node.mover.supply_image(node.grant(peer, order).await, &mut stream).await?;
+        // The peer closes the stream once it has read all.
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    let has_left = async {
+        let admitted = node.replica_when(job, |replica| replica.hosts().contains(&peer));
+        if tokio::time::timeout(LOG_DELAY_MAX, admitted).await.is_ok() {
+            let is_gone = |jobs: &Option<Jobs>| {
+                jobs.iter()
+                    .filter_map(|jobs| jobs.get(&job))
+                    .all(|replica| !replica.hosts().contains(&peer))
+            };
+            drop(node.follower.jobs().wait_for(is_gone).await);
+        }
+    };
+    tokio::select! {
+        supplied = supply => supplied.map(|_| unfinished.finish())?,
+        () = has_left => {}
+    }
+    Ok(())
+}
