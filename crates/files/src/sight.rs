@@ -1,10 +1,11 @@
 //! What a node outside home may learn of the paths that lie outside the job's directories.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +58,10 @@ pub fn temporary_folder(path: &Path) -> Option<PathBuf> {
 /// Paths are absolute, with no `..`, and no link before their last part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
-    /// Answered with a [`Finding::Trail`].
-    Find(OsString),
+    /// Answered with a [`Finding::Trail`] that has each of these.
+    Find(Vec<OsString>),
+    /// The same, for all that the job's programs look at as they start.
+    FindStart,
     /// A rank wants a [`Sight::Withheld`] file. This succeeds if the node has an equal copy.
     Want { path: OsString, own: Option<Fingerprint> },
     /// A rank lists a directory, in which the node has these names.
@@ -69,7 +72,7 @@ pub enum Query {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Finding {
-    /// The path that was asked for, and each that the kernel will ask for if it follows a link there.
+    /// The paths that were asked for, and each that the kernel will ask for if it follows a link there.
     Trail(Vec<(OsString, Sight)>),
     /// Names, each with the file type bits of its mode.
     Names(Vec<(OsString, u32)>),
@@ -83,6 +86,8 @@ pub enum Sight {
     Directory {
         stat: Stat,
         is_target: bool,
+        /// Absent if there are too many.
+        names: Option<NameSet>,
     },
     Link(OsString),
     /// A program or library, to be fetched by its hash.
@@ -94,6 +99,27 @@ pub enum Sight {
     },
     /// It exists, and the node may not read it.
     Withheld,
+}
+
+/// Says which names a directory lacks, and no more than asking for each would.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameSet(Arc<[[u8; 3]]>);
+
+impl NameSet {
+    pub fn of(names: impl Iterator<Item = OsString>) -> Self {
+        let mut hashes: Vec<_> = names.map(|name| Self::hash(&name)).collect();
+        hashes.sort_unstable();
+        Self(hashes.into())
+    }
+
+    /// A false "yes" costs a round trip, and comes once in 1,000 at worst.
+    pub fn may_hold(&self, name: &OsStr) -> bool {
+        self.0.binary_search(&Self::hash(name)).is_ok()
+    }
+
+    fn hash(name: &OsStr) -> [u8; 3] {
+        blake3::hash(name.as_encoded_bytes()).as_bytes().as_chunks().0[0]
+    }
 }
 
 /// Tells two copies of a file apart.

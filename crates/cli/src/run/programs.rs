@@ -18,6 +18,10 @@ const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 /// Stands in for a script, of which the loader can say nothing, to find what is preloaded.
 const SHELL: &str = "/bin/sh";
 
+const SEARCH_PATHS: [&str; 2] = ["PATH", "LD_LIBRARY_PATH"];
+const ALWAYS_USED: [&str; 5] =
+    [LOADER, SHELL, "/etc/ld.so.cache", "/etc/ld.so.preload", "/etc/localtime"];
+
 /// These belong to the loader, and a node that has no view of home's uses its own.
 const C_LIBRARY: [&str; 9] = [
     "ld-linux",
@@ -73,8 +77,21 @@ pub fn offer(
     let is_outside = |path: &PathBuf| path.canonicalize().is_ok_and(|real| !server.serves(&real));
     // A file that this user may run but not read can still be on every node.
     let ship = |path| server.ship(path).ok();
-    let libraries =
-        libraries(program, &environment)?.into_iter().filter(is_outside).filter_map(ship).collect();
+    let variable = |name: &OsStr| {
+        let own = environment.iter().rfind(|(known, _)| known == name);
+        own.map(|(_, value)| value.clone()).or_else(|| std::env::var_os(name))
+    };
+    let libraries = libraries(program, variable)?;
+    let searched = SEARCH_PATHS.iter().filter_map(|name| variable(name.as_ref()));
+    let searched = searched.flat_map(|list| std::env::split_paths(&list).collect::<Vec<_>>());
+    let start = searched.chain(libraries.clone()).chain(ALWAYS_USED.map(PathBuf::from));
+    server.expect(
+        start
+            .chain([program.path.clone().into()])
+            .map(|path| Path::new(&program.directory).join(path)),
+    );
+    let libraries = libraries.into_iter().filter(|path| !is_c_library(path));
+    let libraries = libraries.filter(is_outside).filter_map(ship).collect();
     Ok(ProgramContext {
         program: Some(PathBuf::from(&program.path)).filter(is_outside).and_then(ship),
         libraries,
@@ -85,14 +102,10 @@ pub fn offer(
 /// What the loader would load for a program, with our MPI library in place of MPICH's.
 fn libraries(
     program: &Program,
-    environment: &[(OsString, OsString)],
+    variable: impl Fn(&OsStr) -> Option<OsString>,
 ) -> anyhow::Result<Vec<PathBuf>> {
     let scratch = tempfile::tempdir_in("/tmp").context("cannot make a directory in /tmp")?;
-    let own = |name: &OsStr| {
-        environment.iter().rfind(|(known, _)| known == name).map(|(_, value)| value.clone())
-    };
-    let substitution = causeway_bundle::install(scratch.path())?
-        .environment(|name| own(name).or_else(|| std::env::var_os(name)));
+    let substitution = causeway_bundle::install(scratch.path())?.environment(variable);
     let list = |file: &OsStr| {
         let mut loader = Command::new(LOADER);
         loader.arg("--list").arg(file).envs(substitution.clone());
@@ -111,9 +124,11 @@ fn libraries(
         let path = line.split_once(" => ").map_or(line.trim_start(), |(_, path)| path);
         Some(Path::new(path.rsplit_once(" (0x")?.0))
     });
-    let is_wanted = |path: &&Path| {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        !path.starts_with(scratch.path()) && !C_LIBRARY.iter().any(|part| name.starts_with(part))
-    };
-    Ok(paths.filter(is_wanted).map(|path| Path::new(&program.directory).join(path)).collect())
+    let paths = paths.filter(|path| !path.starts_with(scratch.path()));
+    Ok(paths.map(|path| Path::new(&program.directory).join(path)).collect())
+}
+
+fn is_c_library(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    C_LIBRARY.iter().any(|part| name.starts_with(part))
 }

@@ -4,9 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{Access, OFlags};
 use rustix::io::Errno;
@@ -15,22 +16,31 @@ use super::keys::is_key;
 use super::links::Walk;
 use super::open_file::error_number;
 use super::tree::is_public;
-use super::{Home, Trouble};
+use super::{Home, Server, Trouble};
 use crate::descriptors::{is_program, link_contents, open_plain, path_of, reopen};
 use crate::programs::Cargo;
 use crate::protocol::{Answer, Stat};
-use crate::sight::{Finding, Fingerprint, KERNEL, Query, Sight, is_system, is_under};
+use crate::sight::{Finding, Fingerprint, KERNEL, NameSet, Query, Sight, is_system, is_under};
 
 /// After so many the user has the idea.
 const NAMED_REFUSALS_MAX: usize = 20;
+
+/// The most names in a [`NameSet`], which then takes 48 KiB.
+const NAME_SET_MAX: usize = 16 << 10;
+
+/// A directory that changed more recently may change again and keep its times.
+const CLOCK_STEP_MAX: Duration = Duration::from_secs(2);
 
 pub struct Outside {
     pub began: (Instant, SystemTime),
     /// The canonical paths of the job's programs and of the libraries that they start with.
     pub shipped: Mutex<HashSet<PathBuf>>,
+    /// What those look at as they start, by any name.
+    pub start: Mutex<Vec<PathBuf>>,
     /// Every node asks about the same files, which are read once.
     code: Mutex<HashMap<PathBuf, (Stat, Cargo)>>,
     fingerprints: Mutex<HashMap<PathBuf, (Stat, Fingerprint)>>,
+    name_sets: Mutex<HashMap<PathBuf, (Stat, Option<NameSet>)>>,
     refused: Mutex<HashSet<PathBuf>>,
 }
 
@@ -51,15 +61,28 @@ impl Outside {
             shipped: Mutex::default(),
             code: Mutex::default(),
             fingerprints: Mutex::default(),
+            start: Mutex::default(),
+            name_sets: Mutex::default(),
             refused: Mutex::default(),
         }
+    }
+}
+
+impl Server {
+    /// Names absolute paths that ranks will look at as they start. Each node asks about them all at once.
+    pub fn expect(&self, paths: impl Iterator<Item = PathBuf>) {
+        self.home.outside.start.lock().unwrap().extend(paths);
     }
 }
 
 impl Home {
     pub fn answer_query(&self, query: Query) -> io::Result<Answer> {
         let finding = match query {
-            Query::Find(path) => Finding::Trail(self.trail(path.as_ref())),
+            Query::Find(paths) => self.trail(paths.iter().map(|path| Walk::to(path.as_ref()))),
+            Query::FindStart => {
+                let paths = self.outside.start.lock().unwrap().clone();
+                self.trail(paths.iter().map(|path| Walk::from_root(path)))
+            }
             Query::List { path, own } => Finding::Names(self.names(path.as_ref(), &own)?),
             Query::Want { path, own } => return self.compare(path.as_ref(), own),
             Query::Change(path) => return Err(self.refuse_change(path.as_ref())),
@@ -117,30 +140,57 @@ impl Home {
         self.targets.hold(path) && !self.tree.hides(path) && !is_under(path, &KERNEL)
     }
 
-    fn trail(&self, path: &Path) -> Vec<(OsString, Sight)> {
-        let (mut walk, mut trail, asked) = (Walk::to(path), Vec::new(), Instant::now());
-        while let Some(place) = walk.step() {
-            let mut sight = self.sight(&place);
-            if let Sight::Withheld = sight {
-                // A moved rank opens its inputs by their real paths, and follows no link to them.
-                self.search_for_links(asked);
-                sight = self.sight(&place);
-            }
-            let goes_on = match &sight {
-                Sight::Link(contents) => walk.turn(contents).is_some(),
-                Sight::Directory { .. } => !self.tree.holds(&place),
-                _ => false,
-            };
-            trail.push((place.into(), sight));
-            if !goes_on {
-                break;
+    fn trail(&self, walks: impl Iterator<Item = Walk>) -> Finding {
+        let (mut trail, asked) = (HashMap::new(), Instant::now());
+        for mut walk in walks {
+            while let Some(place) = walk.step() {
+                let goes_on = match trail
+                    .entry(place.clone().into())
+                    .or_insert_with(|| self.sight(&place, asked))
+                {
+                    Sight::Link(contents) => walk.turn(contents).is_some(),
+                    Sight::Directory { .. } => !self.tree.holds(&place),
+                    _ => false,
+                };
+                if !goes_on {
+                    break;
+                }
             }
         }
-        trail
+        Finding::Trail(trail.into_iter().collect())
     }
 
-    fn sight(&self, path: &Path) -> Sight {
-        self.examine(path).unwrap_or_else(|error| Sight::Error(error_number(error)))
+    fn sight(&self, path: &Path, asked: Instant) -> Sight {
+        let mut examined = self.examine(path);
+        if let Ok(Sight::Withheld) = examined {
+            // A moved rank opens its inputs by their real paths, and follows no link to them.
+            self.search_for_links(asked);
+            examined = self.examine(path);
+        }
+        examined.unwrap_or_else(|error| Sight::Error(error_number(error)))
+    }
+
+    /// An automounter's directory, or a Lustre or ZFS one, may lead to more than it lists. Only a
+    /// directory on its parent's file system is taken to be plain.
+    fn name_set(&self, path: &Path, found: &File, metadata: &Metadata) -> Option<NameSet> {
+        if path.parent()?.metadata().ok()?.dev() != metadata.dev() || self.tree.is_secret(path) {
+            return None;
+        }
+        let stat = Stat::from(metadata);
+        let mut known = self.outside.name_sets.lock().unwrap();
+        if let Some((_, names)) =
+            known.get(path).filter(|(then, _)| then.version() == stat.version())
+        {
+            return names.clone();
+        }
+        let entries = path_of(found).read_dir().ok()?.take(NAME_SET_MAX + 1);
+        let names: Vec<_> =
+            entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>().ok()?;
+        let names = (names.len() <= NAME_SET_MAX).then(|| NameSet::of(names.into_iter()));
+        if (SystemTime::UNIX_EPOCH + stat.changed).elapsed().is_ok_and(|age| age > CLOCK_STEP_MAX) {
+            known.insert(path.to_owned(), (stat, names.clone()));
+        }
+        names
     }
 
     fn examine(&self, path: &Path) -> io::Result<Sight> {
@@ -155,8 +205,11 @@ impl Home {
         if metadata.is_dir() {
             // A bind mount or an automounter can give a served directory a second name.
             let root = self.tree.root_like(&metadata).filter(|root| *root != path);
-            let directory =
-                Sight::Directory { stat: (&metadata).into(), is_target: self.is_target(path) };
+            let directory = Sight::Directory {
+                stat: (&metadata).into(),
+                is_target: self.is_target(path),
+                names: self.name_set(path, &found, &metadata),
+            };
             return Ok(root.map_or(directory, |root| Sight::Link(root.into())));
         }
         if metadata.is_symlink() {

@@ -1,24 +1,23 @@
 //! Gets the view ready for ranks that are about to start or arrive, and tells the agent what they will find.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use causeway_store::Shown;
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use tokio::net::{UnixListener, UnixStream};
 
 use super::{View, is_setting};
-use crate::sight::Sight;
-
-/// How long code that was fetched for a rank stays as the rank was promised. Its image may take minutes.
-const HOLD_TIME: Duration = Duration::from_secs(600);
+use crate::sight::{Query, Sight};
 
 impl View {
     /// Answers the list of paths on each connection from the agent.
     pub async fn advise(self: Arc<Self>, listener: UnixListener) -> io::Result<()> {
+        let _ = self.learn(Query::FindStart, "/".as_ref()).await;
         loop {
             tokio::spawn(self.clone().answer(listener.accept().await?.0));
         }
@@ -27,6 +26,13 @@ impl View {
     async fn answer(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
         let (mut reader, mut writer) = causeway_mesh::messages(stream);
         let paths: Vec<OsString> = reader.expect().await?;
+        let places = paths.iter().flat_map(|path| Path::new(path).ancestors());
+        let unknown =
+            places.filter(|place| !self.is_waypoint(place) && self.recall(place).is_none());
+        let unknown: BTreeSet<_> = unknown.map(OsString::from).collect();
+        if !unknown.is_empty() {
+            let _ = self.learn(Query::Find(unknown.into_iter().collect()), "/".as_ref()).await;
+        }
         writer.send(&join_all(paths.iter().map(|path| self.prepare(path.as_ref()))).await).await
     }
 
@@ -34,13 +40,9 @@ impl View {
         if is_setting(path) && self.own.find(path).is_ok() {
             return Shown::Own;
         }
-        let way: Vec<_> =
-            path.ancestors().skip(1).filter(|place| !self.is_waypoint(place)).collect();
-        let (_, sight) =
-            join(join_all(way.iter().map(|place| self.sight(place))), self.sight(path)).await;
-        match sight {
+        match self.sight(path).await {
             Ok(Sight::Code(_, cargo)) => {
-                self.hold(path);
+                self.sights.lock().unwrap().hold(path, Instant::now());
                 match self.land(&cargo).await {
                     Some(_) => Shown::Code(cargo.content()),
                     None => Shown::Nothing,
@@ -51,15 +53,6 @@ impl View {
             Ok(Sight::Withheld | Sight::Directory { .. }) => Shown::Own,
             Ok(Sight::Error(_)) if !self.hides_own(path) => Shown::Own,
             _ => Shown::Nothing,
-        }
-    }
-
-    fn hold(&self, path: &Path) {
-        let mut sights = self.sights.lock().unwrap();
-        for place in path.ancestors().map(PathBuf::from) {
-            sights
-                .entry(place)
-                .and_modify(|(_, until)| *until = (*until).max(Instant::now() + HOLD_TIME));
         }
     }
 }

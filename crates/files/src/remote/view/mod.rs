@@ -6,6 +6,7 @@
 mod arrival;
 mod filesystem;
 mod own;
+mod sights;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
@@ -20,6 +21,7 @@ pub use filesystem::ViewFilesystem;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 pub use own::OwnRoot;
+use sights::Sights;
 
 use super::agent::Agent;
 use super::replies::waypoint;
@@ -28,8 +30,8 @@ use crate::programs::{Cargo, Landed};
 use crate::protocol::{Answer, MountRequest, Request, Stat};
 use crate::sight::{Finding, Fingerprint, Query, Sight, is_system, is_under};
 
-/// A change at home must reach a rank within a second.
-const TRUST_TIME: Duration = Duration::from_secs(1);
+/// How long the kernel may pass through a path without asking. It covers one program's start.
+const TRUST_TIME: Duration = Duration::from_millis(100);
 const FOREVER: Duration = Duration::from_secs(1 << 32);
 
 /// These describe the machine, its network and its users, so a node's own come first.
@@ -41,8 +43,7 @@ pub struct View {
     own: OwnRoot,
     /// Where other file systems are mounted. The way to them never waits for home.
     mount_points: Vec<PathBuf>,
-    /// Home's answers, and until when each may be believed.
-    sights: Mutex<HashMap<PathBuf, (Sight, Instant)>>,
+    sights: Mutex<Sights>,
     landings: Mutex<HashMap<Cargo, Shared<BoxFuture<'static, Option<Landed>>>>>,
 }
 
@@ -80,7 +81,6 @@ impl View {
         self.mount_points.iter().any(|point| point.starts_with(path))
     }
 
-    /// How long a path is taken to stay as it is. A job keeps the system's files as it first saw them.
     fn trust_time(&self, path: &Path) -> Duration {
         if self.is_waypoint(path) || is_system(path) { FOREVER } else { TRUST_TIME }
     }
@@ -89,30 +89,33 @@ impl View {
         self.session.ask(Request::Outside(query)).await
     }
 
-    async fn sight(&self, path: &Path) -> Result<Sight, i32> {
-        let asked = Instant::now();
-        if let Some((sight, _)) =
-            self.sights.lock().unwrap().get(path).filter(|(_, until)| asked < *until)
-        {
-            return Ok(sight.clone());
-        }
-        let Answer::Found(Finding::Trail(trail)) = self.ask(Query::Find(path.into())).await? else {
+    /// Asks home about some paths, and gives its answer for the one that is `wanted`.
+    async fn learn(&self, query: Query, wanted: &Path) -> Result<Sight, i32> {
+        let asked = (Instant::now(), self.session.fence.stamp());
+        let Answer::Found(Finding::Trail(trail)) = self.ask(query).await? else {
             return Err(libc::EIO);
         };
-        let first = trail.first().ok_or(libc::EIO)?.1.clone();
-        let mut sights = self.sights.lock().unwrap();
+        let (mut sights, mut found) = (self.sights.lock().unwrap(), Err(libc::EIO));
         for (place, sight) in trail {
-            let place = PathBuf::from(place);
-            // Another rank may make the file, or a link to it, and then tell this one.
-            let may_appear =
-                matches!(sight, Sight::Error(_) | Sight::Withheld) && !is_system(&place);
-            let until = Instant::now() + self.trust_time(&place);
-            match may_appear {
-                true => sights.remove(&place),
-                false => sights.insert(place, (sight, until)),
-            };
+            if place == wanted {
+                found = Ok(sight.clone());
+            }
+            sights.learn(place.into(), sight, asked);
         }
-        Ok(first)
+        found
+    }
+
+    fn recall(&self, path: &Path) -> Option<Sight> {
+        self.sights.lock().unwrap().recall(path, &self.session.fence, Instant::now())
+    }
+
+    async fn sight(&self, path: &Path) -> Result<Sight, i32> {
+        if let Some(sight) = self.recall(path) {
+            return Ok(sight);
+        }
+        let companions = self.sights.lock().unwrap().companions(path, Instant::now());
+        let paths = companions.into_iter().chain([path.to_owned()]).map(OsString::from);
+        self.learn(Query::Find(paths.collect()), path).await
     }
 
     async fn find(self: &Arc<Self>, path: &Path) -> Result<Node, i32> {
@@ -201,7 +204,7 @@ impl View {
                 None => self.landings.lock().unwrap().remove(cargo),
             };
         }
-        self.sights.lock().unwrap().remove(cargo.path());
+        self.sights.lock().unwrap().forget(cargo.path());
         Err(libc::ESTALE)
     }
 }
