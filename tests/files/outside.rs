@@ -253,7 +253,7 @@ fn a_preloaded_library_reaches_ranks_that_start_in_a_cloud() {
         );
         let lab = lab_after(&options, "printf '#!/bin/sh\\n' > job/script; chmod +x job/script");
         lab.write("tool.c", source);
-        for folder in [lab.path("outside").as_path(), hidden.path()] {
+        for folder in [lab.path("outside").as_path(), hidden.path(), temporary.path()] {
             let tool = folder.join("tool.so").display().to_string();
             lab.exec(
                 "home-login",

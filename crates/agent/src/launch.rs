@@ -72,6 +72,9 @@ impl LocalJob {
             .flat_map(|own| &own.environment);
         let mut variables: BTreeMap<_, _> =
             setting.context.environment.iter().chain(own).cloned().collect();
+        if let Some(list) = variables.get_mut(OsStr::new("LD_PRELOAD")) {
+            *list = shipment.preloads(list, program.directory.as_ref());
+        }
         if !shipment.library_directories.is_empty() {
             let inherited =
                 variables.get(OsStr::new("LD_LIBRARY_PATH")).filter(|paths| !paths.is_empty());

@@ -1,6 +1,8 @@
 //! Getting a node ready for a job's ranks: their environment, the MPI library, directories and programs.
 
 use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -33,6 +35,20 @@ pub struct Setting {
 pub struct Shipment {
     pub program: Option<PathBuf>,
     pub library_directories: Vec<PathBuf>,
+    /// Home's path of each library, and the one here.
+    libraries: Vec<(PathBuf, PathBuf)>,
+}
+
+impl Shipment {
+    /// The list in `LD_PRELOAD`, for a rank that starts in `directory`.
+    pub fn preloads(&self, list: &OsStr, directory: &Path) -> OsString {
+        let names = list.as_bytes().split(|byte| b": ".contains(byte)).map(OsStr::from_bytes);
+        let here = |name| {
+            let shipped = self.libraries.iter().find(|(homes, _)| *homes == directory.join(name));
+            shipped.map_or(name, |(_, here)| here.as_os_str())
+        };
+        names.map(here).collect::<Vec<_>>().join(OsStr::new(":"))
+    }
 }
 
 impl LocalJob {
@@ -110,6 +126,12 @@ impl LocalJob {
         let program = stored.split_off(libraries.len()).pop().flatten();
         let library_directories =
             stored.iter().flatten().filter_map(|path| Some(path.parent()?.to_owned())).collect();
-        Ok(landed.entry(index).or_insert(Shipment { program, library_directories }).clone())
+        let libraries = libraries.iter().zip(stored);
+        let libraries =
+            libraries.filter_map(|(cargo, here)| Some((cargo.path().into(), here?))).collect();
+        Ok(landed
+            .entry(index)
+            .or_insert(Shipment { program, library_directories, libraries })
+            .clone())
     }
 }
