@@ -38,6 +38,11 @@ fn names_that_were_made_moved_or_removed_before_a_barrier_are_so_after_it() {
 }
 
 #[test]
+fn a_rank_stays_in_its_directory_when_another_renames_it() {
+    holds("renamed_directory");
+}
+
+#[test]
 fn shared_mappings_keep_each_others_bytes() {
     holds("mappings");
 }

@@ -179,6 +179,14 @@ pub enum Request {
         directory: bool,
     },
     Outside(Query),
+    /// Runs the request if the directory of this number is still at this path, and else fails with `ESTALE`.
+    Inside {
+        directory: OsString,
+        number: u64,
+        request: Box<Request>,
+    },
+    /// Asks where the directories of recent [`Request::Inside`]s are now.
+    Whereabouts,
 }
 
 /// Where a write's bytes go.
@@ -241,6 +249,7 @@ pub enum Answer {
     },
     Bytes(Bytes),
     Found(Finding),
+    Whereabouts(Vec<(u64, OsString)>),
     Entries {
         entries: Vec<Entry>,
         more: bool,

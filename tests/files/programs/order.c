@@ -101,6 +101,25 @@ static void names(void) {
     }
 }
 
+/* One rank renames the directory that the others are in, and makes another of that name. */
+static void renamed_directory(void) {
+    char *top = getcwd(NULL, 0), path[4200];
+    if (rank == size - 1) REQUIRE(mkdir("run", 0755) == 0 && mkdir("run/inner", 0755) == 0);
+    meet();
+    if (rank < size - 1) REQUIRE(chdir("run") == 0 && access("inner", W_OK) == 0);
+    meet();
+    if (rank == size - 1) REQUIRE(rename("run", "old") == 0 && mkdir("run", 0755) == 0 && mkdir("run/inner", 0755) == 0);
+    meet();
+    sprintf(path, "inner/stayed-%d", rank), rank < size - 1 ? put(path, &rank, sizeof rank) : (void)0;
+    REQUIRE(rank == size - 1 || strstr(getcwd(path, sizeof path), "/old"));
+    sprintf(path, "%s/run/inner/named-%d", top, rank), put(path, &rank, sizeof rank);
+    meet();
+    for (int other = 0; rank == size - 1 && other < rank; other++) {
+        sprintf(path, "old/inner/stayed-%d", other), REQUIRE(number_in(path) == other);
+        sprintf(path, "run/inner/named-%d", other), REQUIRE(number_in(path) == other);
+    }
+}
+
 /* The ranks' bytes lie side by side in every page, and nobody calls `msync`. */
 static void mappings(void) {
     enum { BYTES = 3 * 4096 + 100 };
@@ -185,7 +204,7 @@ int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
-        CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
+        CASE(renamed_directory), CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

@@ -2,6 +2,7 @@
 
 mod blobs;
 mod calls;
+mod directories;
 mod keys;
 mod links;
 mod locks;
@@ -30,6 +31,7 @@ use crate::blocks::{BLOCK_SERVICE, Counter};
 use crate::programs::Cargo;
 use crate::protocol::{Call, Request};
 use blobs::Blobs;
+use directories::Directories;
 use links::Targets;
 use outside::Outside;
 use room::Rooms;
@@ -67,6 +69,7 @@ struct Home {
     blobs: Blobs,
     report: Box<dyn Fn(Trouble) + Send + Sync>,
     rooms: Rooms,
+    directories: Directories,
     /// The error of the first deferred change that failed.
     loss: SetOnce<i32>,
     targets: Targets,
@@ -93,6 +96,7 @@ impl Server {
             blobs: Blobs::new(),
             report: Box::new(report),
             rooms: Rooms::default(),
+            directories: Directories::default(),
             loss: SetOnce::new(),
             targets: Targets::default(),
             outside: Outside::new(),

@@ -52,6 +52,13 @@ impl Session {
         if let Some(&loss) = home.loss.get() {
             return Err(io::Error::from_raw_os_error(loss));
         }
+        let request = match request {
+            Request::Inside { directory, number, request } => {
+                home.directories.check(&home.tree, &directory, number)?;
+                *request
+            }
+            request => request,
+        };
         if let Some(answer) = self.screen(home, &request)? {
             return Ok(answer);
         }
@@ -153,6 +160,10 @@ impl Session {
                 let flags = if directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
                 rustix::fs::unlinkat(parent, name, flags)?;
                 return Ok(Answer::Stat(removed));
+            }
+            Request::Inside { .. } => return Err(Errno::INVAL.into()),
+            Request::Whereabouts => {
+                return Ok(Answer::Whereabouts(home.directories.whereabouts(tree)));
             }
             Request::Outside(query) => return home.answer_query(query),
         }

@@ -23,7 +23,7 @@ use crate::protocol::{
 };
 
 /// How long the kernel may pass through a directory without asking. It asks about files every time.
-const DIRECTORY_TRUST_TIME: Duration = Duration::from_secs(3);
+pub const DIRECTORY_TRUST_TIME: Duration = Duration::from_secs(3);
 const FOREVER: Duration = Duration::from_secs(1 << 32);
 
 /// The kernel's page cache stays out of it, so that the volume alone decides what is current.
@@ -60,12 +60,18 @@ impl Filesystem {
     }
 
     pub fn look_up(&self, thread: u32, path: PathBuf, reply: ReplyEntry) {
+        self.look_up_in(INodeNo::ROOT, thread, path, reply);
+    }
+
+    fn look_up_in(&self, parent: INodeNo, thread: u32, path: PathBuf, reply: ReplyEntry) {
         let asker = (thread, self.0.asking());
         if let Some(stat) = self.0.successor(thread, &path) {
             return entry(&self.0, asker, path, Ok(Answer::Stat(stat)), reply);
         }
-        let request = Request::Stat(Target::Path(path.clone().into()));
-        self.call(request, move |volume, outcome| entry(volume, asker, path, outcome, reply));
+        let (volume, request) = (self.0.clone(), Request::Stat(Target::Path(path.clone().into())));
+        self.0.call_about(parent, request, move |outcome| {
+            entry(&volume, asker, path, outcome, reply)
+        });
     }
 }
 
@@ -107,7 +113,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.look_up(caller.pid(), self.0.child(parent, name), reply);
+        self.look_up_in(parent, caller.pid(), self.0.child(parent, name), reply);
     }
 
     fn forget(&self, _: &Caller, ino: INodeNo, lookups: u64) {
@@ -118,7 +124,8 @@ impl fuser::Filesystem for Filesystem {
         if let Some(stat) = self.0.take_fresh(caller.pid(), ino) {
             return attr(reply, Ok(Answer::Stat(stat)));
         }
-        self.call(Request::Stat(self.target(ino)), move |volume, outcome| {
+        let volume = self.0.clone();
+        self.0.call_about(ino, Request::Stat(self.target(ino)), move |outcome| {
             if let Ok(Answer::Stat(stat)) = &outcome {
                 volume.state().inodes.get(ino).notice(stat);
             }
@@ -150,12 +157,12 @@ impl fuser::Filesystem for Filesystem {
             size: changes.size,
             times,
         };
-        self.call(request, |_, outcome| attr(reply, outcome));
+        self.0.call_about(ino, request, |outcome| attr(reply, outcome));
     }
 
     fn access(&self, _: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
         let request = Request::Access { target: self.target(ino), mask: mask.bits() as u32 };
-        self.call(request, |_, outcome| done(reply, outcome));
+        self.0.call_about(ino, request, |outcome| done(reply, outcome));
     }
 
     /// Every other call ends once home answers, as a call to a disk does.
@@ -419,7 +426,7 @@ impl fuser::Filesystem for Filesystem {
     fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = FileHandle(self.0.session.new_handle().0);
         let request = Request::Access { target: self.target(ino), mask: libc::R_OK as u32 };
-        self.call(request, move |_, outcome| match outcome {
+        self.0.call_about(ino, request, move |outcome| match outcome {
             Ok(_) => reply.opened(handle, FopenFlags::empty()),
             failed => reply.error(errno(failed)),
         });

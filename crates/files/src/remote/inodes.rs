@@ -1,6 +1,7 @@
 //! The files that the kernel knows of, by number, and how to name each to home.
 
 use std::collections::HashMap;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,9 @@ pub struct Inode {
     lookups: u64,
     /// Home's device.
     pub device: u64,
+    pub is_directory: bool,
+    /// It is a directory that another node has removed.
+    pub is_gone: bool,
     pub handles: Vec<Handle>,
     /// Whether a record lock was asked for, which closing any descriptor may then have to drop.
     pub has_record_locks: bool,
@@ -102,6 +106,7 @@ impl Inodes {
         let inode = self.by_number.entry(INodeNo(stat.number())).or_default();
         inode.path = path;
         inode.device = stat.device;
+        (inode.is_directory, inode.is_gone) = (stat.mode & libc::S_IFMT == libc::S_IFDIR, false);
         inode.lookups += 1;
         inode.notice(stat);
         inode
@@ -121,6 +126,20 @@ impl Inodes {
         if let Some(inode) = self.by_number.get_mut(&INodeNo(directory.number())) {
             inode.generation += 1;
         }
+    }
+
+    /// Takes the present paths of directories, and gives the new ones. The `lost` one has gone, unless it
+    /// is among them.
+    pub fn relocate(&mut self, lost: INodeNo, places: Vec<(u64, OsString)>) -> Vec<PathBuf> {
+        self.get(lost).is_gone = true;
+        let mut new = Vec::new();
+        for (number, path) in places {
+            if let Some(inode) = self.by_number.get_mut(&INodeNo(number)) {
+                new.extend((inode.path != path).then(|| PathBuf::from(&path)));
+                (inode.path, inode.is_gone) = (path.into(), false);
+            }
+        }
+        new
     }
 
     pub fn renamed(&mut self, from: &Path, to: &Path) {

@@ -46,7 +46,8 @@ impl Volume {
             return answer(entries, reply);
         }
         let (volume, target) = (self.clone(), state.inodes.get(inode).target());
-        self.session.call(Request::List { target, position }, move |outcome| match outcome {
+        drop(state);
+        self.call_about(inode, Request::List { target, position }, move |outcome| match outcome {
             Ok(Answer::Entries { entries, more }) => {
                 let mut state = volume.state();
                 answer(&entries, reply);

@@ -3,6 +3,7 @@
 mod agent;
 mod caller;
 mod filesystem;
+mod following;
 mod inodes;
 mod listing;
 mod locks;
