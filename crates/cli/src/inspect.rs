@@ -71,10 +71,12 @@ async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow
         }
         Command::Top { job, count } => top(client, job.as_deref(), count, globals).await?,
         Command::Epochs { job } => {
-            let history = client.history(client.job(&job).await?.id()).await?;
+            let id = client.job(&job).await?.id();
+            // The job is read last, so that it knows every rollback among the epochs.
+            let (history, job) = (client.history(id).await?, client.job(&id.to_string()).await?);
             let cluster = client.mesh().cluster();
-            let text = || epochs::render(&history, &cluster);
-            print(globals, &epochs::Json(&history, &cluster), text)?;
+            let text = || epochs::render(&history, &job, &cluster);
+            print(globals, &epochs::Json(&history, &job, &cluster), text)?;
         }
         Command::Cancel { job, force } => return cancel(client, &job, force, globals).await,
     }

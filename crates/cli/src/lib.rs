@@ -8,6 +8,7 @@ mod node;
 mod registrar;
 mod resize;
 mod run;
+mod set;
 mod site;
 
 use std::io::Write;
@@ -54,6 +55,10 @@ enum Command {
     Run(run::Command),
     #[command(flatten)]
     Resize(resize::Command),
+    /// Take a snapshot of a job now, and return when it is safe
+    Snapshot { job: String },
+    /// Change a running job's options
+    Set(set::Options),
     #[command(flatten)]
     Inspect(inspect::Command),
     #[command(flatten)]
@@ -81,6 +86,8 @@ pub fn main() -> ExitCode {
     let result = match command {
         Command::Run(command) => run::execute(command, &globals),
         Command::Resize(command) => resize::execute(command, &globals),
+        Command::Snapshot { job } => resize::snapshot(&job, &globals),
+        Command::Set(options) => set::execute(options, &globals),
         Command::Inspect(command) => inspect::execute(command, &globals),
         Command::Check(command) => check::execute(command, &globals),
         Command::Site(command) => site::execute(command, &globals),

@@ -5,6 +5,7 @@ mod plan;
 mod pool;
 mod progress;
 mod ranks;
+mod recovery;
 mod report;
 mod scene;
 mod turn;
@@ -24,6 +25,7 @@ use causeway_wire::WorldId;
 
 use self::plan::Plan;
 pub use self::pool::pool;
+pub use self::recovery::snapshot;
 use self::report::Report;
 use self::scene::Scene;
 pub use self::scene::inquire;
@@ -49,6 +51,9 @@ pub enum Command {
         /// All of a domain's nodes, or that many of those in use, or one node
         #[arg(required = true, value_name = "DOMAIN[:NODES]|NODE")]
         nodes: Vec<Share>,
+        /// Give up domains that are gone or cannot be emptied in time, and go back to home's snapshot
+        #[arg(long)]
+        abandon: bool,
     },
     /// Move exactly these ranks
     Move {
@@ -150,13 +155,21 @@ fn refuse<T>(reason: impl Into<String>) -> anyhow::Result<T> {
 }
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    conclude(globals, async |client, began, report| perform(&command, client, began, report).await)
+}
+
+/// Runs a request that ends in an outcome, and reports that.
+fn conclude(
+    globals: &Globals,
+    request: impl AsyncFnOnce(&Client, Instant, &mut Report) -> anyhow::Result<Option<Outcome>>,
+) -> anyhow::Result<ExitCode> {
     let began = Instant::now();
     let cluster = Cluster::load(globals.cluster_file()?)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let client = Client::connect(&cluster).await?;
         let mut report = Report::new(globals.json, began);
-        let outcome = refusal_as_outcome(perform(&command, &client, began, &mut report).await)?;
+        let outcome = refusal_as_outcome(request(&client, began, &mut report).await)?;
         report.ended();
         if outcome.is_some() {
             confirm_vacancies(&client, &mut report, &outcome).await;
@@ -199,6 +212,9 @@ async fn perform(
     let options = command.options();
     let first = client.job(&options.job).await?;
     anyhow::ensure!(!first.is_closed(), "job {:?} has ended", options.job);
+    if let Command::Shrink { nodes, abandon: true, .. } = command {
+        return recovery::abandon(client, &first, nodes, options.dry_run, report).await;
+    }
     let members = |job: &Job| Vec::from_iter(job.map().world(WorldId(0)).map(|seat| seat.member));
     let attempt = async |job: Arc<Job>| {
         if command.names_ranks() && members(&job) != members(&first) {

@@ -1,6 +1,6 @@
 //! How a command talks to the registrars.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{anyhow, bail};
@@ -115,9 +115,9 @@ impl Client {
         self.outcome(Request::Protect(job, ProtectionRequest::Snapshot)).await
     }
 
-    /// Gives a domain up, and waits until the job runs without it.
-    pub async fn abandon_domain(&self, job: JobId, domain: DomainId) -> Outcome {
-        self.outcome(Request::Protect(job, ProtectionRequest::Abandon(domain))).await
+    /// Gives domains up, and waits until the job runs without them.
+    pub async fn abandon_domains(&self, job: JobId, domains: BTreeSet<DomainId>) -> Outcome {
+        self.outcome(Request::Protect(job, ProtectionRequest::Abandon(domains))).await
     }
 
     /// Returns once the log has a new policy or the console's word, or no longer needs it.

@@ -157,8 +157,8 @@ pub enum ProtectionRequest {
     SetPolicy(SnapshotPolicy),
     /// Takes a snapshot now. The reply is an outcome.
     Snapshot,
-    /// Gives a domain up, and rolls back if it has ranks. The reply is an outcome.
-    Abandon(DomainId),
+    /// Gives domains up, and rolls back if they have ranks. The reply is an outcome.
+    Abandon(BTreeSet<DomainId>),
     /// From the console: it has noted how far the files and streams are, or why it cannot.
     Marked(SnapshotId, Result<(), String>),
     /// From the console: it has taken them back for this timeline, or why it cannot.

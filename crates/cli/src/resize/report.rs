@@ -37,7 +37,7 @@ pub struct Report {
 }
 
 /// The plan, and the forecasts for it.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Summary {
     domains: Vec<DomainSummary>,
     /// How many ranks move, join or leave.
@@ -123,6 +123,15 @@ impl Report {
         (self.plan, self.seconds) = (Some(summary), None);
     }
 
+    /// The leader chooses where these ranks restart.
+    pub fn plan_abandonment(&mut self, ranks: usize, released_nodes: Vacancies) {
+        let summary = Summary { ranks, released_nodes, ..Summary::default() };
+        if !self.json {
+            summary.print("roll back, and restart");
+        }
+        self.plan = Some(summary);
+    }
+
     /// The nodes that it would call free to switch off.
     pub fn vacancies(&mut self) -> impl Iterator<Item = &mut Vacancies> {
         self.plan.iter_mut().flat_map(|plan| [&mut plan.unused_nodes, &mut plan.released_nodes])
@@ -165,10 +174,13 @@ impl Report {
             let stall = self
                 .stall_seconds
                 .map(|stall| format!(", of which the job stood still for {stall:.2} s"));
-            let bytes = size(self.wide_area_bytes as f64);
+            let bytes = Some(self.wide_area_bytes).filter(|&bytes| bytes > 0);
+            let bytes =
+                bytes.map(|bytes| format!("; {} crossed the wide area", size(bytes as f64)));
             println!(
-                "done: epoch {epoch} in {seconds:.2} s{}; {bytes} crossed the wide area",
-                stall.unwrap_or_default()
+                "done: epoch {epoch} in {seconds:.2} s{}{}",
+                stall.unwrap_or_default(),
+                bytes.unwrap_or_default()
             );
             let free = Vec::from_iter(self.vacancies().flat_map(|nodes| nodes.names()));
             if !free.is_empty() {

@@ -8,7 +8,6 @@ use super::Coordinator;
 use super::decide::clip;
 use super::requests::Held;
 use super::rollbacks::Loss;
-use crate::job::span;
 use crate::messages::{ProtectionRequest, Reply};
 use crate::timing::FREEZE_TIME_MAX;
 use crate::{Event, Job, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep};
@@ -25,9 +24,9 @@ impl Coordinator {
     ) -> Option<Reply> {
         let step = match request {
             ProtectionRequest::Snapshot => return self.for_outcome(held, job, Self::snapshot_now),
-            &ProtectionRequest::Abandon(domain) => {
+            ProtectionRequest::Abandon(domains) => {
                 return self
-                    .for_outcome(held, job, |this, held, job| this.abandon(held, job, domain));
+                    .for_outcome(held, job, |this, held, job| this.abandon(held, job, domains));
             }
             ProtectionRequest::SetPolicy(_) if job.life() != Life::Running => {
                 return Some(Reply::Error(Misfit::Ending.to_string()));
@@ -110,25 +109,31 @@ impl Coordinator {
         }
     }
 
-    fn abandon(&self, held: &Held, job: &Job, domain: DomainId) -> Result<Option<Event>, String> {
-        let name = self.settings.domain_name(domain);
-        let nodes = [job.hosts(), job.offered()].map(|nodes| nodes.range(span(domain)).copied());
-        let lost: BTreeSet<_> = nodes.into_iter().flatten().collect();
-        if domain == DomainId::HOME {
+    fn abandon(
+        &self,
+        held: &Held,
+        job: &Job,
+        domains: &BTreeSet<DomainId>,
+    ) -> Result<Option<Event>, String> {
+        let nodes = job.hosts().iter().chain(job.offered()).copied();
+        let lost: BTreeSet<_> = nodes.filter(|node| domains.contains(&node.domain())).collect();
+        let has_ranks = job.map().seats().iter().any(|seat| lost.contains(&seat.node));
+        let names: Vec<_> = domains.iter().map(|&id| self.settings.domain_name(id)).collect();
+        let names = names.join(" and ");
+        if domains.contains(&DomainId::HOME) {
             return Err("home cannot be abandoned".into());
-        } else if job.rollback().is_none()
-            && job.map().seats().iter().all(|at| !lost.contains(&at.node))
-        {
+        } else if !has_ranks && job.rollback().is_none() {
             return Ok(Some(Event::Abandon(held.token, lost.into_iter().collect())));
+        } else if !job.snapshots().iter().any(|at| at.survives(|node| lost.contains(&node))) {
+            return Err(format!(
+                "home has no snapshot of the ranks in {names}; wait for them, or use `causeway cancel --force`"
+            ));
         } else if !self.domains.is_live(DomainId::HOME, self.vigil.now()) && !self.is_overdue(held)
         {
             return Ok(None);
         }
-        let cause = format!("domain {name} was abandoned");
-        let loss = Loss { lost, cause: cause.clone(), token: Some(held.token), ..Loss::default() };
-        let plan = self.plan_rollback(job, loss).map_err(|reason| {
-            reason.replacen(&format!("{cause}, and"), &format!("without {name},"), 1)
-        })?;
-        Ok(Some(Event::Protect(Protect::RollBack(plan))))
+        let cause = format!("the operator abandoned {names}");
+        let loss = Loss { lost, cause, token: Some(held.token), ..Loss::default() };
+        Ok(Some(Event::Protect(Protect::RollBack(self.plan_rollback(job, loss)?))))
     }
 }
