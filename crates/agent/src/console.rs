@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 
 use causeway_files::{Cargo, MountTable, Share};
-use causeway_keeper::{Chunk, Input, Limits};
+use causeway_keeper::{Chunk, Input, Limits, Places};
 use causeway_membership::CopyId;
 use causeway_mover::Cpu;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub struct Context {
     pub limits: Limits,
     pub baseline: Option<Cpu>,
     pub shares: Vec<Share>,
+    /// For all of the job's directories. Each node takes out those that it mounts.
+    pub places: Places,
     pub mount_table: MountTable,
     /// Absolute paths of each node's own directories in which ranks may write.
     pub scratch: Vec<OsString>,

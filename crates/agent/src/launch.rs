@@ -49,6 +49,7 @@ impl LocalJob {
             limits: setting.context.limits.clone(),
             namespaces_of: setting.mounted_by,
             reads_input: member == READER,
+            watch: self.watch_plan(setting, secret).map(Box::new),
             ..Launch::default()
         }
     }

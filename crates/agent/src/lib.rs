@@ -6,6 +6,7 @@
 //! successor finds them there.
 
 pub mod console;
+pub mod consoles;
 mod copying;
 mod fence;
 mod gauges;
@@ -25,6 +26,7 @@ mod switch;
 mod terminal;
 mod turns;
 mod view;
+mod watching;
 
 pub use gauges::Gauges;
 pub use node::{Options, run};

@@ -74,6 +74,8 @@ impl LocalJob {
         for local in [node.state.directory(), &node.library_directory] {
             arguments.extend(["--local".into(), local.into()]);
         }
+        let timeline = self.replica.borrow().as_ref().map(|job| job.timeline()).unwrap_or_default();
+        arguments.extend(["--timeline".into(), timeline.0.to_string().into()]);
         arguments.extend(writable.iter().flat_map(|path| ["--writable".into(), path.into()]));
         if has_view {
             let _ = std::fs::remove_dir_all(self.view_directory());
@@ -186,7 +188,7 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
     let Some(local) = node.find(id) else { return Ok(()) };
     let job = local.clone();
     local.spawn(async move {
-        let console = job.replica().await.spec().console;
+        let console = job.replica().await.console();
         match request {
             MountRequest::Session(_) => {
                 let mut home = node.mesh.connect(console, SESSION_SERVICE, Lane::Bulk);

@@ -116,6 +116,7 @@ impl Node {
         let mut turns = self.mesh.listen(crate::turns::SERVICE);
         let mut inquiries = self.mesh.listen(causeway_wire::inquiry::SERVICE);
         let mut questions = self.mesh.listen(causeway_wire::inquiry::NODE_SERVICE);
+        let mut consoles = self.mesh.listen(crate::consoles::SERVICE);
         let (mut jobs, mut reach) = (self.follower.jobs(), self.mesh.reach());
         jobs.mark_changed();
         loop {
@@ -127,6 +128,7 @@ impl Node {
                 stream = moves.accept() => attend(moving::serve(self.clone(), stream)),
                 stream = keys.accept() => attend(rank::keys::serve(self.clone(), stream)),
                 stream = images.accept() => attend(images::serve(self.clone(), stream)),
+                stream = consoles.accept() => attend(crate::consoles::serve(stream)),
                 stream = turns.accept() => attend(crate::turns::serve(self.clone(), stream)),
                 stream = inquiries.accept() => attend(inquiry::serve(self.clone(), stream)),
                 stream = questions.accept() => attend(inquiry::serve_node(self.clone(), stream)),

@@ -63,6 +63,8 @@ pub struct Process {
     /// Its keeper was found after a restart, and has not answered yet.
     pub unknown: bool,
     pub link: Option<Link>,
+    /// Its keeper is known to see all of its file calls.
+    pub is_watched: bool,
     /// Absent unless it has moved here since this agent started.
     pub baggage: Option<causeway_mover::Baggage>,
     pub spawns: Vec<SpawnRequest>,

@@ -136,6 +136,7 @@ impl LocalJob {
     ) -> Result<Captured, String> {
         // After a restart of the agent, it says which files the job's own service supplies.
         self.setting().await.map_err(|error| format!("{error:#}"))?;
+        self.watch_ranks(&[copy]).await?;
         let source = Original { job: self, copy, attempt: snapshot.attempt(), departure: None };
         let captured = self.node.mover.capture(&source, ranks).await.map_err(|cause| cause.0)?;
         Note::decode(&captured.note).map(|_| captured)

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use anyhow::Context as _;
 use causeway_bundle::Installed;
 use causeway_files::{Cargo, Landed, MountTable};
-use causeway_wire::{DomainId, Lane};
+use causeway_wire::{DomainId, HostId, Lane};
 
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext};
 use crate::job::LocalJob;
@@ -53,11 +53,12 @@ impl Shipment {
 
 impl LocalJob {
     pub async fn setting(self: &Rc<Self>) -> anyhow::Result<&Setting> {
-        self.setting.get_or_try_init(|| self.make_setting()).await
+        self.setting
+            .get_or_try_init(|| self.with_console(async |console| self.make_setting(console).await))
+            .await
     }
 
-    async fn make_setting(self: &Rc<Self>) -> anyhow::Result<Setting> {
-        let console = self.replica().await.spec().console;
+    async fn make_setting(self: &Rc<Self>, console: HostId) -> anyhow::Result<Setting> {
         let (mut reader, mut writer) =
             self.node.mesh.connect(console, CONTEXT_SERVICE, Lane::Control).messages();
         writer.send(&()).await?;
@@ -107,11 +108,10 @@ impl LocalJob {
         if let Some(shipment) = landed.get(&index) {
             return Ok(shipment.clone());
         }
-        let console = self.replica().await.spec().console;
         let land = async |cargo: &Cargo| match self
-            .node
-            .warehouse
-            .land(&self.node.fetcher, console, cargo)
+            .with_console(async |console| {
+                self.node.warehouse.land(&self.node.fetcher, console, cargo).await
+            })
             .await
         {
             Ok(Landed::InPlace) => Ok(None),

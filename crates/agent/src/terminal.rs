@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use causeway_keeper::ToKeeper;
 use causeway_mesh::Stream;
-use causeway_wire::Lane;
+use causeway_wire::{HostId, Lane};
 use tokio::sync::mpsc;
 
 use crate::console::{FromConsole, TERMINAL_SERVICE, ToConsole};
@@ -38,6 +38,17 @@ impl Terminal {
 }
 
 impl LocalJob {
+    /// Does something that needs the console, and begins it again if the console is replaced meanwhile.
+    pub async fn with_console<T>(&self, work: impl AsyncFn(HostId) -> T) -> T {
+        loop {
+            let console = self.replica().await.console();
+            tokio::select! {
+                done = work(console) => return done,
+                _ = self.replica_when(|job| job.console() != console) => {}
+            }
+        }
+    }
+
     pub fn tell_console(self: &Rc<Self>, message: ToConsole) {
         let _ = self.open_terminal().send((message, self.changes_so_far()));
     }
@@ -59,8 +70,8 @@ impl LocalJob {
         mut queue: mpsc::UnboundedReceiver<(ToConsole, Changes)>,
         contact: Rc<RefCell<Contact>>,
     ) {
-        let console = self.replica().await.spec().console;
         loop {
+            let console = self.replica().await.console();
             let stream = self.node.mesh.connect(console, TERMINAL_SERVICE, Lane::Small);
             contact.borrow_mut().stream = Some(stream.clone());
             let (mut reader, mut writer) = stream.clone().messages();
@@ -85,6 +96,7 @@ impl LocalJob {
             tokio::select! {
                 _ = send => {}
                 () = receive => {}
+                _ = self.replica_when(|job| job.console() != console) => {}
             }
             stream.abort();
             contact.borrow_mut().failing_since.get_or_insert_with(Instant::now);

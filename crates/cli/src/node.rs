@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use causeway_files::MountPlan;
 use causeway_mesh::Cluster;
-use causeway_wire::JobId;
+use causeway_wire::{JobId, Timeline};
 
 use crate::Globals;
 use crate::site::MetricsOption;
@@ -22,6 +22,8 @@ pub enum Command {
     #[command(hide = true)]
     Mount {
         job: u32,
+        #[arg(long)]
+        timeline: u32,
         agent_socket: PathBuf,
         fence: PathBuf,
         roots: Vec<PathBuf>,
@@ -59,12 +61,13 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     match command {
         Command::Agent(agent) => agent.run(globals)?,
         Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
-        Command::Mount { job, agent_socket, fence, roots, local, writable, view } => {
+        Command::Mount { job, timeline, agent_socket, fence, roots, local, writable, view } => {
             // A rank that a batch system has told to stop still writes its checkpoint.
             causeway_keeper::block_ranks_signals();
             let job = JobId(job);
             causeway_files::mount(MountPlan {
                 job,
+                timeline: Timeline(timeline),
                 agent_socket,
                 fence,
                 roots,

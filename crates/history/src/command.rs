@@ -25,6 +25,11 @@ impl Run {
                 return Err(io::Error::new(io::ErrorKind::AlreadyExists, cause));
             }
         }
+        Self::resume(directory)
+    }
+
+    /// For a console that takes another's place.
+    pub fn resume(directory: &Path) -> io::Result<Self> {
         Recorder::create(directory, "run").map(Self)
     }
 

@@ -23,4 +23,4 @@ mod store;
 pub use disk::is_local;
 pub use journal::{Journal, Undone};
 pub use recorder::{Places, Recorder, Refusal};
-pub use store::STORE_PREFIX;
+pub use store::{STORE_PREFIX, is_store};

@@ -17,7 +17,7 @@ use crate::disk::{self, Draft};
 use crate::interval::Interval;
 use crate::ledger::{Ledger, Tally};
 use crate::record::{BLOCK_BYTES, FileId, Key, Shape, Volumes, Was};
-use crate::store::{NOTICE_AGE_MAX, Notice, STORE_PREFIX, Store};
+use crate::store::{NOTICE_AGE_MAX, Notice, Store, is_store};
 
 /// Past this many names and files a writer forgets what it has saved, and asks the store again.
 const REMEMBERED_MAX: usize = 1 << 16;
@@ -164,9 +164,7 @@ impl Recorder {
             places.iter().filter(|place| name.starts_with(place)).map(|place| place.len()).max()
         };
         let (root, exempt) = (depth(&self.places.roots), depth(&self.places.exempt));
-        let is_in_store =
-            name.iter().any(|part| part.as_encoded_bytes().starts_with(STORE_PREFIX.as_bytes()));
-        if is_in_store || !name.is_absolute() {
+        if name.iter().any(is_store) || !name.is_absolute() {
             return Ok(None);
         }
         let nearest = || name.ancestors().skip(1).find_map(|path| Found::at(path.into()).ok());

@@ -1,6 +1,6 @@
 //! A job's hidden directory: its intervals, and the file that tells writers which one is open.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
@@ -14,6 +14,10 @@ use crate::interval::Interval;
 
 /// How the name of every job's store begins. No rank may reach one, since the console acts on its records.
 pub const STORE_PREFIX: &str = ".causeway-job-";
+
+pub fn is_store(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(STORE_PREFIX.as_bytes())
+}
 
 /// How long a writer on a network's file system goes by a [`Notice`] that it has read. Reading it takes
 /// a round trip to the server, and a rollback waits this long for writers that were given up.

@@ -77,6 +77,9 @@ pub struct JobStatus {
     pub name: String,
     pub state: &'static str,
     pub elastic: bool,
+    /// The host of its console.
+    pub console: Option<String>,
+    pub detached: bool,
     pub epoch: u32,
     pub ranks: usize,
     pub domains: BTreeMap<String, Footprint>,
@@ -208,6 +211,8 @@ impl JobStatus {
                 Life::Ending(_) => "ending",
                 Life::Closed(_) => "ended",
             },
+            console: job.console_site().map(|site| site.host_name.clone()),
+            detached: job.is_detached(),
             elastic: job.spec().settings.elastic,
             epoch: job.epoch().0,
             ranks: job.map().seats().len(),

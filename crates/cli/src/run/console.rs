@@ -1,9 +1,8 @@
-//! The services that `run` offers its job's nodes: context, standard streams and files.
+//! The services that a console offers its job's nodes: context, standard streams and files.
 
 use std::collections::BTreeSet;
 
-use std::io::{self, IsTerminal};
-use std::os::fd::AsFd;
+use std::io;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -13,26 +12,23 @@ use causeway_membership::Job;
 use causeway_mesh::{Mesh, Stream};
 use causeway_wire::NodeId;
 use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 
+use super::book::Book;
 use super::input::Feeder;
-use super::output::Printer;
-use super::patient::Patient;
+use super::tenure::Tenure;
+use super::transcript::Entry;
 
 /// How far the console's view of the job may lag a node's.
 const LOG_DELAY_MAX: Duration = Duration::from_secs(60);
-
-/// How often unfinished lines, such as prompts, are shown on a terminal.
-const PROMPT_DELAY: Duration = Duration::from_millis(500);
 
 pub struct Console {
     context: Context,
     files: Server,
     marker: Mutex<Weak<Marker>>,
-    printer: Mutex<Printer<Patient>>,
-    feeder: Feeder,
+    pub book: Arc<Book>,
+    feeder: Arc<Feeder>,
     nodes: watch::Sender<Nodes>,
-    /// A failure of a standard stream, which ends the job.
-    pub broken: watch::Sender<Option<io::Error>>,
 }
 
 #[derive(Default)]
@@ -44,41 +40,26 @@ struct Nodes {
 }
 
 impl Console {
-    pub fn start(
-        mesh: &Mesh,
-        context: Context,
-        files: Server,
-        label: bool,
-    ) -> io::Result<Arc<Self>> {
-        let own = |stream: &dyn AsFd| stream.as_fd().try_clone_to_owned().map(Patient::new);
-        let broken = watch::Sender::default();
-        let (served, write_lost) = (files.clone(), broken.clone());
-        tokio::spawn(async move { write_lost.send_replace(Some(served.loss().await)) });
-        let input_broken = broken.clone();
+    pub fn start(mesh: &Mesh, context: Context, files: Server, tenure: &Tenure) -> Arc<Self> {
+        let (served, book) = (files.clone(), tenure.book.clone());
+        tokio::spawn(async move {
+            let loss = served.loss().await;
+            // A console that has been replaced fails its writes on purpose.
+            let _ = spawn_blocking(move || (book.confirm_tenure(), book.fail(loss))).await;
+        });
         let console = Arc::new(Self {
             context,
             files: files.clone(),
             marker: Mutex::default(),
-            printer: Mutex::new(Printer::new(own(&io::stdout())?, own(&io::stderr())?, label)),
-            feeder: Feeder::start(own(&io::stdin())?, move |error| {
-                drop(input_broken.send_replace(Some(error)))
-            }),
+            book: tenure.book.clone(),
+            feeder: tenure.feeder.clone(),
             nodes: watch::Sender::default(),
-            broken,
         });
         tokio::spawn(files.serve_blocks(mesh.clone()));
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);
         console.offer(mesh, TERMINAL_SERVICE, |nodes| &nodes.ever, Self::serve_terminal);
         console.offer(mesh, SESSION_SERVICE, |nodes| &nodes.hosts, Self::serve_files);
-        if io::stdout().is_terminal() {
-            let console = console.clone();
-            std::thread::spawn(move || {
-                while console.release_lines().is_ok() {
-                    std::thread::sleep(PROMPT_DELAY);
-                }
-            });
-        }
-        Ok(console)
+        console
     }
 
     /// Takes note of a new version of the job.
@@ -88,10 +69,6 @@ impl Console {
             nodes.ever.extend(job.hosts());
         });
         self.files.retain_nodes(|node| job.hosts().contains(&node));
-    }
-
-    pub fn release_lines(&self) -> io::Result<()> {
-        self.printer.lock().unwrap().release()
     }
 
     fn offer<F: Future<Output = io::Result<()>> + Send>(
@@ -135,7 +112,10 @@ impl Console {
     }
 
     async fn serve_files(self: Arc<Self>, stream: Stream) -> io::Result<()> {
-        let node = NodeId(stream.peer());
+        let (node, book) = (NodeId(stream.peer()), self.book.clone());
+        if book.is_stored() {
+            spawn_blocking(move || book.enter(Entry::Serving(node))).await?;
+        }
         self.files.serve_session(node, stream, || self.nodes.borrow().hosts.contains(&node)).await
     }
 
@@ -149,9 +129,10 @@ impl Console {
                 Some(input) = inputs.recv() => writer.send(&input).await?,
                 message = reader.expect() => match message? {
                     ToConsole::Output(copy, chunk) => {
-                        let next = tokio::task::spawn_blocking(move || console.print(copy, chunk)).await?;
+                        let next = spawn_blocking(move || console.book.print(copy, chunk)).await?;
                         writer.send(&FromConsole::Taken(copy, next)).await?;
                     }
+                    ToConsole::InputWanted(copy, _) if !self.book.hears(copy) => {}
                     ToConsole::InputWanted(copy, offset) => {
                         while feeding.try_join_next().is_some() {}
                         let fed = fed.clone();
@@ -162,15 +143,5 @@ impl Console {
                 },
             }
         }
-    }
-
-    /// Output that cannot be printed is dropped, so that the job, which this ends, can clear.
-    fn print(&self, copy: causeway_membership::CopyId, chunk: causeway_keeper::Chunk) -> u64 {
-        let next = chunk.number + 1;
-        self.printer.lock().unwrap().print(copy, chunk).unwrap_or_else(|error| {
-            self.broken
-                .send_if_modified(|broken| broken.is_none() && broken.replace(error).is_none());
-            next
-        })
     }
 }

@@ -1,6 +1,9 @@
-//! `causeway run`: starts a job, and stays as its console until it has ended.
+//! `causeway run`: starts a job, and stays as its console until it has ended or leaves it to a daemon.
 
+mod book;
 mod console;
+mod daemon;
+mod detach;
 mod hosts;
 mod hydra;
 mod input;
@@ -8,13 +11,16 @@ mod options;
 mod output;
 mod patient;
 mod programs;
+mod protection;
+mod spool;
 mod supervise;
+mod tenure;
+mod transcript;
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
@@ -22,36 +28,68 @@ use causeway_agent::console::Context;
 use causeway_control::Client;
 use causeway_files::{MountTable, Scope, Server, Trouble};
 use causeway_history::command::Run;
-use causeway_keeper::Limits;
+use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
 use causeway_membership::Job;
 use causeway_mesh::Cluster;
-use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
+use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode, codec};
+use clap::Parser;
 pub use hydra::as_mpiexec;
 
-use crate::Globals;
+use crate::{Arguments, Globals};
 use console::Console;
+use daemon::{Daemon, Duty};
 use options::{Options, Part, Sends};
+use protection::Protector;
+use supervise::Signals;
+use tenure::Tenure;
+use transcript::Entry;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a job, print its output, and exit with its status (also as `mpiexec` and `mpirun`)
     Run(Box<Options>),
+    /// Print a detached job's output from its start, and exit with its status
+    Attach {
+        /// The job's name or id
+        job: String,
+        /// Start each line of output with its rank's member number [default: as the job was started]
+        #[arg(long)]
+        label: bool,
+    },
+    #[command(hide = true)]
+    Console,
 }
 
-pub fn execute(Command::Run(options): Command, globals: &Globals) -> anyhow::Result<ExitCode> {
-    let parts = options.parts().unwrap_or_else(|error| error.exit());
-    let cluster = Cluster::load(globals.cluster_file()?)?;
-    let programs = (0..).zip(&parts).map(|(number, part)| programs::find(part, number));
-    let programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
-    let limits = Limits::current();
-    // Every file that a remote rank has open is open here.
-    crate::raise_descriptor_limit()?;
+pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Run(options) => start(&options, globals, None),
+        Command::Attach { job, label } => {
+            let cluster = Cluster::load(globals.cluster_file()?)?;
+            with_client(&cluster, async |client| detach::attach(client, &job, label).await)
+        }
+        Command::Console => {
+            rustix::process::setsid()?;
+            let duty: Duty = codec::read(&mut std::io::stdin())?;
+            let Arguments { globals, command } = Arguments::try_parse_from(&duty.arguments)?;
+            let crate::Command::Run(Command::Run(options)) = command else {
+                anyhow::bail!("a console takes the command line of `run`");
+            };
+            start(&options, &globals, Some(duty))
+        }
+    }
+}
 
+fn with_client(
+    cluster: &Cluster,
+    work: impl AsyncFnOnce(&Client) -> anyhow::Result<u8>,
+) -> anyhow::Result<ExitCode> {
+    // Every file that a remote rank has open is open in the console.
+    crate::raise_descriptor_limit()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let status = runtime.block_on(async {
-        let client = Client::connect(&cluster).await?;
-        let status = run(&client, &cluster, &options, &parts, programs, limits).await;
+        let client = Client::connect(cluster).await?;
+        let status = work(&client).await;
         client.mesh().close().await;
         status
     });
@@ -60,6 +98,39 @@ pub fn execute(Command::Run(options): Command, globals: &Globals) -> anyhow::Res
     status.map(ExitCode::from)
 }
 
+/// With a duty, this is a detached job's console or a standby.
+fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Result<ExitCode> {
+    let parts = options.parts().unwrap_or_else(|error| error.exit());
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let limits = duty.as_ref().map_or_else(Limits::current, |duty| duty.limits.clone());
+    let to_find =
+        if duty.as_ref().is_some_and(|duty| duty.job.is_some()) { &[] } else { &parts[..] };
+    let programs = (0..).zip(to_find).map(|(number, part)| programs::find(part, number));
+    let programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
+    with_client(&cluster, async |client| {
+        let tenure = match duty {
+            None if options.detach => {
+                let (_, allocation) = place(client, &cluster, options, &parts).await?;
+                return detach::start(client, &programs[0], &allocation, limits, globals.json)
+                    .await;
+            }
+            None => Tenure::foreground(options.label)?,
+            Some(duty) => match Daemon::await_turn(duty, client, options.label).await? {
+                Some(tenure) => tenure,
+                None => return Ok(0),
+            },
+        };
+        let programs =
+            tenure.inherited.as_ref().map_or(programs, |job| job.spec().programs.clone());
+        let status = run(client, &cluster, options, &parts, programs, limits, &tenure).await;
+        match &tenure.daemon {
+            Some(daemon) => daemon.leave(&tenure.book, status),
+            None => status,
+        }
+    })
+}
+
+/// Is the job's console until the job has ended, and returns its exit status.
 async fn run(
     client: &Client,
     cluster: &Cluster,
@@ -67,8 +138,12 @@ async fn run(
     parts: &[Part],
     programs: Vec<Program>,
     limits: Limits,
+    tenure: &Tenure,
 ) -> anyhow::Result<u8> {
-    let (seats, allocation) = place(client, cluster, options, parts).await?;
+    let (seats, allocation) = match tenure.inherited {
+        None => place(client, cluster, options, parts).await?,
+        Some(_) => Default::default(),
+    };
     let mut roots = options
         .files
         .iter()
@@ -77,7 +152,7 @@ async fn run(
     let record = options
         .history
         .as_deref()
-        .map(Run::start)
+        .map(if tenure.inherited.is_some() { Run::resume } else { Run::start })
         .transpose()
         .context("cannot record a history")?;
     let history = options.history.as_deref().map(programs::directory).transpose()?;
@@ -85,20 +160,28 @@ async fn run(
         programs.iter().map(|program| program.directory.clone().into()).chain(history.clone()),
     );
 
-    let files_failed = Arc::new(AtomicBool::new(false));
-    let noted = files_failed.clone();
     let secrets = [cluster.file.clone(), cluster.file.with_file_name("credentials")];
     let scope = Scope {
         directories: roots,
         secrets: secrets.iter().filter_map(|path| path.canonicalize().ok()).collect(),
         home: std::env::home_dir().and_then(|home| home.canonicalize().ok()),
     };
-    let files = Server::new(scope, move |trouble| {
-        noted.fetch_or(!matches!(trouble, Trouble::Warning(_)), Ordering::Relaxed);
-        let (Trouble::FailedWrite(text) | Trouble::Refused(text) | Trouble::Warning(text)) =
-            trouble;
-        eprintln!("causeway: {text}");
+    let book = tenure.book.clone();
+    let files = Server::new(scope, move |trouble| match trouble {
+        Trouble::FailedWrite(text) | Trouble::Refused(text) => {
+            book.enter(Entry::FilesFailed);
+            book.say(text);
+        }
+        Trouble::Irreversible(text) => book.enter(Entry::Irreversible(text)),
+        Trouble::Warning(text) => book.say(text),
     })?;
+    let places = Places {
+        store: tenure.store.clone(),
+        roots: files.roots().map(Into::into).collect(),
+        exempt: Vec::new(),
+        boot_id: Places::own_boot_id(),
+    };
+    let protector = Protector::new(tenure, files.clone(), places.clone());
     let offer = |(program, part): (_, &Part)| {
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())
     };
@@ -112,10 +195,11 @@ async fn run(
         limits,
         baseline: options.cpu_baseline,
         shares: Vec::new(),
+        places,
         mount_table: MountTable::of_this_host()?,
         programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
     };
-    let console = Console::start(client.mesh(), context, files.clone(), options.label)?;
+    let console = Console::start(client.mesh(), context, files.clone(), tenure);
 
     let sends = match options.sends {
         Sends::Confirmed => SendMode::Confirmed,
@@ -134,17 +218,30 @@ async fn run(
         },
         programs,
     };
-    let signals = supervise::Signals::catch()?;
-    let job = create(client, spec, seats, options.name.is_none()).await?;
+    // A daemon that is told to end does so, and a standby takes over.
+    let signals = tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
+    let job = match &tenure.inherited {
+        None => create(client, spec, seats, options.name.is_none()).await?,
+        Some(job) => job.clone(),
+    };
     tokio::spawn(crate::resize::advice::watch(
         client.mesh().clone(),
         client.watch(job.clone()),
         files,
     ));
-    let status = match supervise::until_closed(client, job, &console, signals).await? {
-        0 if files_failed.load(Ordering::Relaxed) => 1,
-        status => status,
+    console.follow(&job);
+    protector.inherit(client, &job).await;
+    tenure.take_office(client, &job).await?;
+    let interrupted = async {
+        match signals {
+            Some(signals) => Ok(supervise::pass_signals(client, job.id(), signals).await),
+            None => std::future::pending().await,
+        }
     };
+    let status = tokio::select! {
+        status = supervise::until_closed(client, job.clone(), &console, &protector) => status,
+        status = interrupted => status,
+    }?;
     record.map(|record| record.ended(status.into(), options.elastic)).transpose()?;
     Ok(status)
 }

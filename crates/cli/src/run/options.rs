@@ -56,6 +56,9 @@ pub struct Options {
     /// Set a variable for all programs
     #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
     pub genv: Vec<(OsString, OsString)>,
+    /// Print the job's name and exit once it runs; `attach` shows its output
+    #[arg(long)]
+    pub detach: bool,
     /// Start each line of output with its rank's member number
     #[arg(long)]
     pub label: bool,

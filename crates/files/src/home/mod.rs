@@ -13,6 +13,7 @@ mod room;
 mod session;
 mod share;
 mod tree;
+mod undoing;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -21,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use causeway_mesh::Mesh;
-use causeway_wire::{NodeId, Role};
+use causeway_wire::{NodeId, Role, Timeline};
 use rustix::fs::{Mode, OFlags};
 pub use share::{Marker, MountTable, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -38,6 +39,7 @@ use room::Rooms;
 use session::Session;
 pub use tree::Scope;
 use tree::Tree;
+use undoing::Undo;
 
 const CALLS_AHEAD_MAX: usize = 2;
 
@@ -60,6 +62,8 @@ pub enum Trouble {
     FailedWrite(String),
     /// A rank was refused what it could have done at home, so the job must not succeed.
     Refused(String),
+    /// A change has been made that no rollback can undo.
+    Irreversible(String),
     Warning(String),
 }
 
@@ -69,6 +73,7 @@ struct Home {
     blobs: Blobs,
     report: Box<dyn Fn(Trouble) + Send + Sync>,
     rooms: Rooms,
+    undo: Undo,
     directories: Directories,
     /// The error of the first deferred change that failed.
     loss: SetOnce<i32>,
@@ -96,6 +101,7 @@ impl Server {
             blobs: Blobs::new(),
             report: Box::new(report),
             rooms: Rooms::default(),
+            undo: Undo::default(),
             directories: Directories::default(),
             loss: SetOnce::new(),
             targets: Targets::default(),
@@ -162,7 +168,8 @@ impl Server {
         admitted: impl Fn() -> bool,
     ) -> io::Result<()> {
         let (mut reader, mut writer) = causeway_mesh::messages(stream);
-        let id: u64 = reader.expect().await?;
+        let (id, timeline): (u64, Timeline) = reader.expect().await?;
+        self.home.undo.wait_for(timeline).await;
         let mut reader = reader.cast::<Call>();
         self.begin_search();
         let session = {
@@ -191,8 +198,16 @@ impl Server {
                     *self.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
                 }
                 let (session, home) = (session.clone(), self.home.clone());
-                let answer = move || session.lock().unwrap().answer(&home, call);
-                if let Some(reply) = tokio::task::spawn_blocking(answer).await? {
+                let number = call.number;
+                let answer = move || {
+                    let admission = home.undo.admit(timeline, id)?;
+                    Some(session.lock().unwrap().answer(&home, &admission, call))
+                };
+                let reply = match tokio::task::spawn_blocking(answer).await? {
+                    Some(reply) => reply,
+                    None => Some(self.home.undo.refuse(number).await),
+                };
+                if let Some(reply) = reply {
                     writer.send(&reply).await?;
                 }
             }
@@ -208,6 +223,10 @@ impl Server {
 
     /// Closes the files of the nodes that have left the job.
     pub fn retain_nodes(&self, keep: impl Fn(NodeId) -> bool) {
-        self.sessions.lock().unwrap().retain(|&(node, _), _| keep(node));
+        let mut sessions = self.sessions.lock().unwrap();
+        for (_, session) in sessions.extract_if(|&(node, _), _| !keep(node)) {
+            // A dead node's connection keeps its session, and with it locks that other ranks need.
+            self.home.undo.retire(session);
+        }
     }
 }

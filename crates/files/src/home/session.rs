@@ -13,6 +13,7 @@ use rustix::io::Errno;
 
 use super::locks::Locks;
 use super::open_file::{OpenFile, error_number};
+use super::undoing::Admission;
 use super::{Home, calls, links};
 use crate::descriptors::{link_contents, path_of, reopen};
 use crate::protocol::{Answer, Call, Handle, Reply, Request, Stat, Target};
@@ -33,7 +34,7 @@ struct OpenFiles(HashMap<Handle, OpenFile>);
 
 impl Session {
     /// Runs a call, or repeats its reply. A call whose reply the mount has already gets none.
-    pub fn answer(&mut self, home: &Home, call: Call) -> Option<Reply> {
+    pub fn answer(&mut self, home: &Home, admission: &Admission, call: Call) -> Option<Reply> {
         while self.replies.pop_front_if(|reply| reply.number < call.answered).is_some() {}
         if call.number < self.next {
             let first = self.replies.front()?.number;
@@ -42,13 +43,13 @@ impl Session {
         self.next = call.number + 1;
         let reply = Reply {
             number: call.number,
-            outcome: self.run(home, call.request).map_err(error_number),
+            outcome: self.run(home, admission, call.request).map_err(error_number),
         };
         self.replies.push_back(reply.clone());
         Some(reply)
     }
 
-    fn run(&mut self, home: &Home, request: Request) -> io::Result<Answer> {
+    fn run(&mut self, home: &Home, admission: &Admission, request: Request) -> io::Result<Answer> {
         if let Some(&loss) = home.loss.get() {
             return Err(io::Error::from_raw_os_error(loss));
         }
@@ -63,6 +64,7 @@ impl Session {
             return Ok(answer);
         }
         let (Self { open, locks, .. }, tree) = (self, &home.tree);
+        admission.before(home, &request, |target| open.find(home, target).ok())?;
         match request {
             Request::Stat(target) => {
                 return calls::stat(&*open.find(home, &target)?).map(Answer::Stat);

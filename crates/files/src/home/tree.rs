@@ -34,6 +34,7 @@ impl Scope {
         };
         // With no `..` and no links, a path is the only way to its file.
         path.components().any(|part| part == Component::ParentDir)
+            || path.iter().any(causeway_undo::is_store)
             || self.secrets.iter().any(|secret| path.starts_with(secret))
             || dot_entry
                 .is_some_and(|entry| !self.directories.iter().any(|named| names(&entry, named)))

@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use causeway_fence::Fence;
-use causeway_wire::JobId;
+use causeway_wire::{JobId, Timeline};
 use fuser::{Config, SessionACL};
 use tokio::sync::oneshot;
 
@@ -41,6 +41,7 @@ use volume::Volume;
 /// What a mount process is to do.
 pub struct MountPlan {
     pub job: JobId,
+    pub timeline: Timeline,
     /// Where the agent takes [`MountRequest`]s.
     pub agent_socket: PathBuf,
     /// The page that orders the node's messages with its file calls, in a directory of the node's own.
@@ -65,7 +66,7 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     let mut namespace = Namespace::enter(&plan)?;
     let agent = Arc::new(Agent::new(plan.job, &plan.agent_socket)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let session = Session::new(Arc::new(Fence::open(&plan.fence)?));
+    let session = Session::new(Arc::new(Fence::open(&plan.fence)?), plan.timeline);
     let spill_directory = plan.fence.parent().ok_or(io::ErrorKind::InvalidFilename)?;
     let reader = Reader::new(agent.clone());
     let new_volume = |root: &Path| {

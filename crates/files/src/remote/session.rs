@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use causeway_fence::Fence;
 use causeway_mesh::MessageWriter;
+use causeway_wire::Timeline;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
@@ -25,6 +26,7 @@ type Then = Box<dyn FnOnce(Outcome) + Send>;
 
 pub struct Session {
     id: u64,
+    timeline: Timeline,
     handles: AtomicU64,
     calls: Mutex<Calls>,
     called: Notify,
@@ -48,9 +50,10 @@ fn cost(request: &Request) -> usize {
 }
 
 impl Session {
-    pub fn new(fence: Arc<Fence>) -> Arc<Self> {
+    pub fn new(fence: Arc<Fence>, timeline: Timeline) -> Arc<Self> {
         Arc::new(Self {
             id: rand::random(),
+            timeline,
             handles: AtomicU64::new(1),
             calls: Mutex::default(),
             called: Notify::new(),
@@ -116,7 +119,7 @@ impl Session {
         loop {
             let (mut reader, mut writer) =
                 causeway_mesh::messages(agent.connect(MountRequest::Session).await);
-            if writer.send(&self.id).await.is_ok() {
+            if writer.send(&(self.id, self.timeline)).await.is_ok() {
                 let receive = async {
                     while let Ok(reply) = reader.expect().await {
                         self.accept(reply);

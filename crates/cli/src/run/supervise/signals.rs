@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use causeway_keeper::RANKS_SIGNALS;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::Instant;
 
@@ -20,7 +19,7 @@ pub struct Signals {
 
 impl Signals {
     #[allow(unsafe_code)]
-    pub fn catch() -> io::Result<Self> {
+    pub fn catch(numbers: &[i32]) -> io::Result<Self> {
         // SAFETY: no handler is installed. Reading a terminal from the background then fails, and
         // does not stop the console.
         let ignored_hangup = unsafe {
@@ -28,7 +27,7 @@ impl Signals {
             libc::signal(libc::SIGHUP, libc::SIG_IGN) == libc::SIG_IGN
         };
         // Under `nohup` a job outlives its terminal.
-        let caught = (RANKS_SIGNALS.into_iter())
+        let caught = (numbers.iter().copied())
             .filter(|&number| number != libc::SIGHUP || !ignored_hangup)
             .map(|number| Ok((number, signal(SignalKind::from_raw(number))?)))
             .collect::<io::Result<_>>()?;

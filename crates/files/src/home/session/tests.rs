@@ -37,7 +37,8 @@ impl Bench {
 
     fn repeat(&mut self, number: u64, request: Request) -> Outcome {
         let call = Call { number, answered: 0, request };
-        let reply = self.session.answer(&self.server.home, call).unwrap();
+        let admission = self.server.home.undo.admit(Default::default(), 0).unwrap();
+        let reply = self.session.answer(&self.server.home, &admission, call).unwrap();
         assert_eq!(reply.number, number);
         reply.outcome
     }

@@ -1,0 +1,141 @@
+//! A detached job's transcript and input, in a directory that home's nodes share.
+//!
+//! Each console writes a file of its own. The next one makes its file before it reads the earlier
+//! ones, and a console confirms nothing without looking for that file. So whatever was confirmed is read.
+
+use std::fs::File;
+use std::io::{self, BufReader, Seek, SeekFrom, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use causeway_wire::codec;
+
+use super::transcript::Entry;
+
+pub fn input_path(directory: &Path) -> PathBuf {
+    directory.join("input")
+}
+
+pub fn is_begun(directory: &Path) -> bool {
+    exists(directory, 0)
+}
+
+/// For when the last entry is written. Nobody needs the input then.
+pub fn finish(directory: &Path) -> io::Result<()> {
+    std::fs::remove_file(input_path(directory))
+}
+
+pub fn is_finished(directory: &Path) -> bool {
+    File::open(input_path(directory)).is_err()
+}
+
+fn path(directory: &Path, generation: u32) -> PathBuf {
+    directory.join(format!("transcript-{generation}"))
+}
+
+/// Opening the directory makes an NFS client forget which names it did not find there.
+fn exists(directory: &Path, generation: u32) -> bool {
+    File::open(directory).is_ok() && path(directory, generation).exists()
+}
+
+pub struct Writer {
+    directory: PathBuf,
+    generation: u32,
+    file: File,
+    is_local: bool,
+}
+
+impl Writer {
+    /// Takes the spool over from any earlier writer.
+    pub fn succeed(directory: &Path) -> io::Result<Self> {
+        let generation =
+            (0..).find(|&generation| !exists(directory, generation)).unwrap_or(u32::MAX);
+        let file = File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path(directory, generation))?;
+        Ok(Self {
+            directory: directory.into(),
+            generation,
+            file,
+            is_local: causeway_undo::is_local(directory),
+        })
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.generation == 0
+    }
+
+    pub fn append(&self, entry: &Entry) -> io::Result<()> {
+        (&self.file).write_all(&codec::frame(entry))
+    }
+
+    /// Makes sure that the next writer will read all entries so far. Says no if there is one already.
+    pub fn commit(&self) -> io::Result<bool> {
+        if !self.is_local {
+            self.file.sync_data()?;
+        }
+        Ok(!exists(&self.directory, self.generation + 1))
+    }
+}
+
+pub struct Reader {
+    directory: PathBuf,
+    generation: u32,
+    offset: u64,
+}
+
+impl Reader {
+    pub fn new(directory: &Path) -> Self {
+        Self { directory: directory.into(), generation: 0, offset: 0 }
+    }
+
+    /// Gives each entry that has come since the last call.
+    pub fn read(&mut self, mut visit: impl FnMut(Entry) -> io::Result<()>) -> io::Result<()> {
+        loop {
+            let is_complete = exists(&self.directory, self.generation + 1);
+            let mut file = BufReader::new(File::open(path(&self.directory, self.generation))?);
+            file.seek(SeekFrom::Start(self.offset))?;
+            loop {
+                match codec::read(&mut file) {
+                    Ok(entry) => visit(entry)?,
+                    // The last entry is still being written, or its writer died in it.
+                    Err(error) if error.raw_os_error().is_none() => break,
+                    Err(error) => return Err(error),
+                }
+                self.offset = file.stream_position()?;
+            }
+            if !is_complete {
+                return Ok(());
+            }
+            (self.generation, self.offset) = (self.generation + 1, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_passes_a_torn_entry_and_a_replaced_writer_confirms_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut reader = Reader::new(directory.path());
+        let mut read = || {
+            let mut entries = Vec::new();
+            reader.read(|entry| Ok(_ = entries.push_mut(format!("{entry:?}")))).unwrap();
+            entries
+        };
+        let first = Writer::succeed(directory.path()).unwrap();
+        first.append(&Entry::Exit(1)).unwrap();
+        (&first.file).write_all(&codec::frame(&Entry::Exit(2))[..5]).unwrap();
+        assert!(first.commit().unwrap());
+        assert_eq!(read(), ["Exit(1)"]);
+
+        let second = Writer::succeed(directory.path()).unwrap();
+        second.append(&Entry::Exit(3)).unwrap();
+        assert!(second.commit().unwrap() && !first.commit().unwrap());
+        assert_eq!(read(), ["Exit(3)"]);
+    }
+}

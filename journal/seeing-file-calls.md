@@ -1,0 +1,46 @@
+# Seeing the file calls of ranks that reach the directory directly
+
+A remote rank's calls all pass through the console. Home's ranks use the shared file system themselves, and a rollback must still
+undo what they did. The mechanism had to see every call, need no root, start in the middle of a run, cost a job that never
+bursts nothing, leave ranks movable, and keep 512 nodes' data out of any one process.
+
+## Options
+
+Microseconds a call, on ext4, three runs each, on a shared 32-core virtual machine at a load of 20 to 30. The watched rows come from
+`crates/undo/examples/watched.rs`. The mount is Causeway's own, on a lab with no delay: a local pass-through mount would save its
+network hops but not its two copies or its lookups, so that row is an upper bound.
+
+| | A call that is not watched | 4 KiB write | 1 MiB write | Create, write, close | `stat` |
+|---|---|---|---|---|---|
+| Nothing | 0.21 to 0.24 | 4.9 to 5.2 | 313 | 31 to 37 | 2 |
+| Seccomp notification, recording | 0.24 to 0.29 | 31 to 33 | 316 to 349 | 140 to 164 | 2 |
+| A FUSE mount | 0.22 to 0.24 | 68 to 191 | 2,000 to 3,400 | 10,000 and more | 4,000 and more |
+
+- **Standing in for the C library** costs nothing and sees too little. A preloaded `write` saw none of the writes of a million
+  `fprintf` calls, since glibc calls itself directly. Static programs and raw calls escape as well.
+- **A local mount** cannot be slid under open descriptors, so every job would pay from its start. The kernel's own pass-through needs
+  root and then hides the writes. The mount would also take Lustre's striping calls and the page cache's coherence from the program.
+- **Seccomp with a handler in the rank** (`SIGSYS`) is quicker, but kills any command that starts without the library, and any thread
+  that blocks the signal. It was not built.
+- **Seccomp user notification**, answered by a thread of the keeper, was chosen. The call runs in the rank after the keeper has looked,
+  so no data moves. Children inherit the filter.
+
+A filter cannot be switched off, and cannot tell a file's descriptor from a pipe's. Even a write to `/dev/null` costs 14 µs with it.
+So it goes in late: the rank's library puts it on all threads before the first snapshot, and the keeper puts it on later copies before
+they start. A job that never bursts has none. A process that began before the filter, such as a wrapper, would go unseen, so the keeper
+checks every descendant, and the snapshot is refused until there is none.
+
+Of the 26 µs that a watched write adds, the wake-ups take about 10, and `/proc` most of the rest. Keeping `fdinfo` open would save about 5. It was
+left: the C library's buffer is the file system's block, which is 1 MiB on NFS and Lustre.
+
+## What went wrong
+
+**Signals.** The kernel's wait for the keeper can be interrupted, until the keeper has taken the call. Under a timer of 5 kHz whose
+handler lacked `SA_RESTART`, 158 of 20,000 writes to a plain file failed with `EINTR`, which no program expects, and on which the C library
+drops its buffer. After the fact, a handler cannot tell which call failed. So in a watched process the library gives every handler `SA_RESTART`, which
+leaves the call's number in the context, and a wrapper turns the restart back into `EINTR` for the calls that really wait. None then failed.
+
+**Queues.** `io_uring` and Linux's own AIO would carry writes past the filter. A watched process is told that the kernel lacks them.
+
+**A shared position.** The keeper is not told when a call ends. Two threads that write through one descriptor can both be let through at the same
+position, so the second is taken to reach as far as both together.

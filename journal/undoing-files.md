@@ -1,0 +1,49 @@
+# Undoing files
+
+A rollback replays a stretch of the program. Without an undo it appends its log twice, adds twice to what it reads and rewrites, and fails on
+an exclusive create. The writers are the console's file server and up to 2,000 keepers, on a file system such as NFS, and any of them may die or
+stall at any instant.
+
+## Who decides which old state is the oldest
+
+| Option | Why not |
+|---|---|
+| A log for each writer, replayed backwards | Needs an order between nodes. Clocks are not good enough, and a file's own change time has a grain of milliseconds to a second |
+| One shared log | Appends are not atomic on NFS |
+| The console numbers the records | Every first touch waits for the console. A cloud that shares home's disk would stall in a cut, a paused `run` would stop home's writes, and the order would have to outlive the console |
+| Copy each file that is opened for writing | A 10 GB netCDF file would be copied for each rewritten header |
+| **The first record wins, by the file system's own `link`** | Chosen |
+
+A writer reads the old state, offers it under a name that depends only on what it describes, and then makes its change. Nobody changes a thing
+before some record of it exists, so the first record was read before any change. There are no locks, and a writer that dies leaves either a whole
+record or none. Records say how things *were*, so they need no order, a rollback can be repeated from any point, and a mark is one `mkdir`.
+
+Names go by path and bytes by inode. A deleted or replaced file is kept by a hard link, so it costs no copy and comes back with its inode number,
+which a restored rank checks. The price of paths is that renaming a directory records all that it holds. Keys made of a directory's inode would avoid
+that, but inode numbers of removed directories are reused within the interval, and NFS gives no time of birth to tell them apart.
+
+Overwritten bytes are copied once an interval. With the page cache warm that made a 1 MiB overwrite take 1.2 ms for 0.3. Appends and new files copy nothing.
+
+## Wrong guesses
+
+- **That ranks stand still during a mark.** A snapshot can be given up at any step, and its mark then races with running ranks. One writer saves a
+  block in the new interval and changes it; another, still in the old interval, saves the changed block there, and the older interval wins. A writer now
+  checks, after reading and before offering, that its interval is still the open one. Intervals are merged only behind a snapshot that was taken in full.
+- **That a directory's mode can go with its inode.** The seeded test found a directory that was changed, removed and made again. It goes with its name now.
+- **That every attempt can be recorded.** A model that removes `STOP` in case it is there would claim that name, and a rollback would take away the
+  `STOP` that the user made afterwards. A call that is sure to fail records nothing.
+
+## Other writers
+
+A dead node cannot say what it wrote, and the keeper never learns whether a call succeeded. So each writer keeps bounds in a ledger: how far it wrote,
+how much it appended, and when. A file beyond those bounds has another writer, and the rollback stops before it changes anything. The bounds err toward
+missing a clash, since a false one ends a healthy job: another's write that adds no bytes, within 2 s of the job's own, is not seen. On a network's file system
+a ledger may die with its node, and time stamps come from another clock. There, unexplained growth after such a death is a warning, and what was undone is kept for good.
+
+What is undone could be dropped once the job is past that point again, but nothing tells when that is: the job may be slower, or write other text.
+It is kept until the job succeeds.
+
+## Commands
+
+A command's changes to files are undone like the rank's own. Nothing can tell whether it did more, such as submit a job. Stopping the rollback would end every model that
+calls `gzip` or `mkdir`, so the rollback goes on and names the command. The first command after a snapshot waits until the console knows of it, since its node may die next.
