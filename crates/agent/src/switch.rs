@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
 
 use causeway_membership::Job;
-use causeway_mesh::{Mesh, Receiver};
+use causeway_mesh::{Header, Kind, Mesh, Receiver};
 use causeway_segment::{Hub, Parcel};
 use causeway_wire::{HostId, JobId, Lane, MemberId, NodeId};
 use pace::{PAUSE, Pace};
@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 /// A round of this size fills its writes without a pause, and may have left more behind.
 const FULL_ROUND_BYTES: usize = 48 << 10;
 
-/// Clones share it. A datagram is a job's number and its timeline, then parcels.
+/// Clones share it. A datagram holds one parcel.
 #[derive(Clone, Default)]
 pub struct Switch(Arc<Shared>);
 
@@ -126,7 +126,7 @@ impl Switch {
             scatter.advance(now, || self.survey(mesh.id()));
             if scatter.is_on() {
                 let rounds = self.clone().go_round(mesh.clone(), scatter);
-                let Ok(after) = mesh.spawn_beside_gatherer(rounds).await else { return };
+                let Ok(after) = mesh.forwarding_runtime().spawn(rounds).await else { return };
                 scatter = after;
             } else if self.drain(&mesh, &mut pace, &mut scatter) == Round::Empty && self.rest() {
                 tokio::select! {
@@ -172,30 +172,32 @@ impl Switch {
     fn drain(&self, mesh: &Mesh, pace: &mut Pace, scatter: &mut Scatter) -> Round {
         let mut round = Round::Empty;
         for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
-            let (number, timeline, mut bytes) =
-                (job.id().0.to_le_bytes(), job.timeline().0.to_le_bytes(), 0);
+            let (number, mut bytes) = (port_number(job), 0);
             if scatter.is_on() && hub.is_anyone_waiting() {
                 scatter.hurry();
             }
-            let taken = hub.drain(|parcel| {
-                // For a rank of this node that has not attached yet, the mesh loops back to the hub.
-                let Some(seat) = job.seat(parcel.address.to) else { return true };
-                let (node, lane) = (seat.node.0, parcel.address.lane);
-                let parts = [&number, &timeline, parcel.bytes()];
-                pace.sent(node, lane);
-                let stays = node.domain() == mesh.id().domain();
-                // Probes multiply when frames are late, and must not pass for a load that is worth connections.
-                let load = if stays && !parcel.address.urgent { parcel.bytes().len() } else { 0 };
-                if lane == Lane::Bulk && parcel.bytes().len() > scatter::BULK_BYTES_MAX {
-                    scatter.hurry();
-                }
-                let sent = if lane != Lane::Control && scatter.takes(node, stays, load) {
-                    mesh.try_send_unhurried(node, &parts)
-                } else {
-                    mesh.try_send(node, lane, &parts)
-                };
-                bytes += parcel.bytes().len();
-                sent.is_ok()
+            let taken = mesh.send_batch(|sender| {
+                hub.drain(|parcel| {
+                    // For a rank of this node that has not attached yet, the mesh loops back to the hub.
+                    let Some(seat) = job.seat(parcel.address.to) else { return true };
+                    let (node, lane) = (seat.node.0, parcel.address.lane);
+                    pace.sent(node, lane);
+                    let stays = node.domain() == mesh.id().domain();
+                    // Probes multiply when frames are late, and must not pass for a load that is worth connections.
+                    let load =
+                        if stays && !parcel.address.urgent { parcel.bytes().len() } else { 0 };
+                    if lane == Lane::Bulk && parcel.bytes().len() > scatter::BULK_BYTES_MAX {
+                        scatter.hurry();
+                    }
+                    let defers = lane != Lane::Control && scatter.takes(node, stays, load);
+                    let (kind, lane) =
+                        if defers { (Kind::Deferred, Lane::Small) } else { (Kind::Datagram, lane) };
+                    let header =
+                        Header { port: number, ..Header::new(kind, lane, mesh.id(), node) };
+                    let sent = sender.try_send(header, &[parcel.bytes()]);
+                    bytes += parcel.bytes().len();
+                    sent.is_ok()
+                })
             });
             hub.flush();
             if taken > 0 {
@@ -208,19 +210,11 @@ impl Switch {
         }
         round
     }
+}
 
-    fn deliver(&self, source: HostId, payload: &[u8], deliver: impl Fn(&mut Hub, Parcel<'_>)) {
-        let Some((&number, rest)) = payload.split_first_chunk() else { return };
-        let Some((&timeline, parcels)) = rest.split_first_chunk() else { return };
-        self.with_port(JobId(u32::from_le_bytes(number)), |port| {
-            // This also fences a node that the job has given up.
-            if port.job.hosts().contains(&NodeId(source))
-                && port.job.timeline().0 == u32::from_le_bytes(timeline)
-            {
-                Parcel::split(parcels).for_each(|parcel| deliver(&mut port.hub, parcel));
-            }
-        });
-    }
+/// A job's datagrams carry its number and its timeline, and those of another timeline are dropped.
+fn port_number(job: &Job) -> u64 {
+    u64::from(job.timeline().0) << 32 | u64::from(job.id().0)
 }
 
 /// The address from which this node reaches its relays, which is the one that they give other agents.
@@ -244,15 +238,23 @@ async fn address_toward(relay: &str) -> Option<IpAddr> {
 }
 
 impl Receiver for Switch {
-    fn receive(&self, source: HostId, _: Lane, payload: &[u8]) {
-        self.deliver(source, payload, Hub::deliver);
-    }
-
-    fn receive_unhurried(&self, source: HostId, payload: &[u8]) {
-        self.deliver(source, payload, Hub::deliver_unhurried);
-    }
-
-    fn end_of_batch(&self) {
-        self.0.ports.lock().unwrap().values_mut().for_each(|port| port.hub.flush());
+    fn receive(&self, datagrams: &[(Header, &[u8])]) {
+        let mut ports = self.0.ports.lock().unwrap();
+        for (header, payload) in datagrams {
+            let port = ports.get_mut(&JobId(header.port as u32));
+            // This also fences a node that the job has given up.
+            if let Some(port) = port.filter(|port| {
+                port_number(&port.job) == header.port
+                    && port.job.hosts().contains(&NodeId(header.source))
+            }) {
+                let deliver = if header.kind == Kind::Deferred {
+                    Hub::deliver_unhurried
+                } else {
+                    Hub::deliver
+                };
+                Parcel::split(payload).for_each(|parcel| deliver(&mut port.hub, parcel));
+            }
+        }
+        ports.values_mut().for_each(|port| port.hub.flush());
     }
 }

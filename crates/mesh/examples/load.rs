@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use causeway_mesh::{Cluster, Mesh, Receiver, Stream};
+use causeway_mesh::{Cluster, Header, Kind, Mesh, Receiver, Stream};
 use causeway_wire::{HostId, Lane, Role};
 use clap::Parser;
 use hdrhistogram::Histogram;
@@ -70,18 +70,20 @@ struct Tally {
 struct Counter(Arc<Tally>);
 
 impl Receiver for Counter {
-    fn receive(&self, _: HostId, _: Lane, message: &[u8]) {
-        let (due, body) = message.split_first_chunk::<8>().expect("a message has a time");
-        assert!(
-            message.len() == MESSAGE_BYTES && body == [due[0]; MESSAGE_BYTES - 8],
-            "a message changed"
-        );
-        let (tally, due, now) = (&self.0, f64::from_le_bytes(*due), now());
-        if tally.measured.contains(&due) {
-            tally.latencies.lock().saturating_record(((now - due) * 1e6) as u64);
+    fn receive(&self, datagrams: &[(Header, &[u8])]) {
+        let (tally, now) = (&self.0, now());
+        let mut latencies = tally.latencies.lock();
+        for (_, message) in datagrams {
+            let (due, body) = message.split_first_chunk::<8>().expect("a message has a time");
+            assert!(body == [due[0]; MESSAGE_BYTES - 8], "a message changed");
+            let due = f64::from_le_bytes(*due);
+            if tally.measured.contains(&due) {
+                latencies.saturating_record(((now - due) * 1e6) as u64);
+            }
         }
-        tally.messages.fetch_add(tally.measured.contains(&now).into(), Relaxed);
-        tally.all_messages.fetch_add(1, Relaxed);
+        let count = datagrams.len() as u64;
+        tally.messages.fetch_add(if tally.measured.contains(&now) { count } else { 0 }, Relaxed);
+        tally.all_messages.fetch_add(count, Relaxed);
     }
 }
 
@@ -90,14 +92,17 @@ fn send_messages(mesh: &Mesh, receivers: &[HostId], rate: u64, start: f64, end: 
     let mut sent = 0;
     while now() < end {
         let due_count = ((now() - start) * rate as f64) as u64;
-        while sent < due_count {
-            let due = (start + sent as f64 / rate as f64).to_le_bytes();
-            let to = receivers[sent as usize % receivers.len()];
-            if mesh.try_send(to, Lane::Small, &[&due, &[due[0]; MESSAGE_BYTES - 8]]).is_err() {
-                break;
+        mesh.send_batch(|sender| {
+            while sent < due_count {
+                let due = (start + sent as f64 / rate as f64).to_le_bytes();
+                let to = receivers[sent as usize % receivers.len()];
+                let header = Header::new(Kind::Deferred, Lane::Small, mesh.id(), to);
+                if sender.try_send(header, &[&due, &[due[0]; MESSAGE_BYTES - 8]]).is_err() {
+                    break;
+                }
+                sent += 1;
             }
-            sent += 1;
-        }
+        });
         std::thread::sleep(TICK);
     }
     sent

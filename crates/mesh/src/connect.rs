@@ -2,24 +2,21 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use causeway_forward::{Relation, TICK};
 use causeway_transport::tcp::{self, Span};
 use causeway_wire::Lane;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout_at};
 
-use crate::hop::liveness::TICK;
-use crate::hop::order::Bearer;
-use crate::hop::{Hop, Relation};
+use crate::carrier::order::Bearer;
+use crate::hop_io::HopIo;
 use crate::host::Host;
 use crate::inbound::Inbound;
 use crate::meeting::{self, Meeting};
-use crate::packet::Signal;
 use crate::{carrier, roster};
 use causeway_transport::handshake::{Connection, Peer, Purpose, check_grant};
 use causeway_transport::within;
@@ -56,7 +53,7 @@ pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
         sources.push(from.ip());
         drop(sources);
         let (host, handshakes) = (host.clone(), handshakes.clone());
-        host.clone().spawn(async move {
+        host.clone().spawn_on(&host.forwarding.clone(), async move {
             let accepted = within(HANDSHAKE_TIMEOUT, accept(&host, socket)).await;
             {
                 let mut sources = handshakes.lock();
@@ -85,7 +82,7 @@ async fn accept(
             "{} does not take connections from that role and domain",
             host.greeting.name
         );
-        let hops = host.routes().hops.len();
+        let hops = host.hop_count();
         ensure!(hops < HOPS_MAX, "{} has its limit of {HOPS_MAX} connections", host.greeting.name);
         meeting = meeting::before_answering(host, peer)?;
         Ok(())
@@ -97,7 +94,7 @@ async fn accept(
 
 async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer, meeting: Option<Meeting>) {
     if let Purpose::Stripe(lane) = peer.greeting.purpose {
-        let same = |hop: &Arc<Hop>| {
+        let same = |hop: &Arc<HopIo>| {
             hop.relation == Relation::Wide
                 && hop.peer.get().is_some_and(|own| own.greeting.session == peer.greeting.session)
         };
@@ -120,12 +117,11 @@ async fn serve(host: &Arc<Host>, connection: Connection, peer: Peer, meeting: Op
 }
 
 /// The hop for a new connection, or `None` if the other host has no right to one.
-pub fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
+pub fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<HopIo>> {
     let relation = Relation::between(host.id, peer.id)?;
-    let (hop, grant) = (host.new_hop(peer.id, relation, dialled), peer.grant);
-    let _ = hop.peer.set(peer);
-    // The other host sends on a direct connection even if this one does not.
-    host.add(&hop);
+    let grant = peer.grant;
+    forget_earlier_start(host, &peer);
+    let hop = host.open(Some(peer), relation, dialled);
     // A revocation during the handshake found no hop to close.
     if check_grant(grant, &host.cluster()).is_err() {
         host.remove(&hop);
@@ -137,14 +133,25 @@ pub fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<Hop>> {
     Some(hop)
 }
 
-pub async fn run(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
-    tune(&connection, hop.relation);
-    hop.runtime.get_or_init(Handle::current);
-    if hop.relation == Relation::Uplink {
-        host.spawn(hop.clone().release_batches());
+/// Closes the hops to a host that has started again since they were made.
+pub fn forget_earlier_start(host: &Host, peer: &Peer) {
+    let is_earlier =
+        |old: &Peer| old.id == peer.id && old.greeting.incarnation != peer.greeting.incarnation;
+    for hop in host.hops(|hop| hop.peer.get().is_some_and(is_earlier)) {
+        let (old, new) = (hop.peer.get().map(|old| old.address.ip()), peer.address.ip());
+        if let Some(old) = old.filter(|old| *old != new && hop.relation == Relation::Member) {
+            let name = &peer.greeting.name;
+            tracing::warn!(
+                "{name} connected from {new} in place of {old}; do two hosts have that name?"
+            );
+        }
+        host.remove(&hop);
     }
+}
+
+pub async fn run(host: Arc<Host>, hop: Arc<HopIo>, connection: Connection) {
+    tune(&connection, hop.relation);
     let error = tokio::select! {
-        // In this order a ping leaves in the same write as the packet that prompted it.
         biased;
         () = hop.stop.cancelled() => anyhow!("it was replaced or refused"),
         error = watch(&host, &hop) => error,
@@ -152,7 +159,7 @@ pub async fn run(host: Arc<Host>, hop: Arc<Hop>, connection: Connection) {
     };
     hop.carriers.quic.note_end(&host, &hop);
     host.remove(&hop);
-    tracing::info!("the connection to {} ended: {error:#}", host.describe(hop.id));
+    tracing::info!("the connection to {} ended: {error:#}", host.describe(hop.to));
 }
 
 pub fn tune(connection: &Connection, relation: Relation) {
@@ -164,71 +171,24 @@ pub fn tune(connection: &Connection, relation: Relation) {
     tcp::tune(connection, span);
 }
 
-/// Returns when a ping is due: the hop has been used, or has gone long without one.
-async fn await_doubt(host: &Host, hop: &Hop) {
-    let until = host.now() + hop.relation.idle_ping();
-    while let Some(left) = until.checked_sub(host.now()) {
-        if !hop.used.load(Relaxed) {
-            let _ = timeout(left, hop.activity.notified()).await;
-            continue;
-        }
-        // A relay that is sending is not paused, and has hundreds of members to answer.
-        if hop.relation != Relation::Uplink || hop.silence() >= TICK {
-            return;
-        }
-        hop.used.store(false, Relaxed);
-        let used_at = host.now();
-        sleep(TICK).await;
-        if host.now() - used_at <= hop.silence() {
-            return;
-        }
-    }
-}
-
-/// Pings the other end, and returns when it has been silent for too long.
-pub async fn watch(host: &Host, hop: &Hop) -> anyhow::Error {
+/// Has the forwarder ping the other end, and returns when that has been silent for too long.
+pub async fn watch(host: &Host, hop: &HopIo) -> anyhow::Error {
     loop {
-        await_doubt(host, hop).await;
-        hop.used.store(false, Relaxed);
-        if hop.liveness.lock().ask(host.now()) {
-            hop.signal(&Signal::Ping);
-        }
-        // Wide-area hops are few, and their round trip already adds to the time to notice a pause.
-        let first = if hop.relation == Relation::Wide { 1 } else { 2 };
-        for ticks in std::iter::once(first).chain(std::iter::repeat(1)) {
-            if hop.relation == Relation::Uplink {
-                // The answer has woken this thread anyway, and a timer would wake it again.
-                let _ = timeout(TICK * ticks, hop.answered.notified()).await;
-            } else {
-                sleep(TICK * ticks).await;
-            }
-            let mut liveness = hop.liveness.lock();
-            if !liveness.is_waiting() {
-                break;
-            }
-            liveness.look(host.now());
-            if hop.silence() < TICK * ticks {
-                // On one TCP connection, bytes keep coming only while acknowledgements go back.
-                if hop.relation == Relation::Wide { liveness.heard() } else { liveness.excuse() }
-            }
-            let waited = liveness.waited();
-            drop(liveness);
-            if waited >= hop.relation.close_after() {
-                return anyhow!("it did not answer for {waited:.1?}");
-            }
-            host.judge(hop);
+        match host.forward(|forwarder, now| forwarder.watch(hop.id, now)) {
+            Ok(at) => drop(timeout_at(host.instant(at).into(), hop.used.notified()).await),
+            Err(error) => return error,
         }
     }
 }
 
 /// Carries what a host sends to itself, so that no receiver runs inside a send.
 pub fn loop_back(host: &Arc<Host>) {
-    let hop = host.new_hop(host.id, Relation::Direct, true);
-    host.add(&hop);
+    let hop = host.open(None, Relation::Direct, true);
     let mut inbound = Inbound::new(host, &hop);
-    host.spawn(async move {
+    let host = host.clone();
+    host.clone().spawn(async move {
         loop {
-            match Lane::ALL.into_iter().find_map(|lane| hop.take(lane, Bearer::First)) {
+            match Lane::ALL.into_iter().find_map(|lane| hop.take(&host, lane, Bearer::First)) {
                 Some(packets) => {
                     inbound.feed(&packets).expect("a host's own packets are valid");
                     tokio::task::consume_budget().await;

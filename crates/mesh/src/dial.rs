@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use causeway_forward::Relation;
 use causeway_transport::{tcp, thread};
 use causeway_wire::{HostId, Role};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, run, watch};
-use crate::hop::{Hop, Relation};
+use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, forget_earlier_start, run, watch};
+use crate::hop_io::HopIo;
 use crate::host::Host;
 use crate::{Cluster, meeting};
 use causeway_transport::handshake::{Connection, Greeting, Peer, Purpose};
@@ -136,7 +137,11 @@ async fn keep_dialling(host: Arc<Host>, relay: HostId) {
 }
 
 /// Starts the hop in a task of its own, at the first address that works.
-async fn dial_relay(host: &Arc<Host>, relay: HostId, old: Option<&Arc<Hop>>) -> Result<(), String> {
+async fn dial_relay(
+    host: &Arc<Host>,
+    relay: HostId,
+    old: Option<&Arc<HopIo>>,
+) -> Result<(), String> {
     let mut causes = Vec::new();
     for address in relay_addresses(host.id, relay, &host.cluster()) {
         let mut meeting = None;
@@ -159,13 +164,11 @@ async fn dial_relay(host: &Arc<Host>, relay: HostId, old: Option<&Arc<Hop>>) -> 
     }
 }
 
-async fn dial_in_turn(
-    host: &Host,
-    id: HostId,
-    address: &str,
-) -> anyhow::Result<(Connection, Peer)> {
+async fn dial_in_turn(host: &Host, id: HostId) -> anyhow::Result<(Connection, Peer)> {
+    let address =
+        host.directory.address(id, &host.cluster()).context("a neighbour has no address")?;
     let turn = host.direct_dials.acquire().await?;
-    let mut dialling = std::pin::pin!(dial(host, id, address, (Purpose::Hop, 0), || Ok(())));
+    let mut dialling = std::pin::pin!(dial(host, id, &address, (Purpose::Hop, 0), || Ok(())));
     if let Some(dialled) = within(DIRECT_DIAL_TURN, &mut dialling).await {
         return dialled;
     }
@@ -173,34 +176,22 @@ async fn dial_in_turn(
     dialling.await
 }
 
-/// Begins a connection to a neighbour whose address is known. Packets wait for it, so that they
-/// stay in order; but if they `may_relay`, or the last try failed, they go through a relay until it works.
-pub fn dial_direct(host: &Arc<Host>, id: HostId, may_relay: bool) {
-    let Some((address, failed_before)) = host.directory.begin_dial(id, host) else { return };
-    let hop = host.new_hop(id, Relation::Direct, true);
-    let relays_meanwhile = may_relay || failed_before;
-    if !relays_meanwhile && !host.add(&hop) {
-        return host.directory.end_dial(id, None);
-    }
-    let host = host.clone();
-    host.clone().spawn(async move {
-        let dialled = tokio::select! {
-            dialled = dial_in_turn(&host, id, &address) => dialled,
-            error = watch(&host, &hop) => Err(error),
-        };
-        host.directory.end_dial(id, dialled.is_err().then(|| host.now()));
-        match dialled {
-            Ok((connection, peer)) => {
-                let _ = hop.peer.set(peer);
-                if relays_meanwhile {
-                    host.add(&hop);
-                }
-                run(host, hop, connection).await;
-            }
-            Err(error) => {
-                tracing::info!("{error:#}");
-                host.remove(&hop);
-            }
+/// Makes the connection that the forwarder has asked for, and carries it.
+pub async fn dial_direct(host: Arc<Host>, hop: Arc<HopIo>) {
+    let dialled = tokio::select! {
+        dialled = dial_in_turn(&host, hop.to) => dialled,
+        error = watch(&host, &hop) => Err(error),
+    };
+    match dialled {
+        Ok((connection, peer)) => {
+            forget_earlier_start(&host, &peer);
+            let _ = hop.peer.set(peer);
+            host.forward(|forwarder, now| forwarder.establish(hop.id, now));
+            run(host, hop, connection).await;
         }
-    });
+        Err(error) => {
+            tracing::info!("{error:#}");
+            host.remove(&hop);
+        }
+    }
 }

@@ -1,40 +1,39 @@
-//! The state of one host on the mesh: its hops, the routes over them, and what it can reach.
+//! One host on the mesh: its forwarder, and the tasks that act on what that decides.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
-use causeway_wire::{DomainId, HostId, Lane, Role};
-use parking_lot::{Mutex, RwLock};
+use causeway_forward::{Event, Forwarder, Hop, HopId, Policy, Relation};
+use causeway_transport::handshake::{Greeting, Peer, Tls};
+use causeway_transport::thread;
+use causeway_wire::{HostId, Role};
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::hop::liveness::Health;
-use crate::hop::{Common, Hop, Relation};
+use crate::hop_io::HopIo;
 use crate::meeting::Meetings;
-use crate::packet::{Header, Kind, payload_bytes};
 use crate::roster::Directory;
-use crate::routes::{Advert, Routes};
 use crate::statistics::Gauges;
 use crate::stream::Streams;
-use crate::{Cluster, Full, Reach, Receiver, dial};
-use causeway_transport::handshake::{Greeting, Tls};
+use crate::{Cluster, Reach, Receiver, dial};
 
 pub struct Host {
     pub id: HostId,
     pub greeting: Greeting,
     pub tls: Tls,
     pub tcp_only: bool,
-    pub common: Arc<Common>,
     pub cluster: watch::Sender<Arc<Cluster>>,
     pub reach: watch::Sender<Reach>,
-    /// What this host would advertise, were it a relay.
-    pub advert: watch::Sender<Advert>,
     pub receiver: OnceLock<Box<dyn Receiver>>,
+    pub datagram_room: Notify,
+    pub stream_room: Notify,
     pub streams: Streams,
     pub meetings: Meetings,
     pub directory: Directory,
@@ -43,64 +42,197 @@ pub struct Host {
     pub failures: watch::Sender<BTreeMap<HostId, String>>,
     /// For each wide-area link that was ever up.
     pub gauges: Mutex<BTreeMap<HostId, Arc<Gauges>>>,
-    /// Packets that a relay dropped for want of a route, and of room.
-    pub unroutable: AtomicU64,
-    pub overflowed: AtomicU64,
     pub stop: CancellationToken,
     pub tasks: TaskTracker,
+    /// Where connections are taken, neighbours are dialled and turns are timed. An agent has a
+    /// thread for that, so that its other work delays no neighbour's packets.
+    pub forwarding: Handle,
     runtime: Handle,
-    routes: RwLock<Arc<Routes>>,
+    started: Instant,
+    state: Mutex<State>,
+    timer: Notify,
+    this: Weak<Host>,
+}
+
+struct State {
+    forwarder: Forwarder,
+    ios: FxHashMap<HopId, Arc<HopIo>>,
+    /// When the timer will next wake.
+    armed_for: Duration,
 }
 
 impl Host {
     pub fn new(
-        id: HostId,
-        greeting: Greeting,
+        (id, greeting): (HostId, Greeting),
         tls: Tls,
-        tcp_only: bool,
+        (policy, tcp_only): (Policy, bool),
         cluster: &Cluster,
-    ) -> Arc<Host> {
-        let host = Arc::new(Host {
+    ) -> std::io::Result<Arc<Host>> {
+        let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
+        let forwarding = match id.role() {
+            Role::Agent => thread::start("forward", stop.clone(), &tasks)?,
+            _ => Handle::current(),
+        };
+        let forwarder = Forwarder::new(id, policy);
+        let state = State { forwarder, ios: FxHashMap::default(), armed_for: Duration::MAX };
+        let host = Arc::new_cyclic(|this| Host {
             id,
             greeting,
             tls,
             tcp_only,
-            common: Arc::new(Common::new(id)),
             cluster: watch::Sender::new(Arc::new(cluster.clone())),
             reach: Default::default(),
-            advert: Default::default(),
             receiver: OnceLock::new(),
+            datagram_room: Notify::new(),
+            stream_room: Notify::new(),
             streams: Streams::default(),
             meetings: Meetings::default(),
             directory: Directory::default(),
             direct_dials: Semaphore::new(dial::DIRECT_DIALS_MAX),
             failures: Default::default(),
             gauges: Mutex::default(),
-            unroutable: AtomicU64::new(0),
-            overflowed: AtomicU64::new(0),
-            stop: CancellationToken::new(),
-            tasks: TaskTracker::new(),
+            stop,
+            tasks,
+            forwarding,
             runtime: Handle::current(),
-            routes: RwLock::default(),
+            started: Instant::now(),
+            state: Mutex::new(state),
+            timer: Notify::new(),
+            this: this.clone(),
         });
-        host.replan(false);
-        host
+        host.follow_cluster();
+        host.spawn_on(&host.forwarding, host.clone().keep_time());
+        Ok(host)
     }
 
     pub fn now(&self) -> Duration {
-        self.common.now()
+        self.started.elapsed()
+    }
+
+    pub fn instant(&self, at: Duration) -> Instant {
+        self.started + at
     }
 
     pub fn cluster(&self) -> Arc<Cluster> {
         self.cluster.borrow().clone()
     }
 
-    pub fn routes(&self) -> Arc<Routes> {
-        self.routes.read().clone()
+    /// Lets `work` change the forwarder, and then does all that follows from it.
+    pub fn forward<T>(&self, work: impl FnOnce(&mut Forwarder, Duration) -> T) -> T {
+        let (mut state, now) = (self.state.lock(), self.now());
+        let result = work(&mut state.forwarder, now);
+        self.dispatch(state, now);
+        result
     }
 
-    pub fn hop(&self, id: HostId) -> Option<Arc<Hop>> {
-        self.routes.read().hops.get(&id).cloned()
+    pub fn inspect<T>(&self, look: impl FnOnce(&Forwarder) -> T) -> T {
+        look(&self.state.lock().forwarder)
+    }
+
+    pub fn inspect_hop<T>(&self, io: &HopIo, look: impl FnOnce(&Hop) -> T) -> Option<T> {
+        self.inspect(|forwarder| forwarder.hop(io.id).map(look))
+    }
+
+    fn dispatch(&self, mut state: MutexGuard<State>, now: Duration) {
+        state.forwarder.advance(now);
+        let (mut writable, mut dials) = (SmallVec::<[_; 16]>::new(), Vec::new());
+        let mut has_room = false;
+        while let Some(event) = state.forwarder.poll_event() {
+            let State { forwarder, ios, .. } = &mut *state;
+            match event {
+                Event::Writable(hop, lane) => writable.extend(ios.get(&hop).map(|io| {
+                    io.is_writable[lane as usize].store(true, Relaxed);
+                    (io.clone(), lane)
+                })),
+                Event::Watch(hop) => ios.get(&hop).into_iter().for_each(|io| io.used.notify_one()),
+                Event::Dial(hop, to) => {
+                    let io = Arc::new(HopIo::new(hop, to, Relation::Direct, true, Arc::default()));
+                    ios.insert(hop, io.clone());
+                    dials.push(io);
+                }
+                Event::Closed(hop) => ios.remove(&hop).into_iter().for_each(|io| io.stop.cancel()),
+                Event::Lengthened(hop) => {
+                    let is_on_tcp = |io: &&Arc<HopIo>| {
+                        io.relation == Relation::Wide && !io.carriers.quic.is_active()
+                    };
+                    ios.get(&hop).filter(is_on_tcp).inspect(|io| io.outgrown.notify_one());
+                }
+                Event::Room => has_room = true,
+                // Under the lock, so that changes are published in their order.
+                Event::Reach => drop(self.reach.send_replace(forwarder.reach().clone())),
+            }
+        }
+        let deadline = state.forwarder.deadline().filter(|at| *at < state.armed_for);
+        state.armed_for = deadline.unwrap_or(state.armed_for);
+        // Waking another thread is a system call, which no one should wait behind.
+        drop(state);
+        writable.into_iter().for_each(|(io, lane)| io.wake(lane));
+        if deadline.is_some() {
+            self.timer.notify_one();
+        }
+        if has_room {
+            self.datagram_room.notify_one();
+            self.stream_room.notify_waiters();
+        }
+        for io in dials {
+            let host = self.this.upgrade().expect("a host that is in use exists");
+            self.spawn_on(&self.forwarding, dial::dial_direct(host, io));
+        }
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            let deadline = {
+                let (mut state, now) = (self.state.lock(), self.now());
+                state.forwarder.advance(now);
+                let deadline = state.forwarder.deadline();
+                state.armed_for = deadline.unwrap_or(Duration::MAX);
+                self.dispatch(state, now);
+                deadline
+            };
+            let moved = self.timer.notified();
+            match deadline {
+                Some(at) => drop(tokio::time::timeout_at(self.instant(at).into(), moved).await),
+                None => moved.await,
+            }
+        }
+    }
+
+    /// Makes a hop of a connection that the forwarder did not ask for. `peer` is `None` for the hop
+    /// from this host to itself.
+    pub fn open(&self, peer: Option<Peer>, relation: Relation, dialled: bool) -> Arc<HopIo> {
+        let to = peer.as_ref().map_or(self.id, |peer| peer.id);
+        let gauges = match relation {
+            Relation::Wide => self.gauges.lock().entry(to).or_default().clone(),
+            _ => Arc::default(),
+        };
+        let (mut state, now) = (self.state.lock(), self.now());
+        let id = state.forwarder.open(to, relation, dialled, now);
+        state.forwarder.set_starts_slowly(id, gauges.needs_stripes.load(Relaxed));
+        let io = Arc::new(HopIo::new(id, to, relation, dialled, gauges));
+        peer.map(|peer| io.peer.set(peer));
+        state.ios.insert(id, io.clone());
+        self.dispatch(state, now);
+        io
+    }
+
+    pub fn remove(&self, io: &HopIo) {
+        self.forward(|forwarder, now| forwarder.close(io.id, now));
+    }
+
+    /// The hop that carries what this host sends to a neighbour.
+    pub fn hop(&self, to: HostId) -> Option<Arc<HopIo>> {
+        let state = self.state.lock();
+        state.ios.get(&state.forwarder.hop_to(to)?.id).cloned()
+    }
+
+    /// The hops that `is_chosen` picks.
+    pub fn hops(&self, is_chosen: impl Fn(&HopIo) -> bool) -> Vec<Arc<HopIo>> {
+        self.state.lock().ios.values().filter(|io| is_chosen(io)).cloned().collect()
+    }
+
+    pub fn hop_count(&self) -> usize {
+        self.state.lock().ios.len()
     }
 
     /// Runs `task` until it ends or the host closes.
@@ -117,163 +249,6 @@ impl Host {
         self.cluster().host_name(id).map_or_else(|| format!("{id:?}"), str::to_owned)
     }
 
-    pub fn count_forwarded(&self, routed: bool) {
-        if !routed {
-            self.unroutable.fetch_add(1, Relaxed);
-        }
-    }
-
-    /// Queues a packet of this host's own. One that has no route is dropped.
-    pub fn send(self: &Arc<Self>, mut header: Header, parts: &[&[u8]]) -> Result<(), Full> {
-        let to = header.destination;
-        let mut routes = self.routes.read();
-        if !routes.hops.contains_key(&to)
-            && Relation::between(self.id, to) == Some(Relation::Direct)
-        {
-            let may_relay = header.kind.is_datagram()
-                && header.lane != Lane::Bulk
-                && routes.is_good(to.domain());
-            drop(routes);
-            if !may_relay
-                || header.kind == Kind::Datagram
-                    && self.directory.has_earned_dial(to, payload_bytes(parts))
-            {
-                dial::dial_direct(self, to, may_relay);
-            }
-            routes = self.routes.read();
-        }
-        let hop = routes.gatherer(self.id, &header).or_else(|| routes.next(self.id, &mut header));
-        let Some(hop) = hop else { return Ok(()) };
-        let sent = hop.try_send(&header, parts);
-        // A sender that waited for a stalled neighbour would keep its other packets waiting too.
-        let stalled = hop.relation == Relation::Direct && hop.health() != Health::Good;
-        if sent.is_err() && stalled && header.kind.is_datagram() {
-            hop.dropped.store(true, Relaxed);
-            return Ok(());
-        }
-        sent
-    }
-
-    pub fn new_hop(&self, id: HostId, relation: Relation, dialled: bool) -> Arc<Hop> {
-        let gauges = match relation {
-            Relation::Wide => self.gauges.lock().entry(id).or_default().clone(),
-            _ => Arc::default(),
-        };
-        Hop::new(&self.common, id, relation, dialled, gauges)
-    }
-
-    /// Makes `hop` the way to its host, unless two neighbours dialled each other at once.
-    pub fn add(&self, hop: &Arc<Hop>) -> bool {
-        let mut routes = self.routes.write();
-        let incarnation = |hop: &Hop| hop.peer.get().map(|peer| peer.greeting.incarnation);
-        let old = routes.hops.get(&hop.id).cloned();
-        if let Some(old) = &old {
-            let restarted =
-                incarnation(old).zip(incarnation(hop)).is_some_and(|(old, new)| old != new);
-            // Packets already wait in the old one, so each host keeps sending on its own.
-            if hop.relation == Relation::Direct && (old.dialled || hop.dialled) && !restarted {
-                return false;
-            }
-        }
-        Arc::make_mut(&mut routes).hops.insert(hop.id, hop.clone());
-        drop(routes);
-        if let Some(old) = &old {
-            if let Some((old, new)) = old.peer.get().zip(hop.peer.get())
-                && hop.relation == Relation::Member
-                && old.address.ip() != new.address.ip()
-            {
-                let (name, old, new) = (&new.greeting.name, old.address.ip(), new.address.ip());
-                tracing::warn!(
-                    "{name} connected from {new} in place of {old}; do two hosts have that name?"
-                );
-            }
-            old.close();
-        }
-        self.hops_changed(hop, old.is_some());
-        true
-    }
-
-    pub fn remove(&self, hop: &Arc<Hop>) {
-        let mut routes = self.routes.write();
-        let current = routes.hops.get(&hop.id).is_some_and(|each| Arc::ptr_eq(each, hop));
-        if current {
-            Arc::make_mut(&mut routes).hops.remove(&hop.id);
-        }
-        drop(routes);
-        // Each loss makes every rank ask after all that it has sent, so none is claimed in vain.
-        let lost = hop.relation != Relation::Direct || hop.has_sent();
-        hop.close();
-        if current {
-            self.hops_changed(hop, lost);
-        }
-    }
-
-    /// Acts on what the hop's pings now say.
-    pub fn judge(&self, hop: &Hop) {
-        let liveness = hop.liveness.lock();
-        let health = liveness.health();
-        let changed = hop.set_health(health);
-        drop(liveness);
-        if changed {
-            tracing::debug!("{} is now {health:?}", self.describe(hop.id));
-            let lost = match hop.relation {
-                Relation::Direct => health == Health::Good && hop.dropped.swap(false, Relaxed),
-                _ => health == Health::Suspect,
-            };
-            self.hops_changed(hop, lost);
-        }
-    }
-
-    fn hops_changed(&self, hop: &Hop, lost: bool) {
-        match hop.relation {
-            Relation::Member => self.common.announce_room(),
-            Relation::Direct if !lost => self.common.announce_room(),
-            _ => self.replan(lost),
-        }
-    }
-
-    pub fn hear_advert(&self, hop: &Hop, advert: Advert) {
-        let mut known = hop.advert.lock();
-        if advert.version <= known.version {
-            return;
-        }
-        let disrupted = known.version != 0 && advert.disruptions != known.disruptions;
-        *known = advert;
-        drop(known);
-        // Home's troubles with other domains matter to a cloud only if it sends through home.
-        let relies = hop.relation == Relation::Uplink
-            || self.advert.borrow().domains.values().any(|health| *health == Health::Indirect);
-        self.replan(disrupted && relies);
-    }
-
-    /// Plans the routes again and publishes the result. `lost` says that packets may have been lost.
-    pub fn replan(&self, lost: bool) {
-        // The lock is held to the end, so that results are published in the order of their plans.
-        let mut routes = self.routes.write();
-        let cluster = self.cluster();
-        Arc::make_mut(&mut routes).plan(self.id, &cluster);
-        let domains = routes.healths();
-        let before = self.advert.borrow().clone();
-        let returned = domains.keys().any(|domain| !before.domains.contains_key(domain));
-        let disruptions = before.disruptions + u64::from(lost || returned);
-        let answers = |relay: &HostId| {
-            *relay == self.id
-                || routes.hops.get(relay).is_some_and(|hop| hop.health() == Health::Good)
-        };
-        let is_cut = |id: &DomainId| *id != self.id.domain() && !domains.contains_key(id);
-        let own_relays = cluster.domain(self.id.domain()).map(|domain| domain.relay_ids());
-        let reach = Reach {
-            unreachable: cluster.domains.iter().map(|domain| domain.id).filter(is_cut).collect(),
-            relays: own_relays.into_iter().flatten().filter(answers).collect(),
-            disruptions,
-        };
-        self.reach.send_if_modified(|old| std::mem::replace(old, reach) != *old);
-        if before.version == 0 || (&domains, disruptions) != (&before.domains, before.disruptions) {
-            self.advert.send_replace(Advert { version: before.version + 1, domains, disruptions });
-        }
-        self.common.announce_room();
-    }
-
     pub fn is_relay(&self) -> bool {
         self.id.role() == Role::Relay
     }
@@ -282,9 +257,7 @@ impl Host {
         self.stop.cancel();
         self.tasks.close();
         self.tasks.wait().await;
-        let routes = std::mem::take(&mut *self.routes.write());
-        routes.hops.values().for_each(|hop| hop.close());
+        self.hops(|_| true).iter().for_each(|io| self.remove(io));
         self.streams.close();
-        self.replan(false);
     }
 }

@@ -3,15 +3,13 @@
 //! Hosts of one domain connect to each other on first use. All else goes through relays. Datagrams
 //! may be lost when a relay dies; streams keep their state at their two ends, and so outlive it.
 //!
-//! A packet starts in `host`, where `routes` picks a `hop`. A `carrier` takes it from the hop's
-//! outbox to the next host, whose `inbound` checks its source and delivers or forwards it.
+//! `causeway_forward` decides what becomes of each packet, and `host` acts on that. A `carrier` takes
+//! a hop's packets to the next host, whose `inbound` gives them to its own forwarder.
 
 mod carrier;
 mod connect;
-mod crowd;
 mod dial;
-mod gather;
-mod hop;
+mod hop_io;
 mod host;
 mod inbound;
 mod loopback;
@@ -19,9 +17,7 @@ mod meeting;
 mod mesh;
 mod messages;
 pub mod metrics;
-mod packet;
 mod roster;
-mod routes;
 mod statistics;
 mod stream;
 #[cfg(test)]
@@ -30,9 +26,9 @@ mod trespass;
 pub use causeway_cluster::{
     CLUSTER_FILE, Cluster, Domain, DomainPlan, Registrar, Relay, add_domain, init, revoke,
 };
+pub use causeway_forward::{DATAGRAM_BYTES_MAX, Full, Header, Kind, Policy, Reach};
 pub use loopback::Loopback;
-pub use mesh::{Counters, Full, Mesh, Neighbour, Reach, Receiver};
+pub use mesh::{Counters, Mesh, Neighbour, Receiver, Sender};
 pub use messages::{MessageReader, MessageWriter, messages};
-pub use packet::DATAGRAM_BYTES_MAX;
 pub use statistics::{Carrier, LinkStatistics, RelayReport};
 pub use stream::{Listener, Stream};

@@ -9,7 +9,7 @@ use causeway_wire::{HostId, Role};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-use crate::hop::Hop;
+use crate::hop_io::HopIo;
 use crate::host::Host;
 use causeway_transport::handshake::{Peer, Purpose};
 
@@ -33,7 +33,7 @@ impl Drop for Meeting {
 fn begin(
     host: &Host,
     peer: HostId,
-    stays: impl FnOnce(&Arc<Hop>) -> bool,
+    stays: impl FnOnce(&Arc<HopIo>) -> bool,
 ) -> anyhow::Result<Option<Meeting>> {
     if !host.is_relay() || peer.role() != Role::Relay || peer < host.id {
         return Ok(None);
@@ -52,7 +52,7 @@ fn begin(
 pub fn before_greeting(
     host: &Host,
     peer: HostId,
-    old: Option<&Arc<Hop>>,
+    old: Option<&Arc<HopIo>>,
 ) -> anyhow::Result<Option<Meeting>> {
     begin(host, peer, |hop| old.is_none_or(|old| !Arc::ptr_eq(old, hop)))
 }

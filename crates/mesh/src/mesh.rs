@@ -1,22 +1,22 @@
 //! A host's handle on the mesh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use causeway_forward::{
+    DATAGRAM_BYTES_MAX, Forwarder, Full, Header, Hop, Kind, Policy, Reach, Relation,
+};
 use causeway_wire::{DomainId, HostId, Lane, Role};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::carrier::quic;
-use crate::hop::{Hop, Relation};
+use crate::hop_io::HopIo;
 use crate::host::Host;
-use crate::packet::{DATAGRAM_BYTES_MAX, Header, Kind, payload_bytes};
 use crate::statistics::{self, LinkStatistics, RelayReport};
 use crate::stream::{Listener, Stream};
 use crate::{connect, dial, roster};
@@ -30,36 +30,29 @@ const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a closing host waits for its last packets to leave.
 const FAREWELL_MAX: Duration = Duration::from_millis(500);
 
-/// The path to the destination has no room now. Keep the datagram, and wait for [`Mesh::room`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Full;
-
 /// Takes a host's datagrams, on whichever thread read them. It must not block. It may send.
 pub trait Receiver: Send + Sync + 'static {
-    /// `source` is authenticated.
-    fn receive(&self, source: HostId, lane: Lane, payload: &[u8]);
-
-    /// For a datagram from [`Mesh::try_send_unhurried`].
-    fn receive_unhurried(&self, source: HostId, payload: &[u8]) {
-        self.receive(source, Lane::Small, payload);
-    }
-
-    /// Follows each run of `receive` calls: the place to wake whoever was given something.
-    fn end_of_batch(&self) {}
+    /// The domain and role of each source are authenticated.
+    fn receive(&self, datagrams: &[(Header, &[u8])]);
 }
 
-/// What a host can reach.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Reach {
-    /// The domains with no working path, both ways, from here. A cut shows within 5 s. At first
-    /// it holds every other domain. It never holds the host's own.
-    pub unreachable: BTreeSet<DomainId>,
-    /// The relays of this host's domain that answer it, in the cluster file's order. A killed one
-    /// leaves at once; a paused one about 250 ms after something was sent to it.
-    pub relays: Vec<HostId>,
-    /// Counts the times that datagrams may have been lost: a relay or connection on some path
-    /// from here failed, or a path came back. A reason to resend without waiting for a time-out.
-    pub disruptions: u64,
+/// Queues the datagrams of one batch. See [`Mesh::send_batch`].
+pub struct Sender<'a> {
+    forwarder: &'a mut Forwarder,
+    now: Duration,
+}
+
+impl Sender<'_> {
+    /// Queues one datagram, the concatenation of `parts`. One for an unreachable host is dropped, and
+    /// counts as sent. Room is kept apart for each lane and each other domain or nearby host. After
+    /// [`Full`], keep the datagram and wait for [`Mesh::room`].
+    #[inline]
+    pub fn try_send(&mut self, header: Header, parts: &[&[u8]]) -> Result<(), Full> {
+        assert!(header.kind.is_datagram(), "only streams send segments");
+        let bytes: usize = parts.iter().map(|part| part.len()).sum();
+        assert!(bytes <= DATAGRAM_BYTES_MAX, "a datagram passes the limit");
+        self.forwarder.send(header, parts, self.now)
+    }
 }
 
 /// A host that is connected to this relay.
@@ -106,16 +99,20 @@ impl Mesh {
         domain: DomainId,
         name: &str,
     ) -> anyhow::Result<Mesh> {
-        Mesh::start(cluster, HostId::new(domain, role, name), name, Manner::Usual).await
+        Mesh::start(cluster, HostId::new(domain, role, name), name, Manner::Usual, Policy::NODE)
+            .await
     }
 
-    /// Joins as a relay that leaves UDP unused, for a network that passes it and treats it badly.
-    pub async fn tcp_only_relay(
+    /// Joins as a relay with a policy of its own. `tcp_only` leaves UDP unused, for a network that
+    /// passes it and treats it badly.
+    pub async fn relay(
         cluster: &Cluster,
-        domain: DomainId,
-        name: &str,
+        (domain, name): (DomainId, &str),
+        policy: Policy,
+        tcp_only: bool,
     ) -> anyhow::Result<Mesh> {
-        Mesh::start(cluster, HostId::new(domain, Role::Relay, name), name, Manner::TcpOnly).await
+        let manner = if tcp_only { Manner::TcpOnly } else { Manner::Usual };
+        Mesh::start(cluster, HostId::new(domain, Role::Relay, name), name, manner, policy).await
     }
 
     async fn start(
@@ -123,6 +120,7 @@ impl Mesh {
         id: HostId,
         name: &str,
         manner: Manner,
+        policy: Policy,
     ) -> anyhow::Result<Mesh> {
         let (domain, tcp_only) = (id.domain(), manner == Manner::TcpOnly);
         check_name(name).map_err(anyhow::Error::msg)?;
@@ -139,12 +137,10 @@ impl Mesh {
             session: 0,
             purpose: Purpose::Hop,
         };
-        let host = Host::new(id, greeting, tls, tcp_only, cluster);
+        let host = Host::new((id, greeting), tls, (policy, tcp_only), cluster)?;
         connect::loop_back(&host);
         if host.is_relay() {
             roster::spread(&host);
-            host.spawn(crate::crowd::govern(host.clone()));
-            host.spawn(crate::gather::release(host.clone()));
             host.spawn(statistics::sample(host.clone()));
             host.spawn(statistics::serve(host.clone(), host.streams.listen(statistics::SERVICE)));
         }
@@ -158,7 +154,9 @@ impl Mesh {
                     ),
                 }
             }
-            host.spawn(connect::accept_all(host.clone(), listener));
+            let (listener, _inside) = (listener.into_std()?, host.forwarding.enter());
+            let accept = connect::accept_all(host.clone(), TcpListener::from_std(listener)?);
+            host.spawn_on(&host.forwarding, accept);
         }
         host.spawn(roster::follow_file(host.clone()));
         host.spawn(dial::dial_relays(host.clone()));
@@ -174,19 +172,24 @@ impl Mesh {
     /// As [`Mesh::operator`], or with an agent's credentials for a look at any domain.
     pub async fn visitor(cluster: &Cluster, role: Role, domain: &Domain) -> anyhow::Result<Mesh> {
         let name = format!("command-{:016x}", rand::random::<u64>());
-        let mesh =
-            Mesh::start(cluster, HostId::new(domain.id, role, &name), &name, Manner::Visitor)
-                .await?;
+        let mesh = Mesh::start(
+            cluster,
+            HostId::new(domain.id, role, &name),
+            &name,
+            Manner::Visitor,
+            Policy::NODE,
+        )
+        .await?;
         let (mut reach, mut failures) = (mesh.reach(), mesh.host.failures.subscribe());
         let hopeless = async {
             let _ = failures.wait_for(|failures| failures.len() >= domain.relays.len()).await;
             tokio::time::sleep(OPERATOR_PATIENCE).await;
         };
         // A relay's advert follows its cluster file, so both are known when this returns.
-        let advised = |hop: &Arc<Hop>| hop.advert.lock().version > 0;
+        let advised = |forwarder: &Forwarder| forwarder.hops().any(Hop::has_advert);
         let connected = async {
             let _ = reach.wait_for(|reach| !reach.relays.is_empty()).await;
-            while !mesh.host.routes().hops.values().any(advised) {
+            while !mesh.host.inspect(advised) {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         };
@@ -218,40 +221,28 @@ impl Mesh {
         assert!(self.host.receiver.set(Box::new(receiver)).is_ok(), "a host has one receiver");
     }
 
-    /// Queues one datagram, the concatenation of `parts`, from any thread. Datagrams queued before
-    /// the caller next yields travel as one batch. One for an unreachable host is dropped, and
-    /// counts as sent. Room is kept apart for each lane and each other domain or nearby host.
+    /// Lets `send` queue datagrams, from any thread. None is written until it returns, so they
+    /// share writes. It must be quick, and must not use the mesh in any other way.
+    pub fn send_batch<T>(&self, send: impl FnOnce(&mut Sender) -> T) -> T {
+        self.host.forward(|forwarder, now| send(&mut Sender { forwarder, now }))
+    }
+
+    /// A batch of one, which is written at once.
     pub fn try_send(&self, to: HostId, lane: Lane, parts: &[&[u8]]) -> Result<(), Full> {
-        self.send(Kind::Datagram, to, lane, parts)
+        let header = Header::new(Kind::Datagram, lane, self.id(), to);
+        self.send_batch(|sender| sender.try_send(header, parts))
     }
 
-    /// As [`Mesh::try_send`] on the small lane, for a datagram that nobody waits for. It goes by way of
-    /// the relays even to a neighbour, and takes some milliseconds more, but shares all its writes.
-    pub fn try_send_unhurried(&self, to: HostId, parts: &[&[u8]]) -> Result<(), Full> {
-        self.send(Kind::Unhurried, to, Lane::Small, parts)
-    }
-
-    /// Runs `task` on the thread that writes this host's unhurried datagrams, so that sending them
-    /// wakes no other. It must not block, since that thread also keeps the host alive in its relay's eyes.
-    pub fn spawn_beside_gatherer<T: Send + 'static>(
-        &self,
-        task: impl Future<Output = T> + Send + 'static,
-    ) -> AbortOnDropHandle<T> {
-        let routes = self.host.routes();
-        let uplink = routes.gatherer_of(self.host.id, self.host.id.domain());
-        let runtime = uplink.and_then(|hop| hop.runtime.get().cloned());
-        AbortOnDropHandle::new(runtime.unwrap_or_else(Handle::current).spawn(task))
-    }
-
-    fn send(&self, kind: Kind, to: HostId, lane: Lane, parts: &[&[u8]]) -> Result<(), Full> {
-        assert!(payload_bytes(parts) <= DATAGRAM_BYTES_MAX, "a datagram passes the limit");
-        self.host.send(Header::new(kind, lane, self.host.id, to), parts)
+    /// The thread that reads and writes an agent's connections to its neighbours. A task that sends
+    /// from there wakes no other. It must not block.
+    pub fn forwarding_runtime(&self) -> &Handle {
+        &self.host.forwarding
     }
 
     /// Returns when a path that was [`Full`] may have room, also if that came before this call.
     /// For one task: the one that sends datagrams. Safe to cancel.
     pub async fn room(&self) {
-        self.host.common.datagram_room.notified().await;
+        self.host.datagram_room.notified().await;
     }
 
     /// Opens a stream to a host's service (a name of at most 64 bytes), at once: what is written
@@ -273,13 +264,13 @@ impl Mesh {
 
     /// On a relay, the agents, registrars and commands that are connected to it.
     pub fn neighbours(&self) -> Vec<Neighbour> {
-        let routes = self.host.routes();
-        let members = routes.hops.values().filter(|hop| hop.relation == Relation::Member);
-        let describe = |hop: &Arc<Hop>| {
+        let describe = |hop: Arc<HopIo>| {
             let name = hop.peer.get()?.greeting.name.clone();
-            Some(Neighbour { id: hop.id, name, silence: hop.silence() })
+            let silence = self.host.inspect_hop(&hop, |hop| hop.silence(self.host.now()))?;
+            Some(Neighbour { id: hop.to, name, silence })
         };
-        members.filter_map(describe).collect()
+        let members = self.host.hops(|hop| hop.relation == Relation::Member);
+        members.into_iter().filter_map(describe).collect()
     }
 
     /// On a relay, its links to the relays of other domains.
@@ -309,23 +300,24 @@ impl Mesh {
     }
 
     pub fn counters(&self) -> Counters {
+        let counters = self.host.inspect(Forwarder::counters);
         Counters {
             // One hop leads back to the host itself.
-            connections: self.host.routes().hops.len().saturating_sub(1),
+            connections: self.host.hop_count().saturating_sub(1),
             streams: self.host.streams.count(),
-            queued_bytes: self.host.common.queued_bytes.load(Relaxed),
-            unroutable_packets: self.host.unroutable.load(Relaxed),
-            overflowed_packets: self.host.overflowed.load(Relaxed),
+            queued_bytes: counters.queued_bytes,
+            unroutable_packets: counters.unroutable_packets,
+            overflowed_packets: counters.overflowed_packets,
         }
     }
 
     /// Fails this host's streams and closes its sockets. The streams' peers are told, unless the
     /// way to them is blocked, and so hold nothing for this host afterwards.
     pub async fn close(&self) {
-        let Host { streams, common, .. } = &*self.host;
+        let streams = &self.host.streams;
         streams.abort_all();
         let told = async {
-            while streams.count() > 0 || common.queued_bytes.load(Relaxed) > 0 {
+            while streams.count() > 0 || self.counters().queued_bytes > 0 {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         };

@@ -4,47 +4,29 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{DomainId, HostId, Role};
+use causeway_forward::Relation;
+use causeway_wire::{HostId, Role, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::hop::{Hop, Relation};
+use crate::hop_io::HopIo;
 use crate::host::Host;
-use crate::packet::Signal;
+use crate::inbound::Notice;
 use causeway_cluster::{Cluster, Domain};
 use causeway_transport::handshake::check_grant;
 
 /// News is gathered for this long, since each piece goes to every member.
-const ADVERT_INTERVAL: Duration = Duration::from_millis(20);
 const ADDRESS_INTERVAL: Duration = Duration::from_millis(200);
 const FILE_INTERVAL: Duration = Duration::from_secs(1);
-const ADDRESSES_A_SIGNAL: usize = 1000;
+const ADDRESSES_A_NOTICE: usize = 1000;
 const ADDRESSES_MAX: usize = 1 << 16;
-/// After a direct connection fails, the relays carry the traffic for this long before another try,
-/// and for twice as long after each further failure, this many times.
-const REDIAL_AFTER: Duration = Duration::from_millis(500);
-const REDIAL_DOUBLINGS_MAX: u32 = 4;
-/// A handshake costs as much as passing this many small datagrams through a relay, so the relays carry
-/// that many first. A longer one counts once for each [`RELAYED_BYTES`].
-const RELAYED_MAX: usize = 32;
-const RELAYED_BYTES: usize = 4 << 10;
-
-#[derive(Default)]
-struct Entry {
-    address: Option<SocketAddr>,
-    dialling: bool,
-    relayed: usize,
-    /// How many dials in a row have failed, and when the next may begin.
-    failures: u32,
-    retry_at: Duration,
-}
 
 /// Where the other agents of the domain listen. An address outlives the relay that gave it.
 #[derive(Default)]
 pub struct Directory {
-    entries: Mutex<FxHashMap<HostId, Entry>>,
+    entries: Mutex<FxHashMap<HostId, SocketAddr>>,
     /// On a relay, the agents that the others have yet to hear of.
     arrivals: Mutex<Vec<(HostId, SocketAddr)>>,
     arrived: Notify,
@@ -56,99 +38,56 @@ impl Directory {
         let mut changed = Vec::new();
         let mut entries = self.entries.lock();
         for (id, address) in addresses {
-            if entries.len() < ADDRESSES_MAX || entries.contains_key(&id) {
-                let entry = entries.entry(id).or_default();
-                if entry.address.replace(address) != Some(address) {
-                    (entry.failures, entry.retry_at) = (0, Duration::ZERO);
-                    changed.push((id, address));
-                }
+            let has_room = entries.len() < ADDRESSES_MAX || entries.contains_key(&id);
+            if has_room && entries.insert(id, address) != Some(address) {
+                changed.push((id, address));
             }
         }
         changed
     }
 
-    /// Counts a datagram for a neighbour that has no connection, and says whether one would pay by now.
-    pub fn has_earned_dial(&self, id: HostId, bytes: usize) -> bool {
-        self.entries.lock().get_mut(&id).is_none_or(|entry| {
-            entry.relayed = entry.relayed.saturating_add(1 + bytes / RELAYED_BYTES);
-            entry.relayed > RELAYED_MAX
-        })
-    }
-
-    /// Claims the one dial to `id`, if it is time. Returns the address, and whether the last try
-    /// failed. A registrar's address is in the cluster file.
-    pub fn begin_dial(&self, id: HostId, host: &Host) -> Option<(String, bool)> {
-        let mut entries = self.entries.lock();
-        let is_registrar = id.role() == Role::Registrar;
-        let entry =
-            if is_registrar { entries.entry(id).or_default() } else { entries.get_mut(&id)? };
-        if entry.dialling || host.now() < entry.retry_at {
-            return None;
-        }
-        let address = match entry.address {
-            Some(address) => address.to_string(),
-            None => host
-                .cluster()
-                .home()
-                .registrars
-                .iter()
-                .find(|each| each.id() == id)?
-                .address
-                .clone(),
-        };
-        entry.dialling = true;
-        Some((address, entry.failures > 0))
-    }
-
-    pub fn end_dial(&self, id: HostId, failed_at: Option<Duration>) {
-        if let Some(entry) = self.entries.lock().get_mut(&id) {
-            let wait = REDIAL_AFTER * (1 << entry.failures.min(REDIAL_DOUBLINGS_MAX));
-            entry.retry_at = failed_at.map_or(Duration::ZERO, |at| at + wait);
-            entry.failures = failed_at.map_or(0, |_| entry.failures.saturating_add(1));
-            entry.dialling = false;
-        }
+    /// A registrar's address is in the cluster file.
+    pub fn address(&self, id: HostId, cluster: &Cluster) -> Option<String> {
+        let registrar = cluster.home().registrars.iter().find(|each| each.id() == id);
+        let told = self.entries.lock().get(&id).map(SocketAddr::to_string);
+        told.or_else(|| registrar.map(|registrar| registrar.address.clone()))
     }
 }
 
 /// An agent listens where its relay saw it come from. It never has to choose among its own
 /// interfaces, some of which lead nowhere.
-fn listening_address(hop: &Hop) -> Option<(HostId, SocketAddr)> {
+fn listening_address(hop: &HopIo) -> Option<(HostId, SocketAddr)> {
     let peer =
         hop.peer.get().filter(|peer| peer.id.role() == Role::Agent && peer.greeting.port != 0)?;
     Some((peer.id, SocketAddr::new(peer.address.ip(), peer.greeting.port)))
 }
 
-fn tell_addresses(hop: &Hop, addresses: &[(HostId, SocketAddr)]) {
-    for some in addresses.chunks(ADDRESSES_A_SIGNAL) {
-        hop.signal(&Signal::Addresses(some.to_vec()));
-    }
+fn tell(host: &Host, hop: &HopIo, notices: impl Iterator<Item = Notice>) {
+    let notices: Vec<_> = notices.map(|notice| codec::encode(&notice)).collect();
+    host.forward(|forwarder, now| {
+        notices.iter().for_each(|notice| forwarder.notify(hop.id, notice, now));
+    });
 }
 
-fn is_below(host: &Host, hop: &Hop) -> bool {
-    hop.relation == Relation::Member
-        || hop.relation == Relation::Wide && host.id.domain() == DomainId::HOME
+fn tell_addresses(host: &Host, hop: &HopIo, addresses: &[(HostId, SocketAddr)]) {
+    let notices = addresses.chunks(ADDRESSES_A_NOTICE).map(|some| Notice::Addresses(some.to_vec()));
+    tell(host, hop, notices);
 }
 
-fn tell_domains(host: &Host, hop: &Hop) {
-    if is_below(host, hop) || hop.relation == Relation::Sibling {
-        host.cluster()
-            .domains
-            .iter()
-            .for_each(|domain| hop.signal(&Signal::Domain(domain.clone())));
+fn tell_domains(host: &Host, hop: &HopIo) {
+    if hop.relation.leads_down(host.id) || hop.relation == Relation::Sibling {
+        tell(host, hop, host.cluster().domains.iter().cloned().map(Notice::Domain));
     }
 }
 
 /// Brings a host that has just connected to this relay up to date.
-pub fn welcome(host: &Host, hop: &Hop) {
+pub fn welcome(host: &Host, hop: &HopIo) {
     tell_domains(host, hop);
-    if is_below(host, hop) {
-        let advert = host.advert.borrow().clone();
-        hop.signal(&Signal::Advert(advert));
-    }
+    host.forward(|forwarder, now| forwarder.advertise(hop.id, now));
     if let Some(arrival) = listening_address(hop) {
-        let known: Vec<_> =
-            host.routes().hops.values().filter_map(|hop| listening_address(hop)).collect();
-        tell_addresses(hop, &known);
+        let all = host.hops(|_| true);
+        let known: Vec<_> = all.iter().filter_map(|hop| listening_address(hop)).collect();
+        tell_addresses(host, hop, &known);
         host.directory.arrivals.lock().push(arrival);
         host.directory.arrived.notify_one();
     }
@@ -156,31 +95,16 @@ pub fn welcome(host: &Host, hop: &Hop) {
 
 /// Starts a relay's tasks that spread news.
 pub fn spread(host: &Arc<Host>) {
-    host.spawn(spread_adverts(host.clone()));
     host.spawn(spread_addresses(host.clone()));
     host.spawn(spread_domains(host.clone()));
-}
-
-async fn spread_adverts(host: Arc<Host>) {
-    let mut adverts = host.advert.subscribe();
-    loop {
-        let signal = Signal::Advert(adverts.borrow_and_update().clone());
-        host.routes()
-            .hops
-            .values()
-            .filter(|hop| is_below(&host, hop))
-            .for_each(|hop| hop.signal(&signal));
-        sleep(ADVERT_INTERVAL).await;
-        let _ = adverts.changed().await;
-    }
 }
 
 async fn spread_addresses(host: Arc<Host>) {
     loop {
         host.directory.arrived.notified().await;
         let arrivals = std::mem::take(&mut *host.directory.arrivals.lock());
-        for hop in host.routes().hops.values().filter(|hop| hop.id.role() == Role::Agent) {
-            tell_addresses(hop, &arrivals);
+        for hop in host.hops(|hop| hop.to.role() == Role::Agent) {
+            tell_addresses(&host, &hop, &arrivals);
         }
         sleep(ADDRESS_INTERVAL).await;
     }
@@ -189,7 +113,7 @@ async fn spread_addresses(host: Arc<Host>) {
 async fn spread_domains(host: Arc<Host>) {
     let mut clusters = host.cluster.subscribe();
     loop {
-        host.routes().hops.values().for_each(|hop| tell_domains(&host, hop));
+        host.hops(|_| true).iter().for_each(|hop| tell_domains(&host, hop));
         let _ = clusters.changed().await;
     }
 }
@@ -238,13 +162,34 @@ impl Host {
     pub fn learn_addresses(&self, addresses: Vec<(HostId, SocketAddr)>) {
         for (id, address) in self.directory.learn(addresses) {
             // It has restarted, perhaps on another machine, and the old one may never say so.
-            let is_stale = |hop: &Arc<Hop>| {
-                listening_address(hop).is_some_and(|(_, old)| old.port() != address.port())
+            let is_stale = |hop: &HopIo| {
+                hop.to == id
+                    && listening_address(hop).is_some_and(|(_, old)| old.port() != address.port())
             };
-            if let Some(hop) = self.hop(id).filter(is_stale) {
-                self.remove(&hop);
-            }
+            self.hops(is_stale).iter().for_each(|hop| self.remove(hop));
+            self.introduce(id);
         }
+    }
+
+    fn introduce(&self, peer: HostId) {
+        if Relation::between(self.id, peer) == Some(Relation::Direct) {
+            self.forward(|forwarder, _| forwarder.introduce(peer));
+        }
+    }
+
+    /// Makes the hops and routes fit the cluster as it is now.
+    pub fn follow_cluster(&self) {
+        let cluster = self.cluster();
+        let is_revoked = |hop: &HopIo| {
+            hop.peer.get().is_some_and(|peer| check_grant(peer.grant, &cluster).is_err())
+        };
+        self.hops(is_revoked).iter().for_each(|hop| self.remove(hop));
+        cluster.home().registrars.iter().for_each(|registrar| self.introduce(registrar.id()));
+        self.forward(|forwarder, _| {
+            // Read under the lock, so that the last of two callers sets the later list.
+            let domains = &self.cluster().domains;
+            forwarder.set_relays(domains.iter().map(|each| (each.id, each.relay_ids())).collect());
+        });
     }
 
     pub fn learn_domains(&self, news: Vec<Domain>, authoritative: bool) {
@@ -264,13 +209,7 @@ impl Host {
             true
         });
         if changed {
-            let cluster = self.cluster();
-            for hop in self.routes().hops.values() {
-                if hop.peer.get().is_some_and(|peer| check_grant(peer.grant, &cluster).is_err()) {
-                    self.remove(hop);
-                }
-            }
-            self.replan(false);
+            self.follow_cluster();
         }
     }
 }

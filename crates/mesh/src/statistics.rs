@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
+use causeway_forward::{Health, Hop};
 use causeway_transport::{Meter, quic};
 use causeway_wire::{HostId, Lane};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::hop::Hop;
-use crate::hop::liveness::Health;
+use crate::hop_io::HopIo;
 use crate::host::Host;
 use crate::stream::{Listener, Stream};
 
@@ -94,7 +94,7 @@ struct Rate {
     /// How many samples in a row have found a backlog, until that is enough.
     backlogs: u32,
     /// The connection on which they did. The end of a new one may have restarted, and know no rate.
-    hop: Weak<Hop>,
+    hop: Weak<HopIo>,
 }
 
 impl Rate {
@@ -142,12 +142,14 @@ pub fn links(host: &Host) -> Vec<LinkStatistics> {
             received_bytes: gauges.meter.received_bytes.load(Relaxed),
         };
         if let Some(hop) = host.hop(to) {
-            link.up = hop.health() == Health::Good;
+            host.inspect_hop(&hop, |hop| {
+                (link.up, link.round_trip) = (hop.health == Health::Good, hop.round_trip());
+                link.queue_bytes =
+                    Lane::ALL.iter().map(|lane| hop.queued_bytes(*lane) as u64).sum();
+                link.queue_delay = hop.queue_delay(host.now());
+            });
             link.has_been_full =
                 rate.backlogs == FULL_SAMPLES && rate.hop.as_ptr() == Arc::as_ptr(&hop);
-            link.round_trip = hop.liveness.lock().round_trip();
-            link.queue_bytes = Lane::ALL.iter().map(|lane| hop.queued_bytes(*lane) as u64).sum();
-            link.queue_delay = hop.queue_delay();
             if let Some(measured) = hop.carriers.quic.statistics() {
                 link.carrier = Carrier::Quic;
                 (link.round_trip, link.loss) = (measured.round_trip, measured.loss);
@@ -167,11 +169,12 @@ pub async fn sample(host: Arc<Host>) {
         let all = host.gauges.lock().clone();
         for (to, gauges) in all {
             let hop = host.hop(to);
-            let backlog = hop.as_ref().is_some_and(|hop| {
-                hop.health() == Health::Good
+            let has_backlog = |hop: &Hop| {
+                hop.health == Health::Good
                     && hop.queued_bytes(Lane::Bulk) > 0
-                    && hop.queue_delay() > FULL_DELAY
-            });
+                    && hop.queue_delay(now) > FULL_DELAY
+            };
+            let backlog = host.inspect(|forwarder| forwarder.hop_to(to).is_some_and(has_backlog));
             let (mut rate, sent) = (gauges.rate.lock(), gauges.meter.sent_bytes.load(Relaxed));
             let received = gauges.meter.received_bytes.load(Relaxed);
             let a_second = |bytes: u64| (bytes as f64 / (now - before).as_secs_f64()) as u64;

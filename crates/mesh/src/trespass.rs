@@ -11,9 +11,8 @@ use tokio::sync::mpsc;
 use tokio_rustls::TlsConnector;
 
 use crate::connect::HANDSHAKES_A_SOURCE_MAX;
-use crate::inbound::LANE_BYTES_MAX;
-use crate::packet::{Header, Kind, Signal};
-use crate::{Cluster, DomainPlan, Loopback, Mesh, Receiver, Relay};
+use crate::inbound::Notice;
+use crate::{Cluster, DomainPlan, Header, Kind, Loopback, Mesh, Policy, Receiver, Relay};
 use causeway_cluster::{Credentials, SERVER_NAME};
 use causeway_transport::handshake::{self, Connection, Greeting, Purpose, Tls};
 
@@ -78,8 +77,8 @@ async fn home_relay(cluster: &Loopback) -> Mesh {
 struct Sources(mpsc::UnboundedSender<HostId>);
 
 impl Receiver for Sources {
-    fn receive(&self, source: HostId, _: Lane, _: &[u8]) {
-        let _ = self.0.send(source);
+    fn receive(&self, datagrams: &[(Header, &[u8])]) {
+        datagrams.iter().for_each(|(header, _)| _ = self.0.send(header.source));
     }
 }
 
@@ -172,13 +171,25 @@ async fn a_host_that_speaks_as_another_is_cut_off_unheard() {
         [("east", Role::Relay, host(1, Role::Agent)), ("home", Role::Agent, host(0, Role::Agent))]
     {
         let mut offences = forged.map(|source| (Kind::Datagram, source, Vec::new())).to_vec();
-        let news = causeway_wire::codec::encode(&Signal::Domain(cluster.domains[2].clone()));
-        offences.push((Kind::Signal, honest, news));
+        let news = causeway_wire::codec::encode(&Notice::Domain(cluster.domains[2].clone()));
+        offences.push((Kind::Notice, honest, news));
         for (kind, source, payload) in offences {
             let mut packets = Vec::new();
-            Header::new(Kind::Datagram, Lane::Small, honest, relay.id()).write(&[], &mut packets);
-            Header::new(kind, Lane::Small, source, relay.id()).write(&[&payload], &mut packets);
-            Header::new(Kind::Datagram, Lane::Small, honest, relay.id()).write(&[], &mut packets);
+            Header::new(Kind::Datagram, Lane::Small, honest, relay.id()).write(
+                None,
+                &[],
+                &mut packets,
+            );
+            Header::new(kind, Lane::Small, source, relay.id()).write(
+                None,
+                &[&payload],
+                &mut packets,
+            );
+            Header::new(Kind::Datagram, Lane::Small, honest, relay.id()).write(
+                None,
+                &[],
+                &mut packets,
+            );
             let mut connection = call(cluster, &tls(cluster, domain, role), "x").await.unwrap();
             connection.write_all(&packets).await.unwrap();
             rest(connection).await;
@@ -199,7 +210,7 @@ async fn a_stripe_that_comes_before_its_hop_waits_for_it() {
     let mut stripe = call_with(cluster, &east, early).await.unwrap();
     let _hop = call(cluster, &east, "x").await.unwrap();
     let mut packet = Vec::new();
-    Header::new(Kind::Datagram, Lane::Small, source, relay.id()).write(&[], &mut packet);
+    Header::new(Kind::Datagram, Lane::Small, source, relay.id()).write(None, &[], &mut packet);
     stripe.write_all(&packet).await.unwrap();
     assert_eq!(soon(heard.recv()).await, Some(source));
 }
@@ -242,7 +253,7 @@ async fn a_host_that_does_not_read_fills_a_bounded_queue_and_blocks_nobody() {
         }
     })
     .await;
-    assert!(relays[0].counters().queued_bytes < LANE_BYTES_MAX + (1 << 20));
+    assert!(relays[0].counters().queued_bytes < Policy::NODE.lane_bytes_max + (1 << 20));
     let mut listener = other.listen("sink");
     sender.connect(other.id(), "sink", Lane::Bulk).write_all(&[b'x'; 100_000]).await.unwrap();
     assert_eq!(rest(soon(listener.accept()).await).await.len(), 100_000);

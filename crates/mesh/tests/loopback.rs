@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use causeway_mesh::{Carrier, Loopback, Mesh, Reach, Receiver};
+use causeway_mesh::{Carrier, Header, Kind, Loopback, Mesh, Policy, Reach, Receiver};
 use causeway_wire::{DomainId, HostId, Lane, Role};
 use rand::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -61,8 +61,10 @@ async fn check_echo(from: &Mesh, to: HostId, bytes: usize, midway: impl Future) 
 struct Collector(mpsc::UnboundedSender<(HostId, Vec<u8>)>);
 
 impl Receiver for Collector {
-    fn receive(&self, source: HostId, _: Lane, payload: &[u8]) {
-        let _ = self.0.send((source, payload.to_vec()));
+    fn receive(&self, datagrams: &[(Header, &[u8])]) {
+        for (header, payload) in datagrams {
+            let _ = self.0.send((header.source, payload.to_vec()));
+        }
     }
 }
 
@@ -93,9 +95,8 @@ async fn datagrams_cross_in_order_under_back_pressure() {
 async fn datagrams_stay_in_order_while_a_link_changes_carrier() {
     for tcp_only in [false, true].repeat(4) {
         let cluster = Loopback::new(&["home", "east"], 1, 1);
-        let start = async |domain: DomainId, name: &str| match tcp_only {
-            true => Mesh::tcp_only_relay(&cluster.cluster, domain, name).await.unwrap(),
-            false => Mesh::join(&cluster.cluster, Role::Relay, domain, name).await.unwrap(),
+        let start = async |domain: DomainId, name: &str| {
+            Mesh::relay(&cluster.cluster, (domain, name), Policy::NODE, tcp_only).await.unwrap()
         };
         let (near, far) =
             tokio::join!(start(DomainId(0), "home-relay-0"), start(DomainId(1), "east-relay-0"));
@@ -294,7 +295,7 @@ async fn a_neighbour_is_dialled_only_once_that_pays_or_no_relay_is_left() {
 }
 
 #[tokio::test]
-async fn unhurried_datagrams_open_no_connection_and_outlive_relays() {
+async fn deferred_datagrams_outlive_relays() {
     let cluster = Loopback::new(&["home", "east"], 3, 1);
     let relays = cluster.start_relays().await;
     let mut hosts = Vec::new();
@@ -306,6 +307,10 @@ async fn unhurried_datagrams_open_no_connection_and_outlive_relays() {
         hosts.push((host, arrivals));
     }
     let near = hosts[0].0.clone();
+    let send = |kind, far: &Mesh, payload: &[u8]| {
+        let header = Header::new(kind, Lane::Small, near.id(), far.id());
+        near.send_batch(|sender| sender.try_send(header, &[payload])).unwrap();
+    };
     // Datagrams are lost and pass each other while routes change, so each is sent until it has come.
     let mut numbers = 0u32..;
     for crashed in [&[][..], &[0, 4], &[1, 5]] {
@@ -315,24 +320,17 @@ async fn unhurried_datagrams_open_no_connection_and_outlive_relays() {
         for ((far, arrivals), number) in hosts.iter_mut().zip(&mut numbers) {
             let wanted = (near.id(), number.to_le_bytes().to_vec());
             eventually(|| {
-                near.try_send_unhurried(far.id(), &[&wanted.1]).unwrap();
+                send(Kind::Deferred, far, &wanted.1);
                 std::iter::from_fn(|| arrivals.try_recv().ok()).any(|each| each == wanted)
             })
             .await;
         }
-        assert!(near.counters().connections <= 3);
     }
-    // With one relay a domain there is one route. A hurried datagram takes those before it along.
+    // With one relay a domain there is one route. A prompt datagram takes those before it along.
     let (far, arrivals) = &mut hosts[1];
     for number in 0..1000u64 {
-        let (to, parts) = (far.id(), [&number.to_le_bytes()[..]]);
-        let hurried = number % 300 == 0;
-        if hurried {
-            near.try_send(to, Lane::Small, &parts)
-        } else {
-            near.try_send_unhurried(to, &parts)
-        }
-        .unwrap();
+        let kind = if number % 300 == 0 { Kind::Datagram } else { Kind::Deferred };
+        send(kind, far, &number.to_le_bytes());
     }
     let mut due = 0u64;
     while due < 1000 {

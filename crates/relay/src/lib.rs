@@ -1,13 +1,24 @@
 //! The relay daemon. The mesh forwards; beside it run the domain's herald and its file cache.
 //! A relay keeps nothing on disk, and nothing in memory that is not also somewhere else.
 
+use std::time::Duration;
+
 use anyhow::anyhow;
-use causeway_mesh::{Cluster, Mesh};
-use causeway_wire::{DomainId, Role};
+use causeway_mesh::{Cluster, Mesh, Policy};
+use causeway_wire::DomainId;
 use tokio::runtime::Runtime;
 
 /// More than this gains nothing at 10 Gbit/s.
 const THREADS_MAX: usize = 8;
+
+/// A relay has several cores, and writes to its share of the members and to every far relay in each
+/// turn: with 125 members that is every 13 ms. A lane holds what a repair releases on a fast link,
+/// and all queues together keep the daemon under 256 MB.
+pub const POLICY: Policy = Policy {
+    write_interval: Duration::from_micros(100),
+    lane_bytes_max: 32 << 20,
+    host_bytes_max: 96 << 20,
+};
 
 /// A runtime that forwards on each core that the process may use.
 pub fn runtime() -> std::io::Result<Runtime> {
@@ -27,11 +38,7 @@ impl Relay {
         name: &str,
         tcp_only: bool,
     ) -> anyhow::Result<Relay> {
-        let mesh = match tcp_only {
-            true => Mesh::tcp_only_relay(cluster, domain, name).await?,
-            false => Mesh::join(cluster, Role::Relay, domain, name).await?,
-        };
-        Ok(Relay { mesh })
+        Ok(Relay { mesh: Mesh::relay(cluster, (domain, name), POLICY, tcp_only).await? })
     }
 
     pub fn mesh(&self) -> &Mesh {

@@ -11,6 +11,7 @@ mod director;
 mod disk;
 mod faults;
 mod hosts;
+pub mod load;
 mod network;
 mod scenario;
 mod summary;

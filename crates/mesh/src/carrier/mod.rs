@@ -1,18 +1,20 @@
 //! Carriers take a hop's packets to its other end, reliably and in order within each lane.
 //!
-//! A carrier needs two things from the rest: [`Hop::take`] on one side and
+//! A carrier needs two things from the rest: [`HopIo::take`] on one side and
 //! [`Inbound`](crate::inbound::Inbound) on the other.
 
+pub mod order;
 pub mod quic;
 pub mod stripes;
 mod tcp;
 
 use std::sync::Arc;
 
+use causeway_forward::Relation;
 use causeway_wire::Lane;
 
-use crate::hop::order::Bearer;
-use crate::hop::{Hop, Relation};
+use self::order::Bearer;
+use crate::hop_io::HopIo;
 use crate::host::Host;
 use causeway_transport::handshake::Connection;
 
@@ -24,11 +26,11 @@ pub struct Extras {
 }
 
 /// Carries the hop until it fails.
-pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>, connection: Connection) -> anyhow::Error {
+pub async fn carry(host: &Arc<Host>, hop: &Arc<HopIo>, connection: Connection) -> anyhow::Error {
     let (reader, writer) = tokio::io::split(connection);
     let Err(error) = tokio::select! {
         result = tcp::read(host, hop, reader) => result,
-        result = tcp::write(hop, writer, &hop.ready, &Lane::ALL, Bearer::First) => result,
+        result = tcp::write(host, hop, writer, &hop.ready, &Lane::ALL, Bearer::First) => result,
         result = stripes::open(host, hop), if hop.relation == Relation::Wide && hop.dialled => result,
         result = quic::carry(host, hop), if hop.relation == Relation::Wide && !host.tcp_only => result,
     };

@@ -15,17 +15,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use causeway_forward::{CHUNK_BYTES, PACKET_BYTES_MAX, are_segments};
 use causeway_wire::Lane;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 
 use super::tcp;
-use crate::hop::order::Bearer;
-use crate::hop::{CHUNK_BYTES, Hop};
+use crate::carrier::order::Bearer;
+use crate::hop_io::HopIo;
 use crate::host::Host;
 use crate::inbound::Inbound;
-use crate::packet::{self, PACKET_BYTES_MAX};
 use crate::{connect, dial};
 use causeway_transport::handshake::{Connection, Purpose};
 
@@ -54,7 +54,7 @@ struct Arrivals {
 }
 
 /// Opens them, unless QUIC takes over first.
-pub async fn open(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
+pub async fn open(host: &Arc<Host>, hop: &Arc<HopIo>) -> anyhow::Result<Infallible> {
     let peer = hop.peer.get().context("a wide-area hop has a peer")?;
     if !host.tcp_only && !hop.gauges.needs_stripes.load(Relaxed) {
         tokio::time::sleep(QUIC_HEAD_START).await;
@@ -65,7 +65,7 @@ pub async fn open(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible
         host.clone().spawn(async move {
             while !hop.carriers.quic.is_active() && !hop.stop.is_cancelled() {
                 let purpose = (Purpose::Stripe(lane), session);
-                match dial::dial(&host, hop.id, &address, purpose, || Ok(())).await {
+                match dial::dial(&host, hop.to, &address, purpose, || Ok(())).await {
                     Ok((connection, _)) => return carry(host, hop, lane, connection).await,
                     Err(error) => tracing::info!("no connection for the lane {lane:?}: {error:#}"),
                 }
@@ -76,43 +76,54 @@ pub async fn open(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible
     std::future::pending().await
 }
 
+/// Says whether the hop relies on TCP.
+pub fn note_need(host: &Host, hop: &HopIo) {
+    host.forward(|forwarder, _| {
+        let is_needed = !hop.carriers.quic.is_active();
+        hop.gauges.needs_stripes.store(is_needed, Relaxed);
+        forwarder.set_starts_slowly(hop.id, is_needed);
+    });
+}
+
 /// One that fails has lost packets, so it ends the whole hop.
-pub async fn carry(host: Arc<Host>, hop: Arc<Hop>, lane: Lane, connection: Connection) {
+pub async fn carry(host: Arc<Host>, hop: Arc<HopIo>, lane: Lane, connection: Connection) {
     connect::tune(&connection, hop.relation);
     let place = hop.carriers.stripes.open[lane as usize].fetch_add(1, Relaxed);
-    hop.gauges.needs_stripes.store(!hop.carriers.quic.is_active(), Relaxed);
+    note_need(&host, &hop);
     hop.hand_over(lane, Bearer::Stripes);
     let (reader, writer) = tokio::io::split(connection);
     let run = async {
         match (lane, place) {
             (Lane::Small, 0) => {
                 let ready = &hop.lane_ready[lane as usize];
-                let write = tcp::write(&hop, writer, ready, &[Lane::Small], Bearer::Stripes);
+                let write = tcp::write(&host, &hop, writer, ready, &[Lane::Small], Bearer::Stripes);
                 tokio::try_join!(tcp::read(&host, &hop, reader), write)
             }
             (Lane::Bulk, ..STRIPES) => {
-                tokio::try_join!(read(&host, &hop, reader), write(&hop, writer, place))
+                tokio::try_join!(read(&host, &hop, reader), write(&host, &hop, writer, place))
             }
             _ => bail!("it opened too many connections for the lane {lane:?}"),
         }
     };
     if let Some(Err(error)) = hop.stop.run_until_cancelled(run).await {
-        tracing::info!("a connection to {} ended: {error:#}", host.describe(hop.id));
+        tracing::info!("a connection to {} ended: {error:#}", host.describe(hop.to));
         host.remove(&hop);
     }
 }
 
 async fn write(
-    hop: &Hop,
+    host: &Host,
+    hop: &HopIo,
     mut writer: WriteHalf<Connection>,
     place: usize,
 ) -> anyhow::Result<Infallible> {
     let backlog = if place == 0 { 1 } else { BACKLOG_BYTES };
     while !hop.carriers.quic.is_active() {
         let ready = hop.lane_ready[Lane::Bulk as usize].notified();
-        let taken = (hop.queued_bytes(Lane::Bulk) >= backlog).then(|| {
+        let queued = host.inspect_hop(hop, |hop| hop.queued_bytes(Lane::Bulk));
+        let taken = (queued >= Some(backlog)).then(|| {
             let mut next = hop.carriers.stripes.next_to_send.lock();
-            let packets = hop.take(Lane::Bulk, Bearer::Stripes)?;
+            let packets = hop.take(host, Lane::Bulk, Bearer::Stripes)?;
             *next += 1;
             Some((*next - 1, packets))
         });
@@ -130,7 +141,7 @@ async fn write(
 
 async fn read(
     host: &Arc<Host>,
-    hop: &Arc<Hop>,
+    hop: &Arc<HopIo>,
     mut reader: ReadHalf<Connection>,
 ) -> anyhow::Result<Infallible> {
     let stripes = &hop.carriers.stripes;
@@ -173,7 +184,7 @@ impl Arrivals {
         mut packets: Vec<u8>,
         inbound: &mut Inbound,
     ) -> anyhow::Result<()> {
-        if self.next > 0 && packet::are_segments(&packets) {
+        if self.next > 0 && are_segments(&packets) {
             inbound.feed(&std::mem::take(&mut packets))?;
         }
         self.early_bytes += PLACE_BYTES + packets.len();

@@ -6,18 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
+use causeway_forward::{Forwarder, PACKET_BYTES_MAX, Relation, TICK};
 use causeway_wire::Lane;
 use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 
-use crate::crowd;
-use crate::hop::liveness::TICK;
-use crate::hop::order::Bearer;
-use crate::hop::{Hop, Relation};
+use crate::carrier::order::Bearer;
+use crate::hop_io::HopIo;
 use crate::host::Host;
-use crate::inbound::{Inbound, RELAY_BYTES_MAX};
-use crate::packet::PACKET_BYTES_MAX;
+use crate::inbound::Inbound;
 use causeway_transport::handshake::Connection;
 
 const BATCH_BYTES: usize = 2 * PACKET_BYTES_MAX;
@@ -27,7 +25,7 @@ const READ_BYTES: usize = 16 << 10;
 
 pub async fn read(
     host: &Arc<Host>,
-    hop: &Arc<Hop>,
+    hop: &Arc<HopIo>,
     mut reader: ReadHalf<Connection>,
 ) -> anyhow::Result<Infallible> {
     let mut inbound = Inbound::new(host, hop);
@@ -49,11 +47,8 @@ pub async fn read(
         } else if read >= BATCH_BYTES / 2 {
             tokio::task::yield_now().await;
         }
-        while hop.relation == Relation::Member
-            && host.common.queued_bytes.load(Relaxed) > RELAY_BYTES_MAX + RELAY_BYTES_MAX / 8
-        {
-            // A member that is not read cannot be called silent.
-            hop.hear(host.now());
+        while hop.relation == Relation::Member && host.inspect(Forwarder::is_overfull) {
+            host.forward(|forwarder, now| forwarder.excuse(hop.id, now));
             tokio::time::sleep(TICK).await;
         }
     }
@@ -61,7 +56,8 @@ pub async fn read(
 
 /// Sends those of `lanes` that `bearer` has at the time. `ready` tells it of more.
 pub async fn write(
-    hop: &Hop,
+    host: &Host,
+    hop: &HopIo,
     mut writer: WriteHalf<Connection>,
     ready: &Notify,
     lanes: &[Lane],
@@ -76,7 +72,7 @@ pub async fn write(
         let mut bytes = 0;
         for &lane in lanes {
             while bytes < BATCH_BYTES && batch.len() < BATCH_CHUNKS {
-                let Some(packets) = hop.take(lane, bearer) else { break };
+                let Some(packets) = hop.take(host, lane, bearer) else { break };
                 bytes += packets.len();
                 batch.push(packets);
             }
@@ -88,9 +84,6 @@ pub async fn write(
         write_all(&mut writer, batch.iter().map(|packets| IoSlice::new(packets)).collect()).await?;
         hop.gauges.meter.sent_bytes.fetch_add(bytes as u64, Relaxed);
         batch.clear();
-        if bytes < crowd::WRITE_BYTES {
-            hop.leave_gap().await;
-        }
     }
     // The last wake-up may have been meant for the carrier that has taken over.
     hop.ready.notify_one();

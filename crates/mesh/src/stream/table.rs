@@ -12,7 +12,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::{Listener, Stream};
 use crate::host::Host;
-use crate::packet::{Header, Kind};
+use causeway_forward::{Header, Kind};
 use causeway_stream::segment::{self, Body, Head};
 use causeway_stream::{End, Failure};
 
@@ -209,7 +209,8 @@ impl Table {
 
 fn send(host: &Arc<Host>, peer: HostId, lane: Lane, head: &Head, data: &[u8]) -> bool {
     let header = Header::new(Kind::Segment, lane, host.id, peer);
-    host.send(header, &[&codec::encode(head), data]).is_ok()
+    let head = codec::encode(head);
+    host.forward(|forwarder, now| forwarder.send(header, &[&head, data], now)).is_ok()
 }
 
 async fn drive(host: Arc<Host>, shared: Arc<Shared>) {
@@ -218,7 +219,7 @@ async fn drive(host: Arc<Host>, shared: Arc<Shared>) {
     let mut disruptions = reach.borrow().disruptions;
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let last = loop {
-        let room = host.common.stream_room.notified();
+        let room = host.stream_room.notified();
         let (reachable, disrupted) = {
             let reach = reach.borrow_and_update();
             let before = std::mem::replace(&mut disruptions, reach.disruptions);

@@ -8,12 +8,12 @@ mod outlet;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::BytesMut;
+use causeway_forward::{Health, Relation};
 use causeway_link::{Channel, Link, Statistics};
 use causeway_transport::quic::{Connection, Timer, session_of};
 use causeway_wire::Lane;
@@ -23,9 +23,8 @@ use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::outlet::Outlet;
-use crate::hop::liveness::Health;
-use crate::hop::order::Bearer;
-use crate::hop::{Hop, Relation};
+use crate::carrier::order::Bearer;
+use crate::hop_io::HopIo;
 use crate::host::Host;
 use causeway_transport::handshake::Peer;
 use causeway_transport::thread;
@@ -61,9 +60,10 @@ impl Quic {
 
     /// Some firewalls pass a handshake and then drop the flow. Each time that QUIC falls silent
     /// soon after it took over, the link stays longer on TCP before the next try.
-    pub fn note_end(&self, host: &Host, hop: &Hop) {
+    pub fn note_end(&self, host: &Host, hop: &HopIo) {
         let Some(since) = self.active_since.get() else { return };
-        let failed = host.now() < *since + PROBATION && hop.health() != Health::Good;
+        let failed = host.now() < *since + PROBATION
+            && host.inspect_hop(hop, |hop| hop.health).is_some_and(|health| health != Health::Good);
         let mut delay = hop.gauges.quic_delay.lock();
         *delay = if failed {
             (*delay * 4).clamp(Duration::from_secs(1), DISTRUST_MAX)
@@ -87,7 +87,7 @@ pub async fn listen(host: Arc<Host>, socket: UdpSocket) {
         let Some(session) = session_of(&packet[..length]) else { continue };
         let peers: Vec<_> = host.gauges.lock().keys().copied().collect();
         let has_session =
-            |hop: &Arc<Hop>| hop.peer.get().is_some_and(|peer| peer.greeting.session == session);
+            |hop: &Arc<HopIo>| hop.peer.get().is_some_and(|peer| peer.greeting.session == session);
         if let Some(hop) = peers.into_iter().filter_map(|id| host.hop(id)).find(has_session) {
             *hop.carriers.quic.knock.lock() =
                 Some(Knock { from, at, packet: packet[..length].into() });
@@ -100,7 +100,7 @@ pub async fn listen(host: Arc<Host>, socket: UdpSocket) {
 ///
 /// It has a thread to itself. On the shared runtime, the tasks that it wakes would run on its
 /// thread, one after the other, while its pacing waited.
-pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallible> {
+pub async fn carry(host: &Arc<Host>, hop: &Arc<HopIo>) -> anyhow::Result<Infallible> {
     let stop = hop.stop.child_token();
     let runtime = thread::start("link", stop.clone(), &host.tasks)?;
     let _stop = stop.drop_guard();
@@ -121,7 +121,7 @@ pub async fn carry(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Infallibl
     ended.context("the link stopped")?
 }
 
-async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Connection> {
+async fn upgrade(host: &Arc<Host>, hop: &Arc<HopIo>) -> anyhow::Result<Connection> {
     let peer = hop
         .peer
         .get()
@@ -133,7 +133,7 @@ async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Connection>
     let connection = loop {
         match establish(host, hop, peer).await {
             Ok(connection) => break connection,
-            Err(error) => tracing::info!("staying on TCP to {}: {error:#}", host.describe(hop.id)),
+            Err(error) => tracing::info!("staying on TCP to {}: {error:#}", host.describe(hop.to)),
         }
         if hop.dialled {
             tokio::time::sleep(delay).await;
@@ -141,13 +141,13 @@ async fn upgrade(host: &Arc<Host>, hop: &Arc<Hop>) -> anyhow::Result<Connection>
         }
     };
     let _ = hop.carriers.quic.active_since.set(host.now());
-    hop.gauges.needs_stripes.store(false, Relaxed);
+    super::stripes::note_need(host, hop);
     Lane::ALL.into_iter().for_each(|lane| hop.hand_over(lane, Bearer::Quic));
     hop.ready.notify_waiters();
     Ok(connection)
 }
 
-async fn establish(host: &Host, hop: &Hop, peer: &Peer) -> anyhow::Result<Connection> {
+async fn establish(host: &Host, hop: &HopIo, peer: &Peer) -> anyhow::Result<Connection> {
     let quic = &hop.carriers.quic;
     let mut connection = if hop.dialled {
         Connection::dial(&host.tls, peer, &hop.gauges.meter)?
@@ -167,7 +167,7 @@ async fn establish(host: &Host, hop: &Hop, peer: &Peer) -> anyhow::Result<Connec
 
 async fn forward(
     host: &Arc<Host>,
-    hop: &Arc<Hop>,
+    hop: &Arc<HopIo>,
     mut connection: Connection,
     outlets: &[Arc<Outlet>; 2],
 ) -> anyhow::Result<Infallible> {
@@ -184,7 +184,7 @@ async fn forward(
         }
         outlets.iter().try_for_each(|outlet| outlet.fill(&mut link))?;
         let (now, datagram_bytes) = (host.now(), connection.datagram_bytes()?);
-        let mut source = |lane| hop.take(lane, Bearer::Quic);
+        let mut source = |lane| hop.take(host, lane, Bearer::Quic);
         let mut sent = 0;
         while sent < SEND_BATCH
             && let Some(datagram) = link.poll_transmit(&mut source, datagram_bytes, now)
@@ -199,7 +199,7 @@ async fn forward(
             tokio::task::yield_now().await;
             continue;
         }
-        let deadline = link.deadline().map(|at| host.common.instant(at));
+        let deadline = link.deadline().map(|at| host.instant(at));
         let deadline = deadline.into_iter().chain(connection.deadline()).min();
         tokio::select! {
             biased;

@@ -9,7 +9,7 @@ use causeway_link::{Channel, Link, Violation};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::hop::Hop;
+use crate::hop_io::HopIo;
 use crate::host::Host;
 use crate::inbound::Inbound;
 
@@ -46,7 +46,7 @@ impl Outlet {
     pub async fn route(
         self: Arc<Self>,
         host: Arc<Host>,
-        hop: Arc<Hop>,
+        hop: Arc<HopIo>,
     ) -> anyhow::Result<Infallible> {
         let mut inbound = Inbound::new(&host, &hop);
         let (mut pieces, mut bytes) = (Vec::new(), Vec::new());

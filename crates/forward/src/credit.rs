@@ -13,6 +13,11 @@ const WINDOW_BYTES_MAX: u64 = 4 << 20;
 /// A member that takes longer than this over half a window has no use for a larger one.
 const BUSY_INTERVAL: Duration = Duration::from_millis(20);
 
+/// What a packet takes of a window. Both ends must agree, so its header counts for a fixed size.
+pub fn cost(payload_bytes: usize) -> usize {
+    payload_bytes + 16
+}
+
 /// The member's side.
 #[derive(Debug)]
 pub struct Allowance {
@@ -95,6 +100,10 @@ impl Default for Share {
 }
 
 impl Share {
+    pub fn window(&self) -> u64 {
+        self.window
+    }
+
     /// Learns that a packet left the queue after `waited`, and returns the window.
     pub fn observe(&mut self, waited: Duration, was_last: bool, now: Duration) -> u64 {
         self.ran_dry |= was_last;

@@ -32,25 +32,25 @@ pub enum Health {
 pub struct Liveness {
     down_after: Duration,
     asked_at: Option<Duration>,
+    pinged_at: Duration,
     looked_at: Duration,
     /// How long this host has been awake since the unanswered ping.
     waited: Duration,
     round_trip: Duration,
     round_trip_min: Duration,
-    sample: Duration,
     long_answers: u32,
 }
 
 impl Liveness {
-    pub fn new(down_after: Duration, round_trip: Duration) -> Self {
+    pub fn new(down_after: Duration, round_trip: Duration, now: Duration) -> Self {
         Self {
             down_after,
             asked_at: None,
-            looked_at: Duration::ZERO,
+            pinged_at: now,
+            looked_at: now,
             waited: Duration::ZERO,
             round_trip,
             round_trip_min: Duration::MAX,
-            sample: Duration::ZERO,
             long_answers: 0,
         }
     }
@@ -59,7 +59,7 @@ impl Liveness {
     pub fn ask(&mut self, now: Duration) -> bool {
         let idle = self.asked_at.is_none();
         if idle {
-            (self.asked_at, self.looked_at) = (Some(now), now);
+            (self.asked_at, self.pinged_at, self.looked_at) = (Some(now), now, now);
         }
         idle
     }
@@ -70,7 +70,6 @@ impl Liveness {
         let Some(asked_at) = self.asked_at.take() else { return false };
         // Quick to fall and slow to rise, so that one pause does not blunt the next suspicion.
         let sample = now.saturating_sub(asked_at);
-        self.sample = sample;
         self.round_trip = sample.min(self.round_trip * 3 / 2 + Duration::from_millis(1));
         self.round_trip_min = self.round_trip_min.min(sample);
         let is_long = sample > (self.round_trip_min * LONG_FACTOR).max(LONG_MIN);
@@ -98,17 +97,17 @@ impl Liveness {
         self.waited = Duration::ZERO;
     }
 
+    /// When the last ping was sent.
+    pub fn pinged_at(&self) -> Duration {
+        self.pinged_at
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.asked_at.is_some()
     }
 
     pub fn waited(&self) -> Duration {
         self.waited
-    }
-
-    /// The last round trip, or the wait for the next if that is longer already.
-    pub fn latest(&self) -> Duration {
-        self.sample.max(self.waited)
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -134,7 +133,7 @@ mod tests {
     use super::*;
 
     fn asked() -> Liveness {
-        let mut liveness = Liveness::new(Duration::from_secs(3), Duration::ZERO);
+        let mut liveness = Liveness::new(Duration::from_secs(3), Duration::ZERO, Duration::ZERO);
         assert!(liveness.ask(Duration::ZERO));
         liveness
     }
@@ -157,7 +156,8 @@ mod tests {
     #[test]
     fn a_long_path_is_suspect_only_once_a_repair_would_have_come() {
         let first_suspicion = |round_trip_ms| {
-            let mut liveness = Liveness::new(Duration::MAX, Duration::from_millis(round_trip_ms));
+            let mut liveness =
+                Liveness::new(Duration::MAX, Duration::from_millis(round_trip_ms), Duration::ZERO);
             liveness.ask(Duration::ZERO);
             (1..).map(Duration::from_millis).find(|now| {
                 liveness.look(*now);
@@ -180,7 +180,8 @@ mod tests {
 
     #[test]
     fn only_a_lasting_rise_in_the_round_trip_is_a_longer_path() {
-        let (mut liveness, mut now) = (Liveness::new(Duration::MAX, TICK), Duration::ZERO);
+        let (mut liveness, mut now) =
+            (Liveness::new(Duration::MAX, TICK, Duration::ZERO), Duration::ZERO);
         let verdicts = [20, 5000, 400, 20, 70, 70, 70, 400, 400, 400].map(|round_trip_ms| {
             liveness.ask(now);
             now += Duration::from_millis(round_trip_ms);

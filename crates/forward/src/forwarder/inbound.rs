@@ -1,0 +1,144 @@
+//! What a host does with the packets that a hop brings: check, then deliver or forward.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use causeway_wire::{Lane, codec};
+
+use super::{Event, Forwarder};
+use crate::credit;
+use crate::hop::HopId;
+use crate::liveness::Health;
+use crate::outbox::Receipt;
+use crate::packet::{Header, Kind, Signal, Unpacker};
+use crate::relation::{Relation, may_carry};
+use crate::routes::Advert;
+
+/// What one call of [`Forwarder::receive`] found.
+#[derive(Default)]
+pub struct Received<'a> {
+    /// The packets for this host. A notice ends the call, and so can only be the last.
+    pub arrivals: Vec<(Header, &'a [u8])>,
+    /// The bytes that it took of each lane, apart from a notice.
+    pub lane_bytes: [u64; 3],
+}
+
+impl Forwarder {
+    /// Takes whole packets off the start of `bytes`. An error means that the hop has ended, or must
+    /// end because the other host broke the rules.
+    pub fn receive<'a>(
+        &mut self,
+        from: HopId,
+        (unpacker, bytes): (&mut Unpacker, &mut &'a [u8]),
+        received: &mut Received<'a>,
+        now: Duration,
+    ) -> anyhow::Result<()> {
+        let hop = self.hops.get_mut(from).context("it was replaced or refused")?;
+        hop.heard_at = now;
+        let (peer, relation) = (hop.peer, hop.relation);
+        loop {
+            let before = bytes.len();
+            let Some((header, payload)) = unpacker.take(bytes)? else { return Ok(()) };
+            let Header { kind, lane, source, destination, .. } = header;
+            if kind == Kind::Notice {
+                received.arrivals.push((header, payload));
+                return Ok(());
+            }
+            received.lane_bytes[lane as usize] += (before - bytes.len()) as u64;
+            if kind == Kind::Signal {
+                self.obey(from, lane, codec::decode(payload)?, now)?;
+                continue;
+            }
+            ensure!(
+                may_carry(self.own, peer, relation, &header),
+                "it may not carry a packet from {source:?} to {destination:?}"
+            );
+            let (domain, bytes) = (destination.domain(), credit::cost(payload.len()));
+            let mut receipt =
+                (relation == Relation::Member).then_some(Receipt { member: from, domain, bytes });
+            if destination == self.own {
+                received.arrivals.push((header, payload));
+            } else {
+                self.forward(header, payload, &mut receipt, now);
+            }
+            if let Some(receipt) = receipt {
+                self.repay(receipt, lane, now);
+            }
+        }
+    }
+
+    /// Takes the receipt if the packet holds on to its sender's credit.
+    #[inline]
+    fn forward(
+        &mut self,
+        mut header: Header,
+        payload: &[u8],
+        receipt: &mut Option<Receipt>,
+        now: Duration,
+    ) {
+        let Some(next) = self.route(&mut header, payload.len(), now) else {
+            self.counters.unroutable_packets += 1;
+            return;
+        };
+        let hop = &self.hops[next];
+        // Only wide-area queues push back. If a member's queue did, one stalled member would stop its
+        // senders from reaching all the others.
+        let receipt = receipt.take_if(|_| hop.relation == Relation::Wide);
+        if receipt.is_none() {
+            let (queued, in_all) = (hop.queued_bytes(header.lane), self.counters.queued_bytes);
+            if self.policy.drops(queued, in_all) {
+                self.counters.overflowed_packets += 1;
+                return;
+            }
+            header.congested |= header.kind == Kind::Segment
+                && self.policy.marks(queued, in_all, hop.queue_delay(now));
+        }
+        self.mark_used(next, now);
+        self.push(next, &header, &[payload], receipt, now);
+    }
+
+    fn obey(&mut self, id: HopId, lane: Lane, signal: Signal, now: Duration) -> anyhow::Result<()> {
+        let hop = &mut self.hops[id];
+        match signal {
+            Signal::Ping => {
+                // A host that pings and never reads must not grow this queue.
+                ensure!(
+                    hop.queued_bytes(lane) <= 2 * self.policy.lane_bytes_max,
+                    "it does not read"
+                );
+                self.signal(id, lane, &Signal::Pong, now);
+            }
+            Signal::Pong => {
+                if hop.liveness.answered(now) {
+                    self.events.push_back(Event::Lengthened(id));
+                }
+                self.judge(id);
+            }
+            Signal::Credit { domain, lane, released, window }
+                if hop.relation == Relation::Uplink =>
+            {
+                hop.allowances.entry((domain, lane)).or_default().grant(released, window);
+                if std::mem::take(&mut hop.is_wanted) {
+                    self.events.push_back(Event::Room);
+                }
+            }
+            Signal::Advert(advert) if hop.relation.leads_up(hop.peer) => self.hear(id, advert),
+            _ => bail!("it sent a signal that is not its to send"),
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, id: HopId, advert: Advert) {
+        let hop = &mut self.hops[id];
+        if advert.version <= hop.advert.version {
+            return;
+        }
+        let is_disrupted = hop.has_advert() && advert.disruptions != hop.advert.disruptions;
+        hop.advert = advert;
+        // Home's troubles with other domains matter to a cloud only if it sends through home.
+        let relation = hop.relation;
+        let relies = relation == Relation::Uplink
+            || self.advert.domains.values().any(|health| *health == Health::Indirect);
+        self.note_change(relation, is_disrupted && relies);
+    }
+}

@@ -1,0 +1,194 @@
+//! Into the outboxes, and out of them.
+
+use std::time::Duration;
+
+use causeway_wire::{HostId, Lane, codec};
+
+use super::{Event, Forwarder, Full};
+use crate::credit;
+use crate::hop::{HopId, Phase};
+use crate::liveness::Health;
+use crate::outbox::Receipt;
+use crate::packet::{Header, Kind, Signal, payload_bytes};
+use crate::relation::Relation;
+
+/// What a host queues of its own on one lane of a hop that has no credit.
+const OWN_QUEUE_BYTES_MAX: usize = 1 << 20;
+
+impl Forwarder {
+    /// Queues a packet of this host's own, whose payload is the concatenation of `parts`. One that
+    /// has no route is dropped, and counts as sent.
+    #[inline]
+    pub fn send(&mut self, mut header: Header, parts: &[&[u8]], now: Duration) -> Result<(), Full> {
+        match self.route(&mut header, payload_bytes(parts), now) {
+            Some(hop) => self.send_on(hop, &header, parts, now),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn send_on(
+        &mut self,
+        id: HopId,
+        header: &Header,
+        parts: &[&[u8]],
+        now: Duration,
+    ) -> Result<(), Full> {
+        let hop = &mut self.hops[id];
+        let has_room = if hop.relation == Relation::Uplink {
+            let key = (header.destination.domain(), header.lane);
+            let allowance = hop.allowances.entry(key).or_default();
+            let has_room = allowance.room() > 0;
+            allowance.spend(if has_room { credit::cost(payload_bytes(parts)) } else { 0 });
+            has_room
+        } else {
+            hop.queued_bytes(header.lane) < OWN_QUEUE_BYTES_MAX
+        };
+        // A sender that waited for a stalled neighbour would keep its other packets waiting too.
+        let is_stalled = hop.relation == Relation::Direct && hop.health != Health::Good;
+        if !has_room && is_stalled && header.kind.is_datagram() {
+            hop.has_dropped = true;
+            return Ok(());
+        }
+        hop.has_sent |= has_room;
+        hop.is_wanted |= !has_room;
+        // A neighbour matters only once it holds a sender up, and most are sent very little.
+        if hop.relation != Relation::Direct || !has_room {
+            self.mark_used(id, now);
+        }
+        if !has_room {
+            return Err(Full);
+        }
+        self.push(id, header, parts, None, now);
+        Ok(())
+    }
+
+    /// The next hop, or `None` if there is no way.
+    #[inline]
+    pub(super) fn route(
+        &mut self,
+        header: &mut Header,
+        bytes: usize,
+        now: Duration,
+    ) -> Option<HopId> {
+        self.neighbour(header.destination, header, bytes, now)
+            .or_else(|| self.routes.next(self.own, &self.hops, header))
+    }
+
+    /// The hop to `peer`, unless a relay must carry the packet. It begins a dial if that pays.
+    #[inline]
+    fn neighbour(
+        &mut self,
+        peer: HostId,
+        header: &Header,
+        bytes: usize,
+        now: Duration,
+    ) -> Option<HopId> {
+        if let Some(hop) = self.hops.to(peer) {
+            return (hop.phase != Phase::Bypassed).then_some(hop.id);
+        }
+        let dial = self.dials.get_mut(&peer)?;
+        let may_relay = header.kind.is_datagram()
+            && header.lane != Lane::Bulk
+            && self.routes.is_good(peer.domain());
+        if may_relay && !dial.is_earned(bytes) || !dial.is_allowed(now) {
+            return None;
+        }
+        let hop = self.hops.insert(peer, Relation::Direct, true, now);
+        let is_awaited = !may_relay && !dial.has_failed();
+        hop.phase = if is_awaited { Phase::Awaited } else { Phase::Bypassed };
+        let id = hop.id;
+        self.hops.current.insert(peer, id);
+        self.events.push_back(Event::Dial(id, peer));
+        is_awaited.then_some(id)
+    }
+
+    /// Sends the driver at the other end of a hop a message, ahead of all traffic.
+    pub fn notify(&mut self, id: HopId, notice: &[u8], now: Duration) {
+        if let Some(hop) = self.hops.get(id) {
+            let header = Header::new(Kind::Notice, Lane::Control, self.own, hop.peer);
+            self.push(id, &header, &[notice], None, now);
+        }
+    }
+
+    /// A signal on the small lane travels as a deferred datagram does.
+    pub(super) fn signal(&mut self, id: HopId, lane: Lane, signal: &Signal, now: Duration) {
+        let header = Header::new(Kind::Signal, lane, self.own, self.hops[id].peer);
+        self.push(id, &header, &[&codec::encode(signal)], None, now);
+    }
+
+    #[inline]
+    pub(super) fn push(
+        &mut self,
+        id: HopId,
+        header: &Header,
+        parts: &[&[u8]],
+        receipt: Option<Receipt>,
+        now: Duration,
+    ) {
+        let (hop, lane) = (&mut self.hops[id], header.lane);
+        let outbox = &mut hop.outboxes[lane as usize];
+        self.counters.queued_bytes += outbox.push(header, parts, receipt, now);
+        let may_wait = lane == Lane::Small && matches!(header.kind, Kind::Deferred | Kind::Signal);
+        if outbox.is_released {
+            // Further connections join in once bulk data has a backlog.
+            if lane == Lane::Bulk && hop.starts_slowly {
+                self.events.push_back(Event::Writable(id, lane));
+            }
+        } else if !may_wait || outbox.has_full_chunk() {
+            outbox.is_released = true;
+            self.events.push_back(Event::Writable(id, lane));
+        } else if !std::mem::replace(&mut hop.is_enlisted, true) {
+            self.turns.enlist(id);
+        }
+    }
+
+    pub(super) fn take_turn(&mut self, now: Duration) {
+        let mut writes = 0;
+        for id in self.turns.take(now) {
+            let Some(hop) = self.hops.get_mut(id) else { continue };
+            hop.is_enlisted = false;
+            let outbox = &mut hop.outboxes[Lane::Small as usize];
+            if outbox.bytes() > 0 && !std::mem::replace(&mut outbox.is_released, true) {
+                self.events.push_back(Event::Writable(id, Lane::Small));
+                writes += 1;
+            }
+        }
+        self.turns.pay(self.policy.write_interval * writes, now);
+    }
+
+    /// Until when the packet budget is spent.
+    pub fn next_turn(&self) -> Duration {
+        self.turns.next_at()
+    }
+
+    /// The next chunk of a lane that is to be written.
+    pub fn take(&mut self, id: HopId, lane: Lane, now: Duration) -> Option<Vec<u8>> {
+        let hop = self.hops.get_mut(id)?;
+        let outbox = &mut hop.outboxes[lane as usize];
+        let chunk = outbox.is_released.then(|| outbox.pop())??;
+        let left = outbox.bytes();
+        self.counters.queued_bytes -= chunk.bytes.len();
+        let is_relieved = (left..left + chunk.bytes.len()).contains(&(OWN_QUEUE_BYTES_MAX / 2));
+        if is_relieved && hop.relation != Relation::Uplink && hop.is_wanted {
+            self.events.push_back(Event::Room);
+        }
+        for receipt in chunk.receipts {
+            let share = self.shares.entry((receipt.domain, lane)).or_default();
+            share.observe(now.saturating_sub(chunk.queued_at), left == 0, now);
+            self.repay(receipt, lane, now);
+        }
+        Some(chunk.bytes)
+    }
+
+    /// A member's bytes have left this relay, however they did.
+    pub(super) fn repay(&mut self, receipt: Receipt, lane: Lane, now: Duration) {
+        let Receipt { member, domain, bytes } = receipt;
+        let Some(hop) = self.hops.get_mut(member) else { return };
+        let share = self.shares.entry((domain, lane)).or_default().window();
+        let grant = hop.ledgers.entry((domain, lane)).or_default().release(bytes, share, now);
+        if let Some((released, window)) = grant {
+            let credit = Signal::Credit { domain, lane, released, window };
+            self.signal(member, Lane::Control, &credit, now);
+        }
+    }
+}

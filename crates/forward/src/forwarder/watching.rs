@@ -1,0 +1,100 @@
+//! When to ping the other end of a hop, and what follows from its answers.
+
+use std::time::Duration;
+
+use causeway_wire::Lane;
+
+use super::{Event, Forwarder};
+use crate::hop::{Hop, HopId};
+use crate::liveness::{Health, TICK};
+use crate::packet::Signal;
+use crate::relation::Relation;
+
+impl Hop {
+    /// Whether a hop that has been used is due a ping.
+    fn is_in_doubt(&self, now: Duration) -> bool {
+        // Wide-area hops are few, and their round trip already adds to the time to notice a pause.
+        let gap = if self.relation == Relation::Wide { TICK } else { TICK * 2 };
+        // A relay that is sending is not paused, and has hundreds of members to answer.
+        let has_spoken = self.relation == Relation::Uplink && self.silence(now) < TICK;
+        !self.liveness.is_waiting() && now >= self.liveness.pinged_at() + gap && !has_spoken
+    }
+}
+
+impl Forwarder {
+    /// The hop is about to carry something for which its health matters.
+    #[inline]
+    pub(super) fn mark_used(&mut self, id: HopId, now: Duration) {
+        let hop = &mut self.hops[id];
+        // A relay has no other way to a member, so it gains nothing from watching one closely.
+        if hop.is_used || hop.relation == Relation::Member || hop.peer == self.own {
+            return;
+        }
+        hop.is_used = true;
+        if std::mem::take(&mut hop.is_unwatched) {
+            self.events.push_back(Event::Watch(id));
+            // This ping leaves in the same write as the packet that prompted it.
+            if hop.is_in_doubt(now) {
+                self.ping(id, now);
+            }
+        }
+    }
+
+    fn ping(&mut self, id: HopId, now: Duration) {
+        let hop = &mut self.hops[id];
+        hop.is_used = false;
+        if hop.liveness.ask(now) {
+            self.signal(id, Lane::Control, &Signal::Ping, now);
+        }
+    }
+
+    /// The driver is not reading the hop, so its silence means nothing.
+    pub fn excuse(&mut self, id: HopId, now: Duration) {
+        if let Some(hop) = self.hops.get_mut(id) {
+            hop.heard_at = now;
+        }
+    }
+
+    /// Pings and judges a hop, and says when to call again, or why the hop must end. Call it on the
+    /// thread that reads the hop: time for which that stands still is not held against the other host.
+    pub fn watch(&mut self, id: HopId, now: Duration) -> anyhow::Result<Duration> {
+        let Some(hop) = self.hops.get_mut(id) else { anyhow::bail!("it was replaced or refused") };
+        let idle_at = hop.liveness.pinged_at() + hop.relation.idle_ping();
+        if hop.liveness.is_waiting() {
+            hop.liveness.look(now);
+            if hop.silence(now) < TICK {
+                // On one TCP connection, bytes keep coming only while acknowledgements go back.
+                match hop.relation {
+                    Relation::Wide => hop.liveness.heard(),
+                    _ => hop.liveness.excuse(),
+                }
+            }
+            let waited = hop.liveness.waited();
+            anyhow::ensure!(
+                waited < hop.relation.close_after(),
+                "it did not answer for {waited:.1?}"
+            );
+            self.judge(id);
+        } else if now >= idle_at || hop.is_used && hop.is_in_doubt(now) {
+            self.ping(id, now);
+        } else if !hop.is_used {
+            hop.is_unwatched = true;
+            return Ok(idle_at);
+        }
+        self.hops[id].is_unwatched = false;
+        Ok(now + TICK)
+    }
+
+    /// Acts on what the hop's pings now say.
+    pub(super) fn judge(&mut self, id: HopId) {
+        let hop = &mut self.hops[id];
+        let (health, relation) = (hop.liveness.health(), hop.relation);
+        if std::mem::replace(&mut hop.health, health) != health {
+            let lost = match relation {
+                Relation::Direct => health == Health::Good && std::mem::take(&mut hop.has_dropped),
+                _ => health == Health::Suspect,
+            };
+            self.note_change(relation, lost);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The packets of one lane that wait for a hop's carrier.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use causeway_wire::DomainId;
+use smallvec::SmallVec;
+
+use crate::hop::HopId;
+use crate::packet::{HEADER_BYTES_MAX, Header, payload_bytes};
+
+/// Packets are joined up to this size: the most that a higher lane waits behind a lower one.
+pub const CHUNK_BYTES: usize = 32 << 10;
+
+/// A member's credit for a domain, which it gets back when its packets leave the relay.
+#[derive(Clone, Copy)]
+pub struct Receipt {
+    pub member: HopId,
+    pub domain: DomainId,
+    pub bytes: usize,
+}
+
+/// Whole packets.
+pub struct Chunk {
+    pub bytes: Vec<u8>,
+    pub queued_at: Duration,
+    pub receipts: SmallVec<[Receipt; 2]>,
+    last: Header,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    chunks: VecDeque<Chunk>,
+    bytes: usize,
+    /// The size of the last chunk that left. Starting with as much saves growing by copies.
+    expected_bytes: usize,
+    /// The carrier has been told of what is here, and may take it.
+    pub is_released: bool,
+}
+
+impl Outbox {
+    /// Returns how many bytes it added.
+    #[inline]
+    pub fn push(
+        &mut self,
+        header: &Header,
+        parts: &[&[u8]],
+        receipt: Option<Receipt>,
+        now: Duration,
+    ) -> usize {
+        let most = HEADER_BYTES_MAX + payload_bytes(parts);
+        if self.chunks.back().is_none_or(|last| last.bytes.len() + most > CHUNK_BYTES) {
+            let expected = if self.chunks.is_empty() { self.expected_bytes } else { CHUNK_BYTES };
+            let (bytes, receipts) = (Vec::with_capacity(expected.max(most)), SmallVec::new());
+            self.chunks.push_back(Chunk { bytes, queued_at: now, receipts, last: *header });
+        }
+        let chunk = self.chunks.back_mut().expect("there is a chunk with room");
+        let before = chunk.bytes.len();
+        header.write((before > 0).then_some(&chunk.last), parts, &mut chunk.bytes);
+        chunk.last = *header;
+        match (receipt, chunk.receipts.last_mut()) {
+            (Some(new), Some(last)) if (last.member, last.domain) == (new.member, new.domain) => {
+                last.bytes += new.bytes;
+            }
+            _ => chunk.receipts.extend(receipt),
+        }
+        self.bytes += chunk.bytes.len() - before;
+        chunk.bytes.len() - before
+    }
+
+    pub fn pop(&mut self) -> Option<Chunk> {
+        let chunk = self.chunks.pop_front()?;
+        self.bytes -= chunk.bytes.len();
+        self.expected_bytes = (chunk.bytes.len() * 3 / 2).min(CHUNK_BYTES);
+        self.is_released &= !self.chunks.is_empty();
+        Some(chunk)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether a chunk is complete, so that waiting would save no write.
+    pub fn has_full_chunk(&self) -> bool {
+        self.chunks.len() > 1
+    }
+
+    pub fn oldest(&self) -> Option<Duration> {
+        self.chunks.front().map(|chunk| chunk.queued_at)
+    }
+}

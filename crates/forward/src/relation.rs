@@ -1,0 +1,142 @@
+//! Which hosts may be connected, and what each may hand the other.
+
+use std::time::Duration;
+
+use causeway_wire::{DomainId, HostId, Role};
+
+use crate::packet::Header;
+
+/// What the other end is to this host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// A relay of the domain, seen from an agent, registrar or command.
+    Uplink,
+    /// An agent, registrar or command, seen from a relay of its domain.
+    Member,
+    /// Two agents, or two registrars, of one domain; or a host and itself.
+    Direct,
+    /// Two relays of one domain.
+    Sibling,
+    /// Two relays of different domains.
+    Wide,
+}
+
+impl Relation {
+    /// `None` for two hosts that must not be connected.
+    pub fn between(own: HostId, peer: HostId) -> Option<Relation> {
+        match (own.role(), peer.role(), own.domain() == peer.domain()) {
+            _ if own == peer => None,
+            (Role::Relay, Role::Relay, false) => Some(Relation::Wide),
+            (_, _, false) => None,
+            (Role::Relay, Role::Relay, _) => Some(Relation::Sibling),
+            (Role::Relay, _, _) => Some(Relation::Member),
+            (_, Role::Relay, _) => Some(Relation::Uplink),
+            (Role::Agent, Role::Agent, _) | (Role::Registrar, Role::Registrar, _) => {
+                Some(Relation::Direct)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the other end learns the cluster and its routes from this relay.
+    pub fn leads_down(self, own: HostId) -> bool {
+        self == Relation::Member || self == Relation::Wide && own.domain() == DomainId::HOME
+    }
+
+    /// Whether this host learns them from `peer`.
+    pub fn leads_up(self, peer: HostId) -> bool {
+        self == Relation::Uplink || self == Relation::Wide && peer.domain() == DomainId::HOME
+    }
+
+    /// With `idle_ping`, this keeps the time to notice a cut under 5 s.
+    pub(crate) fn down_after(self) -> Duration {
+        Duration::from_millis(if self == Relation::Wide { 3500 } else { 3000 })
+    }
+
+    pub(crate) fn idle_ping(self) -> Duration {
+        match self {
+            Relation::Wide => Duration::from_millis(500),
+            Relation::Uplink | Relation::Sibling => Duration::from_millis(1500),
+            Relation::Member | Relation::Direct => Duration::from_secs(20),
+        }
+    }
+
+    /// After a cut, a fresh wide-area connection works long before TCP's back-off would let the old
+    /// one. Inside a domain silence is usually a pause, and closing would only lose packets.
+    pub(crate) fn close_after(self) -> Duration {
+        if self == Relation::Wide { self.down_after() } else { Duration::from_secs(30) }
+    }
+}
+
+/// Whether `peer`, at the other end of a hop, may hand `own` a packet with these addresses.
+pub fn may_carry(own: HostId, peer: HostId, relation: Relation, header: &Header) -> bool {
+    let Header { source, destination, .. } = *header;
+    let stays = destination.domain() == own.domain();
+    match relation {
+        Relation::Direct => source == peer && destination == own,
+        Relation::Member => source == peer,
+        Relation::Uplink => destination == own,
+        Relation::Sibling => stays,
+        // Home holds the operator and the registrars, and may pass traffic between two clouds.
+        Relation::Wide if peer.domain() == DomainId::HOME => {
+            stays && source.domain() != own.domain()
+        }
+        Relation::Wide => {
+            source.domain() == peer.domain()
+                && matches!(source.role(), Role::Agent | Role::Relay)
+                && (stays
+                    || own.domain() == DomainId::HOME && destination.domain() != peer.domain())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_wire::Lane;
+
+    use super::*;
+    use crate::packet::Kind;
+
+    fn host(domain: u8, role: Role) -> HostId {
+        HostId::new(DomainId(domain), role, "host")
+    }
+
+    fn carries(own: HostId, peer: HostId, source: HostId, destination: HostId) -> bool {
+        let header = Header::new(Kind::Datagram, Lane::Small, source, destination);
+        Relation::between(own, peer).is_some_and(|relation| may_carry(own, peer, relation, &header))
+    }
+
+    #[test]
+    fn a_cloud_speaks_only_for_its_own_agents_and_relays() {
+        let (own, cloud, to) = (host(0, Role::Relay), host(1, Role::Relay), host(0, Role::Agent));
+        assert!(carries(own, cloud, host(1, Role::Agent), to));
+        assert!(carries(own, cloud, host(1, Role::Agent), host(2, Role::Agent)));
+        for source in [
+            host(0, Role::Operator),
+            host(0, Role::Registrar),
+            host(0, Role::Agent),
+            host(2, Role::Agent),
+            host(1, Role::Operator),
+            host(1, Role::Registrar),
+        ] {
+            assert!(!carries(own, cloud, source, to), "{source:?}");
+        }
+    }
+
+    #[test]
+    fn an_agent_speaks_only_for_itself_and_only_inside_its_domain() {
+        let (relay, agent) = (host(0, Role::Relay), host(0, Role::Agent));
+        let other = HostId::new(DomainId(0), Role::Agent, "other");
+        assert!(carries(relay, agent, agent, other));
+        assert!(!carries(relay, agent, host(0, Role::Operator), other));
+        assert!(!carries(other, agent, host(0, Role::Operator), other));
+        assert!(!carries(host(1, Role::Relay), agent, agent, host(1, Role::Agent)));
+    }
+
+    #[test]
+    fn only_home_passes_traffic_between_domains() {
+        let (own, to) = (host(1, Role::Relay), host(1, Role::Agent));
+        assert!(carries(own, host(0, Role::Relay), host(2, Role::Agent), to));
+        assert!(!carries(own, host(2, Role::Relay), host(2, Role::Agent), host(0, Role::Agent)));
+    }
+}

@@ -1,0 +1,140 @@
+//! Which hop a packet takes next, when its destination is no neighbour.
+
+use std::collections::BTreeMap;
+
+use causeway_wire::{DomainId, HostId, Lane, Role};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::hop::{Hop, HopId, Hops};
+use crate::liveness::Health;
+use crate::packet::{DETOURS_MAX, Header, Kind};
+use crate::relation::Relation;
+
+/// What a relay can reach. It tells its members, and a home relay also tells other domains.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advert {
+    /// Counts up, since adverts can pass each other when a link changes carrier.
+    pub version: u64,
+    pub domains: BTreeMap<DomainId, Health>,
+    pub disruptions: u64,
+}
+
+/// The best hops toward one domain, in the order of their hosts.
+struct Path {
+    health: Health,
+    hops: Vec<(HostId, HopId)>,
+    /// The relay that has this one's place in the other domain's list. One busy link fills parity
+    /// blocks sooner than three, and fewer links then compete for the path.
+    partner: Option<HopId>,
+}
+
+impl Path {
+    /// The highest hash wins, so that losing a relay moves only the keys that used it.
+    fn by_hash(&self, key: u64) -> Option<HopId> {
+        self.hops.iter().max_by_key(|(relay, _)| mix(key ^ relay.0)).map(|(_, hop)| *hop)
+    }
+}
+
+#[derive(Default)]
+pub struct Routes {
+    /// Each domain's relays, in the cluster file's order.
+    pub relays: BTreeMap<DomainId, Vec<HostId>>,
+    paths: FxHashMap<DomainId, Path>,
+    /// Takes turns among hops that have equal room.
+    rotation: usize,
+}
+
+impl Routes {
+    /// Works out the paths again, after a relay's health or advert changed.
+    pub fn plan(&mut self, own: HostId, hops: &Hops) {
+        let all = hops.current.values().map(|id| &hops[*id]);
+        let mut relays: Vec<_> =
+            all.filter(|hop| hop.peer.role() == Role::Relay && hop.peer != own).collect();
+        relays.sort_by_key(|hop| hop.peer);
+        let paths = self.relays.keys().filter_map(|&domain| {
+            let inside = relays.iter().filter(|hop| hop.peer.domain() == domain);
+            // No path to this host's own domain leads through another.
+            let others = relays.iter().filter(|_| domain != own.domain());
+            let mut path = best(inside.map(|hop| (*hop, hop.health)))
+                .or_else(|| best(others.map(|hop| (*hop, onward(hop, domain)))))?;
+            let partner = self.partner(own, domain);
+            path.partner =
+                path.hops.iter().find(|(relay, _)| Some(*relay) == partner).map(|(_, hop)| *hop);
+            Some((domain, path))
+        });
+        self.paths = paths.collect();
+    }
+
+    /// Relays pair off by their place in the cluster file, where both domains have as many.
+    fn partner(&self, own: HostId, domain: DomainId) -> Option<HostId> {
+        let (here, there) = (self.relays.get(&own.domain())?, self.relays.get(&domain)?);
+        let place = here.iter().position(|relay| *relay == own)?;
+        (here.len() == there.len()).then(|| there[place])
+    }
+
+    pub fn healths(&self) -> BTreeMap<DomainId, Health> {
+        self.paths.iter().map(|(domain, path)| (*domain, path.health)).collect()
+    }
+
+    /// Whether a healthy relay leads to `domain`.
+    pub fn is_good(&self, domain: DomainId) -> bool {
+        self.paths.get(&domain).is_some_and(|path| path.health == Health::Good)
+    }
+
+    /// The next hop, or `None` if the packet must be dropped. May count a detour in `header`.
+    #[inline]
+    pub fn next(&mut self, own: HostId, hops: &Hops, header: &mut Header) -> Option<HopId> {
+        let (to, is_relay) = (header.destination, own.role() == Role::Relay);
+        let path = self.paths.get(&to.domain())?;
+        if is_relay && to.domain() == own.domain() {
+            // The destination has yet to connect here, so ask the domain's other relays in a ring.
+            if usize::from(header.detours) >= path.hops.len() || header.detours == DETOURS_MAX {
+                return None;
+            }
+            header.detours += 1;
+            let after = path.hops.iter().find(|(relay, _)| *relay > own);
+            return after.or(path.hops.first()).map(|(_, hop)| *hop);
+        }
+        let roomiest = || {
+            self.rotation = (self.rotation + 1) % path.hops.len();
+            let (earlier, later) = path.hops.split_at(self.rotation);
+            let ids = later.iter().chain(earlier).map(|(_, hop)| *hop);
+            ids.max_by_key(|id| hops[*id].room(to.domain(), header.lane))
+        };
+        match (header.kind, header.lane) {
+            // A node sends all its deferred datagrams to one relay, so that they share its writes.
+            (Kind::Deferred, _) if !is_relay => path.by_hash(own.0),
+            // A stream restores its own order, so it can use every path at once.
+            (Kind::Segment, Lane::Bulk) => path.partner.or_else(roomiest),
+            // An idle TCP connection needs several round trips to take over a failed one's load, so
+            // small messages keep them all in use.
+            (_, lane) => path
+                .partner
+                .filter(|id| lane != Lane::Small || !hops[*id].starts_slowly)
+                .or_else(|| path.by_hash(header.source.0.rotate_left(17) ^ to.0)),
+        }
+    }
+}
+
+fn best<'a>(hops: impl Iterator<Item = (&'a Hop, Health)>) -> Option<Path> {
+    let hops: Vec<_> = hops.collect();
+    let health =
+        hops.iter().map(|(_, health)| *health).max().filter(|best| *best > Health::Down)?;
+    let hops = hops.into_iter().filter(|(_, each)| *each == health);
+    Some(Path { health, hops: hops.map(|(hop, _)| (hop.peer, hop.id)).collect(), partner: None })
+}
+
+/// The health of the path to `domain` through the relay at the other end of `hop`.
+fn onward(hop: &Hop, domain: DomainId) -> Health {
+    let advertised = hop.advert.domains.get(&domain).copied().unwrap_or(Health::Down);
+    let limit = if hop.relation == Relation::Wide { Health::Indirect } else { Health::Good };
+    advertised.min(hop.health).min(limit)
+}
+
+/// The finaliser of SplitMix64.
+fn mix(value: u64) -> u64 {
+    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}

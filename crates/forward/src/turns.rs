@@ -1,0 +1,42 @@
+//! The one rule for when to write.
+//!
+//! An outbox is written when it holds a packet that is not deferred, when it has a full chunk, or
+//! when its host has a turn. A turn writes every outbox that holds deferred datagrams, and the next
+//! comes when the host's packet budget has paid for those writes. So a quiet host writes at once,
+//! and a busy one makes as many writes as a quiet one may, however much it sends.
+
+use std::time::Duration;
+
+use crate::hop::HopId;
+
+#[derive(Default)]
+pub struct Turns {
+    waiting: Vec<HopId>,
+    next_at: Duration,
+}
+
+impl Turns {
+    /// A hop has begun to hold deferred datagrams.
+    pub fn enlist(&mut self, hop: HopId) {
+        self.waiting.push(hop);
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        (!self.waiting.is_empty()).then_some(self.next_at)
+    }
+
+    /// When the budget allows the next turn, whether or not a hop waits for it.
+    pub fn next_at(&self) -> Duration {
+        self.next_at
+    }
+
+    /// The hops to write now. Those that have been written meanwhile are among them.
+    pub fn take(&mut self, now: Duration) -> Vec<HopId> {
+        if now >= self.next_at { std::mem::take(&mut self.waiting) } else { Vec::new() }
+    }
+
+    /// The turn that was just taken used this much of the budget.
+    pub fn pay(&mut self, cost: Duration, now: Duration) {
+        self.next_at = self.next_at.max(now + cost);
+    }
+}
