@@ -92,11 +92,6 @@ impl Link {
         }
     }
 
-    /// Leaves the rate to the carrier.
-    pub fn stop_pacing(&mut self) {
-        self.congestion.is_off = true;
-    }
-
     /// The next datagram to send now. Call it until it gives `None`, after every arrival, whenever
     /// `source` has more, and at [`Self::deadline`]. A datagram is at most `datagram_bytes` long,
     /// unless it repairs or protects one that was made when that limit was higher.

@@ -77,7 +77,6 @@ pub struct Congestion {
     rate: f64,
     /// Small messages are backlogged.
     pub is_overloaded: bool,
-    pub is_off: bool,
     /// A lower rate that empties the queue, and until when.
     drain: (f64, Duration),
     /// Only datagrams sent from now on show the effect of the last cut.
@@ -119,7 +118,6 @@ impl Congestion {
             path: Path::new(round_trip, now),
             rate: RATE_FIRST,
             is_overloaded: false,
-            is_off: false,
             drain: (1.0, now),
             judge_from: now,
             tentative: None,
@@ -184,10 +182,6 @@ impl Congestion {
         now: Duration,
     ) {
         if !self.path.add(arrivals, sent_at, now) {
-            return;
-        }
-        if self.is_off {
-            self.rate = RATE_MAX;
             return;
         }
         let round = self.round();

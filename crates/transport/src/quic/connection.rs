@@ -34,11 +34,6 @@ const FIRST_ID_BYTES: usize = 16;
 /// Fewer datagrams at once are not worth waking the courier for.
 const HEAVY_DATAGRAMS: usize = 32;
 
-/// An experiment: `bbr` or `cubic` leaves congestion to quinn, under the link's parity.
-static CONTROLLER: LazyLock<Option<String>> =
-    LazyLock::new(|| std::env::var("CAUSEWAY_CONTROLLER").ok());
-const SEND_BUFFER_BYTES: usize = 8 << 20;
-
 static HAS_SPARE_CORES: LazyLock<bool> =
     LazyLock::new(|| std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 4));
 
@@ -101,19 +96,6 @@ fn transport(peer: SocketAddr) -> Arc<TransportConfig> {
         .ack_frequency_config(Some(acknowledgements))
         .datagram_receive_buffer_size(Some(4 << 20))
         .congestion_controller_factory(Arc::new(Unlimited));
-    if let Some(name) = CONTROLLER.as_deref() {
-        use quinn_proto::congestion::{BbrConfig, CubicConfig};
-        let mut acknowledgements = AckFrequencyConfig::default();
-        acknowledgements
-            .ack_eliciting_threshold(VarInt::from_u32(9))
-            .max_ack_delay(Some(Duration::from_millis(4)));
-        transport.ack_frequency_config(Some(acknowledgements));
-        transport.datagram_send_buffer_size(SEND_BUFFER_BYTES);
-        match name {
-            "bbr" => transport.congestion_controller_factory(Arc::new(BbrConfig::default())),
-            _ => transport.congestion_controller_factory(Arc::new(CubicConfig::default())),
-        };
-    }
     Arc::new(transport)
 }
 
@@ -230,15 +212,6 @@ impl Connection {
         Ok(self.datagram_bytes)
     }
 
-    /// Whether quinn's own controller is in use, and if so whether it holds datagrams back.
-    pub fn is_held_back(&self) -> Option<bool> {
-        CONTROLLER.as_ref()?;
-        Some(
-            !self.unsent.is_empty()
-                || self.quic.lock().datagrams().send_buffer_space() < SEND_BUFFER_BYTES - 3000,
-        )
-    }
-
     pub fn deadline(&self) -> Option<Instant> {
         self.deadline
     }
@@ -304,7 +277,7 @@ impl Connection {
 
     pub async fn flush(&mut self) -> std::io::Result<()> {
         let Connection { socket: Socket { sender, .. }, quic, courier, unsent, batch, .. } = self;
-        let is_heavy = unsent.len() >= HEAVY_DATAGRAMS && *HAS_SPARE_CORES && CONTROLLER.is_none();
+        let is_heavy = unsent.len() >= HEAVY_DATAGRAMS && *HAS_SPARE_CORES;
         if is_heavy && courier.is_none() {
             *courier = Courier::start(quic.clone(), sender.clone()).ok();
         }

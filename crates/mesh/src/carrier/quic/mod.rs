@@ -186,10 +186,7 @@ async fn forward(
         let (now, datagram_bytes) = (host.now(), connection.datagram_bytes()?);
         let mut source = |lane| hop.take(host, lane, Bearer::Quic);
         let mut sent = 0;
-        connection.flush().await?;
-        let is_held_back = connection.is_held_back().inspect(|_| link.stop_pacing()) == Some(true);
         while sent < SEND_BATCH
-            && !is_held_back
             && let Some(datagram) = link.poll_transmit(&mut source, datagram_bytes, now)
         {
             connection.send(datagram);
@@ -202,7 +199,7 @@ async fn forward(
             tokio::task::yield_now().await;
             continue;
         }
-        let deadline = link.deadline().filter(|_| !is_held_back).map(|at| host.instant(at));
+        let deadline = link.deadline().map(|at| host.instant(at));
         let deadline = deadline.into_iter().chain(connection.deadline()).min();
         tokio::select! {
             biased;
