@@ -8,58 +8,14 @@
 
 mod path;
 mod streak;
+mod tuning;
 
 use std::time::Duration;
 
 use self::path::{LOSS_MAX, Path, QUEUE_AT_LOSS, Stretch};
 use self::streak::Streak;
+use self::tuning::*;
 use crate::datagram::Arrivals;
-
-/// Bytes a second.
-const RATE_FIRST: f64 = 50e6;
-const RATE_MIN: f64 = 250e3;
-const IDLE_RATE: f64 = RATE_MIN / 4.0;
-const RATE_MAX: f64 = 2.5e9;
-/// In seconds: a queue that is congestion, and one that stops growth.
-const QUEUE_MAX: f64 = 0.002_5;
-const QUEUE_GROWTH_MAX: f64 = 0.001;
-/// What both rise by while small messages are backlogged. They are late anyway, and this much in the
-/// path keeps it busy through the sender's pauses and cuts.
-const QUEUE_IN_OVERLOAD: f64 = 0.005;
-/// A queue that overflows below this many seconds gives no warning by its delay.
-const SHALLOW_QUEUE: f64 = 0.004;
-/// Loss this far above the usual is congestion even with no queue: a policer.
-const POLICED_LOSS: f64 = 0.04;
-const LOSS_BACKOFF: f64 = 0.93;
-/// A queue of fewer seconds overflows with the links' own bursts, so they must stay further from it.
-const BURST_QUEUE: f64 = 0.001;
-const BURST_BACKOFF: f64 = 0.85;
-/// A loss while this link rests is another flow asking for room. That is remembered for a while.
-const SHARED_BACKOFF: f64 = 0.75;
-const SHARED_MEMORY: Duration = Duration::from_secs(60);
-/// The shortest wait, in seconds, that is a stall; and about what a socket holds by Linux's default.
-const STALL_MIN: f64 = 0.001;
-const SOCKET_BYTES_MIN: f64 = 150e3;
-const REST_MIN: Duration = Duration::from_millis(100);
-const REST_MAX: Duration = Duration::from_secs(16);
-/// After rests this long, the limit is taken to be shared with TCP, and is approached gently.
-const REST_LONG: Duration = Duration::from_millis(700);
-/// A link with less than this share of its best rate has left TCP room enough. It takes no long rests,
-/// and so finds out soon when a bad spell is over.
-const STARVED_SHARE: f64 = 0.1;
-/// Delay that outlasts this many cuts is a longer route, or another flow's queue.
-const CUTS_MAX: u32 = 3;
-/// Rounds of growth before it speeds up.
-const CAUTIOUS_ROUNDS: f64 = 8.0;
-/// What judging a report adds to the round trip, in seconds, before a queue is acted on.
-const JUDGING_LAG: f64 = 0.015;
-/// A round in which the pacer held data back for this long shows a use for a higher rate.
-const LIMITED_MIN: Duration = Duration::from_micros(1500);
-const DRAIN_SECONDS_MAX: f64 = 0.4;
-const CATCH_UP: Duration = Duration::from_millis(4);
-const CATCH_UP_SHALLOW: Duration = Duration::from_micros(600);
-const ROUND_MIN: Duration = Duration::from_millis(10);
-const DATAGRAMS_MIN: f64 = 4.0;
 
 /// A cut for a queue. A round trip of datagrams left before it, and their reports may yet correct it.
 #[derive(Clone, Copy)]
@@ -152,7 +108,8 @@ impl Congestion {
 
     /// The most bytes on their way. It binds only when reports stop, as they do in a cut.
     pub fn flight_bytes_max(&self) -> f64 {
-        (self.rate * (2.0 * (self.round().as_secs_f64() + self.path.queue()) + 0.03)).max(64e3)
+        (self.rate * (2.0 * (self.round().as_secs_f64() + self.path.queue()) + FLIGHT_SLACK))
+            .max(FLIGHT_BYTES_MIN)
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -213,7 +170,7 @@ impl Congestion {
         let has_filled = self.losses_unwarned > 0
             && now >= self.rest_until
             && self.queue_at_loss < BURST_QUEUE
-            && recent.queue_min > self.queue_at_rest + room * 0.75 + noise;
+            && recent.queue_min > self.queue_at_rest + room * NEARLY_FULL + noise;
         if (self.path.take_excess_loss() && self.is_congestive(&longer) || has_filled) && !is_idle {
             self.cut_for_loss(&longer, &recent, now);
         } else if recent.queue_min >= QUEUE_MAX + self.spare() + noise
@@ -237,16 +194,18 @@ impl Congestion {
         let Some(cut) = self.tentative else { return };
         let Some(since) = self.path.since(cut.judged_to) else { return };
         let overflowed = since.lost > 2.0 + since.sent * (2.0 * self.loss() + POLICED_LOSS / 4.0);
-        if !overflowed && since.queue_min < self.queue_at_cut / 3.0 {
+        if !overflowed && since.queue_min < self.queue_at_cut * QUEUE_GONE {
             tracing::trace!(self.rate, cut.rate, "undo");
             // A heavy sender far below its rate is not paced, and its own bursts make such queues.
             let used = self.path.stretch(self.round(), Duration::ZERO).map(|all| all.delivery_rate);
-            let most = used.filter(|used| *used > RATE_FIRST).map_or(RATE_MAX, |used| used * 1.3);
+            let most = used
+                .filter(|used| *used > RATE_FIRST)
+                .map_or(RATE_MAX, |used| used * UNDO_HEADROOM);
             (self.rate, self.rounds_grown) = (cut.rate.min(most).max(self.rate), cut.rounds_grown);
             (self.drain.1, self.judge_from, self.cuts, self.tentative) = (now, sent_at, 0, None);
         } else if sent_at > cut.judged_to + self.round() / 2 {
             // The queue stands, and this longer look is the better measure of what drains it.
-            self.rate = self.rate.max(since.delivery_rate.min(cut.rate) * 0.97);
+            self.rate = self.rate.max(since.delivery_rate.min(cut.rate) * CORRECTION);
         }
     }
 
@@ -266,14 +225,14 @@ impl Congestion {
         // with it. A second look at the same queue rules out a passing stall. One look will do for a
         // rate that is far above its use, unless a recent cut has measured it: then this is a lull.
         let is_unproven =
-            self.rounds_grown > CAUTIOUS_ROUNDS && stretch.delivery_rate < self.rate * 0.5;
+            self.rounds_grown > CAUTIOUS_ROUNDS && stretch.delivery_rate < self.rate / 2.0;
         let window_bound =
             (self.cuts > 1 || is_unproven) && stretch.delivery_rate > RATE_FIRST / 2.0;
-        let floor = match (busy, stretch.keeping_up < 0.7) {
-            _ if window_bound => 0.1,
-            (true, true) => 0.1,
-            (true, false) => 0.7,
-            (false, _) => stretch.keeping_up.clamp(0.3, 0.8),
+        let floor = match (busy, stretch.keeping_up < OVERRUN) {
+            _ if window_bound => KEPT_WHEN_SURE,
+            (true, true) => KEPT_WHEN_SURE,
+            (true, false) => KEPT_WHEN_BUSY,
+            (false, _) => stretch.keeping_up.clamp(KEPT_WHEN_LIGHT.0, KEPT_WHEN_LIGHT.1),
         };
         stretch.delivery_rate.clamp(self.rate * floor, self.rate)
     }
@@ -283,7 +242,7 @@ impl Congestion {
         if longer.waited_max > STALL_MIN && longer.waited_max * self.rate > SOCKET_BYTES_MIN {
             // The other host stalled for long enough to overflow its socket, which says nothing of
             // the path. Only a share of the loss is given up, and no rest follows.
-            let kept = 1.0 - (longer.lost / longer.sent / 2.0).clamp(0.0, 0.3);
+            let kept = 1.0 - (longer.lost / longer.sent / 2.0).clamp(0.0, STALL_CUT_MAX);
             self.proven_rate = self.rate * (1.0 + kept) / 2.0;
             return self.cut(self.rate * kept, recent.queue_min, now);
         }
@@ -301,9 +260,8 @@ impl Congestion {
             (false, false) => LOSS_BACKOFF,
         };
         let mut rate = self.capacity(longer) * backoff;
-        // Room that a probe found may be only the trough of another flow, so little of it is kept.
-        if self.rest >= REST_LONG && rate < self.rested_rate * 1.25 {
-            rate = rate.min(self.rested_rate * 1.08);
+        if self.rest >= REST_LONG && rate < self.rested_rate * TROUGH.0 {
+            rate = rate.min(self.rested_rate * TROUGH.1);
         }
         self.cut(rate, recent.queue_min, now);
         self.rested_rate = self.rate;
@@ -316,10 +274,11 @@ impl Congestion {
         }
         // Rests grow to about the time that Cubic needs to regain a window like this link's. The
         // slower of two links therefore rests less, and catches up.
-        let window_packets = self.rate * self.round().as_secs_f64() / 1500.0;
-        let longest = Duration::from_secs_f64(window_packets.cbrt() * 2.3).min(REST_MAX);
+        let window_packets = self.rate * self.round().as_secs_f64() / PACKET_BYTES;
+        let longest = Duration::from_secs_f64(window_packets.cbrt() * CUBIC_CYCLE).min(REST_MAX);
         let recurs = now < self.rest_until + REST_MAX * 2;
-        self.rest = if recurs { (self.rest * 3).min(longest).max(REST_MIN) } else { REST_MIN };
+        self.rest =
+            if recurs { (self.rest * REST_GROWTH).min(longest).max(REST_MIN) } else { REST_MIN };
         self.rest_until = now + self.rest;
     }
 
@@ -350,28 +309,28 @@ impl Congestion {
     ) {
         tracing::trace!(self.rate, ?self.limited, self.cuts, ?stretch, "queue");
         // Only a queue that takes no notice of the cuts counts toward giving up on it.
-        let responds = stretch.queue_min < self.queue_at_cut * 0.9 || stretch.keeping_up < 0.85;
+        let responds = stretch.queue_min < self.queue_at_cut * QUEUE_ANSWERED
+            || stretch.keeping_up < STILL_FILLING;
         // A host that stood still for a moment looks like a path that delivered nothing.
         let may_pass = self.cuts == 0 && stretch.waited_max > stretch.queue_min;
         self.cuts = if responds { 1 } else { self.cuts + 1 };
         self.queue_at_cut = stretch.queue_min;
         let uses_rate =
-            stretch.delivery_rate > self.rate.min(RATE_FIRST) / 2.0 || stretch.keeping_up < 0.7;
+            stretch.delivery_rate > self.rate.min(RATE_FIRST) / 2.0 || stretch.keeping_up < OVERRUN;
         if self.cuts > CUTS_MAX {
             self.path.rebase();
-            // The other flow has grown meanwhile, and would take a little more at each such turn.
-            self.rate = self.rate.max(self.first_cut_rate * if uses_rate { 1.15 } else { 1.0 });
+            self.rate = self.rate.max(self.first_cut_rate * if uses_rate { RECLAIM } else { 1.0 });
             (self.cuts, self.drain.1, self.rounds_grown) = (0, now, CAUTIOUS_ROUNDS + 2.0);
         } else if !is_idle && (uses_rate && !may_pass || self.cuts > 1) {
             (self.rest, self.losses_unwarned) = (self.rest / 2, 0);
             let sent_rate = stretch.delivery_rate / stretch.keeping_up;
             // A sender that stalled, and so sent below its rate, has learnt little about the path.
-            let stalled = sent_rate < self.rate * 0.8;
+            let stalled = sent_rate < self.rate * STALLED;
             self.proven_rate = if stalled { self.rate * stretch.keeping_up.min(1.0) } else { 0.0 };
             let unseen = stretch.queue_rise.max(0.0) * self.round().as_secs_f64();
             let Congestion { rate, rounds_grown, .. } = *self;
             self.cut(
-                self.capacity(stretch) * 0.98,
+                self.capacity(stretch) * QUEUE_BACKOFF,
                 (stretch.queue_min - self.spare()).max(0.0) + unseen,
                 now,
             );
@@ -387,28 +346,28 @@ impl Congestion {
 
     fn cut(&mut self, rate: f64, queue: f64, now: Duration) {
         self.rate = rate.max(RATE_MIN);
-        // Draining a little too much costs less than the second cut that too little would bring.
         let round = self.round().as_secs_f64();
-        let slowing = (1.5 * queue / round).min(0.5);
+        let slowing = (DRAIN_MARGIN * queue / round).min(DRAIN_SLOWING_MAX);
         let draining = Duration::from_secs_f64(round.max(2.0 * queue).min(DRAIN_SECONDS_MAX));
         self.drain = (1.0 - slowing, now + draining);
-        self.judge_from = now + draining.mul_f64(if queue >= QUEUE_MAX { 0.75 } else { 0.0 });
+        self.judge_from =
+            now + draining.mul_f64(if queue >= QUEUE_MAX { DRAIN_JUDGED_AFTER } else { 0.0 });
         self.rounds_grown = 0.0;
     }
 
     fn grow(&mut self, rounds: f64) {
-        // Near the limit a round's growth adds about 1 ms of queue. Slower links take larger
-        // steps, which brings links that share a bottleneck toward equal rates.
-        let cautious = (0.000_7 + self.path.noise() / 4.0)
+        let cautious = (CAUTIOUS_QUEUE + self.path.noise() / 4.0)
             / (self.round().as_secs_f64() + JUDGING_LAG)
-            * (100e6 / self.rate).cbrt().clamp(0.7, 2.0);
-        let one_packet = 1500.0 / (self.rate * self.round().as_secs_f64());
-        let patience = if self.rest >= REST_LONG { 8.0 } else { 1.0 };
-        let boldness = (self.rounds_grown / patience - CAUTIOUS_ROUNDS).clamp(0.0, 16.0).exp2();
-        let step = (cautious.min(0.05).max(one_packet) * boldness)
-            .min(if self.rounds_grown.is_finite() { 0.25 } else { 1.0 });
-        let regaining = (self.proven_rate / self.rate - 1.0) / 3.0;
-        self.rate = (self.rate * (1.0 + step.max(regaining.min(0.25))).powf(rounds)).min(RATE_MAX);
+            * (FAIR_RATE / self.rate).cbrt().clamp(FAIR_FACTORS.0, FAIR_FACTORS.1);
+        let one_packet = PACKET_BYTES / (self.rate * self.round().as_secs_f64());
+        let patience = if self.rest >= REST_LONG { SHARED_PATIENCE } else { 1.0 };
+        let boldness =
+            (self.rounds_grown / patience - CAUTIOUS_ROUNDS).clamp(0.0, DOUBLINGS_MAX).exp2();
+        let step = (cautious.min(CAUTIOUS_STEP_MAX).max(one_packet) * boldness)
+            .min(if self.rounds_grown.is_finite() { STEP_MAX } else { 1.0 });
+        let regaining = (self.proven_rate / self.rate - 1.0) / REGAINING_ROUNDS;
+        self.rate =
+            (self.rate * (1.0 + step.max(regaining.min(STEP_MAX))).powf(rounds)).min(RATE_MAX);
         self.rounds_grown += rounds;
     }
 }
