@@ -27,7 +27,7 @@ The comparison was not made in the link's model. quinn's controllers take a roun
 
 ## States with no way back
 
-The model now has spells: for some seconds the path has another rate or loss. Twenty of 32 such settings failed at first.
+The model now has spells: for some seconds the path has another rate or loss. Nineteen of 32 such settings failed at first.
 
 | Setting, at 500 Mbit/s | Share of the path before | After |
 |---|---|---|
