@@ -206,7 +206,7 @@ async fn run(
         Sends::Buffered => SendMode::Buffered,
     };
     let spec = JobSpec {
-        snapshots: Default::default(),
+        snapshots: options.snapshots,
         allocation,
         name: options.name.clone().unwrap_or_else(|| default_name(&programs[0])),
         console: client.mesh().id(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use causeway_mover::Cpu;
 use causeway_placement::{RANKS_MAX, Share};
+use causeway_wire::SnapshotPolicy;
 use clap::Parser;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
@@ -56,6 +57,9 @@ pub struct Options {
     /// Set a variable for all programs
     #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
     pub genv: Vec<(OsString, OsString)>,
+    /// When to copy the job, so that it outlives its nodes: from its first rank outside home, never, or at this period
+    #[arg(long, value_name = "auto|off|SECONDS", default_value = "off", value_parser = crate::set::policy)]
+    pub snapshots: SnapshotPolicy,
     /// Print the job's name and exit once it runs; `attach` shows its output
     #[arg(long)]
     pub detach: bool,
@@ -95,6 +99,12 @@ pub struct Part {
 impl Options {
     /// The programs, split at each colon.
     pub fn parts(&self) -> Result<Vec<Part>, clap::Error> {
+        if self.elastic && matches!(self.snapshots, SnapshotPolicy::Every(_)) {
+            return Err(clap::Error::raw(
+                clap::error::ErrorKind::ArgumentConflict,
+                "an --elastic job has no snapshots: it goes on without the ranks that it loses\n",
+            ));
+        }
         let mut pieces = self.first.command.split(|word| word == ":");
         let first =
             Part { command: pieces.next().unwrap_or_default().to_vec(), ..self.first.clone() };
