@@ -56,7 +56,7 @@ fn an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks() {
         witness.progresses();
     }
     lab.wait_until_ready();
-    lab.resize("move job 0:home-1 2:east").done();
+    lab.resize("move job 0:home-1 1:home-0").done();
     witness.finish();
     lab.wait_until_nodes_are_empty();
 }

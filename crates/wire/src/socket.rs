@@ -9,6 +9,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 use std::path::Path;
 
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+
 /// What a user namespace shows for every user that it does not map.
 const OVERFLOW_USER: u32 = 65534;
 
@@ -22,8 +24,9 @@ pub fn connect(socket: &Path, route: &Path) -> io::Result<UnixStream> {
     match UnixStream::connect(route) {
         Err(missing) if missing.kind() == io::ErrorKind::NotFound => {
             let stream = UnixStream::connect_addr(&twin(socket)?)?;
-            let user = rustix::net::sockopt::socket_peercred(&stream)?.uid;
-            let is_ours = user == rustix::process::geteuid() && user.as_raw() != OVERFLOW_USER;
+            // A moved rank sees the agent's pid as zero, which rustix's type for this cannot hold.
+            let user = getsockopt(&stream, PeerCredentials)?.uid();
+            let is_ours = user == nix::unistd::geteuid().as_raw() && user != OVERFLOW_USER;
             if is_ours { Ok(stream) } else { Err(missing) }
         }
         outcome => outcome,
