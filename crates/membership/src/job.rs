@@ -255,7 +255,12 @@ impl Job {
     }
 
     pub(crate) fn verdict(&self, token: Token) -> Option<&Verdict> {
-        self.verdicts.iter().rev().find(|(known, _)| *known == token).map(|(_, verdict)| verdict)
+        self.verdicts
+            .iter()
+            .chain(&self.protection.verdicts)
+            .rev()
+            .find(|(known, _)| *known == token)
+            .map(|(_, verdict)| verdict)
     }
 
     /// The number that the next joiner will get.

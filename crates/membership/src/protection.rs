@@ -20,6 +20,8 @@ use crate::{Ending, Job, Life, Misfit, NodeEntry, Token, Verdict};
 
 /// A job remembers this many of its rollbacks.
 const RECOVERIES_MAX: usize = 256;
+/// And this many answers to `causeway snapshot`, each of which is fetched at once.
+const VERDICTS_MAX: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Protection {
@@ -33,6 +35,8 @@ pub(crate) struct Protection {
     tried_in: Option<Epoch>,
     /// Why the last snapshot failed, if it did.
     trouble: Option<String>,
+    /// How the latest requests for a snapshot ended. They are no resizes.
+    pub(crate) verdicts: Vec<(Token, Verdict)>,
     timeline: Timeline,
     /// The attempt that made every rank's first copy on this timeline.
     timeline_began: AttemptId,
@@ -317,7 +321,7 @@ impl Job {
 
     fn save(&mut self, is_tied: bool) {
         if let Some(token) = self.unsafe_snapshot().and_then(|snapshot| snapshot.token) {
-            self.record(token, Verdict::Done { epoch: self.epoch(), stall: None });
+            self.answer_snapshot(token, Verdict::Done { epoch: self.epoch(), stall: None });
         }
         let snapshot = self.protection.snapshots.last_mut().expect("a snapshot is being taken");
         (snapshot.step, snapshot.is_tied) = (SnapshotStep::Safe, is_tied);
@@ -328,8 +332,14 @@ impl Job {
     pub(crate) fn spoil(&mut self, reason: &str) {
         let spoilt = self.protection.snapshots.pop_if(|snapshot| !snapshot.is_safe());
         if let Some(token) = spoilt.and_then(|snapshot| snapshot.token) {
-            self.record(token, Verdict::Refused(reason.into()));
+            self.answer_snapshot(token, Verdict::Refused(reason.into()));
         }
+    }
+
+    fn answer_snapshot(&mut self, token: Token, verdict: Verdict) {
+        let verdicts = &mut self.protection.verdicts;
+        verdicts.push((token, verdict));
+        verdicts.drain(..verdicts.len().saturating_sub(VERDICTS_MAX));
     }
 
     fn send_home(&mut self, holders: &[Vec<NodeId>], spares: &[NodeEntry]) -> Result<(), Misfit> {

@@ -93,7 +93,10 @@ pub async fn serve(
         for job in output.changed.iter().filter(|_| registrar.leads()) {
             let attempt = job.attempt().map(|attempt| (attempt.kind(), attempt.phase));
             let (id, epoch, life) = (job.id(), job.epoch(), job.life());
-            tracing::info!(%id, name = ?job.spec().name, %epoch, ?life, ?attempt, "logged");
+            let snapshots =
+                Vec::from_iter(job.snapshots().iter().map(|at| (at.id.0, at.step, at.home)));
+            let rollback = job.rollback().map(|rollback| rollback.step);
+            tracing::info!(%id, name = ?job.spec().name, %epoch, ?life, ?attempt, ?snapshots, ?rollback, "logged");
         }
         outbound.post(output.to_peers.into_iter().map(|(peer, message)| Post::Send(peer, message)));
         heralds.post(output.to_heralds);

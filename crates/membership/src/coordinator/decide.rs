@@ -11,7 +11,7 @@ use super::domains::Cut;
 use super::rollbacks::{self, next_of_rollback};
 use super::snapshots::{Schedule, is_needed_by_resize};
 use crate::planted::{Bug, planted};
-use crate::timing::SHUTDOWN_TIME_MAX;
+use crate::timing::{BEAT, SHUTDOWN_TIME_MAX};
 use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase, Protect};
 
 /// The most characters of a node's own words that go into the log.
@@ -78,6 +78,7 @@ impl Coordinator {
         let ballot = self.ballot(job, &domains);
         timers.observe(job.attempt(), &ballot, now);
         timers.snapshots.observe(job, now);
+        timers.snapshots.has_console = self.vigil.watched(timers.console_heard) < 2 * BEAT;
         // A command reaches the leader through home's relays, so without them its silence says nothing.
         if !self.domains.is_live(DomainId::HOME, now) {
             timers.console_heard = now;

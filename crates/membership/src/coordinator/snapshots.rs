@@ -40,11 +40,19 @@ pub(super) struct Schedule {
     last: (Duration, Duration),
     sending_since: Option<Duration>,
     next_sending: Duration,
+    /// Ranks are frozen only while the console, whose word they then wait for, is heard.
+    pub has_console: bool,
 }
 
 impl Schedule {
     pub fn new(now: Duration) -> Self {
-        Self { taking: None, last: (now, PERIOD_MIN), sending_since: None, next_sending: now }
+        Self {
+            taking: None,
+            last: (now, PERIOD_MIN),
+            sending_since: None,
+            next_sending: now,
+            has_console: true,
+        }
     }
 
     /// A move takes about as long as sending the images that it moves.
@@ -156,7 +164,7 @@ impl Coordinator {
         if job.attempt().is_some() || self.overflow().is_some() {
             return None;
         } else if job.takes_snapshots() && schedule.is_due(job, now) {
-            return self.freeze(job, ballot, None);
+            return self.freeze(job, ballot, None).filter(|_| schedule.has_console);
         }
         let has_none = job.snapshots().iter().all(|snapshot| snapshot.home == HomeCopy::Absent);
         let is_due = now >= schedule.next_sending || (has_none && job.snapshot_trouble().is_none());
