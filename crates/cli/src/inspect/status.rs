@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use causeway_control::Client;
 use causeway_membership::{
-    DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Verdict,
+    DomainView, EndedJob, Footprint, HomeCopy, Job, JobView, Life, Overview, Phase, Verdict,
 };
 use causeway_mesh::{Cluster, LinkStatistics};
 use causeway_wire::HostId;
@@ -87,12 +87,25 @@ pub struct JobStatus {
     pub pending: Option<Pending>,
     /// How the last resize that is over ended.
     pub last_resize: Option<LastResize>,
+    pub snapshots: Snapshots,
     /// What the resize in progress, or the job's end, waits for.
     pub waits: Vec<String>,
     pub deaths: Vec<String>,
     pub exit_code: Option<u8>,
     /// Only for a job that was named.
     pub rank_waits: Vec<RankWait>,
+}
+
+/// Snapshots are given by their numbers.
+#[derive(Serialize)]
+pub struct Snapshots {
+    /// The one that the loss of a node would go back to, and the one that outlives a whole cloud.
+    pub safe: Option<u32>,
+    pub at_home: Option<u32>,
+    /// Why the last one failed.
+    pub trouble: Option<String>,
+    pub rolling_back: bool,
+    pub rollbacks: u32,
 }
 
 #[derive(Serialize)]
@@ -219,10 +232,24 @@ impl JobStatus {
             domains: domains.collect(),
             pending,
             last_resize: LastResize::of(job),
+            snapshots: Snapshots::of(job),
             waits: waits.clone(),
             deaths: job.deaths().map(|death| job.describe(death)).collect(),
             exit_code: job.is_closed().then(|| job.exit_code()),
             rank_waits: Vec::new(),
+        }
+    }
+}
+
+impl Snapshots {
+    fn of(job: &Job) -> Self {
+        let at_home = job.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held);
+        Self {
+            safe: job.safe_snapshot().map(|snapshot| snapshot.id.0),
+            at_home: at_home.map(|snapshot| snapshot.id.0),
+            trouble: job.snapshot_trouble().map(String::from),
+            rolling_back: job.rollback().is_some(),
+            rollbacks: job.timeline().0,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use indicatif::{DecimalBytes, HumanBytes};
 
-use super::status::{Domain, Host, JobStatus, Link, Status};
+use super::status::{Domain, Host, JobStatus, Link, Snapshots, Status};
 use super::table::{plain, runs, table};
 
 const ENDED_SHOWN_MAX: usize = 5;
@@ -121,8 +121,20 @@ fn news(job: &JobStatus) -> String {
     });
     let waits = job.waits.iter().map(|wait| format!("it waits because {wait}"));
     let deaths = job.deaths.iter().rev().take(DEATHS_SHOWN_MAX).cloned();
-    let lines = pending.chain(waits).chain(last).chain(deaths);
+    let lines = pending.chain(protection(&job.snapshots)).chain(waits).chain(last).chain(deaths);
     lines.map(|line| plain(&format!("{}: {line}", job.name)) + "\n").collect()
+}
+
+fn protection(snapshots: &Snapshots) -> impl Iterator<Item = String> {
+    let state = snapshots.safe.map(|safe| match snapshots.at_home {
+        _ if snapshots.rolling_back => format!("it is rolling back to snapshot {safe}"),
+        Some(at_home) if at_home == safe => format!("snapshot {safe} is safe, at home too"),
+        Some(at_home) => format!("snapshot {safe} is safe, and home has snapshot {at_home}"),
+        None => format!("snapshot {safe} is safe, but home has none"),
+    });
+    state
+        .into_iter()
+        .chain(snapshots.trouble.iter().map(|cause| format!("its last snapshot failed: {cause}")))
 }
 
 /// Ranks that say the same share a row; in a large job, so do all that are in the same call. The

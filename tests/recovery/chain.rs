@@ -1,0 +1,74 @@
+//! A job of `programs/chain.c`, judged against an undisturbed run of as many steps.
+
+use std::fs;
+
+use causeway_harness::{Finished, Lab, Process, compile, eventually};
+use serde_json::Value;
+
+const MEGABYTES: u32 = 2;
+
+pub struct Chain<'a> {
+    lab: &'a Lab,
+    ranks: usize,
+    pub job: Process,
+}
+
+impl<'a> Chain<'a> {
+    /// Starts the job named `job`, and waits for its first step.
+    pub fn start(lab: &'a Lab, options: &str, ranks: usize) -> Self {
+        let program = compile("tests/recovery/programs/chain.c");
+        fs::create_dir(lab.path("out")).unwrap();
+        let job = lab.run(&format!("--name job {options} -n {ranks} {program} out {MEGABYTES}"));
+        job.wait_for("step ");
+        Self { lab, ranks, job }
+    }
+
+    #[track_caller]
+    pub fn progresses(&self) {
+        self.job.wait_for_more("step ", 3);
+    }
+
+    pub fn status(&self) -> Value {
+        self.lab.causeway("--json status job").succeeded().json()["jobs"][0].take()
+    }
+
+    /// Waits until there is a safe snapshot, at home too, and the job has gone past it.
+    #[track_caller]
+    pub fn is_protected(&self) {
+        eventually("home has a snapshot", || !self.status()["snapshots"]["at_home"].is_null());
+        self.progresses();
+    }
+
+    pub fn rollbacks(&self) -> usize {
+        let epochs = self.lab.causeway("--json epochs job").succeeded().json();
+        epochs.as_array().unwrap().iter().filter(|epoch| epoch["change"] == "rollback").count()
+    }
+
+    /// Waits until the job has made new steps with no rank on these nodes.
+    #[track_caller]
+    pub fn goes_on_without(&self, nodes: &[&str]) {
+        self.job.wait_until("a rollback", || {
+            self.lab.seats("job").iter().all(|seat| !nodes.contains(&seat.node.as_str()))
+        });
+        self.progresses();
+    }
+
+    /// Ends the job, and requires the output and files of an undisturbed run.
+    #[track_caller]
+    pub fn finish(self) -> Finished {
+        self.lab.write("out/stop", "");
+        let ending = self.job.wait().succeeded();
+        let (program, ranks) = (compile("tests/recovery/programs/chain.c"), self.ranks);
+        let steps = ending.stdout.lines().count();
+        fs::create_dir(self.lab.path("calm")).unwrap();
+        let calm =
+            self.lab.run(&format!("--snapshots off -n {ranks} {program} calm {MEGABYTES} {steps}"));
+        assert!(calm.wait().succeeded().stdout == ending.stdout, "the output differs: {ending}");
+        for rank in 0..ranks {
+            let [ours, calm] = ["out", "calm"].map(|run| self.lab.read(&format!("{run}/{rank}")));
+            assert!(ours == calm, "the file of rank {rank} differs");
+        }
+        self.lab.assert_daemons_survived();
+        ending
+    }
+}
