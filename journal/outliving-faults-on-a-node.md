@@ -43,6 +43,8 @@ A new agent found its keepers by listing their sockets, so with an empty state d
 That was enough for an emptied directory, and I expected it to do for a removed one. It did not: the mount, and any rank in the job's view of files, still saw
 the old directory and never reached the new agent. So the agent's two sockets do have abstract twins, used only when the path leads nowhere, and both sides
 check the other's user. A squatter can then take away only the fallback.
+A mount shares a page with its ranks through a file in that directory. The agent finds the page again through a descriptor that the mount holds, but a new rank would
+not, and its writes would silently lose their order. So such a node takes no more of that job's ranks, while those that it has may stay or leave.
 
 The disk also held the bookmark, which stops an agent from believing a relay that is behind. Without it, such a relay says that the job does not exist,
 and the agent kills the ranks that it has just found. So each keeper's tag holds the bookmark from when its process was started. Nothing later is

@@ -134,6 +134,7 @@ impl LocalJob {
     /// Gets this node ready to run a copy of a member.
     pub async fn ready_for(self: &Rc<Self>, member: MemberId) -> Result<(), String> {
         let setting = self.setting().await.map_err(|error| format!("{error:#}"))?;
+        self.check_mount().map_err(|error| error.to_string())?;
         // From the domain's cache. Whatever is still missing then comes with the image.
         if let Some(seat) = self.replica().await.seat(member) {
             let _ = self.land_program(setting, seat.program.index()).await;

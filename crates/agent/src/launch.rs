@@ -62,6 +62,7 @@ impl LocalJob {
     ) -> anyhow::Result<Launch> {
         let program = job.program(seat.program).context("the job has no such program")?;
         let setting = self.setting().await?;
+        self.check_mount()?;
         let shipment = self.land_program(setting, seat.program.index()).await?;
         let bare = self.bare_launch(setting, seat.member, secret);
 

@@ -1,13 +1,14 @@
 //! The process that mounts a job's directories on this node, and its way to home.
 
 use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, anyhow};
 use causeway_fence::Fence;
 use causeway_files::{MountRequest, SESSION_SERVICE, write_block};
-use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
+use causeway_keeper::{EXTRA_DESCRIPTOR, Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
 use causeway_mesh::MessageReader;
 use causeway_wire::Lane;
 use tokio::io::AsyncWriteExt;
@@ -27,6 +28,8 @@ pub struct Mount {
     keeper: Keeper,
     fence: Rc<Fence>,
     status: watch::Sender<Status>,
+    /// The state directory has lost the files that this mount shares with new ranks.
+    is_stranded: bool,
 }
 
 #[derive(Default)]
@@ -90,11 +93,13 @@ impl LocalJob {
             ..Launch::default()
         };
         let socket = node.state.keeper_socket(self.id, Kept::Mount);
-        self.adopt_mount(fence, |listener| Ok(Keeper::start(&socket, launch, None, listener)?))
+        // The process holds the fence open, for an agent that finds the file gone.
+        let held = Some(std::fs::File::open(node.state.fence(self.id))?.into());
+        self.adopt_mount(fence, |listener| Ok(Keeper::start(&socket, launch, held, listener)?))
     }
 
     pub fn recover_mount(self: &Rc<Self>) -> anyhow::Result<()> {
-        // Only a node that has started again lacks it, and then the mount has gone too.
+        // If it is missing, a new one stands in until the keeper has named the process.
         let path = self.node.state.fence(self.id);
         let fence = Fence::open(&path).or_else(|_| Fence::create(&path))?;
         self.adopt_mount(fence, |listener| {
@@ -111,14 +116,47 @@ impl LocalJob {
         let (job, shared) = (Rc::downgrade(self), status.clone());
         let keeper = keep(Box::new(move |report| {
             let had_ended = shared.borrow().ended;
+            if let (Some(job), Some(FromKeeper::Hello { pid: Some(pid), .. })) =
+                (job.upgrade(), &report)
+            {
+                job.find_fence(*pid);
+            }
             shared.send_modify(|status| status.hear(report));
             if let Some(job) = job.upgrade().filter(|_| shared.borrow().ended && !had_ended) {
                 job.lose_mount();
             }
         }))?;
-        self.mount.replace(Some(Mount { keeper, fence: Rc::new(fence), status }));
+        self.mount.replace(Some(Mount {
+            keeper,
+            fence: Rc::new(fence),
+            status,
+            is_stranded: false,
+        }));
         // Whether the console still answers decides when to give up on unwritten files.
         self.open_terminal();
+        Ok(())
+    }
+
+    /// Takes the mount's own fence, if the state directory was emptied or set back and has another.
+    fn find_fence(&self, pid: u32) {
+        let held = PathBuf::from(format!("/proc/{pid}/fd/{EXTRA_DESCRIPTOR}"));
+        let identity = |path: &Path| path.metadata().map(|at| (at.dev(), at.ino())).ok();
+        if identity(&held) != identity(&self.node.state.fence(self.id))
+            && let (Ok(fence), Some(mount)) = (Fence::open(&held), self.mount.borrow_mut().as_mut())
+        {
+            (mount.fence, mount.is_stranded) = (Rc::new(fence), true);
+            // A restored socket would hide its twin.
+            let _ = std::fs::remove_file(self.view_directory().join(causeway_files::VIEW_SOCKET));
+        }
+    }
+
+    /// Fails if a new rank could not share the mount's fence, and so would not keep its writes in order.
+    pub fn check_mount(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.mount.borrow().as_ref().is_none_or(|mount| !mount.is_stranded),
+            "the node lost its state directory while it served the job's files, and takes no more \
+             of the job's ranks until the job has left it"
+        );
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, bail};
 use causeway_control::{Capacity, Follower};
+use causeway_files::listener::Listener;
 use causeway_files::{Fetcher, Warehouse};
 use causeway_membership::Jobs;
 use causeway_mesh::{Cluster, Mesh};
@@ -108,8 +109,8 @@ impl Node {
     }
 
     async fn serve(self: &Rc<Self>) -> anyhow::Result<()> {
-        let ranks = state::Listener::bind(&self.state.rank_socket())?;
-        let mounts = state::Listener::bind(&self.state.mount_socket())?;
+        let ranks = Listener::bind(&self.state.rank_socket())?;
+        let mounts = Listener::bind(&self.state.mount_socket())?;
         let mut moves = self.mesh.listen(causeway_mover::SERVICE);
         let mut keys = self.mesh.listen(rank::keys::SERVICE);
         let mut images = self.mesh.listen(images::SERVICE);

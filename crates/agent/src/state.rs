@@ -8,9 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use causeway_membership::CopyId;
-use causeway_wire::socket::twin;
 use causeway_wire::{AttemptId, JobId, MemberId};
-use tokio::net::{UnixListener, UnixStream};
 
 /// Leaves room for a keeper's name within the 107 bytes of a Unix socket's path.
 const PATH_BYTES_MAX: usize = 80;
@@ -108,44 +106,6 @@ impl State {
         let mut sockets = causeway_keeper::running_keepers()?;
         sockets.retain(|socket| socket.parent() == Some(&self.directory.join("k")));
         Ok(sockets)
-    }
-}
-
-/// A socket for this node's processes, and its abstract twin.
-pub struct Listener(Vec<UnixListener>);
-
-impl Listener {
-    /// Listens in place of an earlier life of the agent.
-    pub fn bind(socket: &Path) -> anyhow::Result<Self> {
-        let _ = fs::remove_file(socket);
-        let named = UnixListener::bind(socket)
-            .with_context(|| format!("cannot listen at {}", socket.display()))?;
-        let twin = std::os::unix::net::UnixListener::bind_addr(&twin(socket)?).and_then(|twin| {
-            twin.set_nonblocking(true)?;
-            UnixListener::from_std(twin)
-        });
-        let twin = twin.inspect_err(|error| {
-            tracing::warn!("cannot listen at the abstract socket @{}: {error}", socket.display());
-        });
-        Ok(Self([named].into_iter().chain(twin).collect()))
-    }
-
-    /// Waits for a process of the agent's own user, and outlasts a shortage of descriptors.
-    pub async fn accept(&self) -> UnixStream {
-        let is_ours = |stream: &UnixStream| {
-            stream.peer_cred().is_ok_and(|peer| peer.uid() == rustix::process::geteuid().as_raw())
-        };
-        loop {
-            let calls = self.0.iter().map(|listener| Box::pin(listener.accept()));
-            match futures::future::select_all(calls).await.0 {
-                Ok((stream, _)) if is_ours(&stream) => return stream,
-                Ok(_) => {}
-                Err(error) => {
-                    tracing::warn!("cannot accept a local connection: {error}");
-                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-                }
-            }
-        }
     }
 }
 

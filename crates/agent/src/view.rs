@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 
 use causeway_files::Cargo;
 use causeway_store::Shown;
-use tokio::net::UnixStream;
 
 use crate::job::LocalJob;
 
@@ -56,7 +55,7 @@ impl LocalJob {
         };
         paths.retain(|path| view.covers(path.as_ref()));
         let (mut reader, mut writer) =
-            causeway_mesh::messages(UnixStream::connect(&view.socket).await?);
+            causeway_mesh::messages(causeway_files::listener::connect(&view.socket, &view.socket)?);
         writer.send(&paths).await?;
         let shown: Vec<Shown> = reader.expect().await?;
         Ok(paths.into_iter().zip(shown).collect())

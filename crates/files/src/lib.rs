@@ -8,6 +8,7 @@ mod blocks;
 mod cache;
 mod descriptors;
 mod home;
+pub mod listener;
 mod programs;
 mod protocol;
 mod remote;

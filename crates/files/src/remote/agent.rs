@@ -32,17 +32,11 @@ impl Agent {
         Ok(Self { job, socket: socket.to_owned(), route, _directory: directory })
     }
 
-    fn open(&self) -> io::Result<UnixStream> {
-        let stream = causeway_wire::socket::connect(&self.socket, &self.route)?;
-        stream.set_nonblocking(true)?;
-        UnixStream::from_std(stream)
-    }
-
     /// Waits until an agent has been sent the request.
     pub async fn connect(&self, request: impl FnOnce(JobId) -> MountRequest) -> UnixStream {
         let request = codec::frame(&request(self.job));
         loop {
-            if let Ok(mut stream) = self.open()
+            if let Ok(mut stream) = crate::listener::connect(&self.socket, &self.route)
                 && stream.write_all(&request).await.is_ok()
             {
                 return stream;

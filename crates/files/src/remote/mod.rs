@@ -28,6 +28,7 @@ use causeway_wire::{JobId, Timeline};
 use fuser::{Config, SessionACL};
 use tokio::sync::oneshot;
 
+use crate::listener::Listener;
 use crate::protocol::{MountRequest, Request};
 use agent::Agent;
 use filesystem::Filesystem;
@@ -93,7 +94,7 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
         let filesystem = ViewFilesystem::new(view.clone(), Filesystem(targets.clone()));
         volumes.push((targets, serve(filesystem, device)?));
         let _inside = runtime.enter();
-        runtime.spawn(view.advise(tokio::net::UnixListener::bind(directory.join(VIEW_SOCKET))?));
+        runtime.spawn(view.advise(Listener::bind(&directory.join(VIEW_SOCKET))?));
     }
     let fence = session.fence.clone();
     std::thread::spawn(move || fence.serve_refreshes(|| mappings::refresh(&volumes)));

@@ -9,17 +9,19 @@ use std::time::Instant;
 
 use causeway_store::Shown;
 use futures::future::join_all;
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::UnixStream;
+
+use crate::listener::Listener;
 
 use super::{View, is_setting};
 use crate::sight::{Query, Sight};
 
 impl View {
     /// Answers the list of paths on each connection from the agent.
-    pub async fn advise(self: Arc<Self>, listener: UnixListener) -> io::Result<()> {
+    pub async fn advise(self: Arc<Self>, listener: Listener) {
         let _ = self.learn(Query::FindStart, "/".as_ref()).await;
         loop {
-            tokio::spawn(self.clone().answer(listener.accept().await?.0));
+            tokio::spawn(self.clone().answer(listener.accept().await));
         }
     }
 
