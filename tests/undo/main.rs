@@ -1,0 +1,181 @@
+//! Files and standard streams through rollbacks, and consoles that are replaced.
+
+mod detached;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use causeway_harness::{Finished, Lab, Process, compile};
+
+const LAB: &str = "--domain home:4 --domain east:4 --rtt-ms 10 --private-files .";
+const STEPS: usize = 12;
+
+fn scribe(directory: &str, options: &str) -> String {
+    let program = compile("tests/undo/programs/scribe.c");
+    format!("--name {directory} --wdir {directory} {options} -n 4 {program} {STEPS}")
+}
+
+fn input(steps: std::ops::Range<usize>) -> String {
+    steps.map(|step| format!("{}\n", step * step + 1)).collect()
+}
+
+/// A job whose ranks 0 and 1 are on home-0 and home-1, and 2 and 3 on east-0 and east-1.
+struct Job<'a> {
+    lab: &'a Lab,
+    run: Process,
+    step: usize,
+}
+
+impl<'a> Job<'a> {
+    fn start(lab: &'a Lab) -> Self {
+        std::fs::create_dir(lab.path("job")).unwrap();
+        let run = lab.run(&scribe("job", "--on home:2,east:2 --snapshots 3600"));
+        let mut job = Self { lab, run, step: 0 };
+        job.advance(3);
+        job.snapshot();
+        job
+    }
+
+    fn advance(&mut self, steps: usize) {
+        self.feed(&input(self.step..self.step + steps), steps);
+    }
+
+    fn feed(&mut self, lines: &str, steps: usize) {
+        self.run.write_input(lines);
+        self.step += steps;
+        self.run.wait_for_lines(&format!("step {} ", self.step - 1), 4);
+    }
+
+    /// Takes a step in which rank 3 runs a command.
+    fn command(&mut self, command: &str) {
+        let line = input(self.step..self.step + 1);
+        self.feed(&format!("{} !{command}\n", line.trim()), 1);
+    }
+
+    fn snapshot(&self) {
+        self.lab.causeway("snapshot job").succeeded();
+    }
+
+    fn finish(mut self) -> Finished {
+        self.advance(STEPS - self.step);
+        let finished = self.run.wait().succeeded();
+        assert_undisturbed(self.lab, &finished);
+        finished
+    }
+}
+
+fn tree(root: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut found = BTreeMap::new();
+    for entry in root.read_dir().unwrap().map(Result::unwrap) {
+        let name = PathBuf::from(entry.file_name());
+        if entry.path().is_dir() {
+            found.extend(
+                tree(&entry.path()).into_iter().map(|(inner, bytes)| (name.join(inner), bytes)),
+            );
+        }
+        found.insert(name, std::fs::read(entry.path()).unwrap_or_default());
+    }
+    found
+}
+
+/// Requires the output and the files of the same program with no fault and no snapshot.
+fn assert_undisturbed(lab: &Lab, finished: &Finished) {
+    std::fs::create_dir(lab.path("reference")).unwrap();
+    let reference = lab.run(&scribe("reference", "--hosts home-2"));
+    reference.write_input(&input(0..STEPS));
+    let by_rank = |text: &str| {
+        let lines = |rank| text.lines().filter(move |line| line.contains(&format!("rank {rank}:")));
+        (text.lines().count(), (0..4).flat_map(lines).map(String::from).collect::<Vec<_>>())
+    };
+    assert_eq!(by_rank(&finished.stdout), by_rank(&reference.wait().succeeded().stdout));
+    let [mut ours, theirs] = ["job", "reference"].map(|directory| tree(&lab.path(directory)));
+    ours.retain(|name, _| !name.starts_with("outsider"));
+    assert_eq!(ours.keys().collect::<Vec<_>>(), theirs.keys().collect::<Vec<_>>());
+    ours.iter()
+        .for_each(|(name, bytes)| assert!(*bytes == theirs[name], "{} differs", name.display()));
+}
+
+#[test]
+fn files_output_and_input_go_back_with_a_lost_cloud_node_and_a_lost_home_node() {
+    let lab = Lab::up(LAB);
+    let mut job = Job::start(&lab);
+    job.advance(3);
+    lab.write("job/outsider", "stays");
+    lab.kill("east-1");
+    job.run.wait_for("east-1 stopped answering, so the job rolls back");
+    job.advance(1);
+    job.snapshot();
+    job.advance(3);
+    lab.kill("home-0");
+    job.finish().said("home-0 stopped answering");
+    assert_eq!(lab.read("job/outsider"), "stays");
+}
+
+#[test]
+fn a_paused_home_node_that_returns_changes_no_file() {
+    let lab = Lab::up(LAB);
+    let mut job = Job::start(&lab);
+    job.advance(1);
+    // Rank 0 has this line, and stands still before or in the middle of the step.
+    job.run.write_input(&input(4..5));
+    lab.pause("home-0");
+    job.step += 1;
+    job.advance(3);
+    lab.resume("home-0");
+    causeway_harness::eventually("the old rank's end", || lab.processes("home-0") == 0);
+    job.finish();
+}
+
+#[test]
+fn a_rollback_names_the_commands_that_it_passes_and_undoes_their_files() {
+    let lab = Lab::up(LAB);
+    let mut job = Job::start(&lab);
+    job.command("echo once >> outsider");
+    lab.kill("east-1");
+    job.finish().said("rank 3 ran `sh -c echo once >> outsider");
+    assert_eq!(lab.read("job/outsider"), "once\n");
+}
+
+#[test]
+fn another_writer_stops_a_rollback_and_loses_nothing() {
+    let lab = Lab::up(LAB);
+    let mut job = Job::start(&lab);
+    job.advance(2);
+    lab.exec("home-login", "sh -c 'echo remark >> job/log.1.0'").succeeded();
+    let log = lab.read("job/log.1.0");
+    lab.kill("east-1");
+    job.run.wait_for("cannot roll back");
+    job.run.wait().failed().said("log.1.0 holds more than the job wrote");
+    assert_eq!(lab.read("job/log.1.0"), log);
+}
+
+#[test]
+fn what_fsync_confirmed_is_kept_if_the_job_fails_before_it_has_caught_up() {
+    let lab = Lab::up(LAB);
+    let mut job = Job::start(&lab);
+    job.command(&format!("test ! -e {}", lab.path("job/outsider").display()));
+    job.advance(3);
+    let confirmed =
+        ["checkpoint.0.0", "state.3.0"].map(|name| (name, lab.read(&format!("job/{name}"))));
+    lab.write("job/outsider", "");
+    lab.kill("east-1");
+    job.run.wait_for("the job runs again");
+    let finished = job.run.wait().exited(2).said("rank 3, line");
+    let aside = finished.stderr.lines().find_map(|line| line.split_once("files is in ")).unwrap().1;
+    for (name, text) in confirmed {
+        assert_eq!(std::fs::read_to_string(Path::new(aside).join(name)).unwrap(), text);
+    }
+}
+
+#[test]
+fn a_signal_fails_no_write_of_a_rank_that_is_watched_from_the_middle_of_its_run() {
+    let lab = Lab::up("--domain home:3");
+    let run = lab.run(&format!("--name job -n 1 {}", compile("tests/undo/programs/ticking.c")));
+    run.wait_for("ready");
+    let filters =
+        || lab.exec("home-0", "sh -c 'grep -l \"^Seccomp:.2\" /proc/[0-9]*/status | wc -l'").stdout;
+    let before = filters();
+    lab.causeway("snapshot job").succeeded();
+    assert_ne!(filters(), before, "a job is not watched until it has a snapshot");
+    run.wait().succeeded().said("0 failures, interrupted 1, hidden 1");
+}
