@@ -5,7 +5,7 @@ mod detached;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use causeway_harness::{Finished, Lab, Process, compile};
+use causeway_harness::{Finished, Lab, Process, compile, compile_with, repository};
 
 const LAB: &str = "--domain home:4 --domain east:4 --rtt-ms 10 --private-files .";
 const STEPS: usize = 12;
@@ -88,6 +88,10 @@ fn assert_undisturbed(lab: &Lab, finished: &Finished) {
         (text.lines().count(), (0..4).flat_map(lines).map(String::from).collect::<Vec<_>>())
     };
     assert_eq!(by_rank(&finished.stdout), by_rank(&reference.wait().succeeded().stdout));
+    assert_same_files(lab);
+}
+
+fn assert_same_files(lab: &Lab) {
     let [mut ours, theirs] = ["job", "reference"].map(|directory| tree(&lab.path(directory)));
     ours.retain(|name, _| !name.starts_with("outsider"));
     assert_eq!(ours.keys().collect::<Vec<_>>(), theirs.keys().collect::<Vec<_>>());
@@ -178,4 +182,31 @@ fn a_signal_fails_no_write_of_a_rank_that_is_watched_from_the_middle_of_its_run(
     lab.causeway("snapshot job").succeeded();
     assert_ne!(filters(), before, "a job is not watched until it has a snapshot");
     run.wait().succeeded().said("0 failures, interrupted 1, hidden 1");
+}
+
+#[test]
+fn fortran_units_and_netcdf_4_files_go_back_while_they_are_open() {
+    let lab = Lab::up(LAB);
+    let part = repository().join("tests/undo/programs/history.c");
+    let program =
+        compile_with("tests/undo/programs/history.f90", &[part.to_str().unwrap(), "-lnetcdf"]);
+    let start = |name: &str, options: &str| {
+        std::fs::create_dir(lab.path(name)).unwrap();
+        lab.run(&format!("--name {name} --wdir {name} {options} -n 4 {program}"))
+    };
+    let mut job =
+        Job { lab: &lab, run: start("job", "--on home:2,east:2 --snapshots 3600"), step: 0 };
+    job.advance(3);
+    job.snapshot();
+    job.advance(3);
+    lab.kill("east-1");
+    job.advance(2);
+    lab.kill("home-1");
+    job.advance(2);
+    assert_eq!(job.run.wait().succeeded().stdout.lines().count(), 40);
+
+    let reference = start("reference", "--hosts home-2");
+    reference.write_input(&input(0..10));
+    reference.wait().succeeded();
+    assert_same_files(&lab);
 }

@@ -56,7 +56,9 @@ fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash
     let (now, trust) = (Shape::of(found), past.account.trust);
     let tally = past.account.files.get(&id).copied().unwrap_or_default();
     let old_size = past.files.get(&id).map_or(0, |old| old.shape.size);
-    let is_stamped_later = tally.stamp_max > 0 && now.modified.as_millis() > tally.stamp_max.into();
+    let is_restamped = past.files.get(&id).is_none_or(|old| old.shape.modified != now.modified);
+    let is_stamped_later =
+        is_restamped && tally.stamp_max > 0 && now.modified.as_millis() > tally.stamp_max.into();
     let evidence = if found.kind() != FileType::RegularFile {
         return None;
     } else if now.size > old_size.max(tally.end).saturating_add(tally.appended) {

@@ -118,7 +118,11 @@ impl Journal {
             work.push((store, intervals, past));
         }
         for (store, intervals, past) in work {
-            let aside = Aside { directory: store.aside(timeline), root: store.root() };
+            let aside = Aside {
+                directory: store.aside(timeline),
+                root: store.root(),
+                parking: &intervals[0].directory,
+            };
             if !undone.doubts.is_empty() {
                 std::fs::create_dir_all(store.directory.join(KEEP))?;
             }

@@ -20,7 +20,8 @@ mod recorder;
 mod restore;
 mod store;
 
+pub use causeway_watch::STORE_PREFIX;
 pub use disk::is_local;
 pub use journal::{Journal, Undone};
 pub use recorder::{Places, Recorder, Refusal};
-pub use store::{STORE_PREFIX, is_store};
+pub use store::is_store;

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
-use causeway_watch::Found;
+use causeway_watch::{Found, KEPT_PREFIX};
 use serde::{Deserialize, Serialize};
 
 /// Overwritten bytes are saved in these units. A smaller one would cost a network's file system more
@@ -90,7 +90,7 @@ impl fmt::Display for Key {
             Self::Block(file, index) => write!(f, "block-{file}-{index:x}"),
             Self::Whole(file) => write!(f, "whole-{file}"),
             Self::Shape(file) => write!(f, "shape-{file}"),
-            Self::Kept(file) => write!(f, "kept-{file}"),
+            Self::Kept(file) => write!(f, "{KEPT_PREFIX}{file}"),
             Self::Name(hash) => write!(f, "name-{hash:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
         }
@@ -105,6 +105,7 @@ pub enum Was {
     File(FileId),
     Directory {
         mode: u32,
+        id: FileId,
     },
 }
 

@@ -123,7 +123,9 @@ impl Recorder {
 
     /// Ends this writer's part in the open interval. A snapshot may begin another before its next call.
     pub fn pause(&mut self) {
-        self.shelves.iter_mut().for_each(|shelf| (shelf.page, shelf.read_at) = (None, None));
+        self.shelves
+            .iter_mut()
+            .for_each(|shelf| (shelf.page, shelf.read_at, shelf.notice_file) = (None, None, None));
     }
 
     /// Saves whatever is needed to undo a call.
@@ -215,9 +217,10 @@ impl Recorder {
         let Some(found) = disk::look(name).ok().filter(may_change) else { return Ok(()) };
         let was = match &found {
             None => Was::Absent,
-            Some(found) if found.kind() == FileType::Directory => {
-                Was::Directory { mode: Shape::of(found).mode }
-            }
+            Some(found) if found.kind() == FileType::Directory => Was::Directory {
+                mode: Shape::of(found).mode,
+                id: self.volumes.identify(found, name),
+            },
             Some(found) => Was::File(self.volumes.identify(found, name)),
         };
         self.page(name, false)?

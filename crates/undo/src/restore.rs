@@ -1,5 +1,6 @@
 //! Making the files what a [`Past`] says. Every step may be repeated, or stop at any instant.
 
+use std::collections::HashSet;
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -25,6 +26,8 @@ const THREADS: usize = 16;
 pub struct Aside<'a> {
     pub directory: PathBuf,
     pub root: &'a Path,
+    /// Where an emptied directory waits to get its old name back.
+    pub parking: &'a Path,
 }
 
 impl Aside<'_> {
@@ -73,14 +76,19 @@ pub fn restore(past: &Past, aside: &Aside) -> io::Result<()> {
         Entry::taken(name)
             .is_ok_and(|taken| taken.is_some_and(|(_, found)| found.kind() == FileType::Directory))
     });
+    let directories_then = past.names.values().filter_map(|was| match was {
+        Was::Directory { id, .. } => Some(id.inode),
+        _ => None,
+    });
+    let wanted: HashSet<_> = directories_then.collect();
     let clear = |&(name, &was): &(&PathBuf, &Was)| {
-        clear(past, name, was, aside).map_err(explain("set aside", name))
+        clear(past, name, was, aside, &wanted).map_err(explain("set aside", name))
     };
     in_parallel(&others, clear)?;
     directories.iter().rev().try_for_each(clear)?;
     past.names
         .iter()
-        .try_for_each(|(name, &was)| fill(past, name, was).map_err(explain("restore", name)))
+        .try_for_each(|(name, &was)| fill(past, name, was, aside).map_err(explain("restore", name)))
 }
 
 fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> io::Result<()> + Sync) -> io::Result<()> {
@@ -153,7 +161,13 @@ fn put_bytes_back(path: &Path, old: &OldFile) -> io::Result<()> {
 }
 
 /// Frees a name that stands for something else than it did.
-fn clear(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<()> {
+fn clear(
+    past: &Past,
+    name: &Path,
+    was: Was,
+    aside: &Aside,
+    wanted: &HashSet<u64>,
+) -> io::Result<()> {
     let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
     let is_it = |kept: &PathBuf| {
         Found::named(kept.clone()).is_ok_and(|kept| {
@@ -162,13 +176,20 @@ fn clear(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<()> {
     };
     match (found.kind(), was) {
         (FileType::Directory, Was::Directory { .. }) => Ok(()),
-        (FileType::Directory, _) => std::fs::remove_dir(&entry.path),
+        (FileType::Directory, _) => {
+            let inode = found.stat.stx_ino;
+            let is_movable = wanted.contains(&inode) && entry.path.read_dir()?.next().is_none();
+            let is_parked = is_movable
+                && std::fs::rename(&entry.path, aside.parking.join(format!("parked-{inode}")))
+                    .is_ok();
+            if is_parked { Ok(()) } else { std::fs::remove_dir(&entry.path) }
+        }
         (_, Was::File(id)) if is_it(&past.kept[&id]) => Ok(()),
         _ => aside.take(&entry, name),
     }
 }
 
-fn fill(past: &Past, name: &Path, was: Was) -> io::Result<()> {
+fn fill(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<()> {
     let entry = || {
         Entry::at(name)?
             .ok_or_else(|| io::Error::other("another process has removed its directory"))
@@ -176,8 +197,15 @@ fn fill(past: &Past, name: &Path, was: Was) -> io::Result<()> {
     match was {
         Was::Absent => Ok(()),
         Was::File(id) => disk::link_or_copy(&past.kept[&id], &entry()?.path),
-        Was::Directory { mode } => {
+        Was::Directory { mode, id } => {
             let entry = entry()?;
+            if disk::look(&entry.path)?.is_none() {
+                // A directory that was only renamed comes back as itself, with its group, lists and striping.
+                let _ = std::fs::rename(
+                    aside.parking.join(format!("parked-{}", id.inode)),
+                    &entry.path,
+                );
+            }
             tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&entry.path))?;
             let mode = std::fs::set_permissions(&entry.path, Permissions::from_mode(mode));
             tolerate(io::ErrorKind::PermissionDenied, mode)

@@ -7,13 +7,11 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use causeway_watch::STORE_PREFIX;
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::disk::tolerate;
 use crate::interval::Interval;
-
-/// How the name of every job's store begins. No rank may reach one, since the console acts on its records.
-pub const STORE_PREFIX: &str = ".causeway-job-";
 
 pub fn is_store(name: &OsStr) -> bool {
     name.as_encoded_bytes().starts_with(STORE_PREFIX.as_bytes())

@@ -202,10 +202,12 @@ fn a_shared_mapping_and_a_very_long_path_are_undone() {
 fn files_keep_their_identity_and_what_is_undone_stays_until_the_job_succeeds() {
     for has_succeeded in [false, true] {
         let mut job = Job::new(SETUP);
-        let inode = job.at("d/a").metadata().unwrap().ino();
-        job.run("echo newer > new; mv new d/a; echo more >> a; echo tail >> b");
+        let inodes =
+            |job: &Job| ["d/a", "d/e", "d/e/a"].map(|name| job.at(name).metadata().unwrap().ino());
+        let before = inodes(&job);
+        job.run("echo newer > new; mv new d/a; echo more >> a; echo tail >> b; mv d/e f");
         job.roll_back(1).unwrap();
-        assert_eq!(job.at("d/a").metadata().unwrap().ino(), inode);
+        assert_eq!(inodes(&job), before);
         let staying = job.journal.close(has_succeeded).unwrap();
         assert_eq!(job.at(&job.places.store).exists(), !has_succeeded);
         for aside in staying {

@@ -79,6 +79,9 @@ impl Decoder {
             libc::SYS_mmap => {
                 map(thread, fourth, fifth, Edit::Map { offset: sixth, length: second })
             }
+            libc::SYS_ioctl => {
+                edit(thread.descriptor(first), Edit::Write { offset: 0, length: u64::MAX })
+            }
             libc::SYS_truncate => edit(thread.path(HERE, first)?, Edit::Resize(second)),
             libc::SYS_ftruncate => edit(thread.descriptor(first), Edit::Resize(second)),
             libc::SYS_fchmod => edit(thread.descriptor(first), Edit::Attributes),

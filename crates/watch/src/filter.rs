@@ -90,6 +90,9 @@ const CHANGES_BY_FLAG: [(c_long, u32, i32); 3] = [
     (libc::SYS_mmap, 3, libc::MAP_SHARED),
 ];
 
+/// The requests of `ioctl` that give a file another's blocks, as `cp` does on XFS and Btrfs.
+const CLONES: [libc::Ioctl; 2] = [libc::FICLONE, libc::FICLONERANGE];
+
 /// Their queues would carry writes past the filter. Libraries fall back to plain calls without them.
 const WITHHELD: [c_long; 2] = [libc::SYS_io_uring_setup, libc::SYS_io_setup];
 
@@ -117,6 +120,12 @@ fn program(watched: Watched) -> Vec<sock_filter> {
             program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * place)]);
             program.extend([unless(BPF_JSET, bits as u32, 1), show, allow]);
         }
+        let by_request = each(&CLONES.map(|request| request as c_long), show);
+        program.extend([
+            unless(BPF_JEQ, libc::SYS_ioctl as u32, 1 + by_request.len() as u8),
+            load(ARGUMENTS_AT + 8),
+        ]);
+        program.extend(by_request);
     }
     program.push(allow);
     program

@@ -75,6 +75,7 @@ int main(int count, char **arguments) {
   int everyones = open("everyones", O_WRONLY | O_CREAT | O_APPEND, 0644);
   int records = open(name("records", 0), O_RDWR | O_CREAT, 0644);
   CHECK(log && everyones >= 0 && records >= 0);
+  int scratch = open(name("scratch", 0), O_RDWR | O_CREAT, 0644);
   MPI_File table;
   CHECK(MPI_File_open(MPI_COMM_WORLD, "table", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &table) == 0);
 
@@ -86,6 +87,9 @@ int main(int count, char **arguments) {
     line[strcspn(line, "\n")] = 0;
     while (strchr(line, '?') && access(strchr(line, '?') + 1, F_OK) != 0) usleep(20000);
     long sum = change_files(step, atol(line) + rank, records), cell = 0, total;
+    /* It stays open, and later snapshots must take it for the rank's own. */
+    CHECK(step != 4 || unlink(name("scratch", 0)) == 0);
+    sum += add_in_place(scratch, 0, step);
     CHECK(fprintf(log, "%d %ld\n", step, sum) > 0 && fflush(log) == 0);
     CHECK(write(everyones, "x", 1) == 1);
     CHECK(MPI_File_read_at_all(table, rank * sizeof cell, &cell, 1, MPI_LONG, MPI_STATUS_IGNORE) == 0);

@@ -20,7 +20,13 @@ pub fn stat(file: &File) -> io::Result<Stat> {
     // An NFS client would answer from a cache that may be a minute old.
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
     rustix::fs::statx(file, "", flags, StatxFlags::BASIC_STATS).ok();
-    Ok(Stat::from(&file.metadata()?))
+    let mut stat = Stat::from(&file.metadata()?);
+    let name = std::fs::read_link(path_of(file)).unwrap_or_default().into_os_string();
+    if stat.links > 0 && name.as_bytes().ends_with(b" (deleted)") {
+        let kept = causeway_watch::kept_names(name.as_bytes(), stat.inode);
+        stat.links = stat.links.saturating_sub(kept as u32);
+    }
+    Ok(stat)
 }
 
 /// A node cannot plant a set-user-id program at home.
@@ -91,8 +97,16 @@ pub fn list(found: &File, position: u64) -> io::Result<Answer> {
             next: entry.offset() as u64,
         })
     };
-    let entries: Vec<_> =
-        directory.take(PAGE_ENTRIES_MAX).map(describe).collect::<io::Result<_>>()?;
+    let is_shown = |entry: &Result<rustix::fs::DirEntry, Errno>| {
+        !entry.as_ref().is_ok_and(|entry| {
+            causeway_undo::is_store(OsStr::from_bytes(entry.file_name().to_bytes()))
+        })
+    };
+    let entries: Vec<_> = directory
+        .filter(is_shown)
+        .take(PAGE_ENTRIES_MAX)
+        .map(describe)
+        .collect::<io::Result<_>>()?;
     Ok(Answer::Entries { more: entries.len() == PAGE_ENTRIES_MAX, entries })
 }
 

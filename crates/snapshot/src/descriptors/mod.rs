@@ -58,6 +58,14 @@ pub fn list(ours: &[RawFd]) -> Result<List<Descriptor>, Failure> {
     Ok(descriptors)
 }
 
+/// Whether a deleted file has another name. On served files, home leaves the undo journal's out.
+fn has_name(number: RawFd, path: &[u8]) -> bool {
+    let kept =
+        |inode| if locks::is_served(number) { 0 } else { causeway_watch::kept_names(path, inode) };
+    rustix::fs::fstat(borrow(number))
+        .is_ok_and(|file| file.st_nlink > 0 && file.st_nlink > kept(file.st_ino))
+}
+
 fn borrow(number: RawFd) -> BorrowedFd<'static> {
     // SAFETY: a survey only asks about the descriptor, and during a move no other thread runs.
     unsafe { BorrowedFd::borrow_raw(number) }
@@ -127,10 +135,7 @@ impl Descriptor {
             Err(failure!("descriptor {number} is {path}, which belongs to its node"))
         } else if deleted && self.file_type == FileType::Directory {
             Err(failure!("descriptor {number} is the directory {path}"))
-        } else if deleted
-            && !hidden
-            && rustix::fs::fstat(borrow(number)).is_ok_and(|file| file.st_nlink > 0)
-        {
+        } else if deleted && !hidden && has_name(number, name) {
             // A private copy would hide later writes from whoever opens it by the other name.
             Err(failure!("descriptor {number} is {path}, which still has another name"))
         } else if deleted {
