@@ -5,13 +5,15 @@
  * and its last, so that checking costs little beside moving the bytes. With `fresh-` before its name,
  * a case rewrites every cache line that it sends, as a program that computes does. With `long-`, it
  * computes for four times as long. */
+#include <pthread.h>
+
 #include "../../examples/common.h"
 #include "compute.h"
 
 #define FRESH "fresh-"
 #define LONG "long-"
 #define WORLD MPI_COMM_WORLD
-enum { LINE_WORDS = 8, PAGE_WORDS = 512, WINDOW = 1000, LONGER = 4 };
+enum { LINE_WORDS = 8, PAGE_WORDS = 512, WINDOW = 1000, LONGER = 4, THREADS = 4, THREAD_WINDOW = 64, THREAD_ROUNDS = 64 };
 static int rank, size, words, fresh, lengthened;
 static double *out, *in, round_;
 static MPI_Datatype every_other;
@@ -35,6 +37,12 @@ static void allreduce(void) {
     stamp(out, 1, round_ + rank);
     MPI_Allreduce(out, in, words, MPI_DOUBLE, MPI_SUM, WORLD);
     expect(in, 1, size * round_ + size * (size - 1) / 2);
+}
+
+static void allreduce_in_place(void) {
+    stamp(in, 1, round_ + rank);
+    MPI_Allreduce(MPI_IN_PLACE, in, words, MPI_DOUBLE, MPI_MAX, WORLD);
+    expect(in, 1, round_ + size - 1);
 }
 
 /* The root changes with each call, so that it cannot run ahead of the others. */
@@ -129,13 +137,76 @@ static void window(void) {
     for (int at = 0; at < WINDOW; at++) expect(in + at * words, 1, round_ + at);
 }
 
+/* A thousand probes that find nothing. */
+static void iprobes(void) {
+    for (int at = 0, found; at < WINDOW; at++) {
+        MPI_Iprobe(MPI_ANY_SOURCE, 1, WORLD, &found, MPI_STATUS_IGNORE);
+        CHECK(!found, "rank %d found a message that nobody sent", rank);
+    }
+}
+
+/* One reduction for each word, all outstanding at once. */
+static void iallreduces(void) {
+    MPI_Request *requests = allocate(words, sizeof *requests);
+    for (int at = 0; at < words; at++) {
+        out[at] = round_ + at;
+        MPI_Iallreduce(out + at, in + at, 1, MPI_DOUBLE, MPI_SUM, WORLD, requests + at);
+    }
+    for (int at = 0; at < words; at++) {
+        MPI_Wait(requests + at, MPI_STATUS_IGNORE);
+        CHECK(in[at] == size * (round_ + at), "rank %d got a wrong sum", rank);
+    }
+    free(requests);
+}
+
+/* One message for each word, with its own tag. All arrive unexpected, and are received last first. */
+static void unexpected(void) {
+    MPI_Request *requests = allocate(words, sizeof *requests);
+    for (int at = 0; at < words; at++) {
+        out[at] = round_ + at;
+        MPI_Isend(out + at, 1, MPI_DOUBLE, (rank + 1) % size, at, WORLD, requests + at);
+    }
+    for (int at = words - 1; at >= 0; at--) {
+        MPI_Recv(in, 1, MPI_DOUBLE, (rank + size - 1) % size, at, WORLD, MPI_STATUS_IGNORE);
+        CHECK(*in == round_ + at, "rank %d got a wrong message", rank);
+    }
+    for (int at = 0; at < words; at++) MPI_Wait(requests + at, MPI_STATUS_IGNORE);
+    free(requests);
+}
+
+static void *thread_windows(void *number) {
+    MPI_Request requests[2 * THREAD_WINDOW];
+    MPI_Status statuses[2 * THREAD_WINDOW];
+    int tag = (long)number;
+    double *from = out + tag * THREAD_WINDOW * words, *into = in + tag * THREAD_WINDOW * words;
+    for (int round = 0; round < THREAD_ROUNDS; round++) {
+        for (int at = 0; at < THREAD_WINDOW; at++) {
+            stamp(from + at * words, 1, round_ + round + at);
+            MPI_Irecv(into + at * words, words, MPI_DOUBLE, 1 - rank, tag, WORLD, &requests[2 * at]);
+            MPI_Isend(from + at * words, words, MPI_DOUBLE, 1 - rank, tag, WORLD, &requests[2 * at + 1]);
+        }
+        MPI_Waitall(2 * THREAD_WINDOW, requests, statuses);
+        for (int at = 0; at < THREAD_WINDOW; at++) expect(into + at * words, 1, round_ + round + at);
+    }
+    return NULL;
+}
+
+/* Four threads of ranks 0 and 1 each exchange 4,096 messages with their twin. Run it on two ranks. */
+static void threads(void) {
+    pthread_t started[THREADS];
+    for (long at = 0; rank < 2 && at < THREADS; at++) pthread_create(&started[at], NULL, thread_windows, (void *)at);
+    for (long at = 0; rank < 2 && at < THREADS; at++) pthread_join(started[at], NULL);
+}
+
 static const struct {
     const char *name;
     void (*call)(void);
 } CALLS[] = {{"barrier", barrier},   {"allreduce", allreduce}, {"bcast", bcast},   {"allgather", allgather},
              {"alltoall", alltoall}, {"halo", halo},           {"step", step},     {"strided-halo", strided_halo},
              {"pingpong", pingpong}, {"window", window},       {"sendrecv", sendrecv},
-             {"compute", compute},   {"computed-step", computed_step}, {NULL, NULL}};
+             {"compute", compute},   {"computed-step", computed_step},
+             {"in-place", allreduce_in_place}, {"iprobes", iprobes}, {"iallreduces", iallreduces},
+             {"unexpected", unexpected}, {"threads", threads}, {NULL, NULL}};
 
 static double slowest(void (*call)(void), long calls) {
     MPI_Barrier(WORLD);
@@ -157,7 +228,7 @@ static void measure(const char *label, double seconds) {
     CHECK(CALLS[which].name, "there is no case called %s", name);
     void (*call)(void) = CALLS[which].call;
     words = bytes < 8 ? 1 : bytes / 8;
-    size_t blocks = call == window ? WINDOW : size < 4 ? 4 : size;
+    size_t blocks = call == window || call == threads ? WINDOW : call == allreduce_in_place ? 1 : size < 4 ? 4 : size;
     out = allocate(blocks * words, sizeof *out), in = allocate(blocks * words, sizeof *in);
     for (int at = 0; at < words; at++) out[at] = at;
     MPI_Type_vector(words, 1, 2, MPI_DOUBLE, &every_other);
@@ -178,7 +249,10 @@ static void measure(const char *label, double seconds) {
 }
 
 int main(int count, char **arguments) {
-    MPI_Init(&count, &arguments);
+    /* The other libraries are slower at every case once they must allow threads. */
+    int level = MPI_THREAD_SINGLE;
+    for (int at = 2; at < count; at++) level = strstr(arguments[at], "threads") ? MPI_THREAD_MULTIPLE : level;
+    MPI_Init_thread(&count, &arguments, level, &level);
     MPI_Comm_rank(WORLD, &rank);
     MPI_Comm_size(WORLD, &size);
     CHECK(count > 2 && size > 1, "usage, on two ranks or more: messaging SECONDS NAME:BYTES...");
