@@ -123,3 +123,14 @@ fn a_bundle_is_taken_once_and_not_if_it_is_very_old() {
     let is_taken = |number| !frames_of(&mut opener, sealed(number, 2000), 1).is_empty();
     assert_eq!([9000, 8000, 9000, 8000, 900].map(is_taken), [true, true, false, false, false]);
 }
+
+#[test]
+fn two_chunks_and_a_confirmation_share_a_system_call() {
+    // Delivery's own headers take under 64 bytes a frame.
+    let (chunk, mut sealer) =
+        (causeway_delivery::Limits::default().chunk_bytes + 64, Sealer::default());
+    for length in [64, chunk, chunk] {
+        assert!(sealer.has_room(length));
+        sealer.add(length, |_| {});
+    }
+}
