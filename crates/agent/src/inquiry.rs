@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use causeway_mesh::Stream;
-use causeway_wire::Role;
 use causeway_wire::inquiry::{Answers, Inquiry, NodeQuestion};
 use causeway_wire::local::Question;
+use causeway_wire::{Role, codec};
 use futures::future::join_all;
 
 use crate::node::Node;
@@ -23,9 +23,13 @@ pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
 pub async fn serve_node(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
     ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask a node", stream.peer());
     let (mut reader, mut writer) = stream.messages();
-    match reader.expect().await? {
-        NodeQuestion::FreeBytes => Ok(writer.send(&node.mover.free_bytes().await).await?),
-    }
+    let answer = match reader.expect().await? {
+        NodeQuestion::FreeBytes => codec::encode(&node.mover.free_bytes().await),
+        NodeQuestion::Undrain => {
+            codec::encode(&node.follower.set_drained(false).map_err(|error| format!("{error:#}")))
+        }
+    };
+    Ok(writer.send(&answer).await?)
 }
 
 pub async fn ask(node: &Node, Inquiry { job, question }: Inquiry) -> Answers {

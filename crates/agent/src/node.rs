@@ -111,6 +111,7 @@ impl Node {
     async fn serve(self: &Rc<Self>) -> anyhow::Result<()> {
         let ranks = Listener::bind(&self.state.rank_socket())?;
         let mounts = Listener::bind(&self.state.mount_socket())?;
+        causeway_control::drain::listen(self.follower.clone(), self.mesh.name().into())?;
         let mut moves = self.mesh.listen(causeway_mover::SERVICE);
         let mut keys = self.mesh.listen(rank::keys::SERVICE);
         let mut images = self.mesh.listen(images::SERVICE);

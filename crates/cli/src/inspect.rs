@@ -1,6 +1,7 @@
 //! The commands that look at jobs and the cluster, and `cancel`.
 
 mod epochs;
+mod report;
 mod status;
 mod table;
 mod text;
@@ -10,12 +11,15 @@ use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use causeway_control::Client;
 use causeway_mesh::Cluster;
 use serde::Serialize;
 
 use self::status::Status;
 use crate::Globals;
+use crate::fleet::Fleets;
+use crate::resize::PENDING;
 
 /// Longer than it takes, by default, to give up on a dead node.
 const CANCEL_WAIT: Duration = Duration::from_secs(20);
@@ -25,7 +29,6 @@ const ABANDON_PERIOD: Duration = Duration::from_secs(1);
 
 const TOP_PERIOD: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
-const PENDING: u8 = 4;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -40,6 +43,8 @@ pub enum Command {
     },
     /// List a job's epochs, also after it has ended
     Epochs { job: String },
+    /// Show each phase of a job: its times, speed, node-hours, wide-area bytes, stalls, recoveries and cost
+    Report { job: String },
     /// End a job everywhere
     Cancel {
         job: String,
@@ -74,9 +79,18 @@ async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow
             let id = client.job(&job).await?.id();
             // The job is read last, so that it knows every rollback among the epochs.
             let (history, job) = (client.history(id).await?, client.job(&id.to_string()).await?);
-            let cluster = client.mesh().cluster();
-            let text = || epochs::render(&history, &job, &cluster);
-            print(globals, &epochs::Json(&history, &job, &cluster), text)?;
+            let (account, cluster) = (client.account(id).await?, client.mesh().cluster());
+            let text = || epochs::render(&history, &job, account.as_ref(), &cluster);
+            print(globals, &epochs::Json(&history, &job, account.as_ref(), &cluster), text)?;
+        }
+        Command::Report { job } => {
+            let (job, cluster) = (client.job(&job).await?, client.mesh().cluster());
+            let account = client.account(job.id()).await?;
+            let account =
+                account.context("an earlier release started the job, and kept no times")?;
+            let fleets = Fleets::load(&Cluster::load(globals.cluster_file()?)?)?;
+            let report = report::Report::new(&job, &account, &cluster, &fleets);
+            print(globals, &report, || report.render())?;
         }
         Command::Cancel { job, force } => return cancel(client, &job, force, globals).await,
     }

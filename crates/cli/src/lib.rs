@@ -1,6 +1,7 @@
 //! The `causeway` command: argument parsing, and what each command prints.
 
 mod check;
+mod fleet;
 mod heap;
 mod inspect;
 mod lab;
@@ -60,6 +61,8 @@ enum Command {
     /// Change a running job's options
     Set(set::Options),
     #[command(flatten)]
+    Fleet(fleet::Command),
+    #[command(flatten)]
     Inspect(inspect::Command),
     #[command(flatten)]
     Check(check::Command),
@@ -88,6 +91,7 @@ pub fn main() -> ExitCode {
         Command::Resize(command) => resize::execute(command, &globals),
         Command::Snapshot { job } => resize::snapshot(&job, &globals),
         Command::Set(options) => set::execute(options, &globals),
+        Command::Fleet(command) => fleet::execute(command, &globals),
         Command::Inspect(command) => inspect::execute(command, &globals),
         Command::Check(command) => check::execute(command, &globals),
         Command::Site(command) => site::execute(command, &globals),

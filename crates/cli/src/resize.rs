@@ -1,6 +1,8 @@
 //! The resize commands. Each looks at the job, makes a plan, asks for one epoch and reports the outcome.
 
 pub mod advice;
+mod drain;
+mod node_list;
 mod plan;
 mod pool;
 mod progress;
@@ -8,8 +10,8 @@ mod ranks;
 mod recovery;
 mod report;
 mod scene;
+mod start;
 mod turn;
-mod vacancies;
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -19,31 +21,26 @@ use anyhow::Context;
 use causeway_control::{Client, NoLeader};
 use causeway_history::ResizeOutcome;
 use causeway_membership::{Job, Outcome, Resize};
-use causeway_mesh::Cluster;
 use causeway_placement::{Leaver, Relocation, Share};
 use causeway_wire::WorldId;
+use tokio::signal::unix::{SignalKind, signal};
 
+pub use self::drain::{drain, heed_warnings};
+pub use self::node_list::NodeList;
 use self::plan::Plan;
-pub use self::pool::pool;
+pub use self::pool::{pool, pool_of_names};
+pub use self::progress::LINKS_WAIT;
 pub use self::recovery::snapshot;
-use self::report::Report;
+pub use self::report::{PENDING, REFUSED, Report, UNSTOPPED};
 use self::scene::Scene;
-pub use self::scene::inquire;
+pub use self::scene::{ask_agent, inquire};
 use crate::Globals;
+use crate::fleet::{self, Fleets};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Offer nodes to a job, and move ranks there as far as that helps
-    Grow {
-        #[command(flatten)]
-        options: Options,
-        /// All of a domain's nodes, or that many more of them, or one node
-        #[arg(required = true, value_name = "DOMAIN[:NODES]|NODE")]
-        nodes: Vec<Share>,
-        /// Spread the ranks evenly over all the nodes, whether or not that helps
-        #[arg(long)]
-        spread: bool,
-    },
+    Grow(Grow),
     /// Move a job's ranks off nodes, and release those nodes
     Shrink {
         #[command(flatten)]
@@ -51,6 +48,9 @@ pub enum Command {
         /// All of a domain's nodes, or that many of those in use, or one node
         #[arg(required = true, value_name = "DOMAIN[:NODES]|NODE")]
         nodes: Vec<Share>,
+        /// Leave the nodes running, although the cluster file has a command that stops them
+        #[arg(long)]
+        no_stop: bool,
         /// Give up domains that are gone or cannot be emptied in time, and go back to home's snapshot
         #[arg(long)]
         abandon: bool,
@@ -82,7 +82,23 @@ pub enum Command {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
+pub struct Grow {
+    #[command(flatten)]
+    options: Options,
+    /// All of a domain's nodes, or that many more of them, or one node
+    #[arg(required = true, value_name = "DOMAIN[:NODES]|NODE")]
+    nodes: Vec<Share>,
+    /// Spread the ranks evenly over all the nodes, whether or not that helps
+    #[arg(long)]
+    spread: bool,
+    /// Wait this long for nodes that are starting, and go on with those that came [default: only for
+    /// those that it starts itself, as the cluster file says]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    wait: Option<Duration>,
+}
+
+#[derive(Clone, Default, clap::Args)]
 pub struct Options {
     job: String,
     /// Show the plan, with the stall and gain of any moves, and change nothing
@@ -101,9 +117,15 @@ pub struct Options {
     link_mbit: Option<u32>,
 }
 
+impl Options {
+    pub fn for_drain(job: &str, deadline: Option<Duration>, dry_run: bool) -> Self {
+        Self { job: job.into(), deadline, dry_run, ..Self::default() }
+    }
+}
+
 impl Command {
     fn options(&self) -> &Options {
-        let (Self::Grow { options, .. }
+        let (Self::Grow(Grow { options, .. })
         | Self::Shrink { options, .. }
         | Self::Move { options, .. }
         | Self::Join { options, .. }
@@ -114,7 +136,7 @@ impl Command {
     /// The names of the places that are to take ranks.
     fn targets(&self) -> Vec<&str> {
         match self {
-            Self::Grow { nodes: shares, .. } | Self::Join { ranks: shares, .. } => {
+            Self::Grow(Grow { nodes: shares, .. }) | Self::Join { ranks: shares, .. } => {
                 shares.iter().map(|share| share.domain.as_str()).collect()
             }
             Self::Move { moves, .. } => moves.iter().map(|each| each.target.as_str()).collect(),
@@ -127,7 +149,7 @@ impl Command {
         match self {
             Self::Move { .. } => true,
             Self::Leave { leavers, .. } => leavers.iter().any(|at| matches!(at, Leaver::Ranks(_))),
-            Self::Grow { .. } | Self::Shrink { .. } | Self::Join { .. } => false,
+            Self::Grow(_) | Self::Shrink { .. } | Self::Join { .. } => false,
         }
     }
 }
@@ -138,7 +160,7 @@ fn hide_if_for_moves(option: clap::Arg) -> clap::Arg {
     option.hide(for_moves)
 }
 
-fn seconds(text: &str) -> Result<Duration, String> {
+pub fn seconds(text: &str) -> Result<Duration, String> {
     match text.parse() {
         Ok(seconds @ 0.001..=1e6) => Ok(Duration::from_secs_f64(seconds)),
         _ => Err("expected a number of seconds from 0.001 to 1000000".into()),
@@ -155,29 +177,55 @@ fn refuse<T>(reason: impl Into<String>) -> anyhow::Result<T> {
 }
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
-    conclude(globals, async |client, began, report| perform(&command, client, began, report).await)
+    let stops =
+        matches!(&command, Command::Shrink { no_stop: false, options, .. } if !options.dry_run);
+    conclude(globals, stops, async |client, fleets, began, report| {
+        perform(&command, client, fleets, began, report).await
+    })
 }
 
 /// Runs a request that ends in an outcome, and reports that.
 fn conclude(
     globals: &Globals,
-    request: impl AsyncFnOnce(&Client, Instant, &mut Report) -> anyhow::Result<Option<Outcome>>,
+    stops_released: bool,
+    request: impl AsyncFnOnce(&Client, &Fleets, Instant, &mut Report) -> anyhow::Result<Option<Outcome>>,
 ) -> anyhow::Result<ExitCode> {
     let began = Instant::now();
-    let cluster = Cluster::load(globals.cluster_file()?)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
-        let client = Client::connect(&cluster).await?;
+    fleet::as_operator(globals, async |client, fleets| {
         let mut report = Report::new(globals.json, began);
-        let outcome = refusal_as_outcome(request(&client, began, &mut report).await)?;
+        let performed = tokio::select! {
+            performed = request(client, fleets, began, &mut report) => performed,
+            interrupted = interruption(), if fleets.can_start() => interrupted,
+        };
         report.ended();
-        if outcome.is_some() {
-            confirm_vacancies(&client, &mut report, &outcome).await;
+        let outcome = refusal_as_outcome(performed);
+        if !matches!(outcome, Ok(None)) {
+            let is_done = matches!(outcome, Ok(Some(Outcome::Done { .. })));
+            confirm_vacancies(client, &mut report, is_done).await;
         }
-        let status = report.finish(outcome);
-        client.mesh().close().await;
-        status
+        let status = outcome.and_then(|outcome| report.conclude(outcome));
+        // Whatever became of the resize, no node that it started may be left running in vain.
+        let mut idle = report.started_nodes.clone();
+        if stops_released {
+            idle.append(report.released());
+        }
+        report.stopped = fleet::stop(client, fleets, &idle).await;
+        report.close(status?)
     })
+}
+
+async fn interruption() -> anyhow::Result<Option<Outcome>> {
+    let [mut interrupt, mut terminate, mut hang_up] = [
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::hangup())?,
+    ];
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        _ = hang_up.recv() => {}
+    }
+    anyhow::bail!("interrupted; `causeway status` tells whether the resize had begun")
 }
 
 fn refusal_as_outcome(result: anyhow::Result<Option<Outcome>>) -> anyhow::Result<Option<Outcome>> {
@@ -190,10 +238,9 @@ fn refusal_as_outcome(result: anyhow::Result<Option<Outcome>>) -> anyhow::Result
 }
 
 /// Another job may have taken a node since the plan was made, and a resize that is not done frees none.
-async fn confirm_vacancies(client: &Client, report: &mut Report, outcome: &Option<Outcome>) {
+async fn confirm_vacancies(client: &Client, report: &mut Report, is_done: bool) {
     let mut domains = Vec::new();
-    let is_done = matches!(outcome, Some(Outcome::Done { .. }));
-    if is_done && report.vacancies().any(|nodes| !nodes.names().is_empty()) {
+    if is_done && report.vacancies().any(|nodes| !nodes.is_empty()) {
         match client.domains(&[]).await {
             Ok(now) => domains = now,
             Err(error) => eprintln!("causeway: cannot tell which nodes are free now: {error}"),
@@ -206,14 +253,26 @@ async fn confirm_vacancies(client: &Client, report: &mut Report, outcome: &Optio
 async fn perform(
     command: &Command,
     client: &Client,
+    fleets: &Fleets,
     began: Instant,
     report: &mut Report,
 ) -> anyhow::Result<Option<Outcome>> {
     let options = command.options();
-    let first = client.job(&options.job).await?;
+    let mut first = client.job(&options.job).await?;
     anyhow::ensure!(!first.is_closed(), "job {:?} has ended", options.job);
     if let Command::Shrink { nodes, abandon: true, .. } = command {
         return recovery::abandon(client, &first, nodes, options.dry_run, report).await;
+    }
+    let (mut command, mut turn_began, grown) = (command, began, std::cell::OnceCell::new());
+    if let Command::Grow(grow) = command {
+        let Some(nodes) = start::gather(client, fleets, &first, grow, report).await? else {
+            return Ok(None);
+        };
+        command = grown.get_or_init(|| Command::Grow(Grow { nodes, ..grow.clone() }));
+        if grow.wait.is_some() || fleets.can_start() {
+            first = client.job(&first.id().to_string()).await?;
+            turn_began = if options.deadline.is_some() { began } else { Instant::now() };
+        }
     }
     let members = |job: &Job| Vec::from_iter(job.map().world(WorldId(0)).map(|seat| seat.member));
     let attempt = async |job: Arc<Job>| {
@@ -223,7 +282,7 @@ async fn perform(
         let scene = Scene::look(client, job, options, &command.targets()).await?;
         submit(Plan::make(command, &scene).await?, &scene, client, began, report).await
     };
-    turn::in_turn(client, first.clone(), options, began, attempt).await
+    turn::in_turn(client, first.clone(), options, turn_began, attempt).await
 }
 
 async fn submit(

@@ -55,6 +55,9 @@ pub struct Registrar {
 #[serde(deny_unknown_fields)]
 struct Contents {
     domain: Vec<Domain>,
+    /// Only commands read it, so that it never travels between hosts.
+    #[serde(default, rename = "nodes")]
+    _nodes: serde::de::IgnoredAny,
 }
 
 impl Cluster {

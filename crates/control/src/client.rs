@@ -7,10 +7,11 @@ use anyhow::{anyhow, bail};
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
-    DomainView, History, Job, Outcome, Overview, Requester, Resize, Token, Unanswered,
+    Account, DomainView, History, Job, Measure, Outcome, Overview, Requester, Resize, Token,
+    Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
-use causeway_wire::{DomainId, JobId, JobSpec, Seat};
+use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{COMMAND_SERVICE, Clock, Links};
@@ -153,6 +154,33 @@ impl Client {
     /// Sends a signal to every rank, once.
     pub async fn signal(&self, job: JobId, signal: i32) -> anyhow::Result<()> {
         self.ask(Request::Signal(job, signal)).await.map(drop)
+    }
+
+    /// Keeps nodes, with their names, from taking ranks. It moves none.
+    pub async fn drain(&self, nodes: Vec<(NodeId, String)>) -> anyhow::Result<()> {
+        self.ask(Request::Drain(nodes)).await.map(drop)
+    }
+
+    pub async fn undrain(&self, nodes: Vec<NodeId>) -> anyhow::Result<()> {
+        self.ask(Request::Undrain(nodes)).await.map(drop)
+    }
+
+    /// Returns when a node that the job holds has drained itself, or the job is ending.
+    pub async fn await_warning(&self, job: JobId) -> anyhow::Result<()> {
+        self.ask(Request::AwaitWarning(job)).await.map(drop)
+    }
+
+    /// A job that an older release started has none.
+    pub async fn account(&self, job: JobId) -> anyhow::Result<Option<Account>> {
+        match self.ask(Request::Account(job)).await? {
+            Reply::Account(account) => Ok(account),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Adds to a job's account, unless the leader changes just then.
+    pub async fn measure(&self, job: JobId, epoch: Epoch, measure: Measure) -> anyhow::Result<()> {
+        self.ask(Request::Measure(job, epoch, measure)).await.map(drop)
     }
 
     async fn ask_for_job(&self, request: Request) -> anyhow::Result<Arc<Job>> {

@@ -14,6 +14,7 @@ use causeway_wire::{JobId, NodeId, codec};
 use tokio::sync::{mpsc, watch};
 
 use crate::courier::Courier;
+use crate::drain::DrainMark;
 use crate::{Clock, FEED_SERVICE, Links};
 
 const BOOKMARK_FILE: &str = "bookmark";
@@ -35,6 +36,16 @@ pub struct Follower {
     jobs: watch::Receiver<Option<Jobs>>,
     bookmark: watch::Receiver<Bookmark>,
     reports: mpsc::UnboundedSender<(JobId, Report)>,
+    mark: DrainMark,
+    drain: watch::Sender<DrainState>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DrainState {
+    Open,
+    Draining,
+    /// No job holds the node, and none will.
+    Vacated,
 }
 
 impl Follower {
@@ -64,13 +75,25 @@ impl Follower {
             .with_context(|| format!("cannot write {}", path.display()))?;
         let Capacity { cores, memory_bytes, cpu_features } = capacity;
         let (id, name) = (NodeId(mesh.id()), mesh.name().to_owned());
-        let info = NodeInfo { id, name, incarnation, cores, memory_bytes, cpu_features };
+        let mark = DrainMark::new(state);
+        let is_drained = mark.is_set();
+        let drain =
+            watch::Sender::new(if is_drained { DrainState::Draining } else { DrainState::Open });
+        let info =
+            NodeInfo { id, name, incarnation, cores, memory_bytes, cpu_features, is_drained };
         let (publisher, jobs) = watch::channel(None);
         let (reports, queue) = mpsc::unbounded_channel();
         let core = membership::Follower::new(info, bookmark.clone());
         let (marker, bookmark) = watch::channel(bookmark);
-        tokio::spawn(follow(mesh.clone(), core, (file, incarnation), (publisher, marker), queue));
-        Ok(Self { node: id, incarnation, jobs, bookmark, reports })
+        tokio::spawn(follow(
+            mesh.clone(),
+            core,
+            (file, incarnation),
+            (publisher, marker),
+            queue,
+            drain.clone(),
+        ));
+        Ok(Self { node: id, incarnation, jobs, bookmark, reports, mark, drain })
     }
 
     pub fn node(&self) -> NodeId {
@@ -98,6 +121,22 @@ impl Follower {
     pub fn report(&self, job: JobId, report: Report) {
         self.reports.send((job, report)).ok();
     }
+
+    /// Asks that the node be emptied and take no more ranks, or ends that. After an error it holds
+    /// all the same, but only for this life of the agent.
+    pub fn set_drained(&self, is_drained: bool) -> anyhow::Result<()> {
+        self.drain.send_modify(|state| match (*state, is_drained) {
+            (_, false) => *state = DrainState::Open,
+            (DrainState::Open, true) => *state = DrainState::Draining,
+            (_, true) => {}
+        });
+        self.mark.set(is_drained)
+    }
+
+    /// Waits until the node has drained itself and no job holds it.
+    pub async fn vacated(&self) {
+        self.drain.subscribe().wait_for(|&state| state == DrainState::Vacated).await.ok();
+    }
 }
 
 /// Overwrites in place, which needs no free block and cannot be torn by the death of the process.
@@ -111,7 +150,10 @@ async fn follow(
     (file, incarnation): (File, Incarnation),
     (publisher, marker): (watch::Sender<Option<Jobs>>, watch::Sender<Bookmark>),
     mut reports: mpsc::UnboundedReceiver<(JobId, Report)>,
+    drain: watch::Sender<DrainState>,
 ) {
+    let mut drain_changes = drain.subscribe();
+    drain_changes.mark_changed();
     let mut clock = Clock::new(BEAT);
     let mut heralds = Links::new(&mesh, FEED_SERVICE);
     let (mut courier, mut waiting_clock) = (Courier::new(&mesh), Clock::new(TICK));
@@ -120,6 +162,7 @@ async fn follow(
             (herald, link) = heralds.next() => core.handle_herald(herald, link),
             (node, message) = courier.next() => core.handle_agent(node, message),
             _ = waiting_clock.tick(), if core.is_waiting() => core.tick(clock.now()),
+            _ = drain_changes.changed() => core.set_drained(*drain.borrow() != DrainState::Open),
             report = reports.recv() => match report {
                 Some((job, report)) => core.report(job, report),
                 None => return,
@@ -137,6 +180,13 @@ async fn follow(
             let cluster = mesh.cluster();
             let name = cluster.host_name(herald).unwrap_or("a relay");
             tracing::warn!("{} does not follow {name}: {rejection}", mesh.name());
+        }
+        if output.is_vacated {
+            drain.send_if_modified(|state| {
+                let is_news = *state == DrainState::Draining;
+                *state = if is_news { DrainState::Vacated } else { *state };
+                is_news
+            });
         }
         if output.is_changed {
             if let Err(error) = store(&file, incarnation, &core.bookmark()) {

@@ -4,6 +4,7 @@
 mod client;
 mod clock;
 mod courier;
+pub mod drain;
 mod follower;
 mod herald;
 mod links;

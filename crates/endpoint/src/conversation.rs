@@ -132,6 +132,7 @@ impl Conversation {
                 clock::processor(),
                 clock::queued(),
             )),
+            Question::Calls => codec::encode(&endpoint.profiler.calls()),
             Question::Waits => {
                 let operations = endpoint.describe_waits(L::is_standing).join(", ");
                 let description = match (layer.waits(), operations) {

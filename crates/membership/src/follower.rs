@@ -17,6 +17,8 @@ use crate::{Bookmark, Feed, Jobs, NodeInfo, Rejection, Report};
 pub struct FollowerOutput {
     /// Whether [`Follower::jobs`] changed.
     pub is_changed: bool,
+    /// Whether the leader has said that no job holds this node, which has drained itself.
+    pub is_vacated: bool,
     /// The relays that it does not believe. Their links are closed.
     pub rejected: Vec<(HostId, Rejection)>,
     pub to_heralds: Vec<Post<FromAgent>>,
@@ -26,6 +28,8 @@ pub struct FollowerOutput {
 #[derive(Debug)]
 pub struct Follower {
     node: NodeInfo,
+    /// If so, a hello that is on its way may be out of date.
+    is_drain_changed: bool,
     replica: Replica,
     /// The relays that have answered their hello.
     heralds: BTreeMap<HostId, Backlog>,
@@ -56,6 +60,7 @@ impl Follower {
     pub fn new(node: NodeInfo, bookmark: Bookmark) -> Self {
         Self {
             node,
+            is_drain_changed: false,
             replica: Replica::resume(bookmark),
             heralds: BTreeMap::new(),
             shelf: Shelf::default(),
@@ -93,10 +98,15 @@ impl Follower {
             }
             Link::Message(ToAgent::Welcome) => {
                 self.heralds.insert(herald, Backlog::default());
+                if self.is_drain_changed {
+                    let drained = FromAgent::Drained(self.node.is_drained);
+                    self.output.to_heralds.push(Post::Send(herald, drained));
+                }
                 let reports =
                     self.reports.iter().map(|(&job, at)| FromAgent::Report(job, at.clone()));
                 self.output.to_heralds.extend(reports.map(|report| Post::Send(herald, report)));
             }
+            Link::Message(ToAgent::Vacated) => self.output.is_vacated = self.node.is_drained,
             Link::Message(ToAgent::Parcel(parcel)) => self.shelf.put(parcel.digest(), parcel),
             Link::Message(ToAgent::Feed(record)) => self.queue(herald, record),
         }
@@ -113,6 +123,15 @@ impl Follower {
         if self.replica.job(job).is_some() && self.reports.get(&job) != Some(&report) {
             self.tell_all(&FromAgent::Report(job, report.clone()));
             self.reports.insert(job, report);
+        }
+    }
+
+    /// Asks that the node be emptied and take no more ranks, or ends that.
+    pub fn set_drained(&mut self, is_drained: bool) {
+        if self.node.is_drained != is_drained {
+            (self.node.is_drained, self.is_drain_changed) = (is_drained, true);
+            self.output.is_vacated = false;
+            self.tell_all(&FromAgent::Drained(is_drained));
         }
     }
 

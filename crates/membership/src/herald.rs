@@ -36,6 +36,8 @@ pub struct Herald {
     /// The registrar that it follows, and that one's term.
     leader: Option<(HostId, u64)>,
     leader_heard: Duration,
+    /// What each registrar is to be told when the link to it is back.
+    rejections: BTreeMap<HostId, Rejection>,
     /// Since when it has heard the leader without a break. Only that time counts against a node.
     witness_since: Duration,
     replica: Replica,
@@ -73,6 +75,7 @@ impl Herald {
             node_timeout: NODE_TIMEOUT,
             leader: None,
             leader_heard: now,
+            rejections: BTreeMap::new(),
             witness_since: now,
             replica: Replica::default(),
             agents: BTreeMap::new(),
@@ -109,6 +112,12 @@ impl Herald {
                 self.waiting.insert(node, seen);
             }
             FromAgent::Beat => {}
+            FromAgent::Drained(is_drained) => {
+                if let Some(info) = &mut agent.info {
+                    info.is_drained = is_drained;
+                    self.stale_listings.insert(node);
+                }
+            }
             FromAgent::Reopen => self.reopen(node),
             FromAgent::Report(job, report) if agent.reports.len() < REPORTS_MAX => {
                 self.set_report(node, job, Some(report));
@@ -148,6 +157,10 @@ impl Herald {
                 self.leader.take_if(|_| leads);
                 if matches!(link, Link::Up) {
                     self.output.to_registrars.push(Post::Send(registrar, FromHerald::Hello));
+                    if let Some(rejection) = self.rejections.remove(&registrar) {
+                        let objection = FromHerald::Objection(rejection);
+                        self.output.to_registrars.push(Post::Send(registrar, objection));
+                    }
                 }
                 Ok(())
             }
@@ -165,6 +178,11 @@ impl Herald {
             }
             Link::Message(_) if !leads => Ok(()),
             Link::Message(ToHerald::Next(position, item)) => self.pass_on(position, &item, now),
+            Link::Message(ToHerald::Vacated(nodes)) => {
+                let posts = nodes.into_iter().map(|node| Post::Send(node.0, ToAgent::Vacated));
+                self.output.to_agents.extend(posts);
+                Ok(())
+            }
             Link::Message(ToHerald::Ping { stamp, position }) => {
                 self.check_witness(now);
                 self.leader_heard = now;
@@ -174,7 +192,8 @@ impl Herald {
                 self.replica.advance(position, None).map(drop)
             }
         };
-        if result.is_err() {
+        if let Err(rejection) = result {
+            self.rejections.insert(registrar, rejection);
             self.leader.take_if(|_| leads);
             self.output.to_registrars.push(Post::Close(registrar));
         }

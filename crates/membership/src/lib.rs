@@ -12,6 +12,7 @@
 //!   Requester (a command)
 //! ```
 
+mod account;
 mod attempt;
 mod chain;
 mod console;
@@ -41,6 +42,7 @@ mod requester;
 mod snapshot;
 pub mod timing;
 
+pub use account::{Account, AccountPhase, DomainAccount, Measure, PhaseKind, WallTime};
 pub use attempt::{Attempt, Outcome, Phase, Resize, Spawn, Token, Verdict};
 pub use chain::Mark;
 pub use console::ConsoleSite;
@@ -53,14 +55,14 @@ pub use history::History;
 pub use job::{Job, Leaver, Life, MEMBERS_MAX};
 pub use node::{Incarnation, NodeEntry, NodeInfo};
 pub use overview::{DomainView, EndedJob, Footprint, JobView, Overview};
-pub use ownership::NodeUse;
+pub use ownership::{Drain, NodeUse};
 pub use parcel::{Fanout, Parcel};
 pub use participant::{
     Action, CopyId, Facts, ImageAction, ImageFacts, MoveStep, Mover, Process, Progress, Review,
     Transfer, review,
 };
 pub use protection::{Protect, Recovery, Rollback, RollbackPlan, RollbackStep};
-pub use registry::{Position, Record, Registry};
+pub use registry::{Position, Record, Registry, name_taken};
 pub use replica::{Bookmark, Feed, Item, Jobs, Rejection};
 pub use report::{Finding, Report};
 pub use requester::{Requester, RequesterOutput, Unanswered};

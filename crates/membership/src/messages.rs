@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_wire::{
-    Digest, DomainId, HostId, JobId, JobSpec, NodeId, Seat, SnapshotId, SnapshotPolicy, Timeline,
+    Digest, DomainId, Epoch, HostId, JobId, JobSpec, NodeId, Seat, SnapshotId, SnapshotPolicy,
+    Timeline,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ConsoleSite, DomainView, Feed, History, Item, Job, NodeInfo, Outcome, Overview, Parcel,
-    Position, Report, Resize, Token,
+    Account, ConsoleSite, DomainView, Feed, History, Item, Job, Measure, NodeInfo, Outcome,
+    Overview, Parcel, Position, Rejection, Report, Resize, Token,
 };
 
 /// What happened on the link to a host.
@@ -48,6 +49,8 @@ pub enum FromAgent {
     Withdraw(JobId),
     /// The node lacks something that the feed named. It ignores the feed until that opens again, whole.
     Reopen,
+    /// A change to its [`NodeInfo::is_drained`].
+    Drained(bool),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +59,8 @@ pub enum ToAgent {
     Feed(Feed),
     /// The record that the feed is about to name.
     Parcel(Parcel),
+    /// The leader knows that the node has drained itself, and no job holds it.
+    Vacated,
 }
 
 /// From an agent to another of its domain. These alone have no link, and may be lost.
@@ -83,6 +88,8 @@ pub enum FromHerald {
         stamp: Duration,
         unreachable: BTreeSet<DomainId>,
     },
+    /// Why the relay closed its last link to this registrar.
+    Objection(Rejection),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +106,8 @@ pub enum ToHerald {
         stamp: Duration,
         position: Position,
     },
+    /// No job holds these nodes, which have drained themselves.
+    Vacated(Vec<NodeId>),
 }
 
 /// From a command to the leading registrar.
@@ -148,6 +157,14 @@ pub enum Request {
     /// Stops waiting for a cancelled job's nodes in domains that are cut off.
     Abandon(JobId),
     Signal(JobId, i32),
+    /// Keeps these nodes, with their names, from taking ranks. It moves none.
+    Drain(Vec<(NodeId, String)>),
+    Undrain(Vec<NodeId>),
+    /// Is answered when a node that the job holds has drained itself, or the job is ending.
+    AwaitWarning(JobId),
+    Account(JobId),
+    /// Is answered at once, and may be lost.
+    Measure(JobId, Epoch, Measure),
     Protect(JobId, ProtectionRequest),
     Console(JobId, ConsoleRequest),
 }
@@ -179,6 +196,7 @@ pub enum Reply {
     Domains(Vec<DomainView>),
     Job(Arc<Job>),
     History(History),
+    Account(Option<Account>),
     Outcome(Outcome),
     Logged,
     Error(String),

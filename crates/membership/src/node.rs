@@ -25,6 +25,8 @@ pub struct NodeInfo {
     pub memory_bytes: u64,
     /// The processor's features, in the encoding of the crate that moves processes.
     pub cpu_features: Vec<u8>,
+    /// Whether it has drained itself.
+    pub is_drained: bool,
 }
 
 impl NodeInfo {

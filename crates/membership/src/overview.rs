@@ -26,10 +26,14 @@ pub struct DomainView {
     pub name: String,
     /// Its relays that answer the leading registrar. With none, the domain is cut off or not started.
     pub relays: Vec<HostId>,
-    /// The nodes that can take ranks now, by name with numbers in numeric order.
+    /// The nodes that answer, by name with numbers in numeric order.
     pub nodes: Vec<NodeInfo>,
     /// Also of nodes that do not answer. One that is missing is free.
     pub uses: BTreeMap<NodeId, NodeUse>,
+    /// The nodes that do not answer, but lately did, or are held or drained.
+    pub silent: BTreeMap<NodeId, String>,
+    /// Why its relays do not believe the registrars, if they do not.
+    pub objection: Option<String>,
 }
 
 impl DomainView {

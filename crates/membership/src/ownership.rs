@@ -13,6 +13,14 @@ pub struct NodeUse {
     pub held_by: Vec<JobId>,
     /// The jobs that were started on it by name.
     pub allocated_to: Vec<JobId>,
+    pub drain: Option<Drain>,
+}
+
+/// Who has said that a node is to take no ranks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Drain {
+    ByOperator,
+    ByItself,
 }
 
 impl Job {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use causeway_wire::{JobId, JobSpec, Seat, stored};
+use causeway_wire::{Epoch, JobId, JobSpec, NodeId, Seat, stored};
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, History, Job, Jobs, Life, NodeEntry, Token};
+use crate::{Account, Event, History, Job, Jobs, Life, Measure, NodeEntry, Token, WallTime};
 
 const ENDED_JOBS_MAX: usize = 256;
 
@@ -15,6 +15,10 @@ const ENDED_JOBS_MAX: usize = 256;
 const ENDED_BYTES_MAX: usize = 4 << 20;
 const LIVE_BYTES_MAX: usize = 20 << 20;
 const PAST_BYTES_MAX: usize = 4 << 20;
+
+/// The phases in all accounts, at about 100 bytes each. It is over twice the number of jobs, so the
+/// longest account can always be halved.
+const PHASES_MAX: usize = 4096;
 
 /// A point in the registrars' log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,13 +40,21 @@ pub enum Record {
         spec: JobSpec,
         seats: Vec<Seat>,
         nodes: Vec<NodeEntry>,
+        #[serde(deserialize_with = "stored::since_4")]
+        time: WallTime,
     },
     /// It takes effect only on the version that it was decided for, so the first decision wins.
     Append {
         job: JobId,
         version: u64,
         event: Arc<Event>,
+        #[serde(deserialize_with = "stored::since_4")]
+        time: WallTime,
     },
+    /// These nodes, with their names, take no ranks from now on.
+    Drain(Vec<(NodeId, String)>),
+    Undrain(Vec<NodeId>),
+    Measure(JobId, Epoch, Measure),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +66,12 @@ pub struct Registry {
     /// For each job that has forgotten epochs, the newest of those.
     #[serde(deserialize_with = "stored::since_2")]
     pasts: BTreeMap<JobId, History>,
+    /// The nodes that an operator has drained, with their names.
+    #[serde(deserialize_with = "stored::since_4")]
+    drained: BTreeMap<NodeId, String>,
+    /// For each job that began in format 4 or later.
+    #[serde(deserialize_with = "stored::since_4")]
+    accounts: BTreeMap<JobId, Account>,
 }
 
 impl Registry {
@@ -66,21 +84,42 @@ impl Registry {
                 }
                 return None;
             }
-            Record::Create { token, spec, seats, nodes } => {
+            Record::Drain(nodes) => {
+                self.drained.extend(nodes.iter().cloned());
+                return None;
+            }
+            Record::Undrain(nodes) => {
+                nodes.iter().for_each(|node| drop(self.drained.remove(node)));
+                return None;
+            }
+            Record::Measure(job, epoch, measure) => {
+                self.accounts.get_mut(job)?.measure(*epoch, measure);
+                return None;
+            }
+            Record::Create { token, spec, seats, nodes, time } => {
                 if self.running(&spec.name).is_some() || self.created_by(*token).is_some() {
                     return None;
                 }
                 let id = self.last_job.next();
                 let job = Job::new(id, *token, spec.clone(), seats.clone(), nodes).ok()?;
                 self.last_job = id;
+                if *time != WallTime::default() {
+                    self.accounts.insert(id, Account::open(&job, *time));
+                }
                 job
             }
-            Record::Append { job, version, event } => {
+            Record::Append { job, version, event, time } => {
                 let before = self.live.get(job).filter(|job| job.version() == *version)?.clone();
                 let mut job = Job::clone(&before);
                 job.apply(event).ok()?;
                 if job.first.epoch() > before.first.epoch() {
                     self.remember(&before);
+                }
+                if let Some(account) = self.accounts.get_mut(&job.id()) {
+                    account.enter(&before, event, &job, *time);
+                }
+                if job.epoch() > before.epoch() {
+                    self.limit_accounts();
                 }
                 job
             }
@@ -103,6 +142,7 @@ impl Registry {
             let Some(oldest) = self.ended.pop_front() else { break };
             bytes -= oldest.kept_bytes;
             self.pasts.remove(&oldest.id());
+            self.accounts.remove(&oldest.id());
         }
     }
 
@@ -116,6 +156,26 @@ impl Registry {
                 self.pasts.remove(&id);
             }
         }
+    }
+
+    /// The account with the most phases makes room.
+    fn limit_accounts(&mut self) {
+        let phases: usize = self.accounts.values().map(|account| account.phases().len()).sum();
+        let longest = self.accounts.values_mut().max_by_key(|account| account.phases().len());
+        longest.filter(|_| phases > PHASES_MAX).into_iter().for_each(Account::halve);
+    }
+
+    /// A job's account, up to its end or to `now`.
+    pub fn account(&self, job: &Job, now: WallTime) -> Option<Account> {
+        let mut account = self.accounts.get(&job.id())?.clone();
+        if !job.is_closed() {
+            account.advance(job, now);
+        }
+        Some(account)
+    }
+
+    pub fn drained(&self) -> &BTreeMap<NodeId, String> {
+        &self.drained
     }
 
     /// All that is known of a job's epochs.
@@ -175,4 +235,9 @@ impl Registry {
     fn all(&self) -> impl Iterator<Item = &Arc<Job>> {
         self.live.values().chain(&self.ended)
     }
+}
+
+/// The error for a new job whose name a running one has.
+pub fn name_taken(name: &str) -> String {
+    format!("a job named {name:?} is running; cancel it, or give another --name")
 }

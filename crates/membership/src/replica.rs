@@ -74,7 +74,7 @@ impl Item {
 }
 
 /// Why a feed is not believed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("its log of job {0} lacks a decision that this host has seen")]
     Forked(JobId),

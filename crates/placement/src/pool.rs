@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::names::short_name;
 use crate::{Place, PlacementError};
 
-/// A live node.
+/// A node that is live, or could be started.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Node {
     pub id: NodeId,
@@ -26,6 +26,8 @@ pub enum Standing {
     Own,
     /// It is offered when its domain is.
     Spare,
+    /// The same, but it would have to be started first.
+    Stopped,
     /// It is in another job's allocation, so it is offered only by its own name.
     Foreign,
     /// It takes no ranks.
@@ -36,6 +38,10 @@ impl Node {
     /// How much of its memory the job's ranks may fill.
     pub(crate) fn room_bytes(&self) -> f64 {
         self.memory_bytes as f64 * 0.9
+    }
+
+    fn order(&self) -> impl Ord {
+        (self.id.domain(), self.standing == Standing::Stopped, self.name.len(), &self.name)
     }
 
     pub fn undrained(&self) -> Result<&Self, PlacementError> {
@@ -50,7 +56,7 @@ impl Node {
 #[derive(Clone, Debug)]
 pub struct Pool {
     domains: Vec<(DomainId, String)>,
-    /// By domain, then by name as people count: `n2` comes before `n10`.
+    /// By domain, then running before stopped, then by name as people count: `n2` comes before `n10`.
     nodes: Vec<Node>,
     positions: FxHashMap<NodeId, usize>,
     /// The positions of the nodes that have each [`short_name`].
@@ -72,9 +78,7 @@ impl Pool {
         nodes: impl IntoIterator<Item = Node>,
     ) -> Self {
         let mut nodes: Vec<Node> = nodes.into_iter().collect();
-        nodes.sort_by(|a, b| {
-            (a.id.domain(), a.name.len(), &a.name).cmp(&(b.id.domain(), b.name.len(), &b.name))
-        });
+        nodes.sort_by(|a, b| a.order().cmp(&b.order()));
         let positions = nodes.iter().enumerate().map(|(at, node)| (node.id, at)).collect();
         let mut namesakes: FxHashMap<_, Vec<_>> = FxHashMap::default();
         for (at, node) in nodes.iter().enumerate() {
@@ -86,6 +90,11 @@ impl Pool {
     /// The nodes whose names begin as `name` does, up to the first dot and in any case.
     pub(crate) fn namesakes(&self, name: &str) -> impl Iterator<Item = &Node> {
         self.namesakes.get(&short_name(name)).into_iter().flatten().map(|&at| &self.nodes[at])
+    }
+
+    /// The same, with more nodes.
+    pub fn with(self, more: impl IntoIterator<Item = Node>) -> Self {
+        Self::new(self.domains, self.nodes.into_iter().chain(more))
     }
 
     pub fn nodes(&self) -> &[Node] {
@@ -134,7 +143,7 @@ impl Pool {
         nodes.retain(|node| match node.standing {
             Standing::Own => true,
             Standing::Spare => domain != DomainId::HOME,
-            Standing::Foreign | Standing::Drained => false,
+            Standing::Stopped | Standing::Foreign | Standing::Drained => false,
         });
         if nodes.is_empty() {
             return Err(PlacementError::NoOwnNodes(name.into()));

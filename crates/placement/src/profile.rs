@@ -92,6 +92,7 @@ pub struct Profiler {
     /// The work clock at the last poll that found nothing.
     polled: Duration,
     sends: u64,
+    collectives: u64,
     settlings: u64,
     meetings: u64,
     peers: FxHashMap<MemberId, (Peer, Turns)>,
@@ -184,6 +185,7 @@ impl Profiler {
     /// counted as sends and receives, since their pattern changes with the placement.
     pub fn collective(&mut self, communicator: u64, bytes: usize, now: impl FnOnce() -> Duration) {
         self.meetings += 1;
+        self.collectives += 1;
         if self.stamp(now).is_some()
             && (self.groups.len() < GROUPS_COUNTED_MAX || self.groups.contains_key(&communicator))
         {
@@ -191,6 +193,12 @@ impl Profiler {
             group.calls += 1;
             group.bytes += bytes as u64;
         }
+    }
+
+    /// The program's sends, collective calls and waits for its accesses. They follow from its logic, so
+    /// their rate is its speed. Reading this starts no watch.
+    pub fn calls(&self) -> u64 {
+        self.sends + self.collectives + self.settlings
     }
 
     /// Drops the counters of a member that has left.

@@ -118,7 +118,8 @@ impl Pool {
             Place::Node(node) => Ok(vec![node.undrained()?]),
             Place::Domain(domain) => {
                 let mut nodes = self.nodes_of(domain)?;
-                nodes.retain(|node| matches!(node.standing, Standing::Own | Standing::Spare));
+                nodes
+                    .retain(|node| !matches!(node.standing, Standing::Foreign | Standing::Drained));
                 if nodes.is_empty() {
                     return Err(PlacementError::NoOwnNodes(self.domain_name(domain)));
                 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use causeway_control::{COMMAND_SERVICE, Clock, HERALD_SERVICE, Links};
-use causeway_membership::Settings;
 use causeway_membership::messages::{Link, Post};
+use causeway_membership::{Settings, WallTime};
 use causeway_mesh::Mesh;
 use causeway_wire::{DomainId, HostId, Role};
 use tokio::sync::watch;
@@ -47,6 +47,7 @@ pub async fn serve(
             domain_names: domain_names(&mesh),
             node_timeout: timeouts.node,
             console_timeout: timeouts.console,
+            clock_origin: WallTime(std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64),
         },
         entries_max: ENTRIES_MAX,
         seed: rand::random(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use causeway_membership::{
     Cause, Ending, Event, Exit, Incarnation, Job, Life, NodeEntry, Record, Registry, Resize, Spawn,
-    Token,
+    Token, WallTime,
 };
 use causeway_wire::local::CallSite;
 use causeway_wire::{
@@ -176,9 +176,9 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
     let appends = steps.concat().into_iter().map(|event| {
         let version = job.version();
         job.apply(&event).unwrap();
-        Record::Append { job: id, version, event: Arc::new(event) }
+        Record::Append { job: id, version, event: Arc::new(event), time: WallTime(1000 * version) }
     });
-    [Record::Create { token, spec, seats, nodes: nodes.to_vec() }]
+    [Record::Create { token, spec, seats, nodes: nodes.to_vec(), time: WallTime(1) }]
         .into_iter()
         .chain(appends)
         .collect()

@@ -17,11 +17,13 @@ pub struct Inquiry {
 /// A rank that is stopped, or has not called `MPI_Init`, is missing.
 pub type Answers = Vec<(MemberId, Vec<u8>)>;
 
-/// The same for a [`NodeQuestion`] and its answer.
+/// The same for a [`NodeQuestion`] and the bytes of its answer.
 pub const NODE_SERVICE: &str = "node";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeQuestion {
     /// The memory that arriving ranks could use, as a `u64`.
     FreeBytes,
+    /// Ends a drain that the node began itself. The answer is a `Result<(), String>`.
+    Undrain,
 }

@@ -17,7 +17,7 @@ pub use identity::{
     AttemptId, DomainId, Epoch, HostId, JobId, MemberId, NodeId, ProgramId, Rank, Role, SnapshotId,
     Timeline, WorldId,
 };
-pub use job::{JobSpec, Program, RankSettings, SendMode, SnapshotPolicy};
+pub use job::{JobSpec, NODE_RANKS_MAX, Program, RankSettings, SendMode, SnapshotPolicy};
 
 /// The version of every protocol between two Causeway processes. Peers must match exactly.
 pub const PROTOCOL_VERSION: u32 = 4;

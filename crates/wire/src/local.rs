@@ -117,6 +117,8 @@ pub enum Question {
     /// Whether its keeper, whose watcher has this name, sees its file calls from now on. The answer is a
     /// `Result<(), String>`.
     Watch(u64),
+    /// How many sends and collective calls the program has made, as a `u64`.
+    Calls,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

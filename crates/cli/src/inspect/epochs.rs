@@ -2,20 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use causeway_membership::{History, Job};
+use causeway_membership::{Account, History, Job};
 use causeway_mesh::Cluster;
 use causeway_wire::{Change, Digest, DomainId, Epoch, RankMap, WorldId};
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
+use super::report::{brief, timestamp};
 use super::table::{runs, table};
 
 /// Written one epoch at a time, since all of them together can be large.
-pub struct Json<'a>(pub &'a History, pub &'a Job, pub &'a Cluster);
+pub struct Json<'a>(pub &'a History, pub &'a Job, pub Option<&'a Account>, pub &'a Cluster);
 
 impl Serialize for Json<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self(history, job, cluster) = self;
+        let Self(history, job, account, cluster) = self;
         serializer.collect_seq(epochs(history, job).map(|(map, change)| {
             let ranks = map.seats().iter().zip(ranks(&map)).map(|(seat, rank)| {
                 json!({
@@ -29,6 +30,7 @@ impl Serialize for Json<'_> {
             json!({
                 "epoch": map.epoch(),
                 "change": change.0,
+                "time": time(*account, &map),
                 "hash": hex(map.digest()),
                 "previous": hex(map.previous()),
                 "ranks": ranks.collect::<Value>(),
@@ -37,7 +39,12 @@ impl Serialize for Json<'_> {
     }
 }
 
-pub fn render(history: &History, job: &Job, cluster: &Cluster) -> String {
+pub fn render(
+    history: &History,
+    job: &Job,
+    account: Option<&Account>,
+    cluster: &Cluster,
+) -> String {
     let rows = epochs(history, job).map(|(map, (change, count))| {
         let mut places: BTreeMap<(WorldId, DomainId), Vec<u32>> = BTreeMap::new();
         for (seat, rank) in map.seats().iter().zip(ranks(&map)) {
@@ -50,12 +57,18 @@ pub fn render(history: &History, job: &Job, cluster: &Cluster) -> String {
         vec![
             map.epoch().to_string(),
             hex(map.digest())[..8].into(),
+            time(account, &map).map_or("-".into(), |time| brief(&time)),
             format!("{change} {count}"),
             map.seats().len().to_string(),
             places.collect::<Vec<_>>().join(" "),
         ]
     });
-    table("EPOCH|HASH|CHANGE|RANKS|PLACES", rows)
+    table("EPOCH|HASH|TIME|CHANGE|RANKS|PLACES", rows)
+}
+
+/// When an epoch was committed.
+fn time(account: Option<&Account>, map: &RankMap) -> Option<String> {
+    account?.time_of(map.epoch()).map(timestamp)
 }
 
 /// Each epoch, with what made it and how many ranks that touched.

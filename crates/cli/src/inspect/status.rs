@@ -12,6 +12,7 @@ use causeway_wire::HostId;
 use serde::Serialize;
 
 use super::waits::{self, RankWait};
+use crate::resize::NodeList;
 
 /// Over three times the longest round trip that Causeway is made for.
 const LINKS_WAIT: Duration = Duration::from_millis(600);
@@ -42,6 +43,10 @@ pub struct Domain {
     pub relays: Vec<Host>,
     /// The nodes that answer.
     pub nodes: Vec<Node>,
+    /// The nodes that take no ranks, whether or not they answer.
+    pub drained_nodes: Vec<String>,
+    /// Why its relays do not believe the registrars.
+    pub objection: Option<String>,
     /// Of all jobs, also on nodes that do not answer.
     pub ranks: usize,
 }
@@ -53,6 +58,9 @@ pub struct Node {
     pub memory_bytes: u64,
     /// Of all jobs.
     pub ranks: usize,
+    /// The ids of the jobs that have ranks or snapshots on it.
+    pub held_by: Vec<String>,
+    pub drained: bool,
 }
 
 #[derive(Serialize)]
@@ -92,6 +100,8 @@ pub struct JobStatus {
     pub waits: Vec<String>,
     pub deaths: Vec<String>,
     pub exit_code: Option<u8>,
+    /// Why it failed or was ended.
+    pub cause: Option<String>,
     /// Only for a job that was named.
     pub rank_waits: Vec<RankWait>,
 }
@@ -155,6 +165,14 @@ impl Status {
     }
 }
 
+pub fn state(job: &Job) -> &'static str {
+    match job.life() {
+        Life::Running => "running",
+        Life::Ending(_) => "ending",
+        Life::Closed(_) => "ended",
+    }
+}
+
 fn host_name(cluster: &Cluster, host: HostId) -> String {
     cluster.host_name(host).map_or_else(|| format!("{host:?}"), String::from)
 }
@@ -169,17 +187,31 @@ impl Domain {
         let relays = cluster.domain(view.id).into_iter().flat_map(|domain| domain.relay_ids());
         let relays =
             relays.map(|id| Host { name: host_name(cluster, id), up: view.relays.contains(&id) });
+        let is_drained = |node| view.uses.get(&node).is_some_and(|at| at.drain.is_some());
         let nodes = view.nodes.iter().map(|node| Node {
             name: node.name.clone(),
             cores: node.cores,
             memory_bytes: node.memory_bytes,
             ranks: ranks.get(&node.id).copied().unwrap_or(0),
+            held_by: view
+                .uses
+                .get(&node.id)
+                .iter()
+                .flat_map(|at| &at.held_by)
+                .map(|job| job.to_string())
+                .collect(),
+            drained: is_drained(node.id),
         });
+        let known =
+            view.nodes.iter().map(|node| (node.id, node.name.clone())).chain(view.silent.clone());
+        let drained = NodeList::new(known).only(is_drained);
         Self {
             name: view.name.clone(),
             reachable: view.is_reachable(),
             relays: relays.collect(),
             nodes: nodes.collect(),
+            drained_nodes: drained.names().into_iter().map(String::from).collect(),
+            objection: view.objection.clone(),
             ranks: ranks.values().sum(),
         }
     }
@@ -219,11 +251,7 @@ impl JobStatus {
         Self {
             id: job.id().to_string(),
             name: job.spec().name.clone(),
-            state: match job.life() {
-                Life::Running => "running",
-                Life::Ending(_) => "ending",
-                Life::Closed(_) => "ended",
-            },
+            state: state(job),
             console: job.console_site().map(|site| site.host_name.clone()),
             detached: job.is_detached(),
             elastic: job.spec().settings.elastic,
@@ -236,6 +264,7 @@ impl JobStatus {
             waits: waits.clone(),
             deaths: job.deaths().map(|death| job.describe(death)).collect(),
             exit_code: job.is_closed().then(|| job.exit_code()),
+            cause: job.failure(),
             rank_waits: Vec::new(),
         }
     }

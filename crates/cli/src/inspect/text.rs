@@ -20,6 +20,7 @@ pub fn render(status: &Status) -> String {
     let mut parts = vec![
         format!("Registrars: {}; {} leads\n", hosts(&status.registrars), status.leader),
         table("DOMAIN|STATE|NODES|CORES|MEMORY|RANKS|RELAYS", status.domains.iter().map(domain)),
+        status.domains.iter().map(domain_news).collect(),
         links(status),
         table("JOB|ID|STATE|EPOCH|RANKS|RANKS/NODES BY DOMAIN", status.jobs.iter().map(job)),
     ];
@@ -40,13 +41,25 @@ fn domain(domain: &Domain) -> Vec<String> {
     let nodes = || domain.nodes.iter();
     vec![
         domain.name.clone(),
-        if domain.reachable { "up" } else { "cut off" }.into(),
+        match (domain.reachable, &domain.objection) {
+            (true, _) => "up",
+            (false, Some(_)) => "objects",
+            (false, None) => "cut off",
+        }
+        .into(),
         domain.nodes.len().to_string(),
         nodes().map(|node| u64::from(node.cores)).sum::<u64>().to_string(),
         HumanBytes(nodes().fold(0, |sum, node| node.memory_bytes.saturating_add(sum))).to_string(),
         domain.ranks.to_string(),
         hosts(&domain.relays),
     ]
+}
+
+fn domain_news(domain: &Domain) -> String {
+    let drained = Some(&domain.drained_nodes).filter(|nodes| !nodes.is_empty());
+    let drained = drained.map(|nodes| format!("drained: {}", nodes.join(" ")));
+    let lines = domain.objection.iter().chain(&drained);
+    lines.map(|line| plain(&format!("{}: {line}", domain.name)) + "\n").collect()
 }
 
 /// One row for each direction between two domains: the worst of its links, and their sums.
@@ -121,7 +134,13 @@ fn news(job: &JobStatus) -> String {
     });
     let waits = job.waits.iter().map(|wait| format!("it waits because {wait}"));
     let deaths = job.deaths.iter().rev().take(DEATHS_SHOWN_MAX).cloned();
-    let lines = pending.chain(protection(&job.snapshots)).chain(waits).chain(last).chain(deaths);
+    let cause = job.cause.iter().map(|cause| format!("the cause of its end: {cause}"));
+    let lines = pending
+        .chain(protection(&job.snapshots))
+        .chain(waits)
+        .chain(last)
+        .chain(deaths)
+        .chain(cause);
     lines.map(|line| plain(&format!("{}: {line}", job.name)) + "\n").collect()
 }
 

@@ -34,13 +34,11 @@ pub struct Plan {
 impl Plan {
     pub async fn make(command: &Command, scene: &Scene<'_>) -> anyhow::Result<Self> {
         let (pool, map) = (&scene.pool, scene.job.map());
+        if let Some(node) = command.targets().iter().find_map(|name| scene.silent_node(name)) {
+            return refuse(scene.silence(node));
+        }
         match command {
-            Command::Grow { nodes, spread: false, .. } => {
-                grow(scene, fits(pool.offered(map, nodes))?).await
-            }
-            Command::Grow { nodes, spread: true, .. } => {
-                spread(scene, fits(pool.offered(map, nodes))?).await
-            }
+            Command::Grow(grow) => Self::grow(scene, &grow.nodes, grow.spread).await,
             Command::Shrink { nodes, .. } => shrink(scene, nodes).await,
             Command::Move { moves, .. } => ordered(scene, moves).await,
             Command::Join { ranks, .. } => {
@@ -52,6 +50,11 @@ impl Plan {
                 Self::of(scene, fits(pool.leave(map, leavers))?)
             }
         }
+    }
+
+    pub async fn grow(scene: &Scene<'_>, shares: &[Share], spreads: bool) -> anyhow::Result<Self> {
+        let offered = fits(scene.pool.offered(scene.job.map(), shares))?;
+        if spreads { spread(scene, offered).await } else { grow(scene, offered).await }
     }
 
     pub fn of(scene: &Scene, change: Change) -> anyhow::Result<Self> {
@@ -214,24 +217,37 @@ async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
 
 async fn shrink(scene: &Scene<'_>, shares: &[Share]) -> anyhow::Result<Plan> {
     let (pool, map) = (&scene.pool, scene.job.map());
-    let mut release: BTreeSet<_> = fits(pool.released(map, shares))?.into_iter().collect();
-    let mut names_a_domain = false;
+    let (silent, shares): (Vec<_>, Vec<_>) =
+        shares.iter().cloned().partition(|share| scene.silent_node(&share.domain).is_some());
+    let mut release: BTreeSet<_> = fits(pool.released(map, &shares))?.into_iter().collect();
+    release.extend(silent.iter().filter_map(|share| scene.silent_node(&share.domain)));
+    let mut extent = Extent::ReleasedOnly;
     for share in shares {
         let Place::Domain(domain) = pool.place(&share.domain)? else { continue };
-        names_a_domain = true;
+        extent = Extent::AnyForGain;
         // A whole domain goes with every node that the job holds there, live or not.
         let held = scene.job.held_nodes().into_iter();
         release.extend(held.filter(|node| share.count.is_none() && node.domain() == domain));
     }
-    evacuate(scene, release.into_iter().collect(), names_a_domain).await
+    evacuate(scene, release.into_iter().collect(), extent).await
 }
 
-/// Empties `release`. Other nodes' ranks move too only if `may_rearrange`, and only for a gain.
+/// Which ranks move when nodes are released.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    ReleasedOnly,
+    /// The same, but a node with a rank that cannot move is left as it is, unless all are such.
+    WhatCanMove,
+    /// Others too, if the job then runs much faster.
+    AnyForGain,
+}
+
 pub async fn evacuate(
     scene: &Scene<'_>,
     release: Vec<NodeId>,
-    may_rearrange: bool,
+    extent: Extent,
 ) -> anyhow::Result<Plan> {
+    let may_rearrange = extent == Extent::AnyForGain;
     let (pool, map) = (&scene.pool, scene.job.map());
     let dealt = fits(pool.evacuate(map, &release))?;
     if dealt.is_empty() {
@@ -240,6 +256,12 @@ pub async fn evacuate(
     let usable = pool.usable(map, &[], &release);
     let surveyed = if may_rearrange { scene.nodes_in_use() } else { sources(map, &dealt) };
     let mut ranks = Ranks::ask(scene, &surveyed, &usable, false).await?;
+    let stuck = map.seats().iter().zip(&ranks.surveys).filter(|(_, at)| !at.obstacles.is_empty());
+    let stuck = BTreeSet::from_iter(stuck.map(|(seat, _)| seat.node));
+    if extent == Extent::WhatCanMove && (1..release.len()).contains(&stuck.len()) {
+        let rest = release.into_iter().filter(|node| !stuck.contains(node)).collect();
+        return Box::pin(evacuate(scene, rest, extent)).await;
+    }
     ranks.require_movable(&dealt)?;
     let fewest = ranks.consider(|situation| situation.refit(&dealt, |_| &usable));
 

@@ -12,6 +12,7 @@ pub fn pool(domains: &[DomainView], job: Option<&Job>) -> Pool {
         None => node.domain() == DomainId::HOME,
     };
     let standing = |domain: &DomainView, node| match domain.uses.get(&node) {
+        Some(used) if used.drain.is_some() => Standing::Drained,
         _ if is_own(node) => Standing::Own,
         Some(used) if !used.allocated_to.is_empty() => Standing::Foreign,
         _ => Standing::Spare,
@@ -25,5 +26,24 @@ pub fn pool(domains: &[DomainView], job: Option<&Job>) -> Pool {
             standing: standing(domain, node.id),
         })
     });
+    pool_of(domains, nodes)
+}
+
+/// A pool that is good only for looking names up.
+pub fn pool_of_names<'a>(
+    domains: &[DomainView],
+    names: impl IntoIterator<Item = (&'a NodeId, &'a String)>,
+) -> Pool {
+    let node = |(&id, name): (_, &String)| Node {
+        id,
+        name: name.clone(),
+        cores: 0,
+        memory_bytes: 0,
+        standing: Standing::Stopped,
+    };
+    pool_of(domains, names.into_iter().map(node))
+}
+
+fn pool_of(domains: &[DomainView], nodes: impl Iterator<Item = Node>) -> Pool {
     Pool::new(domains.iter().map(|domain| (domain.id, domain.name.clone())), nodes)
 }

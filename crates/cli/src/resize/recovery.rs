@@ -9,12 +9,12 @@ use causeway_membership::{Job, Outcome};
 use causeway_placement::Share;
 use causeway_wire::DomainId;
 
+use super::node_list::NodeList;
 use super::report::Report;
-use super::vacancies::Vacancies;
 use crate::Globals;
 
 pub fn snapshot(job: &str, globals: &Globals) -> anyhow::Result<ExitCode> {
-    super::conclude(globals, async |client, _, _| {
+    super::conclude(globals, false, async |client, _, _, _| {
         Ok(Some(client.snapshot(client.job(job).await?.id()).await))
     })
 }
@@ -38,7 +38,7 @@ pub async fn abandon(
     }
     let nodes = job.hosts().iter().filter(|node| domains.contains(&node.domain()));
     let ranks = job.map().seats().iter().filter(|seat| domains.contains(&seat.node.domain()));
-    let released = Vacancies::new(nodes.map(|&node| (node, job.node_name(node).to_owned())));
+    let released = NodeList::new(nodes.map(|&node| (node, job.node_name(node).to_owned())));
     report.plan_abandonment(ranks.count(), released);
     if is_dry_run {
         return Ok(None);

@@ -6,16 +6,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use causeway_membership::Outcome;
-use causeway_placement::Ranks;
+use causeway_placement::{Ranks, Standing};
 use causeway_wire::{Change, NodeId, Seat};
 use serde::Serialize;
 
+use super::node_list::NodeList;
 use super::plan::Plan;
 use super::scene::Scene;
-use super::vacancies::Vacancies;
+use crate::fleet::Stopped;
 
-const REFUSED: u8 = 3;
-const PENDING: u8 = 4;
+pub const REFUSED: u8 = 3;
+pub const PENDING: u8 = 4;
+/// It is done, but some nodes that it was to stop may still be running.
+pub const UNSTOPPED: u8 = 5;
 
 /// Lists in text are cut here. JSON has them whole.
 const LIST_CHARACTERS_MAX: usize = 60;
@@ -34,6 +37,11 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
     plan: Option<Summary>,
+    /// The nodes that a start command was given, and those of them that did not come in time.
+    pub started_nodes: NodeList,
+    pub missing_nodes: NodeList,
+    #[serde(flatten)]
+    pub stopped: Stopped,
 }
 
 /// The plan, and the forecasts for it.
@@ -47,8 +55,11 @@ struct Summary {
     gain: Option<f64>,
     break_even_seconds: Option<f64>,
     wide_area_bytes_per_hour: Option<f64>,
-    unused_nodes: Vacancies,
-    released_nodes: Vacancies,
+    unused_nodes: NodeList,
+    released_nodes: NodeList,
+    /// In a dry run, the nodes that would be started.
+    #[serde(skip_serializing_if = "NodeList::is_empty")]
+    nodes_to_start: NodeList,
 }
 
 /// What a domain holds afterwards.
@@ -73,6 +84,9 @@ impl Report {
             wide_area_bytes: 0,
             reason,
             plan,
+            started_nodes: NodeList::default(),
+            missing_nodes: NodeList::default(),
+            stopped: Stopped::default(),
         }
     }
 
@@ -93,9 +107,12 @@ impl Report {
         });
         let free = |nodes: Vec<NodeId>| {
             let named = nodes.into_iter().map(|node| (node, scene.node_name(node).to_owned()));
-            let mut vacancies = Vacancies::new(named);
+            let mut vacancies = NodeList::new(named);
             vacancies.keep_free_after(&scene.domains, scene.job.id());
             vacancies
+        };
+        let is_running = |&node: &NodeId| {
+            scene.pool.node(node).is_some_and(|node| node.standing != Standing::Stopped)
         };
         let (verb, ranks) = match &plan.change {
             Change::Move(moves) => ("move", moves.len()),
@@ -114,8 +131,9 @@ impl Report {
             wide_area_bytes_per_hour: plan
                 .forecast
                 .map(|forecast| forecast.wide_area_bytes_per_hour),
-            unused_nodes: free(plan.unused.clone()),
+            unused_nodes: free(plan.unused.iter().copied().filter(is_running).collect()),
             released_nodes: free(Vec::from_iter(plan.vacated(scene.job.map()))),
+            nodes_to_start: NodeList::default(),
         };
         if !self.json {
             summary.print(verb);
@@ -124,7 +142,7 @@ impl Report {
     }
 
     /// The leader chooses where these ranks restart.
-    pub fn plan_abandonment(&mut self, ranks: usize, released_nodes: Vacancies) {
+    pub fn plan_abandonment(&mut self, ranks: usize, released_nodes: NodeList) {
         let summary = Summary { ranks, released_nodes, ..Summary::default() };
         if !self.json {
             summary.print("roll back, and restart");
@@ -133,8 +151,19 @@ impl Report {
     }
 
     /// The nodes that it would call free to switch off.
-    pub fn vacancies(&mut self) -> impl Iterator<Item = &mut Vacancies> {
+    pub fn vacancies(&mut self) -> impl Iterator<Item = &mut NodeList> {
         self.plan.iter_mut().flat_map(|plan| [&mut plan.unused_nodes, &mut plan.released_nodes])
+    }
+
+    pub fn released(&self) -> NodeList {
+        self.plan.as_ref().map(|plan| plan.released_nodes.clone()).unwrap_or_default()
+    }
+
+    pub fn would_start(&mut self, nodes: NodeList) {
+        if !self.json && !nodes.is_empty() {
+            println!("starts {}", nodes.describe());
+        }
+        self.plan.iter_mut().for_each(|plan| plan.nodes_to_start = nodes.clone());
     }
 
     /// Stops the clock.
@@ -142,7 +171,8 @@ impl Report {
         self.seconds.get_or_insert(self.began.elapsed().as_secs_f64());
     }
 
-    pub fn finish(mut self, outcome: Option<Outcome>) -> anyhow::Result<ExitCode> {
+    /// Takes the outcome and tells it, except as JSON. Gives the exit status.
+    pub fn conclude(&mut self, outcome: Option<Outcome>) -> anyhow::Result<u8> {
         self.ended();
         let mut status = 0;
         match outcome {
@@ -168,9 +198,9 @@ impl Report {
         if let Some(reason) = &self.reason {
             eprintln!("causeway: {}: {reason}", self.outcome);
         }
-        if self.json {
-            println!("{}", serde_json::to_string(&self)?);
-        } else if let (0, Some(epoch), Some(seconds)) = (status, self.epoch, self.seconds) {
+        if let (false, 0, Some(epoch), Some(seconds)) =
+            (self.json, status, self.epoch, self.seconds)
+        {
             let stall = self
                 .stall_seconds
                 .map(|stall| format!(", of which the job stood still for {stall:.2} s"));
@@ -182,12 +212,21 @@ impl Report {
                 stall.unwrap_or_default(),
                 bytes.unwrap_or_default()
             );
-            let free = Vec::from_iter(self.vacancies().flat_map(|nodes| nodes.names()));
-            if !free.is_empty() {
-                println!("free to switch off: {}", free.join(" "));
-            }
         }
-        Ok(ExitCode::from(status))
+        Ok(status)
+    }
+
+    /// Prints the JSON, or else which nodes are stopped or free.
+    pub fn close(mut self, status: u8) -> anyhow::Result<ExitCode> {
+        if self.json {
+            println!("{}", serde_json::to_string(&self)?);
+        } else if self.outcome != "planned" {
+            let mut free = NodeList::default();
+            self.vacancies().for_each(|nodes| free.append(nodes.clone()));
+            self.stopped.print(&free);
+        }
+        let is_unstopped = status == 0 && !self.stopped.unstopped_nodes.is_empty();
+        Ok(ExitCode::from(if is_unstopped { UNSTOPPED } else { status }))
     }
 }
 
@@ -218,9 +257,8 @@ impl Summary {
         for (what, nodes) in
             [("has no use for", &self.unused_nodes), ("releases", &self.released_nodes)]
         {
-            let names = nodes.names();
-            if !names.is_empty() {
-                println!("{what} {} nodes ({})", names.len(), shortened(&names.join(",")));
+            if !nodes.is_empty() {
+                println!("{what} {}", nodes.describe());
             }
         }
     }

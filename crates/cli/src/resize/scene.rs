@@ -10,7 +10,7 @@ use causeway_membership::{DomainView, Job};
 use causeway_mesh::{LinkStatistics, Mesh};
 use causeway_mover::Platform;
 use causeway_placement::{
-    Link, Links, Node, Observation, Pool, Profile, READING_GAP_MAX, Workload,
+    Link, Links, Node, Observation, Pool, Profile, READING_GAP_MAX, Standing, Workload,
 };
 use causeway_snapshot::Survey;
 use causeway_wire::inquiry::{self, Answers, Inquiry, NodeQuestion};
@@ -67,7 +67,8 @@ pub async fn ask_agent<T: DeserializeOwned>(
     let stream = mesh.connect(node.0, inquiry::NODE_SERVICE, Lane::Control);
     let (mut reader, mut writer) = stream.messages();
     writer.send(&question).await?;
-    reader.expect().await
+    let answer: Vec<u8> = reader.expect().await?;
+    codec::decode(&answer)
 }
 
 pub struct Scene<'a> {
@@ -112,6 +113,23 @@ impl<'a> Scene<'a> {
         }
     }
 
+    /// The node of this name, if it does not answer and no live node or domain has the name.
+    pub fn silent_node(&self, name: &str) -> Option<NodeId> {
+        self.pool.place(name).err()?;
+        let silent =
+            super::pool_of_names(&self.domains, self.domains.iter().flat_map(|at| &at.silent));
+        silent.node_named(name).ok().map(|node| node.id)
+    }
+
+    /// Why a node takes no part in a resize now.
+    pub fn silence(&self, node: NodeId) -> String {
+        match self.domains.iter().any(|domain| domain.id == node.domain() && domain.is_reachable())
+        {
+            true => format!("node {} does not answer; see `causeway status`", self.node_name(node)),
+            false => self.cut_off(node.domain()),
+        }
+    }
+
     fn cut_off(&self, domain: DomainId) -> String {
         format!(
             "domain {} is cut off; try again when its link is back",
@@ -124,7 +142,9 @@ impl<'a> Scene<'a> {
     }
 
     pub fn node_name(&self, node: NodeId) -> &str {
-        self.pool.node(node).map_or_else(|| self.job.node_name(node), |node| &node.name)
+        let silent = || self.domains.iter().find_map(|domain| domain.silent.get(&node));
+        let name = self.pool.node(node).map(|node| &node.name).or_else(silent);
+        name.map_or_else(|| self.job.node_name(node), String::as_str)
     }
 
     /// Whether a node has all that a rank needs. The target checks again before a move.
@@ -176,7 +196,8 @@ impl<'a> Scene<'a> {
             let answer = ask_agent(self.mesh, node.id, NodeQuestion::FreeBytes);
             Some((node.id, tokio::time::timeout(MEMORY_WAIT, answer).await.ok()?.ok()?))
         };
-        join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
+        let running = nodes.iter().filter(|node| node.standing != Standing::Stopped);
+        join_all(running.map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Watches the job until it repeats itself. `None` means that a rank gave no profile.
@@ -237,9 +258,7 @@ impl<'a> Scene<'a> {
                 .await
                 .is_ok()
         };
-        let silent = || {
-            Refusal(format!("node {} does not answer; see `causeway status`", self.node_name(node)))
-        };
+        let silent = || Refusal(self.silence(node));
         tokio::select! {
             answers = exchange => answers.ok().with_context(silent),
             () = tokio::time::sleep(INQUIRY_WAIT) => Err(silent().into()),

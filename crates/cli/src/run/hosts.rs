@@ -1,6 +1,6 @@
 //! Placing ranks on nodes that the user names, as `mpiexec` does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -13,24 +13,48 @@ use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, Seat, WorldId};
 pub struct Host {
     name: String,
     slots: Option<u32>,
+    /// The most ranks that it may start with.
+    slots_max: Option<u32>,
 }
 
 impl FromStr for Host {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let wrong =
-            || format!("expected NODE, NODE:N or NODE slots=N with N above zero, not {text:?}");
-        let (name, slots) = match text.split_once(':').or_else(|| text.split_once("slots=")) {
-            Some((name, slots)) => (
-                name,
-                Some(slots.trim().parse().ok().filter(|&slots| slots > 0).ok_or_else(wrong)?),
-            ),
-            None => (text, None),
+        let wrong = |word: &str| {
+            format!("expected NODE, NODE:N or NODE slots=N with N above zero, not {word:?}")
         };
-        let name = Some(name.trim())
-            .filter(|name| !name.is_empty() && !name.contains(char::is_whitespace));
-        Ok(Self { name: name.ok_or_else(wrong)?.into(), slots })
+        let count = |word: &str| {
+            word.parse().ok().filter(|&count: &u32| count > 0).ok_or_else(|| wrong(text))
+        };
+        let tight = |text: &str, sign| Vec::from_iter(text.split(sign).map(str::trim)).join(sign);
+        let entry = tight(&tight(text, ":"), "=");
+        let mut words = entry.split_whitespace();
+        let first = words.next().unwrap_or_default();
+        let (name, mut slots) = match first.split_once(':') {
+            Some((name, slots)) => (name, Some(count(slots)?)),
+            None => (first, None),
+        };
+        let mut slots_max = None;
+        for word in words {
+            let (key, value) = word.split_once('=').ok_or_else(|| wrong(text))?;
+            match key.to_ascii_lowercase().as_str() {
+                "slots" | "cpu" | "count" => slots = Some(count(value)?),
+                "max_slots" | "max-slots" => slots_max = Some(count(value)?),
+                // These say how a launcher reaches the node, and its agent is already there.
+                "ifhn" | "user" | "username" | "port" => {}
+                _ => return Err(wrong(word)),
+            }
+        }
+        let name = name.rsplit('@').next().filter(|name| !name.is_empty() && !name.contains('='));
+        if slots.zip(slots_max).is_some_and(|(slots, most)| slots > most) {
+            return Err(format!("{text:?} has more slots than max_slots"));
+        }
+        Ok(Self {
+            name: name.ok_or_else(|| wrong(text))?.into(),
+            slots: slots.or(slots_max),
+            slots_max,
+        })
     }
 }
 
@@ -95,7 +119,25 @@ pub fn deal(
         world: WorldId(0),
         program,
     };
-    Ok((0..).zip(programs).zip(nodes.cycle()).map(seat).collect())
+    let seats = Vec::from_iter((0..).zip(programs).zip(nodes.cycle()).map(seat));
+    require_within_limits(pool, hosts, &seats)?;
+    Ok(seats)
+}
+
+fn require_within_limits(pool: &Pool, hosts: &[Host], seats: &[Seat]) -> anyhow::Result<()> {
+    let mut room: BTreeMap<NodeId, (&str, u64)> = BTreeMap::new();
+    for host in hosts {
+        let most = host.slots_max.unwrap_or(u32::MAX);
+        room.entry(node(pool, host)?.id).or_insert((&host.name, 0)).1 += u64::from(most);
+    }
+    for seat in seats {
+        if let Some((name, room)) = room.get_mut(&seat.node) {
+            *room = room
+                .checked_sub(1)
+                .with_context(|| format!("{name} would get more ranks than its max_slots"))?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -110,12 +152,23 @@ mod tests {
             clean
         );
         assert_eq!(parse("a:2 # first\rb\rc:4\r").unwrap(), clean);
-        assert_eq!(clean[0], Host { name: "a".into(), slots: Some(2) });
+        assert_eq!(clean[0], Host { name: "a".into(), slots: Some(2), slots_max: None });
+    }
+
+    #[test]
+    fn what_other_launchers_need_to_reach_a_node_is_passed_over() {
+        let dressed = "a:2 ifhn=10.0.0.1\nme@b user=me port=22\nc\tSlots = 4\n";
+        assert_eq!(parse(dressed).unwrap(), parse("a:2\nb\nc:4\n").unwrap());
+        let limits = parse("a slots=2 max_slots=8\nb max-slots=3").unwrap();
+        let limits = Vec::from_iter(limits.iter().map(|host| (host.slots, host.slots_max)));
+        assert_eq!(limits, [(Some(2), Some(8)), (Some(3), Some(3))]);
     }
 
     #[test]
     fn a_bad_line_is_named() {
-        for text in ["a\nb:0", "a\nb c", "a\n:3", "#\nb:two"] {
+        for text in
+            ["a\nb:0", "a\nb c", "a\n:3", "#\nb:two", "a\nb slot=2", "a\nb slots=4 max_slots=2"]
+        {
             assert!(parse(text).unwrap_err().to_string().starts_with("line 2: "), "{text:?}");
         }
     }

@@ -1,5 +1,6 @@
 //! `causeway run`: starts a job, and stays as its console until it has ended or leaves it to a daemon.
 
+mod attendant;
 mod book;
 mod console;
 mod daemon;
@@ -7,6 +8,7 @@ mod detach;
 mod hosts;
 mod hydra;
 mod input;
+mod meter;
 mod options;
 mod output;
 mod patient;
@@ -160,7 +162,8 @@ async fn run(
         programs.iter().map(|program| program.directory.clone().into()).chain(history.clone()),
     );
 
-    let secrets = [cluster.file.clone(), cluster.file.with_file_name("credentials")];
+    let mut secrets = vec![cluster.file.clone(), cluster.file.with_file_name("credentials")];
+    secrets.extend(crate::fleet::Fleets::load(cluster)?.files().map(Into::into));
     let scope = Scope {
         directories: roots,
         secrets: secrets.iter().filter_map(|path| path.canonicalize().ok()).collect(),
@@ -224,6 +227,7 @@ async fn run(
         None => create(client, spec, seats, options.name.is_none()).await?,
         Some(job) => job.clone(),
     };
+    let attendant = attendant::Attendant::start(client, &job)?;
     tokio::spawn(crate::resize::advice::watch(
         client.mesh().clone(),
         client.watch(job.clone()),
@@ -242,6 +246,7 @@ async fn run(
         status = supervise::until_closed(client, job.clone(), &console, &protector) => status,
         status = interrupted => status,
     }?;
+    attendant.finish().await;
     record.map(|record| record.ended(status.into(), options.elastic)).transpose()?;
     Ok(status)
 }
@@ -287,11 +292,15 @@ async fn create(
     seats: Vec<Seat>,
     may_rename: bool,
 ) -> anyhow::Result<Arc<Job>> {
-    match client.create(spec.clone(), seats.clone()).await {
-        Err(error) if may_rename && !error.is::<causeway_control::NoLeader>() => {
-            let name = format!("{}-{:04x}", spec.name, rand::random::<u16>());
-            client.create(JobSpec { name, ..spec }, seats).await
+    let mut name = spec.name.clone();
+    loop {
+        match client.create(JobSpec { name: name.clone(), ..spec.clone() }, seats.clone()).await {
+            Err(error)
+                if may_rename && error.to_string() == causeway_membership::name_taken(&name) =>
+            {
+                name = format!("{}-{:04x}", spec.name, rand::random::<u16>());
+            }
+            created => return created,
         }
-        created => created,
     }
 }

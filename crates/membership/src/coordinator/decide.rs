@@ -137,6 +137,7 @@ impl Coordinator {
     pub(super) fn describe_cut(&self, cut: Cut) -> String {
         let name = |domain| self.settings.domain_name(domain);
         match cut {
+            Cut::FromHome(domain) if let Some(objection) = self.objection(domain) => objection,
             Cut::FromHome(domain) => {
                 format!("domain {} is cut off: no relay of it answers", name(domain))
             }

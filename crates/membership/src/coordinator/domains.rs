@@ -9,10 +9,13 @@ use crate::job::span;
 use crate::messages::FromHerald;
 use crate::planted::{Bug, planted};
 use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, TICK, Vigil};
-use crate::{NodeInfo, Report};
+use crate::{NodeInfo, Rejection, Report};
 
 /// The most nodes in one domain.
 const NODES_MAX: usize = 1 << 16;
+
+/// For this long, a command that names a node is told that it is silent, and not that there is none.
+const NAME_MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
 pub(super) struct Domains {
@@ -21,6 +24,10 @@ pub(super) struct Domains {
     answered: BTreeMap<DomainId, Duration>,
     /// Since when every live relay of its domain has called each node silent.
     silent_since: BTreeMap<NodeId, Duration>,
+    /// The nodes that a relay has stopped listing, with their names and when.
+    unlisted: BTreeMap<NodeId, (String, Duration)>,
+    /// The last that each domain has objected to, until it answers a ping.
+    objections: BTreeMap<DomainId, Rejection>,
 }
 
 #[derive(Debug, Default)]
@@ -31,6 +38,8 @@ struct HeraldView {
     pings_open: u32,
     unreachable: BTreeSet<DomainId>,
     nodes: BTreeMap<NodeId, NodeInfo>,
+    /// Those of `nodes` that have drained themselves, and whether each has been told that it is empty.
+    drained: BTreeMap<NodeId, bool>,
     silent: BTreeSet<NodeId>,
     /// Only reports on each job's current version.
     reports: BTreeMap<JobId, Report>,
@@ -44,12 +53,14 @@ pub(super) enum Cut {
 }
 
 impl Domains {
-    pub fn connect(&mut self, herald: HostId) {
+    pub fn connect(&mut self, herald: HostId, now: Duration) {
+        self.disconnect(herald, now);
         self.heralds.insert(herald, HeraldView::default());
     }
 
-    pub fn disconnect(&mut self, herald: HostId) {
-        self.heralds.remove(&herald);
+    pub fn disconnect(&mut self, herald: HostId, now: Duration) {
+        let nodes = self.heralds.remove(&herald).unwrap_or_default().nodes;
+        remember(&mut self.unlisted, nodes.into_values(), now);
     }
 
     pub fn heralds(&self) -> impl Iterator<Item = HostId> {
@@ -62,13 +73,20 @@ impl Domains {
         let own = span(herald.domain());
         match message {
             FromHerald::Nodes { up, down } => {
-                down.iter().for_each(|node| drop(view.nodes.remove(node)));
+                for node in down.iter().chain(up.iter().map(|node| &node.id)) {
+                    view.drained.remove(node);
+                }
+                let gone = down.iter().filter_map(|node| view.nodes.remove(node));
+                remember(&mut self.unlisted, gone, now);
                 let room = NODES_MAX.saturating_sub(view.nodes.len());
                 let up = up
                     .into_iter()
                     .filter(|node| own.contains(&node.id) && node.is_plain())
                     .take(room);
-                view.nodes.extend(up.map(|node| (node.id, node)));
+                for node in up {
+                    view.drained.extend(node.is_drained.then_some((node.id, false)));
+                    view.nodes.insert(node.id, node);
+                }
             }
             FromHerald::Silent(nodes) => {
                 // At once, since a node that is back may be given ranks before the next tick.
@@ -83,6 +101,10 @@ impl Domains {
                 view.pings_open = view.pings_open.saturating_sub(1);
                 let newest = self.answered.entry(herald.domain()).or_default();
                 *newest = stamp.max(*newest);
+                self.objections.remove(&herald.domain());
+            }
+            FromHerald::Objection(rejection) => {
+                self.objections.insert(herald.domain(), rejection);
             }
             FromHerald::Hello | FromHerald::Report(..) => {}
         }
@@ -116,6 +138,7 @@ impl Domains {
 
     pub fn tick(&mut self, vigil: &Vigil) {
         let now = vigil.now();
+        self.unlisted.retain(|_, (_, since)| now < *since + NAME_MEMORY);
         let suspects = self.heralds.values().flat_map(|view| &view.silent).filter(|node| {
             let mut witnesses = self.live(node.domain(), now).peekable();
             witnesses.peek().is_some()
@@ -182,6 +205,38 @@ impl Domains {
         nodes
     }
 
+    /// The names of a domain's nodes that are listed or lately were, whether or not they answer now.
+    pub fn names(&self, domain: DomainId) -> impl Iterator<Item = (NodeId, &str)> {
+        let listed = self.of(domain).flat_map(|(_, view)| view.nodes.values());
+        let unlisted =
+            self.unlisted.range(span(domain)).map(|(&id, (name, _))| (id, name.as_str()));
+        listed.map(|node| (node.id, node.name.as_str())).chain(unlisted)
+    }
+
+    /// The live nodes that have drained themselves. One may come more than once.
+    pub fn self_drained(&self, now: Duration) -> impl Iterator<Item = NodeId> {
+        let nodes = self.heralds.values().flat_map(|view| view.drained.keys().copied());
+        nodes.filter(move |&node| self.node(node, now).is_some_and(|node| node.is_drained))
+    }
+
+    /// For each relay, the nodes that have drained themselves, are free and have not been told.
+    pub fn take_vacated(&mut self, is_free: impl Fn(NodeId) -> bool) -> Vec<(HostId, Vec<NodeId>)> {
+        let news = self.heralds.iter_mut().map(|(&herald, view)| {
+            let untold = view.drained.iter_mut().filter(|(node, told)| !**told && is_free(**node));
+            let nodes = untold.map(|(&node, told)| {
+                *told = true;
+                node
+            });
+            (herald, Vec::from_iter(nodes))
+        });
+        news.filter(|(_, nodes)| !nodes.is_empty()).collect()
+    }
+
+    /// Why a domain's relays do not follow the leader, if none does.
+    pub fn objection(&self, domain: DomainId, now: Duration) -> Option<Rejection> {
+        self.objections.get(&domain).copied().filter(|_| !self.is_live(domain, now))
+    }
+
     fn of(&self, domain: DomainId) -> impl Iterator<Item = (HostId, &HeraldView)> {
         let span = span(domain);
         self.heralds.range(span.start().0..=span.end().0).map(|(&herald, view)| (herald, view))
@@ -190,5 +245,17 @@ impl Domains {
     fn live(&self, domain: DomainId, now: Duration) -> impl Iterator<Item = (HostId, &HeraldView)> {
         let is_fresh = move |stamp| now.saturating_sub(stamp) <= DOMAIN_SILENCE;
         self.of(domain).filter(move |(_, view)| view.answered.is_some_and(is_fresh))
+    }
+}
+
+fn remember(
+    unlisted: &mut BTreeMap<NodeId, (String, Duration)>,
+    nodes: impl Iterator<Item = NodeInfo>,
+    now: Duration,
+) {
+    for node in nodes {
+        if unlisted.len() < NODES_MAX {
+            unlisted.insert(node.id, (node.name, now));
+        }
     }
 }

@@ -6,6 +6,7 @@ mod ballot;
 mod consoles;
 mod decide;
 mod domains;
+mod draining;
 #[cfg(test)]
 mod model;
 mod nodes;
@@ -20,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{DomainId, HostId, JobId};
+use causeway_wire::{DomainId, HostId, JobId, NodeId};
 
 use self::decide::Timers;
 use self::domains::Domains;
@@ -28,7 +29,7 @@ use self::requests::Held;
 use crate::messages::{FromCommand, FromHerald, Link, ToCommand, ToHerald};
 use crate::planted::{Bug, planted};
 use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, Vigil};
-use crate::{Event, Item, Job, Record, Registry};
+use crate::{Event, Item, Job, Record, Registry, WallTime};
 
 /// The most jobs that a cluster holds at once, ended ones apart.
 pub(crate) const JOBS_MAX: usize = 1024;
@@ -38,11 +39,18 @@ pub struct Settings {
     pub domain_names: BTreeMap<DomainId, String>,
     pub node_timeout: Duration,
     pub console_timeout: Duration,
+    /// The time of day at which the clock that the coordinator is given read zero.
+    pub clock_origin: WallTime,
 }
 
 impl Settings {
     pub fn new(domain_names: BTreeMap<DomainId, String>) -> Self {
-        Self { domain_names, node_timeout: NODE_TIMEOUT, console_timeout: CONSOLE_TIMEOUT }
+        Self {
+            domain_names,
+            node_timeout: NODE_TIMEOUT,
+            console_timeout: CONSOLE_TIMEOUT,
+            clock_origin: WallTime(1),
+        }
     }
 
     fn domain_name(&self, domain: DomainId) -> String {
@@ -76,6 +84,8 @@ pub struct Coordinator {
     /// Jobs with a record on its way into the log. One at a time, so each is decided on the last.
     appending: BTreeSet<JobId>,
     is_creating: bool,
+    /// Present while a drain or an undrain is on its way into the log, with the nodes that it drains.
+    proposed_drains: Option<BTreeSet<NodeId>>,
     /// Jobs whose next event may have become due.
     stale: BTreeSet<JobId>,
     orders: Vec<Order>,
@@ -104,6 +114,7 @@ impl Coordinator {
             held: Vec::new(),
             appending: BTreeSet::new(),
             is_creating: false,
+            proposed_drains: None,
             stale: BTreeSet::new(),
             orders: Vec::new(),
         }
@@ -145,10 +156,10 @@ impl Coordinator {
                     jobs: self.registry.live().values().filter(concerned).cloned().collect(),
                 };
                 self.orders.push(Order::ToHerald(herald, lead));
-                self.domains.connect(herald);
+                self.domains.connect(herald, now);
                 self.ping();
             }
-            Link::Down => self.domains.disconnect(herald),
+            Link::Down => self.domains.disconnect(herald, now),
             Link::Message(FromHerald::Report(job, report)) => {
                 if self.registry.live().get(&job).is_some_and(|at| at.version() == report.version) {
                     self.domains.set_report(herald, job, report);
@@ -206,11 +217,12 @@ impl Coordinator {
                 before = self.registry.job(*job).map(|job| job.domains()).unwrap_or_default();
             }
             Record::Create { .. } => self.is_creating = false,
-            Record::Found { .. } => {}
+            Record::Drain(_) | Record::Undrain(_) => self.proposed_drains = None,
+            Record::Found { .. } | Record::Measure(..) => {}
         }
         let Some(job) = self.registry.apply(record) else { return };
         let item = match record.clone() {
-            Record::Append { job, version, event } => Item::Event { job, version, event },
+            Record::Append { job, version, event, .. } => Item::Event { job, version, event },
             _ => Item::Whole(job.clone()),
         };
         let after = job.domains();
@@ -241,6 +253,7 @@ impl Coordinator {
     pub fn tick(&mut self, now: Duration) {
         self.vigil.observe(now);
         self.domains.tick(&self.vigil);
+        self.announce_vacated();
         self.ping();
         self.stale.extend(self.registry.live().keys());
     }
@@ -263,8 +276,17 @@ impl Coordinator {
     fn append(&mut self, job: &Job, event: Event) {
         if self.appending.insert(job.id()) {
             let (job, version, event) = (job.id(), job.version(), Arc::new(event));
-            self.orders.push(Order::Propose(Record::Append { job, version, event }));
+            self.orders.push(Order::Propose(Record::Append {
+                job,
+                version,
+                event,
+                time: self.wall_time(),
+            }));
         }
+    }
+
+    fn wall_time(&self) -> WallTime {
+        WallTime(self.settings.clock_origin.0 + self.vigil.now().as_millis() as u64)
     }
 
     fn ping(&mut self) {

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causeway_wire::{DomainId, NodeId};
+use causeway_wire::{Change, DomainId, NODE_RANKS_MAX, NodeId};
 
 use super::Coordinator;
+use crate::job::span;
 use crate::{Job, NodeInfo, NodeUse};
 
 impl Coordinator {
@@ -25,7 +26,9 @@ impl Coordinator {
 
     /// The nodes of a domain that can be offered to a job.
     pub(super) fn open_nodes(&self, domain: DomainId) -> Vec<&NodeInfo> {
-        self.domains.nodes(domain, self.vigil.now())
+        let mut nodes = self.domains.nodes(domain, self.vigil.now());
+        nodes.retain(|node| self.drain_of(node.id).is_none());
+        nodes
     }
 
     /// Live or not. A node that is missing is free.
@@ -39,6 +42,53 @@ impl Coordinator {
                 uses.entry(node).or_default().allocated_to.push(id);
             }
         }
+        let self_drained = self.domains.self_drained(self.vigil.now());
+        for node in self.registry.drained().keys().copied().chain(self_drained) {
+            uses.entry(node).or_default().drain = self.drain_of(node);
+        }
         uses
+    }
+
+    /// The nodes of a domain that do not answer, but lately did, or are held or drained.
+    pub(super) fn silent_nodes(&self, domain: DomainId) -> BTreeMap<NodeId, String> {
+        let drained = self.registry.drained().range(span(domain)).map(|(&id, name)| (id, &**name));
+        let held = self.registry.live().values().flat_map(|job| {
+            job.hosts().range(span(domain)).map(|&node| (node, job.node_name(node)))
+        });
+        let known = BTreeMap::from_iter(self.domains.names(domain).chain(drained).chain(held));
+        let silent =
+            known.into_iter().filter(|&(id, _)| self.domains.node(id, self.vigil.now()).is_none());
+        silent.map(|(id, name)| (id, name.to_owned())).collect()
+    }
+
+    /// Why the nodes that a change gives ranks cannot take them.
+    pub(super) fn refuse_change(&self, job: &Job, change: &Change) -> Option<String> {
+        let targets = match change {
+            Change::Move(moves) => Vec::from_iter(moves.iter().map(|&(_, node)| node)),
+            Change::Join(seats) => Vec::from_iter(seats.iter().map(|seat| seat.node)),
+            Change::Leave(_) | Change::Failure(_) => return None,
+        };
+        // A mover's old copy keeps its place until the move is decided.
+        let nodes = job.map().seats().iter().map(|seat| seat.node).chain(targets.iter().copied());
+        self.refuse_targets(targets.iter().copied(), nodes)
+    }
+
+    /// Why `targets` cannot take ranks, which would leave the job's on `nodes`, one entry a rank.
+    pub(super) fn refuse_targets(
+        &self,
+        targets: impl IntoIterator<Item = NodeId>,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Option<String> {
+        let name = |node| self.domains.node(node, self.vigil.now()).map_or("a node", |at| &at.name);
+        let mut loads: BTreeMap<NodeId, usize> = BTreeMap::new();
+        nodes.into_iter().for_each(|node| *loads.entry(node).or_default() += 1);
+        targets.into_iter().find_map(|node| match loads.get(&node) {
+            _ if self.drain_of(node).is_some() => Some(format!("{} is drained", name(node))),
+            Some(&load) if load > NODE_RANKS_MAX => Some(format!(
+                "{} would have {load} of the job's ranks, and a node takes at most {NODE_RANKS_MAX}",
+                name(node)
+            )),
+            _ => None,
+        })
     }
 }

@@ -11,7 +11,7 @@ use super::{Coordinator, JOBS_MAX, Order};
 use crate::messages::{Reply, Request, ToCommand};
 use crate::timing::{ADOPTION_GRACE, REQUEST_HOLD};
 use crate::{
-    Ending, Event, Job, Misfit, NodeEntry, Outcome, Phase, Record, Resize, Token, Verdict,
+    Ending, Event, Job, Life, Misfit, NodeEntry, Outcome, Phase, Record, Resize, Token, Verdict,
 };
 
 const HELD_MAX: usize = 4096;
@@ -65,7 +65,10 @@ impl Coordinator {
             Request::Domains { wanted } => {
                 let is_live = |&domain| self.domains.is_live(domain, self.vigil.now());
                 let is_ready = wanted.iter().all(is_live) || self.is_overdue(held);
-                (is_ready && self.knows_all_domains()).then(|| Reply::Domains(self.domain_views()))
+                let objection = wanted.iter().find_map(|&domain| self.objection(domain));
+                let reply =
+                    || objection.map_or_else(|| Reply::Domains(self.domain_views()), Reply::Error);
+                (is_ready && self.knows_all_domains()).then(reply)
             }
             Request::Find(name) => Some(match self.registry.find(name) {
                 Some(job) => Reply::Job(job.clone()),
@@ -76,6 +79,19 @@ impl Coordinator {
             Request::History(id) => {
                 self.with_job(*id, |this, job| Some(Reply::History(this.registry.history(job))))
             }
+            Request::Account(id) => self.with_job(*id, |this, job| {
+                Some(Reply::Account(this.registry.account(job, this.wall_time())))
+            }),
+            Request::Measure(id, epoch, measure) => {
+                let record = || Order::Propose(Record::Measure(*id, *epoch, measure.clone()));
+                self.orders.extend(self.overflow().is_none().then(record));
+                Some(Reply::Logged)
+            }
+            Request::Drain(nodes) => self.drain(nodes),
+            Request::Undrain(nodes) => self.undrain(nodes),
+            Request::AwaitWarning(id) => self.with_job(*id, |this, job| {
+                (job.life() != Life::Running || this.is_warned(job)).then_some(Reply::Logged)
+            }),
             Request::Create { spec, seats } => self.create(held, spec, seats),
             Request::Resize(id, resize) => {
                 self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
@@ -172,20 +188,27 @@ impl Coordinator {
         {
             Some(format!("a job's name has 1 to {NAME_BYTES_MAX} bytes and no control character"))
         } else if self.registry.running(name).is_some() {
-            Some(format!("a job named {name:?} is running; cancel it, or give another --name"))
+            Some(crate::name_taken(name))
         } else if self.registry.live().len() >= JOBS_MAX {
             Some(format!("the cluster holds its limit of {JOBS_MAX} jobs"))
         } else if codec::encode(spec).len() > SPEC_BYTES_MAX {
             Some(format!("a job's command line has at most {SPEC_BYTES_MAX} bytes"))
         } else {
-            self.overflow()
+            let nodes = seats.iter().map(|seat| seat.node);
+            self.overflow().or_else(|| self.refuse_targets(nodes.clone(), nodes))
         };
         problem.map_or(Ok(()), |problem| Err(Obstacle::Lasting(problem)))?;
         let nodes =
             self.enlist(BTreeSet::new(), seats.iter().map(|seat| seat.node).collect(), None)?;
         Job::new(JobId::default(), token, spec.clone(), seats.to_vec(), &nodes)
             .map_err(|misfit| Obstacle::Lasting(misfit.to_string()))?;
-        Ok(Record::Create { token, spec: spec.clone(), seats: seats.to_vec(), nodes })
+        Ok(Record::Create {
+            token,
+            spec: spec.clone(),
+            seats: seats.to_vec(),
+            nodes,
+            time: self.wall_time(),
+        })
     }
 
     /// Describes `nodes` for the log, if they all answer, and so do their domains and `domains`.
@@ -259,7 +282,8 @@ impl Coordinator {
             Misfit::Busy if resize.base == job.epoch() => Obstacle::Passing(misfit.to_string()),
             _ => Obstacle::Lasting(misfit.to_string()),
         })?;
-        self.overflow().map_or(Ok(()), |reason| Err(Obstacle::Lasting(reason)))?;
+        let problem = self.overflow().or_else(|| self.refuse_change(job, &resize.change));
+        problem.map_or(Ok(()), |reason| Err(Obstacle::Lasting(reason)))?;
         let nodes = self.enlist(job.domains(), nodes, Some(job))?;
         Ok(Event::Begin { token, resize: Arc::new(resize), spawn: None, nodes })
     }

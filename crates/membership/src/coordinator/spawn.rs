@@ -88,6 +88,7 @@ impl Coordinator {
             deadline: SPAWN_DEADLINE,
         };
         job.check(&resize, Some(&spawn)).map_err(|misfit| misfit.to_string())?;
+        self.refuse_change(job, &resize.change).map_or(Ok(()), Err)?;
         Ok(Some(Event::Begin {
             token: Token::default(),
             resize: Arc::new(resize),

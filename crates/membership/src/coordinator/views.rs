@@ -44,8 +44,19 @@ impl Coordinator {
             relays: self.domains.live_heralds(id, now).collect(),
             nodes: self.domains.nodes(id, now).into_iter().cloned().collect(),
             uses: uses.range(crate::job::span(id)).map(|(&id, at)| (id, at.clone())).collect(),
+            silent: self.silent_nodes(id),
+            objection: self.objection(id),
         };
         self.settings.domain_names.iter().map(view).collect()
+    }
+
+    pub(super) fn objection(&self, domain: DomainId) -> Option<String> {
+        let rejection = self.domains.objection(domain, self.vigil.now())?;
+        Some(format!(
+            "the relays of {} do not believe the leading registrar, since {rejection}. The registrars' \
+             disks were lost or set back: see \"Registrars\" in docs/epochs.md",
+            self.settings.domain_name(domain)
+        ))
     }
 
     /// What a job's rollback, its attempt, or else its ending, waits for in each domain.

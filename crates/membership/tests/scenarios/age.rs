@@ -28,13 +28,16 @@ fn entry(number: u32) -> NodeEntry {
 fn create(registry: &mut Registry, token: u64) -> JobId {
     let seat = |member| Seat { member: MemberId(member), node: entry(0).id, ..seats()[0] };
     let (token, seats, nodes) = (Token(token), (0..RANKS).map(seat).collect(), vec![entry(0)]);
-    registry.apply(&Record::Create { token, spec: spec(false), seats, nodes }).unwrap().id()
+    registry
+        .apply(&Record::Create { token, spec: spec(false), seats, nodes, time: Default::default() })
+        .unwrap()
+        .id()
 }
 
 fn append(registry: &mut Registry, job: JobId, events: impl IntoIterator<Item = Event>) {
     for event in events.into_iter().map(Arc::new) {
         let version = registry.live()[&job].version();
-        registry.apply(&Record::Append { job, version, event }).unwrap();
+        registry.apply(&Record::Append { job, version, event, time: Default::default() }).unwrap();
     }
 }
 

@@ -32,6 +32,7 @@ pub fn node(domain: u8) -> NodeInfo {
         cores: 1,
         memory_bytes: 1,
         cpu_features: Vec::new(),
+        is_drained: false,
     }
 }
 

@@ -379,6 +379,7 @@ impl Host for Node {
             cores: 4,
             memory_bytes: 1 << 30,
             cpu_features: Vec::new(),
+            is_drained: false,
         };
         self.follower = Some(Follower::new(info, self.bookmark.clone()));
         self.moves.clear();

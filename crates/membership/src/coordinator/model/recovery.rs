@@ -122,6 +122,7 @@ impl State {
             cores: 1,
             memory_bytes: 0,
             cpu_features: vec![],
+            is_drained: false,
         };
         let live = self.nodes.iter().filter(|node| !self.ghost.lost.contains(&node.id));
         let live: Vec<_> = live.map(describe).collect();

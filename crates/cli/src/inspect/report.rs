@@ -1,0 +1,233 @@
+//! `causeway report`: what each phase of a job took, did and cost. These types are the JSON form.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use causeway_membership::{Account, AccountPhase, Job, PhaseKind, WallTime};
+use causeway_mesh::Cluster;
+use indicatif::DecimalBytes;
+use serde::Serialize;
+
+use super::table::{plain, table};
+use crate::fleet::Fleets;
+
+#[derive(Serialize)]
+pub struct Report {
+    job: String,
+    id: String,
+    state: &'static str,
+    exit_code: Option<u8>,
+    cause: Option<String>,
+    began: String,
+    ended: Option<String>,
+    phases: Vec<Phase>,
+    total: Sums,
+}
+
+#[derive(Serialize)]
+struct Phase {
+    /// Absent while its resize is undecided.
+    epoch: Option<u32>,
+    change: &'static str,
+    began: String,
+    ended: String,
+    /// Why ranks were lost.
+    cause: Option<String>,
+    /// Sends and collective calls for each rank, and that as a multiple of the first measured phase's.
+    calls_per_second: Option<f64>,
+    speed: Option<f64>,
+    domains: BTreeMap<String, Domain>,
+    #[serde(flatten)]
+    sums: Sums,
+}
+
+#[derive(Default, Serialize)]
+struct Domain {
+    ranks: u32,
+    nodes: u32,
+    node_hours: f64,
+    sent_bytes: u64,
+    cost: Option<f64>,
+}
+
+#[derive(Default, Serialize)]
+struct Sums {
+    seconds: f64,
+    node_hours: f64,
+    wide_area_bytes: u64,
+    /// For resizes and rollbacks.
+    stall_seconds: f64,
+    snapshots: u32,
+    snapshot_stall_seconds: f64,
+    recoveries: u32,
+    /// The job's time that rollbacks undid.
+    undone_seconds: f64,
+    /// Absent if nothing that it used has a price.
+    cost: Option<f64>,
+}
+
+/// As RFC 3339 writes it, in UTC.
+pub fn timestamp(time: WallTime) -> String {
+    humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + time.since(WallTime(0))).to_string()
+}
+
+/// The same without its milliseconds, for a table.
+pub fn brief(timestamp: &str) -> String {
+    format!("{}Z", timestamp.split('.').next().unwrap_or_default())
+}
+
+fn add_costs(costs: impl IntoIterator<Item = Option<f64>>) -> Option<f64> {
+    costs.into_iter().flatten().reduce(|a, b| a + b)
+}
+
+impl Report {
+    pub fn new(job: &Job, account: &Account, cluster: &Cluster, fleets: &Fleets) -> Self {
+        let ends = account.phases().iter().skip(1).map(|next| next.began).chain([account.until()]);
+        let phases = account.phases().iter().zip(ends);
+        let mut phases =
+            Vec::from_iter(phases.map(|(phase, end)| Phase::new(phase, end, cluster, fleets)));
+        let first =
+            phases.iter().find_map(|phase| phase.calls_per_second.filter(|&rate| rate > 0.0));
+        let mut total = Sums::default();
+        for phase in &mut phases {
+            phase.speed = phase.calls_per_second.zip(first).map(|(rate, first)| rate / first);
+            total.add(&phase.sums);
+        }
+        Self {
+            job: job.spec().name.clone(),
+            id: job.id().to_string(),
+            state: super::status::state(job),
+            exit_code: job.is_closed().then(|| job.exit_code()),
+            cause: job.failure(),
+            began: phases[0].began.clone(),
+            ended: job.is_closed().then(|| timestamp(account.until())),
+            phases,
+            total,
+        }
+    }
+
+    pub fn render(&self) -> String {
+        let rows = self.phases.iter().map(|phase| {
+            let used = phase.domains.iter().filter(|(_, domain)| domain.ranks > 0);
+            let places =
+                used.map(|(name, domain)| format!("{name} {}/{}", domain.ranks, domain.nodes));
+            let head = [
+                phase.epoch.map_or("-".into(), |epoch| epoch.to_string()),
+                phase.change.into(),
+                brief(&phase.began),
+                Vec::from_iter(places).join(", "),
+                phase.speed.map_or("-".into(), |speed| format!("{speed:.2}")),
+            ];
+            [&head[..], &phase.sums.cells()].concat()
+        });
+        let total =
+            [&["total", "", "", "", ""].map(String::from)[..], &self.total.cells()].concat();
+        let head = "EPOCH|CHANGE|BEGAN|RANKS/NODES|SPEED|TIME|STALL|NODE-HOURS|WIDE AREA|COST";
+        let mut text = table(head, rows.chain([total]));
+        for line in self.notes() {
+            text += &(plain(&line) + "\n");
+        }
+        text
+    }
+
+    fn notes(&self) -> Vec<String> {
+        let recoveries = self.phases.iter().filter_map(|phase| {
+            let undone = match phase.change {
+                "rollback" => {
+                    format!("; {:.1} s of work was done again", phase.sums.undone_seconds)
+                }
+                _ => String::new(),
+            };
+            Some(format!("Recovery in epoch {}: {}{undone}", phase.epoch?, phase.cause.as_ref()?))
+        });
+        let Sums { snapshots, snapshot_stall_seconds: stall, .. } = self.total;
+        let snapshots = (snapshots > 0)
+            .then(|| format!("Snapshots: {snapshots}, for {stall:.2} s of the stalls"));
+        let end = match (self.exit_code, &self.cause) {
+            (None, _) => format!("Job {} is {}", self.job, self.state),
+            (Some(code), None) => format!("Job {} ended with status {code}", self.job),
+            (Some(code), Some(cause)) => {
+                format!("Job {} ended with status {code}: {cause}", self.job)
+            }
+        };
+        recoveries.chain(snapshots).chain([end]).collect()
+    }
+}
+
+impl Phase {
+    fn new(phase: &AccountPhase, ended: WallTime, cluster: &Cluster, fleets: &Fleets) -> Self {
+        let ids = phase.domains.keys().chain(phase.measure.sent_bytes.keys());
+        let domains = BTreeMap::from_iter(ids.map(|&id| {
+            let used = phase.domains.get(&id).copied().unwrap_or_default();
+            let node_hours = used.node_time.as_secs_f64() / 3600.0;
+            let sent_bytes = phase.measure.sent_bytes.get(&id).copied().unwrap_or(0);
+            let cost = fleets.get(id).and_then(|fleet| {
+                let nodes = fleet.price_per_node_hour.map(|price| price * node_hours);
+                add_costs([
+                    nodes,
+                    fleet.price_per_gb_sent.map(|price| price * sent_bytes as f64 / 1e9),
+                ])
+            });
+            (
+                cluster.domain_name(id),
+                Domain { ranks: used.ranks, nodes: used.nodes, node_hours, sent_bytes, cost },
+            )
+        }));
+        let watched = Some(phase.measure.watched.as_secs_f64()).filter(|&seconds| seconds > 0.0);
+        Self {
+            epoch: phase.commit.map(|(epoch, _)| epoch.0),
+            change: match phase.kind {
+                PhaseKind::Start => "start",
+                PhaseKind::Move => "move",
+                PhaseKind::Join => "join",
+                PhaseKind::Spawn => "spawn",
+                PhaseKind::Leave => "leave",
+                PhaseKind::Failure => "failure",
+                PhaseKind::Rollback => "rollback",
+                PhaseKind::Several => "several",
+            },
+            began: timestamp(phase.began),
+            ended: timestamp(ended),
+            cause: phase.cause.clone(),
+            calls_per_second: watched.map(|seconds| phase.measure.calls as f64 / seconds),
+            speed: None,
+            sums: Sums {
+                seconds: ended.since(phase.began).as_secs_f64(),
+                node_hours: domains.values().fold(0.0, |sum, domain| sum + domain.node_hours),
+                wide_area_bytes: domains.values().map(|domain| domain.sent_bytes).sum(),
+                stall_seconds: phase.stall.as_secs_f64(),
+                snapshots: phase.snapshots,
+                snapshot_stall_seconds: phase.snapshot_stall.as_secs_f64(),
+                recoveries: phase.recoveries,
+                undone_seconds: phase.undone.as_secs_f64(),
+                cost: add_costs(domains.values().map(|domain| domain.cost)),
+            },
+            domains,
+        }
+    }
+}
+
+impl Sums {
+    fn add(&mut self, more: &Self) {
+        self.seconds += more.seconds;
+        self.node_hours += more.node_hours;
+        self.wide_area_bytes += more.wide_area_bytes;
+        self.stall_seconds += more.stall_seconds;
+        self.snapshots += more.snapshots;
+        self.snapshot_stall_seconds += more.snapshot_stall_seconds;
+        self.recoveries += more.recoveries;
+        self.undone_seconds += more.undone_seconds;
+        self.cost = add_costs([self.cost, more.cost]);
+    }
+
+    fn cells(&self) -> [String; 5] {
+        [
+            humantime::format_duration(Duration::from_secs(self.seconds.round() as u64))
+                .to_string(),
+            format!("{:.2} s", self.stall_seconds + self.snapshot_stall_seconds),
+            format!("{:.3}", self.node_hours),
+            DecimalBytes(self.wide_area_bytes).to_string(),
+            self.cost.map_or("-".into(), |cost| format!("{cost:.2}")),
+        ]
+    }
+}

@@ -1,0 +1,108 @@
+//! How a node drains itself: a command on its machine tells the agent, which tells its relays.
+//!
+//! The socket is abstract, so the command needs no option to find it. Such a socket has no mode, so
+//! each end checks who the other is.
+
+mod mark;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{UnixListener, UnixStream};
+
+pub(crate) use self::mark::DrainMark;
+use crate::Follower;
+
+const SOCKET_PREFIX: &str = "causeway-drain-";
+
+/// The command sends this. The agent answers with a line that names the node, and
+/// with [`EMPTY`] once no job holds the node.
+const DRAIN: u8 = b'd';
+const EMPTY: u8 = b'e';
+const ANSWER_BYTES_MAX: u64 = 4096;
+
+/// Outlasts a shortage of descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
+
+/// Takes requests for the node called `node_name`, for as long as the runtime lasts.
+pub fn listen(follower: Follower, node_name: String) -> io::Result<()> {
+    let name = format!("{SOCKET_PREFIX}{:016x}", rand::random::<u64>());
+    let listener =
+        std::os::unix::net::UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
+    listener.set_nonblocking(true)?;
+    let listener = UnixListener::from_std(listener)?;
+    tokio::spawn(async move {
+        loop {
+            let Ok((stream, _)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            let served = serve(follower.clone(), node_name.clone(), stream);
+            tokio::spawn(async { served.await.inspect_err(|error| tracing::info!("{error:#}")) });
+        }
+    });
+    Ok(())
+}
+
+fn may_drain(commands_user: u32, agents_user: u32) -> bool {
+    commands_user == agents_user || commands_user == 0
+}
+
+async fn serve(
+    follower: Follower,
+    node_name: String,
+    mut stream: UnixStream,
+) -> anyhow::Result<()> {
+    let user = stream.peer_cred()?.uid();
+    ensure!(
+        may_drain(user, rustix::process::geteuid().as_raw()),
+        "user {user} may not drain this node"
+    );
+    ensure!(stream.read_u8().await? == DRAIN, "a request to drain was not understood");
+    if let Err(error) = follower.set_drained(true) {
+        tracing::warn!("{node_name} is drained only until its agent restarts: {error:#}");
+    }
+    stream.write_all(format!("{node_name}\n").as_bytes()).await?;
+    tokio::select! {
+        () = follower.vacated() => Ok(stream.write_u8(EMPTY).await?),
+        _ = stream.read_u8() => Ok(()),
+    }
+}
+
+/// The sockets of the agents on this machine, whoever runs them.
+pub fn agents() -> anyhow::Result<BTreeSet<String>> {
+    let sockets =
+        std::fs::read("/proc/net/unix").context("cannot look for agents in /proc/net/unix")?;
+    let sockets = String::from_utf8_lossy(&sockets);
+    let names = sockets.lines().filter_map(|line| line.split_once(" @")).map(|(_, name)| name);
+    Ok(names.filter(|name| name.starts_with(SOCKET_PREFIX)).map(String::from).collect())
+}
+
+/// A command's connection to an agent that has drained its node.
+pub struct Visit {
+    pub node_name: String,
+    stream: BufReader<UnixStream>,
+}
+
+impl Visit {
+    /// `None` means that the agent has gone, or is another user's.
+    pub async fn drain(socket: &str) -> Option<Self> {
+        let mut stream = BufReader::new(UnixStream::connect(format!("\0{socket}")).await.ok()?);
+        let user = stream.get_ref().peer_cred().ok()?.uid();
+        may_drain(rustix::process::geteuid().as_raw(), user).then_some(())?;
+        stream.write_u8(DRAIN).await.ok()?;
+        let mut answer = String::new();
+        (&mut stream).take(ANSWER_BYTES_MAX).read_line(&mut answer).await.ok()?;
+        Some(Self { node_name: answer.strip_suffix('\n')?.replace(char::is_control, " "), stream })
+    }
+
+    /// Gives the node's name once no job holds it, or `None` if the agent ends first.
+    pub async fn await_empty(mut self) -> Option<String> {
+        (self.stream.read_u8().await.ok()? == EMPTY).then_some(self.node_name)
+    }
+}

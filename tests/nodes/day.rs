@@ -1,0 +1,1 @@
+//! The page that takes an operator through a day.

@@ -1,0 +1,74 @@
+"""Stands in for the three clouds' metadata services, on this host's loopback address alone.
+
+    metadata.py PORT NOTICE_FILE
+
+The machine is being evicted once NOTICE_FILE exists. Each request is printed with its status.
+"""
+
+import json
+import sys
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
+
+PORT, NOTICE = int(sys.argv[1]), Path(sys.argv[2])
+OWN_NAME = "burst_3"
+
+
+def azure_event(kind: str, machine: str) -> dict[str, object]:
+    return {"EventId": "1", "EventType": kind, "ResourceType": "VirtualMachine", "Resources": [machine]}
+
+
+class Service(BaseHTTPRequestHandler):
+    tokens_issued = 0
+    token_uses = 0
+
+    def do_PUT(self) -> None:
+        seconds = int(self.headers.get("X-aws-ec2-metadata-token-ttl-seconds", "0"))
+        if self.path != "/latest/api/token" or not 1 <= seconds <= 21600:
+            return self.answer(400)
+        Service.tokens_issued, Service.token_uses = Service.tokens_issued + 1, 0
+        return self.answer(200, f"token-{Service.tokens_issued}")
+
+    def do_GET(self) -> None:
+        url = urlsplit(self.path)
+        if url.path == "/latest/meta-data/spot/instance-action":
+            self.answer_as_amazon()
+        elif url.path == "/computeMetadata/v1/instance/preempted":
+            is_proper = self.headers.get("Metadata-Flavor") == "Google"
+            self.answer(200 if is_proper else 403, "TRUE" if NOTICE.exists() else "FALSE")
+        elif self.headers.get("Metadata") != "true" or "api-version" not in parse_qs(url.query):
+            self.answer(400)
+        elif url.path == "/metadata/instance/compute/name" and parse_qs(url.query).get("format") == ["text"]:
+            self.answer(200, OWN_NAME)
+        elif url.path == "/metadata/scheduledevents":
+            events = [azure_event("Preempt", "burst_30"), azure_event("Freeze", OWN_NAME)]
+            events += [azure_event("Preempt", OWN_NAME)] * NOTICE.exists()
+            self.answer(200, json.dumps({"DocumentIncarnation": 1, "Events": events}))
+        else:
+            self.answer(404)
+
+    def answer_as_amazon(self) -> None:
+        """A token lasts for one request here, so that a test sees one expire."""
+        Service.token_uses += 1
+        if self.headers.get("X-aws-ec2-metadata-token") != f"token-{Service.tokens_issued}" or Service.token_uses > 1:
+            self.answer(401)
+        elif NOTICE.exists():
+            self.answer(200, json.dumps({"action": "terminate", "time": "2030-01-01T00:02:00Z"}))
+        else:
+            self.answer(404)
+
+    def answer(self, status: int, text: str = "") -> None:
+        self.send_response_only(status)
+        self.send_header("Content-Length", str(len(text)))
+        self.end_headers()
+        self.wfile.write(text.encode())
+        print(self.command, self.path, status, flush=True)
+
+
+server = HTTPServer(("127.0.0.1", PORT), Service, bind_and_activate=False)
+# HTTPServer's own binding looks this host's name up.
+server.socket.bind(server.server_address)
+server.server_activate()
+print("listening", flush=True)
+server.serve_forever()
