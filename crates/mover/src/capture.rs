@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use memmap2::{Advice, MmapMut};
 
-use crate::chunk::{HEAD_BYTES, PLAIN_BYTES_MAX, Packer};
+use crate::chunk::{Effort, HEAD_BYTES, PLAIN_BYTES_MAX, Packer};
 
 /// Small enough that memory is given back while packing, and a whole number of chunks and huge pages.
 const SEGMENT_BYTES: usize = 64 * PLAIN_BYTES_MAX;
@@ -41,7 +41,7 @@ impl<W: Write> Capture<W> {
     /// Packs the rest. The output then reads as one transfer.
     pub fn finish(mut self) -> io::Result<W> {
         while self.pack_oldest()?.is_some() {}
-        self.output.write_all(&self.packer.pack(vec![0; HEAD_BYTES], false))?;
+        self.output.write_all(&self.packer.pack(vec![0; HEAD_BYTES], Effort::None))?;
         Ok(self.output)
     }
 
@@ -49,7 +49,7 @@ impl<W: Write> Capture<W> {
         let Some((segment, used)) = self.segments.pop_front() else { return Ok(None) };
         for plain in segment[..used].chunks(PLAIN_BYTES_MAX) {
             let chunk = [&[0; HEAD_BYTES], plain].concat();
-            self.output.write_all(&self.packer.pack(chunk, true))?;
+            self.output.write_all(&self.packer.pack(chunk, Effort::Compress))?;
         }
         Ok(Some(segment))
     }

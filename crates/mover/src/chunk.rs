@@ -1,7 +1,7 @@
 //! The pieces in which bytes travel, each packed on its own. This module does no I/O.
 //!
 //! A chunk is a head, the keys of the pages that the receiver already holds, and the other bytes,
-//! compressed or not.
+//! compressed or not. Floating-point numbers compress better once their bytes are [shuffled](crate::shuffle).
 
 use std::io;
 use std::sync::{Arc, RwLock};
@@ -10,6 +10,7 @@ use causeway_snapshot::carrier::PAGE;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::pages::{Key, Known, Pool};
+use crate::shuffle::{self, WORD};
 
 pub const PLAIN_BYTES_MAX: usize = u64::BITS as usize * PAGE;
 pub const HEAD_BYTES: usize = 24;
@@ -19,11 +20,25 @@ const SAVING_MIN_PERCENT: usize = 10;
 /// After a chunk that did not compress, up to this many are not tried.
 const SKIPS_MAX: u32 = 16;
 
+/// Whether to shuffle a chunk is tried on this much from its middle, which adds an eighth to the work.
+const SAMPLE_BYTES: usize = 4 * PAGE;
+/// In the first word of a head.
+const SHUFFLED: u64 = 1 << 63;
+
+/// How hard to try with a chunk. Shuffling saves more bytes, and on some data fewer for each second spent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    None,
+    Compress,
+    Shuffle,
+}
+
 /// A chunk with no bytes ends a transfer.
 #[derive(Clone, Copy, Debug)]
 pub struct Head {
     plain_bytes: usize,
     pub body_bytes: usize,
+    is_shuffled: bool,
     /// A bit for each page that travels as its key.
     named: u64,
     /// Of the plain bytes, seeded with the sum before it, so it also proves order and completeness.
@@ -36,7 +51,8 @@ impl Head {
             std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
         let head = Head {
             plain_bytes: sizes as u32 as usize,
-            body_bytes: (sizes >> 32) as usize,
+            body_bytes: ((sizes & !SHUFFLED) >> 32) as usize,
+            is_shuffled: sizes & SHUFFLED != 0,
             named,
             checksum,
         };
@@ -48,7 +64,8 @@ impl Head {
     }
 
     fn encode(self) -> [[u8; 8]; 3] {
-        [self.plain_bytes as u64 | (self.body_bytes as u64) << 32, self.named, self.checksum]
+        let sizes = self.plain_bytes as u64 | (self.body_bytes as u64) << 32;
+        [if self.is_shuffled { sizes | SHUFFLED } else { sizes }, self.named, self.checksum]
             .map(u64::to_le_bytes)
     }
 
@@ -74,6 +91,8 @@ pub struct Packer {
     known: Arc<Known>,
     checksum: u64,
     compressor: zstd::bulk::Compressor<'static>,
+    /// Room for a chunk's shuffled bytes.
+    planes: Vec<u8>,
     skips: u32,
     skips_left: u32,
 }
@@ -84,17 +103,23 @@ impl Packer {
             known,
             checksum: 0,
             compressor: zstd::bulk::Compressor::new(1)?,
+            planes: Vec::new(),
             skips: 0,
             skips_left: 0,
         })
     }
 
     /// Turns room for a head followed by plain bytes into a chunk.
-    pub fn pack(&mut self, mut chunk: Vec<u8>, may_compress: bool) -> Vec<u8> {
+    pub fn pack(&mut self, mut chunk: Vec<u8>, effort: Effort) -> Vec<u8> {
         let plain = &chunk[HEAD_BYTES..];
         self.checksum = xxh3_64_with_seed(plain, self.checksum);
-        let mut head =
-            Head { plain_bytes: plain.len(), body_bytes: 0, named: 0, checksum: self.checksum };
+        let mut head = Head {
+            plain_bytes: plain.len(),
+            body_bytes: 0,
+            is_shuffled: false,
+            named: 0,
+            checksum: self.checksum,
+        };
 
         let mut front = vec![0; HEAD_BYTES];
         for (at, page) in plain.as_chunks().0.iter().enumerate() {
@@ -109,16 +134,19 @@ impl Packer {
             literal.for_each(|(_, bytes)| front.extend(bytes));
             chunk = front;
         }
-        if may_compress && head.literal_bytes() > 0 {
-            chunk = self.compress(&chunk, HEAD_BYTES + head.key_bytes()).unwrap_or(chunk);
+        if effort != Effort::None
+            && head.literal_bytes() > 0
+            && let Some(smaller) = self.compress(&chunk, HEAD_BYTES + head.key_bytes(), effort)
+        {
+            (chunk, head.is_shuffled) = smaller;
         }
         head.body_bytes = chunk.len() - HEAD_BYTES;
         chunk[..HEAD_BYTES].copy_from_slice(head.encode().as_flattened());
         chunk
     }
 
-    /// The chunk with its bytes from `start` on compressed, if that pays.
-    fn compress(&mut self, chunk: &[u8], start: usize) -> Option<Vec<u8>> {
+    /// The chunk with its bytes from `start` on compressed, if that pays, and whether they were shuffled.
+    fn compress(&mut self, chunk: &[u8], start: usize, effort: Effort) -> Option<(Vec<u8>, bool)> {
         if self.skips_left > 0 {
             self.skips_left -= 1;
             return None;
@@ -126,11 +154,33 @@ impl Packer {
         let (front, literal) = chunk.split_at(start);
         let mut smaller = front.to_vec();
         smaller.resize(start + literal.len() * (100 - SAVING_MIN_PERCENT) / 100, 0);
-        let size = self.compressor.compress_to_buffer(literal, &mut smaller[start..]).ok();
+        let shuffles = effort == Effort::Shuffle && self.gains_by_shuffling(literal);
+        let size = self.code(literal, shuffles, &mut smaller[start..]);
         self.skips = if size.is_some() { 0 } else { (2 * self.skips).clamp(1, SKIPS_MAX) };
         self.skips_left = self.skips;
         smaller.truncate(start + size?);
-        Some(smaller)
+        Some((smaller, shuffles))
+    }
+
+    fn gains_by_shuffling(&mut self, bytes: &[u8]) -> bool {
+        if bytes.len() < SAMPLE_BYTES || !bytes.len().is_multiple_of(PAGE) {
+            return false;
+        }
+        let sample = &bytes[(bytes.len() - SAMPLE_BYTES) / 2 / WORD * WORD..][..SAMPLE_BYTES];
+        let mut room = [0; SAMPLE_BYTES];
+        let mut size = |shuffles| self.code(sample, shuffles, &mut room).unwrap_or(SAMPLE_BYTES);
+        size(true) < size(false)
+    }
+
+    /// How much of `room` the coded bytes take, if they fit. Each plane is a frame, and so gets its own tables.
+    fn code(&mut self, bytes: &[u8], shuffles: bool, room: &mut [u8]) -> Option<usize> {
+        if !shuffles {
+            return self.compressor.compress_to_buffer(bytes, room).ok();
+        }
+        shuffle::split(bytes, &mut self.planes);
+        self.planes.chunks(bytes.len() / WORD).try_fold(0, |used, plane| {
+            Some(used + self.compressor.compress_to_buffer(plane, &mut room[used..]).ok()?)
+        })
     }
 }
 
@@ -151,6 +201,9 @@ impl Unpacker {
         if body.len() < head.literal_bytes() {
             body =
                 self.decompressor.decompress(&body, head.literal_bytes()).map_err(|_| damaged())?;
+        }
+        if head.is_shuffled {
+            body = shuffle::join(&body);
         }
         if head.named != 0 {
             body = self.merge(head, &keys, &body).ok_or_else(damaged)?;
@@ -173,5 +226,32 @@ impl Unpacker {
             });
         }
         Some(plain)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The packed size, once the bytes have come back the same.
+    fn round_trip(plain: &[u8]) -> usize {
+        let chunk = [&[0; HEAD_BYTES], plain].concat();
+        let chunk = Packer::new(Arc::default()).unwrap().pack(chunk, Effort::Shuffle);
+        let (head, body) = chunk.split_first_chunk().unwrap();
+        let mut unpacker = Unpacker::new(Arc::default()).unwrap();
+        assert!(unpacker.unpack(Head::decode(*head).unwrap(), body.to_vec()).unwrap() == plain);
+        body.len()
+    }
+
+    #[test]
+    fn a_field_is_shuffled_and_text_is_not() {
+        let words = 0..PLAIN_BYTES_MAX / WORD;
+        let field = words.clone().flat_map(|at| (280.0 + (at as f64 / 99.0).sin()).to_le_bytes());
+        let field: Vec<_> = field.collect();
+        assert!(round_trip(&field) < zstd::bulk::compress(&field, 1).unwrap().len() * 9 / 10);
+
+        let lines = words.flat_map(|at| format!("step {at} of the ocean is done\n").into_bytes());
+        let text: Vec<_> = lines.take(PLAIN_BYTES_MAX).collect();
+        assert!(round_trip(&text) <= zstd::bulk::compress(&text, 1).unwrap().len());
     }
 }

@@ -18,6 +18,7 @@ mod platform;
 mod protocol;
 mod saving;
 mod scan;
+mod shuffle;
 mod source;
 mod target;
 mod transfer;

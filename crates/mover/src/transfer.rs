@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 
-use crate::chunk::{HEAD_BYTES, Head, PLAIN_BYTES_MAX, Packer, Unpacker};
+use crate::chunk::{Effort, HEAD_BYTES, Head, PLAIN_BYTES_MAX, Packer, Unpacker};
 use crate::pages::{Known, Pool};
 
 /// Chunks between the thread and the stream. With those in their hands it bounds a transfer's memory.
@@ -81,12 +81,17 @@ pub async fn send<R: Read + Send + 'static>(
             let plain_bytes = (&mut input).take(PLAIN_BYTES_MAX as u64).read_to_end(&mut chunk)?;
             if plain_bytes == 0 {
                 at_end(input)?;
-                enqueue(packer.pack(chunk, false))?;
+                enqueue(packer.pack(chunk, Effort::None))?;
                 return io::Result::Ok(sent);
             }
             // Compressing is free while the link has work, and would starve it otherwise.
-            let link_is_busy = queue.capacity() < QUEUED_CHUNKS_MAX;
-            let chunk = packer.pack(chunk, link_is_busy || sent.plain_bytes < FIRST_BYTES);
+            let effort = match queue.capacity() {
+                _ if sent.plain_bytes < FIRST_BYTES => Effort::Shuffle,
+                QUEUED_CHUNKS_MAX => Effort::None,
+                0 | 1 => Effort::Shuffle,
+                _ => Effort::Compress,
+            };
+            let chunk = packer.pack(chunk, effort);
             sent.plain_bytes += plain_bytes as u64;
             sent.packed_bytes += chunk.len() as u64;
             enqueue(chunk)?;

@@ -41,8 +41,8 @@ pub fn write<'a>(
 
 fn write_mappings(mut table: Table, pagemap: &OwnedFd) -> Result<(), Failure> {
     let mut last = (PathText::EMPTY, Fingerprint::default());
-    mappings::each(|region| {
-        let mut mapping = Mapping::zeroed();
+    mappings::each_with_advice(|region| {
+        let mut mapping = Mapping { advice: region.advice, ..Mapping::zeroed() };
         (mapping.span, mapping.protection) = (region.span, region.protection);
         mapping.kind = match region.classify()? {
             Kind::Kernel => return Ok(()),

@@ -4,9 +4,9 @@ use crate::birth::Inode;
 use crate::procfs::{DELETED, MEMFD};
 use crate::replaced::is_replaced;
 use crate::shared::address::RESTORER;
-use crate::shared::image::{self, ADDRESS_END, EXECUTE, READ, Span, Vdso, WRITE};
-use crate::shared::sys::each_line;
-use crate::shared::text::{Failure, Lossy, failure, number, words};
+use crate::shared::image::{self, ADDRESS_END, EXECUTE, Mapping, READ, Span, Vdso, WRITE};
+use crate::shared::sys::{PAGE, each_line};
+use crate::shared::text::{Failure, Lossy, Text, failure, number, words};
 
 /// A target keeps a file that it lacked at `…/causeway-shipped/<hash>/<the file's own path>`.
 pub const SHIPPED_DIRECTORY: &str = "causeway-shipped";
@@ -31,18 +31,33 @@ pub struct Region<'a> {
     pub offset: usize,
     pub name: &'a [u8],
     pub inode: Inode,
+    /// As in [`Mapping`]. It is zero unless it comes from [`each_with_advice`].
+    pub advice: u64,
     shared: bool,
 }
 
 pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(), Failure> {
-    each_line(format_args!("/proc/self/maps"), |line| {
-        let (span, flags, offset, name) = image::parse_maps_line(line)
-            .ok_or_else(|| failure!("cannot understand the mapping {}", Lossy(line)))?;
-        let allowed =
-            [READ, WRITE, EXECUTE].into_iter().zip(flags).filter(|(_, flag)| **flag != b'-');
-        let protection = allowed.map(|(bit, _)| bit).sum();
-        let inode = parse_inode(line).unwrap_or_default();
-        visit(&Region { span, protection, offset, name, inode, shared: flags[3] == b's' })
+    each_line(format_args!("/proc/self/maps"), |line| visit(&Region::parse(line)?))
+}
+
+/// Slower, since the kernel counts each mapping's pages for this.
+pub fn each_with_advice(
+    mut visit: impl FnMut(&Region) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    let mut heading = Text::<{ 2 * PAGE }>::EMPTY;
+    each_line(format_args!("/proc/self/smaps"), |line| {
+        let Some(flags) = line.strip_prefix(b"VmFlags:") else {
+            if words(line).next().is_some_and(|first| !first.ends_with(b":")) {
+                heading = Text::from_bytes(line);
+            }
+            return Ok(());
+        };
+        let bit = |flag: &[u8]| match Mapping::ADVICE.iter().find(|(name, _)| *name == flag) {
+            Some((_, advice)) => 1 << advice,
+            None if flag == b"lo" => Mapping::LOCKED,
+            None => 0,
+        };
+        visit(&Region { advice: words(flags).map(bit).sum(), ..Region::parse(heading.bytes())? })
     })
 }
 
@@ -63,6 +78,16 @@ pub fn vdso() -> Result<Vdso, Failure> {
 }
 
 impl Region<'_> {
+    fn parse(line: &[u8]) -> Result<Region<'_>, Failure> {
+        let (span, flags, offset, name) = image::parse_maps_line(line)
+            .ok_or_else(|| failure!("cannot understand the mapping {}", Lossy(line)))?;
+        let allowed =
+            [READ, WRITE, EXECUTE].into_iter().zip(flags).filter(|(_, flag)| **flag != b'-');
+        let protection = allowed.map(|(bit, _)| bit).sum();
+        let (inode, shared) = (parse_inode(line).unwrap_or_default(), flags[3] == b's');
+        Ok(Region { span, protection, offset, name, inode, advice: 0, shared })
+    }
+
     pub fn classify(&self) -> Result<Kind, Failure> {
         let name = self.name;
         let shown = Lossy(name.strip_suffix(DELETED).unwrap_or(name));
@@ -112,7 +137,7 @@ mod tests {
     fn a_shipped_file_is_known_by_its_first_path() {
         let original = |name: &'static str| {
             let (span, name) = (Span::default(), name.as_bytes());
-            Region { span, protection: 0, offset: 0, name, inode: (0, 0), shared: false }
+            Region { span, protection: 0, offset: 0, name, inode: (0, 0), advice: 0, shared: false }
                 .original_path()
                 .to_vec()
         };

@@ -46,6 +46,11 @@ async fn memory_of_every_kind_moves() {
 }
 
 #[tokio::test]
+async fn huge_pages_and_other_advice_move() {
+    survives_moves("advice.c").await;
+}
+
+#[tokio::test]
 async fn threads_keep_their_registers_and_locks() {
     survives_moves("threads.c").await;
 }

@@ -204,6 +204,8 @@ pub struct Mapping {
     pub span: Span,
     pub protection: usize,
     pub kind: usize,
+    /// A bit for each `madvise` advice that holds for it, by number, and [`Mapping::LOCKED`].
+    pub advice: u64,
     pub offset: usize,
     pub fingerprint: Fingerprint,
     pub inode: u64,
@@ -219,6 +221,20 @@ impl Mapping {
     pub const STACK: usize = 2;
     pub const PRIVATE_FILE: usize = 3;
     pub const SHARED_FILE: usize = 4;
+
+    /// The advice that lasts, by its name among the `VmFlags` of /proc/self/smaps: random and sequential
+    /// reading, left out of a fork, mergeable, with and without huge pages, left out of a core, wiped in a fork.
+    pub const ADVICE: [(&[u8], usize); 8] = [
+        (b"rr", 1),
+        (b"sr", 2),
+        (b"dc", 10),
+        (b"mg", 12),
+        (b"hg", 14),
+        (b"nh", 15),
+        (b"dd", 16),
+        (b"wf", 18),
+    ];
+    pub const LOCKED: u64 = 1 << 63;
 
     pub fn has_file(&self) -> bool {
         self.kind >= Self::PRIVATE_FILE
