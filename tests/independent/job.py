@@ -91,6 +91,7 @@ class Job:
 
         line = ["run", "--name", self.name, "--label", "--files", str(self.logs), "--sends", plan.sends]
         line += ["--elastic"] * plan.is_elastic + ["--send-timeout", "0.7"] * plan.has_send_timeout
+        line += ["--snapshots", "off"] * lab.has_snapshots
         # Clients tell where they are by their host name, which a moved rank would otherwise keep.
         line += ["--genv", "CAUSEWAY_REAL_NODES=1"]
         line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}", "--genv", f"UNNAMED={scratch.parent}"]
