@@ -118,7 +118,8 @@ calls! {
     fn File_open(comm: Comm, name: Text, mode: i32, hints: i32, file: Out<FileHandle>) {
         raised_on(FileHandle::NULL.scope(), || {
             file.set(FileHandle::NULL)?;
-            file.set(FileHandle::new(file::open(&comm.get()?, name.bytes()?, mode, &info::hints(hints)?)?))
+            info::hints(hints)?;
+            file.set(FileHandle::new(file::open(&comm.get()?, name.bytes()?, mode)?))
         })
     }
 
@@ -168,11 +169,12 @@ calls! {
     }
 
     fn File_get_info(file: FileHandle, hints: Out<i32>) on file {
-        hints.checked()?.set(info::register(file.get()?.hints()))
+        file.get()?;
+        hints.checked()?.set(info::register(info::Info::default()))
     }
 
     fn File_set_info(file: FileHandle, hints: i32) on file {
-        file.get()?.set_hints(&info::hints(hints)?)
+        file.get().and(info::hints(hints)).map(drop)
     }
 
     fn File_get_atomicity(file: FileHandle, atomic: Out<i32>) on file {
@@ -185,7 +187,8 @@ calls! {
 
     fn File_set_view(file: FileHandle, displacement: i64, elementary: i32, tile: i32, representation: Text, hints: i32) on file {
         let view = |displacement| View::new(displacement, elementary, tile, representation.bytes()?);
-        file.get()?.set_view(displacement, view, &info::hints(hints)?)
+        info::hints(hints)?;
+        file.get()?.set_view(displacement, view)
     }
 
     fn File_get_view(

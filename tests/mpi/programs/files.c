@@ -1,13 +1,10 @@
 /* Corners of MPI-IO, for three ranks that do not share a cache. */
 #include "cases.h"
 
-static MPI_File open_new(const char *visibility) {
+static MPI_File open_new(void) {
     MPI_File file;
-    MPI_Info hints;
-    MPI_Info_create(&hints), MPI_Info_set(hints, "causeway_visibility", visibility);
     MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
-    MPI_File_open(WORLD, "corner", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, hints, &file);
-    MPI_Info_free(&hints);
+    MPI_File_open(WORLD, "corner", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
     return file;
 }
 
@@ -18,7 +15,7 @@ static MPI_Offset length_of(MPI_File file) {
 }
 
 static void every_rank_sees_a_new_size(void) {
-    MPI_File file = open_new("sync");
+    MPI_File file = open_new();
     char bytes[100] = "";
     MPI_Status status;
     for (int length = 90, count; length > 0; length -= 30) {
@@ -34,7 +31,7 @@ static void every_rank_sees_a_new_size(void) {
 }
 
 static void the_end_follows_other_ranks_writes(void) {
-    MPI_File file = open_new("immediate");
+    MPI_File file = open_new();
     for (int round = 0; round < 2 * size; round++) {
         MPI_Offset end;
         if (rank == round % size) MPI_File_write_at(file, round, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE);
@@ -51,7 +48,7 @@ static void the_end_follows_other_ranks_writes(void) {
 static void a_rank_reads_its_own_collective_write(void) {
     enum { COUNT = 1 << 18 };
     static int written[COUNT], back[COUNT];
-    MPI_File file = open_new("sync");
+    MPI_File file = open_new();
     MPI_Datatype every_third;
     MPI_Type_create_resized(MPI_INT, 0, size * sizeof(int), &every_third), MPI_Type_commit(&every_third);
     MPI_File_set_view(file, rank * sizeof(int), MPI_INT, every_third, "native", MPI_INFO_NULL);
@@ -68,7 +65,7 @@ static void a_rank_reads_its_own_collective_write(void) {
 /* Each rank has the page in its cache, and must neither read it stale nor write it back whole. */
 static void neighbouring_bytes_do_not_undo_each_other(void) {
     char page[4096] = "";
-    MPI_File file = open_new("immediate");
+    MPI_File file = open_new();
     if (rank == 0) MPI_File_write_at(file, 0, page, sizeof page, MPI_CHAR, MPI_STATUS_IGNORE);
     for (char round = 0; round < 20; round++) {
         MPI_File_sync(file), MPI_Barrier(WORLD), MPI_File_sync(file);
@@ -82,7 +79,7 @@ static void neighbouring_bytes_do_not_undo_each_other(void) {
 
 static void a_rank_may_see_nothing_of_a_file(void) {
     static int values[1000];
-    MPI_File file = open_new("immediate");
+    MPI_File file = open_new();
     MPI_Datatype tile;
     MPI_Type_vector(rank ? 1000 : 0, 1, 2, MPI_INT, &tile), MPI_Type_commit(&tile);
     MPI_File_set_view(file, rank * sizeof(int), MPI_INT, tile, "native", MPI_INFO_NULL);
@@ -95,7 +92,7 @@ static void a_rank_may_see_nothing_of_a_file(void) {
 static void a_short_read_counts_its_elements(void) {
     for (const char **form = (const char *[]){"native", "external32", NULL}; *form; form++) {
         int values[4] = {1, 2, 3}, back[4] = {0, 0, 0, 9}, count;
-        MPI_File file = open_new("immediate");
+        MPI_File file = open_new();
         MPI_Datatype pair;
         MPI_Status status;
         MPI_Type_contiguous(2, MPI_INT, &pair), MPI_Type_commit(&pair);
@@ -109,6 +106,43 @@ static void a_short_read_counts_its_elements(void) {
     }
 }
 
+/* Runs of `run` words, dealt to the ranks in turn with a hole after each turn. The file ends inside one. */
+static void interleaved_ranks_read_what_they_wrote_up_to_the_end(void) {
+    enum { COUNT = 1 << 18 };
+    static int written[COUNT], back[COUNT];
+    for (int run = 1; run < 30000; run = 13 * run + 2) {
+        MPI_File file = open_new();
+        MPI_Datatype block, tile;
+        MPI_Status status;
+        int turn = size * run + 1, own = COUNT - 1000 * rank, end = COUNT * size / 2 + run / 2, count, expected = 0;
+        MPI_Type_contiguous(run, MPI_INT, &block), MPI_Type_create_resized(block, 0, turn * sizeof(int), &tile);
+        MPI_Type_commit(&tile);
+        for (int at = 0; at < COUNT; at++) written[at] = at / run * turn + rank * run + at % run, back[at] = -1;
+        if (rank == 0) MPI_File_write_at(file, (turn - 1) * sizeof(int), &(int){77}, 1, MPI_INT, MPI_STATUS_IGNORE);
+        MPI_File_set_view(file, rank * run * sizeof(int), MPI_INT, tile, "native", MPI_INFO_NULL);
+        MPI_File_write_at_all(file, 0, written, own, MPI_INT, MPI_STATUS_IGNORE);
+        MPI_File_set_size(file, end * sizeof(int));
+        MPI_File_read_at_all(file, 0, back, own, MPI_INT, &status);
+        MPI_Get_count(&status, MPI_INT, &count);
+        while (written[expected] < end) expected++;
+        CHECK(count == expected && !memcmp(written, back, count * sizeof(int)) && back[count] == -1);
+        MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "native", MPI_INFO_NULL);
+        MPI_File_read_at(file, 0, back, turn, MPI_INT, MPI_STATUS_IGNORE);
+        for (int at = 0; at < turn; at++) CHECK(back[at] == (at == turn - 1 ? 77 : at));
+        MPI_File_close(&file), MPI_Type_free(&tile), MPI_Type_free(&block);
+    }
+}
+
+static void a_new_view_resets_the_shared_pointer_whoever_moved_it(void) {
+    MPI_File file = open_new();
+    for (int round = 0; round <= size; round++) {
+        if (rank == round) MPI_File_write_shared(file, "abc", 3, MPI_CHAR, MPI_STATUS_IGNORE);
+        MPI_File_set_view(file, 0, MPI_CHAR, MPI_CHAR, "native", MPI_INFO_NULL);
+    }
+    CHECK(length_of(file) == 3);
+    MPI_File_close(&file);
+}
+
 int main(int count, char **words) {
     const Case cases[] = {
         CASE(every_rank_sees_a_new_size),
@@ -117,6 +151,8 @@ int main(int count, char **words) {
         CASE(neighbouring_bytes_do_not_undo_each_other),
         CASE(a_rank_may_see_nothing_of_a_file),
         CASE(a_short_read_counts_its_elements),
+        CASE(interleaved_ranks_read_what_they_wrote_up_to_the_end),
+        CASE(a_new_view_resets_the_shared_pointer_whoever_moved_it),
         {0}};
     return run_cases(count, words, cases);
 }

@@ -14,6 +14,7 @@ mod state;
 use std::sync::Arc;
 
 use causeway_datatype::Reduction;
+use causeway_wire::DomainId;
 
 pub use self::call::{Call, Reach, Root};
 pub(crate) use self::discard::discard_messages;
@@ -151,12 +152,25 @@ pub(crate) fn allgather_words<const N: usize>(
 /// Sends each rank its list, and gives the list from each.
 pub fn alltoall(communicator: &Arc<Communicator>, lists: Vec<Vec<u8>>) -> Result<Vec<Vec<u8>>> {
     let communicator = &as_one_group(communicator)?;
+    let everyone: Vec<_> = (0..lists.len()).collect();
+    exchange(communicator, &everyone, lists, &everyone)
+}
+
+/// Sends each of the `targets` its list, and gives the list from each of the `sources`, which must name this rank.
+pub(crate) fn exchange(
+    communicator: &Arc<Communicator>,
+    targets: &[usize],
+    lists: Vec<Vec<u8>>,
+    sources: &[usize],
+) -> Result<Vec<Vec<u8>>> {
+    let pieces = |ranks: &[usize], buffers: Vec<Buffer>| {
+        ranks.iter().map(|&rank| rank as i32).zip(buffers).collect()
+    };
     let exchange = |sends: Vec<Buffer>, receives: &[Buffer]| {
-        let (sends, receives) =
-            ((0..).zip(sends).collect(), (0..).zip(receives.iter().cloned()).collect());
+        let (sends, receives) = (pieces(targets, sends), pieces(sources, receives.to_vec()));
         run(communicator, Call::Exchange { name: "alltoall", sends, receives, in_place: false })
     };
-    let lengths: Vec<Buffer> = lists.iter().map(|_| words(&[0])).collect();
+    let lengths: Vec<Buffer> = sources.iter().map(|_| words(&[0])).collect();
     exchange(lists.iter().map(|list| words(&[list.len() as u64])).collect(), &lengths)?;
     let received: Vec<Buffer> =
         lengths.iter().map(|length| Buffer::zeroed(first_word(length) as usize)).collect();
@@ -164,25 +178,47 @@ pub fn alltoall(communicator: &Arc<Communicator>, lists: Vec<Vec<u8>>) -> Result
     Ok(received.iter().map(Buffer::to_vec).collect())
 }
 
+/// Each rank's domain, in the epoch that the ranks last agreed on.
+pub(crate) fn domains(communicator: &Communicator) -> Vec<DomainId> {
+    let map = communicator.collective.map();
+    communicator.local.iter().map(|member| state::node_of(&map, member).domain()).collect()
+}
+
 /// The largest of all members' values.
 pub fn maximum(communicator: &Arc<Communicator>, value: u64) -> Result<u64> {
-    let value = words(&[value]);
-    run(communicator, maximum_call(value.clone()))?;
-    Ok(first_word(&value))
+    maxima(communicator, [value]).map(|[value]| value)
+}
+
+pub(crate) fn maxima<const N: usize>(
+    communicator: &Arc<Communicator>,
+    values: [u64; N],
+) -> Result<[u64; N]> {
+    let all = words(&values);
+    run(communicator, maximum_call(all.clone()))?;
+    Ok(std::array::from_fn(|word| first_word(&all.slice(8 * word, 8))))
 }
 
 /// A barrier that fails on all ranks if `result` is an error on any.
 pub(crate) fn agree<T>(communicator: &Arc<Communicator>, result: Result<T>) -> Result<T> {
+    agree_on_any(communicator, result, false).map(|(value, _)| value)
+}
+
+/// As [`agree`], and also says whether any rank has set its `flag`.
+pub(crate) fn agree_on_any<T>(
+    communicator: &Arc<Communicator>,
+    result: Result<T>,
+    flag: bool,
+) -> Result<(T, bool)> {
     let own = result
         .as_ref()
         .err()
         .map_or(0, |error| (communicator.rank as u64) << 8 | error.class() as u64);
-    let worst = maximum(communicator, own)?;
+    let [worst, any] = maxima(communicator, [own, flag.into()])?;
     match Class::from_number(worst as u8 as i32) {
         Some(class) if result.is_ok() => {
             Err(Error::new(class, format!("the call failed on rank {}", worst >> 8)))
         }
-        _ => result,
+        _ => result.map(|value| (value, any != 0)),
     }
 }
 

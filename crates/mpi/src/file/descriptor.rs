@@ -2,6 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -29,7 +30,7 @@ type Whereabouts = (Epoch, [u32; 2]);
 enum Storage {
     /// A disk, or a parallel file system: all ranks see the same.
     Coherent,
-    /// The job's mount, whose cache other nodes do not share.
+    /// The job's mount. It orders writes with messages, and each call that it passes on crosses the wide area.
     Served,
     /// Its client keeps stale pages through a sync, and widens a write to the whole of such a page.
     Nfs,
@@ -39,8 +40,6 @@ pub struct Descriptor {
     file: fs::File,
     path: PathBuf,
     written: AtomicBool,
-    /// Other ranks have written for this one, behind its node's cache.
-    stale: AtomicBool,
     writable: bool,
     /// As last asked. A moved rank may run before it hears of the epoch, so the device counts too.
     storage: Mutex<Option<(Whereabouts, Storage)>>,
@@ -69,7 +68,9 @@ impl Descriptor {
         // Until it next looks at the directory, an NFS client may take the name for a file that another
         // host has since replaced, or for none.
         let directory = Path::new(".").join(path).with_file_name(".");
-        rustix::fs::statx(CWD, directory, AtFlags::STATX_FORCE_SYNC, StatxFlags::CTIME).ok();
+        if !is_served_device(device_of(CWD, &directory)) {
+            rustix::fs::statx(CWD, directory, AtFlags::STATX_FORCE_SYNC, StatxFlags::CTIME).ok();
+        }
         let file = OpenOptions::new()
             .read(mode & WRITE_ONLY == 0)
             .write(mode & READ_ONLY == 0)
@@ -82,7 +83,6 @@ impl Descriptor {
             file,
             path: path.into(),
             written: AtomicBool::new(false),
-            stale: AtomicBool::new(false),
             writable: mode & READ_ONLY == 0,
             storage: Mutex::default(),
             bypass: Mutex::default(),
@@ -131,35 +131,27 @@ impl Descriptor {
         if self.written.load(Ordering::Relaxed) { self.sync() } else { Ok(()) }
     }
 
-    pub fn flush_if_remote(&self) -> Result<()> {
-        if self.is_remote()? { self.flush() } else { Ok(()) }
+    /// Makes this rank's writes visible to those that it then tells.
+    pub fn publish(&self) -> Result<()> {
+        if self.is_served() { Ok(()) } else { self.flush() }
     }
 
-    pub fn mark_stale(&self) {
-        self.stale.store(true, Ordering::Relaxed);
-    }
-
-    pub fn take_stale(&self) -> bool {
-        self.stale.swap(false, Ordering::Relaxed)
-    }
-
-    pub fn is_remote(&self) -> Result<bool> {
-        Ok(self.storage()? == Storage::Served)
+    pub fn is_served(&self) -> bool {
+        self.storage().is_ok_and(|storage| storage == Storage::Served)
     }
 
     fn storage(&self) -> Result<Storage> {
-        const FUSE: rustix::fs::FsWord = 0x6573_5546;
         let epoch = runtime::lock()?.endpoint().map().map(|map| map.epoch()).unwrap_or_default();
-        // Unlike `fstatfs`, this asks no server.
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let found = rustix::fs::statx(&self.file, "", flags, StatxFlags::empty());
-        let place =
-            (epoch, found.map_or([0; 2], |found| [found.stx_dev_major, found.stx_dev_minor]));
+        let place = (epoch, device_of(&self.file, "".as_ref()));
         let mut known = locked(&self.storage);
         known.take_if(|(then, _)| *then != place);
-        let ask = || match rustix::fs::fstatfs(&self.file).map(|system| system.f_type) {
-            Ok(FUSE) => (place, Storage::Served),
-            Ok(rustix::fs::NFS_SUPER_MAGIC) => (place, Storage::Nfs),
+        let is_nfs = || {
+            rustix::fs::fstatfs(&self.file)
+                .is_ok_and(|system| system.f_type == rustix::fs::NFS_SUPER_MAGIC)
+        };
+        let ask = || match place {
+            (_, device) if is_served_device(device) => (place, Storage::Served),
+            _ if is_nfs() => (place, Storage::Nfs),
             _ => (place, Storage::Coherent),
         };
         Ok(known.get_or_insert_with(ask).1)
@@ -233,6 +225,21 @@ impl Descriptor {
         }
         Ok(done)
     }
+}
+
+/// Unlike `fstatfs`, this asks no server.
+fn device_of(directory: impl AsFd, path: &Path) -> [u32; 2] {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let found = rustix::fs::statx(directory, path, flags, StatxFlags::empty());
+    found.map_or([0; 2], |found| [found.stx_dev_major, found.stx_dev_minor])
+}
+
+fn is_served_device([major, minor]: [u32; 2]) -> bool {
+    let (table, device) =
+        (fs::read("/proc/self/mountinfo").unwrap_or_default(), format!("{major}:{minor}"));
+    let is_it =
+        |line: &str| line.split(' ').nth(2) == Some(&device) && line.contains(" - fuse.causeway ");
+    String::from_utf8_lossy(&table).lines().any(is_it)
 }
 
 /// NFS takes direct access at any alignment. A disk does not, and a move in mid-call may put one there.

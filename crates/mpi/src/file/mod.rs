@@ -11,12 +11,13 @@ mod view;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use self::descriptor::{Descriptor, failure};
 pub use self::transfer::{Direction, Position, Transfer};
 pub use self::view::{View, register_representation};
-use crate::collective::agree;
+use crate::collective::{agree, agree_on_any};
 use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Slot};
 use crate::info::Info;
@@ -35,9 +36,6 @@ const EXCLUSIVE: i32 = 64;
 const APPEND: i32 = 128;
 const SEQUENTIAL: i32 = 256;
 
-/// With the value `sync`, other ranks see a write only after `MPI_File_sync`, as MPI allows.
-const VISIBILITY_HINT: &str = "causeway_visibility";
-
 pub struct File {
     pub mode: i32,
     path: PathBuf,
@@ -47,6 +45,8 @@ pub struct File {
     window: Window,
     /// One thread at a time may hold the window's lock.
     window_user: Mutex<()>,
+    /// The shared pointer may not be zero, for all that this rank knows.
+    has_used_shared: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -55,7 +55,6 @@ struct State {
     /// In elementary types.
     position: u64,
     atomic: bool,
-    hints: Info,
     /// The outcome of the split collective call that has begun.
     split: Option<Status>,
 }
@@ -65,27 +64,23 @@ static FILES: Table<Arc<File>> = Table::new(0x1000_0000, Class::File);
 static DEFAULT_HANDLER: LazyLock<Arc<Slot>> =
     LazyLock::new(|| Arc::new(Slot::new(Kind::File, handler::RETURN)));
 
-pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32, hints: &Info) -> Result<i32> {
+pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32) -> Result<i32> {
     parent.check_intra()?;
-    let same = collective::maximum(parent, mode as u64)? == mode as u64;
-    agree(parent, check_mode(mode, same))?;
+    let [most, not_least] = collective::maxima(parent, [mode as u64, !(mode as u64)])?;
+    check_mode(mode, most == !not_least)?;
     // Rank 0 makes the file, and so the others need not race to.
     let path = path_of(name);
-    let first =
-        agree(parent, (parent.rank == 0).then(|| Descriptor::open(path, mode)).transpose())?;
+    let mut first = None;
+    if mode & CREATE != 0 {
+        first =
+            agree(parent, (parent.rank == 0).then(|| Descriptor::open(path, mode)).transpose())?;
+    }
     let descriptor = first.map_or_else(|| Descriptor::open(path, mode & !(CREATE | EXCLUSIVE)), Ok);
-    // A served file answers its first `fstat` from the open. Later, that answer could miss a change.
-    let (size, descriptor) = agree(parent, descriptor.and_then(|file| Ok((file.size()?, file))))?;
-    let position = if mode & APPEND != 0 { size } else { 0 };
+    let measure = |file: Descriptor| Ok((if mode & APPEND != 0 { file.size()? } else { 0 }, file));
+    let (position, descriptor) = agree(parent, descriptor.and_then(measure))?;
 
     let memory = Memory::given(Flavour::Allocated, Segment { address: 0, size: 8, unit: 1 });
-    let state = State {
-        view: Arc::new(View::of_bytes()?),
-        position,
-        atomic: false,
-        hints: Info::default(),
-        split: None,
-    };
+    let state = State { view: Arc::new(View::of_bytes()?), position, atomic: false, split: None };
     let file = File {
         mode,
         path: std::path::absolute(path).unwrap_or_else(|_| path.into()),
@@ -93,10 +88,9 @@ pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32, hints: &Info) ->
         handler: Arc::new(Slot::clone(&DEFAULT_HANDLER)),
         window: Window::new(parent, memory, collective::words(&[position]), &Info::default())?,
         window_user: Mutex::default(),
+        has_used_shared: AtomicBool::new(position != 0),
         state: Mutex::new(state),
     };
-    locked(&file.state).hints.set(VISIBILITY_HINT, "immediate")?;
-    file.set_hints(hints)?;
     Ok(FILES.insert(Arc::new(file)))
 }
 
@@ -181,23 +175,13 @@ impl File {
     /// `MPI_File_set_size` or, if the file may only `grow`, `MPI_File_preallocate`.
     pub fn resize(&self, size: i64, grow: bool) -> Result<()> {
         let size = u64::try_from(size).map_err(|_| error!(Arg, "a size of {size} is negative"));
-        let ready = self.check_writable().and(self.check_seekable()).and(self.descriptor.flush());
+        let ready = self.check_writable().and(self.check_seekable()).and(self.descriptor.publish());
         let size = agree(self.communicator(), ready.and(size))?;
         self.on_first_rank(|| self.descriptor.resize(size, grow))
     }
 
     pub fn sync(&self) -> Result<()> {
         self.descriptor.sync()
-    }
-
-    pub fn hints(&self) -> Info {
-        locked(&self.state).hints.clone()
-    }
-
-    pub fn set_hints(&self, given: &Info) -> Result<()> {
-        let value =
-            given.text(VISIBILITY_HINT).filter(|value| ["sync", "immediate"].contains(value));
-        value.map_or(Ok(()), |value| locked(&self.state).hints.set(VISIBILITY_HINT, value))
     }
 
     pub fn is_atomic(&self) -> bool {
@@ -207,7 +191,7 @@ impl File {
     pub fn set_atomic(&self, atomic: bool) -> Result<()> {
         let same = collective::maximum(self.communicator(), atomic.into())? == u64::from(atomic);
         let same = if same {
-            self.descriptor.flush()
+            self.descriptor.publish()
         } else {
             Err(error!(NotSame, "the ranks pass different flags"))
         };
@@ -225,7 +209,6 @@ impl File {
         &self,
         displacement: i64,
         make: impl FnOnce(u64) -> Result<View>,
-        hints: &Info,
     ) -> Result<()> {
         const CURRENT: i64 = -54278278;
         let displacement = match displacement {
@@ -237,12 +220,17 @@ impl File {
                 .map_err(|_| error!(Arg, "a displacement of {displacement} is negative")),
         };
         let checked = |view: View| view.check_order(self.mode & READ_ONLY == 0).map(|()| view);
-        let view = agree(self.communicator(), displacement.and_then(make).and_then(checked))?;
-        self.on_first_rank(|| self.update_shared(|_| Ok(0)).map(drop))?;
+        // HDF5 sets a view twice for each write, and never uses the shared pointer.
+        let view = displacement.and_then(make).and_then(checked);
+        let (view, is_used) =
+            agree_on_any(self.communicator(), view, self.has_used_shared.load(Ordering::Relaxed))?;
+        if is_used {
+            self.on_first_rank(|| self.update_shared(|_| Ok(0)).map(drop))?;
+            self.has_used_shared.store(false, Ordering::Relaxed);
+        }
         let mut state = locked(&self.state);
         (state.view, state.position) = (Arc::new(view), 0);
-        drop(state);
-        self.set_hints(hints)
+        Ok(())
     }
 
     pub fn begin_split(&self, transfer: impl FnOnce() -> Result<Status>) -> Result<()> {

@@ -1,13 +1,16 @@
 //! Reads, writes and the two file pointers.
 
-use super::{File, READ_ONLY, VISIBILITY_HINT, View, WRITE_ONLY, aggregate, agree};
+use std::sync::atomic::Ordering;
+
+use super::aggregate::{Access, Plan};
+use super::{File, View, WRITE_ONLY, agree};
 use crate::datatype::pack::Representation;
 use crate::handle::locked;
 use crate::window::{Action, Place};
 use crate::{Buffer, Datatype, Result, Status, collective};
 
 /// Scattered data is packed, and its runs are listed, this much at a time.
-pub(super) const CHUNK_BYTES: usize = 8 << 20;
+const CHUNK_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Direction {
@@ -50,8 +53,8 @@ impl File {
         let visible = visible
             .and_then(|position| view.range(position, stored.len()))
             .map(|range| range.start);
-        let mut bytes = if together && direction == Direction::Write && !self.is_atomic() {
-            self.write_together(&view, visible, &stored)?
+        let mut bytes = if together && !self.is_atomic() {
+            self.move_together(direction, &view, visible, &stored)?
         } else if self.is_atomic() && self.communicator().size() > 1 {
             let _alone = locked(&self.window_user);
             self.window.exclusively(0, || self.move_bytes(direction, &view, visible?, &stored))?
@@ -110,6 +113,7 @@ impl File {
     pub(super) fn update_shared(&self, change: impl FnOnce(u64) -> Result<u64>) -> Result<u64> {
         let place = || Place { rank: 0, displacement: 0, count: 8, datatype: Datatype::byte() };
         let _alone = locked(&self.window_user);
+        self.has_used_shared.store(true, Ordering::Relaxed);
         self.window.exclusively(0, || {
             let word = Buffer::zeroed(8);
             self.window.access(place(), Action::Get(word.clone()))?;
@@ -148,22 +152,6 @@ impl File {
         }
     }
 
-    /// HDF5 and PnetCDF expect a write to be visible after a barrier, as on a local disk. A file
-    /// that is served from afar gives that only across a sync.
-    fn syncs_each_access(&self) -> Result<bool> {
-        let state = locked(&self.state);
-        let wanted = state.atomic || state.hints.text(VISIBILITY_HINT) != Some("sync");
-        drop(state);
-        Ok(wanted
-            && self.mode & READ_ONLY == 0
-            && self.communicator().size() > 1
-            && self.descriptor.is_remote()?)
-    }
-
-    fn publish(&self) -> Result<()> {
-        if self.syncs_each_access()? { self.descriptor.flush() } else { Ok(()) }
-    }
-
     fn move_bytes(
         &self,
         direction: Direction,
@@ -171,13 +159,6 @@ impl File {
         visible: usize,
         data: &Buffer,
     ) -> Result<usize> {
-        if direction == Direction::Read
-            && !data.is_empty()
-            && (self.syncs_each_access()?
-                || self.descriptor.take_stale() && self.descriptor.is_remote()?)
-        {
-            self.descriptor.sync()?;
-        }
         for start in (0..data.len()).step_by(CHUNK_BYTES) {
             let chunk = data.slice(start, CHUNK_BYTES.min(data.len() - start));
             let runs = view.runs(visible + start..visible + start + chunk.len());
@@ -190,21 +171,26 @@ impl File {
                 return Ok(start + read);
             }
         }
-        self.publish().map(|()| data.len())
+        Ok(data.len())
     }
 
-    fn write_together(&self, view: &View, visible: Result<usize>, data: &Buffer) -> Result<usize> {
+    /// A rank whose arguments are bad takes part with no data, so that the others do not wait for ever.
+    fn move_together(
+        &self,
+        direction: Direction,
+        view: &View,
+        visible: Result<usize>,
+        data: &Buffer,
+    ) -> Result<usize> {
         let given = visible.as_ref().map_or((0, Buffer::default()), |&start| (start, data.clone()));
-        match aggregate::write(self.communicator(), &self.descriptor, view, given.0, &given.1)? {
-            Some(written) => {
-                // A rank must find its own write, whichever rank carried it out and whatever the hints say.
-                let flushed = self.descriptor.flush_if_remote();
-                agree(self.communicator(), visible.and(written).and(flushed))?;
-                self.descriptor.mark_stale();
-                Ok(data.len())
-            }
-            None => self.move_bytes(Direction::Write, view, visible?, data),
-        }
+        let (communicator, descriptor) = (self.communicator(), &self.descriptor);
+        let access = Access { communicator, descriptor, view, visible: given.0, data: &given.1 };
+        let moved = match (Plan::agree(&access, direction)?, direction) {
+            (None, _) => return self.move_bytes(direction, view, visible?, data),
+            (Some(plan), Direction::Read) => access.read(&plan),
+            (Some(plan), Direction::Write) => access.write(&plan).map(|()| data.len()),
+        };
+        visible.and(moved)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
+use super::aggregate::Stride;
 use super::descriptor::Run;
 use crate::datatype::pack::Representation;
 use crate::datatype::{self, Held};
@@ -155,6 +156,33 @@ impl View {
                         *length += runs.length
                     }
                     _ => all.push((offset, runs.length)),
+                }
+            }
+        });
+        all
+    }
+
+    /// The same, with evenly spaced runs kept together.
+    pub(super) fn strides(&self, visible: Range<usize>) -> Vec<Stride> {
+        let mut all: Vec<Stride> = Vec::new();
+        let mut add = |next: Stride| {
+            if next.bytes() > 0 && !all.last_mut().is_some_and(|last| last.absorb(next)) {
+                all.push(next);
+            }
+        };
+        self.layout.walk(visible, |runs| {
+            let offset = |run: usize| {
+                self.displacement.wrapping_add_signed(runs.offset + run as i64 * runs.stride)
+            };
+            match u64::try_from(runs.stride) {
+                Ok(step) if step == runs.length as u64 => {
+                    add(Stride::run(offset(0), runs.length * runs.count))
+                }
+                Ok(step) => {
+                    add(Stride { offset: offset(0), length: runs.length, count: runs.count, step })
+                }
+                Err(_) => {
+                    (0..runs.count).for_each(|run| add(Stride::run(offset(run), runs.length)))
                 }
             }
         });

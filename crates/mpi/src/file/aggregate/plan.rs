@@ -1,0 +1,166 @@
+//! Whether a collective access goes through an exchange, and which ranks then own the file's stripes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use causeway_wire::DomainId;
+
+use super::Access;
+use crate::file::Direction;
+use crate::{Communicator, Result, collective};
+
+/// When runs are short enough on average, and many enough, to repay an exchange.
+struct Threshold {
+    run_bytes: usize,
+    runs: usize,
+}
+
+/// On a disk or a file system nearby, a run costs a system call.
+const NEAR: Threshold = Threshold { run_bytes: 4 << 10, runs: 256 };
+/// A run that is written to a served file is also a call at home, of about 50 µs.
+const SERVED_WRITE: Threshold = Threshold { run_bytes: 64 << 10, runs: 64 };
+/// A run that is read from one fetches a block of 1 MiB, and nothing ahead of it.
+const SERVED_READ: Threshold = Threshold { run_bytes: 1 << 20, runs: 4 };
+
+/// Runs this short are worth a second crossing, from one cloud to another, to be joined.
+const TINY_RUN_BYTES: usize = 512;
+
+/// A rank's pattern is judged by this much of its data.
+const SAMPLE_BYTES: usize = 8 << 20;
+
+/// Where the ranks' data together fills less than one part in this of its extent, little would join.
+const SPARSENESS_MAX: u64 = 8;
+/// Where ranks read the same bytes more often than this, an owner would send too many copies.
+const OVERLAP_MAX: u64 = 4;
+
+/// What an owner holds in a round. A served file's read-ahead needs this much to fill a long link.
+const ROUND_BYTES: usize = 32 << 20;
+const CHUNK_BYTES_MIN: usize = 256 << 10;
+const STRIPE_BYTES_MIN: u64 = 1 << 20;
+
+pub struct Plan {
+    /// How much of its data each rank deals out in a round.
+    pub chunk_bytes: usize,
+    pub rounds: usize,
+    /// The ranks that this one deals to, which own the stripes in turn.
+    pub owners: Vec<usize>,
+    pub stripe_bytes: u64,
+    /// The ranks that deal to this one.
+    pub clients: Vec<usize>,
+}
+
+/// What all ranks know after their first allreduce.
+struct Survey {
+    has_tiny_runs: bool,
+    /// Of the rank that has most.
+    data_bytes: usize,
+    extent: u64,
+}
+
+impl Plan {
+    /// Collective. Gives nothing if each rank should use the file by itself.
+    pub fn agree(access: &Access, direction: Direction) -> Result<Option<Plan>> {
+        let Access { communicator, view, visible, data, .. } = *access;
+        if communicator.size() == 1 {
+            return Ok(None);
+        }
+        let sample = view.strides(visible..visible + data.len().min(SAMPLE_BYTES));
+        let runs: usize = sample.iter().map(|stride| stride.count).sum();
+        let run_bytes = data.len().min(SAMPLE_BYTES) / runs.max(1);
+        let threshold = match direction {
+            _ if runs <= SERVED_READ.runs || !access.descriptor.is_served() => NEAR,
+            Direction::Write => SERVED_WRITE,
+            Direction::Read => SERVED_READ,
+        };
+        let wanted = runs > threshold.runs && run_bytes < threshold.run_bytes;
+        let start = sample.first().map_or(u64::MAX, |first| first.offset);
+        let last = visible + data.len().saturating_sub(1)..visible + data.len();
+        let end = view.strides(last).last().map_or(0, |last| last.end());
+        let own = [
+            wanted.into(),
+            (wanted && run_bytes < TINY_RUN_BYTES).into(),
+            data.len() as u64,
+            !start,
+            end,
+        ];
+        let [wanted, tiny, data_bytes, not_start, end] = collective::maxima(communicator, own)?;
+
+        let (extent, total) =
+            (end.saturating_sub(!not_start), data_bytes.saturating_mul(communicator.size() as u64));
+        let is_dense = extent / SPARSENESS_MAX <= total;
+        let is_repeated = direction == Direction::Read && total / OVERLAP_MAX > extent;
+        let survey = Survey { has_tiny_runs: tiny != 0, data_bytes: data_bytes as usize, extent };
+        Ok((wanted != 0 && is_dense && !is_repeated)
+            .then(|| Plan::new(communicator, direction, &survey)))
+    }
+
+    fn new(communicator: &Arc<Communicator>, direction: Direction, survey: &Survey) -> Plan {
+        let groups = groups(&collective::domains(communicator), direction, survey.has_tiny_runs);
+        let share = |group: &Group| ROUND_BYTES * group.candidates.len() / group.clients.len();
+        let chunk_bytes = groups.iter().map(share).min().unwrap_or_default().max(CHUNK_BYTES_MIN);
+        let rounds = survey.data_bytes.div_ceil(chunk_bytes);
+        let own = groups.into_iter().find(|group| group.clients.contains(&communicator.rank));
+        let Group { clients, candidates } = own.expect("every rank is in a group");
+
+        // Each owner gets one stripe a round, if the data is evenly spread.
+        let even = (survey.extent / rounds as u64).div_ceil(candidates.len() as u64);
+        let stripe_bytes =
+            even.next_multiple_of(STRIPE_BYTES_MIN).clamp(STRIPE_BYTES_MIN, ROUND_BYTES as u64);
+        let count = candidates.len().min(survey.extent.div_ceil(stripe_bytes).max(1) as usize);
+        let owners: Vec<_> =
+            (0..count).map(|owner| candidates[owner * candidates.len() / count]).collect();
+        let clients = if owners.contains(&communicator.rank) { clients } else { Vec::new() };
+        Plan { chunk_bytes, rounds, owners, stripe_bytes, clients }
+    }
+
+    /// The position among the owners of the one that has this byte.
+    pub fn owner_of(&self, offset: u64) -> usize {
+        (offset / self.stripe_bytes % self.owners.len() as u64) as usize
+    }
+}
+
+/// Ranks that exchange data, and those of them that may own stripes.
+#[derive(Debug, PartialEq)]
+struct Group {
+    clients: Vec<usize>,
+    candidates: Vec<usize>,
+}
+
+/// No byte should cross the wide area twice. A domain reads for itself, through its relays' cache. Writes
+/// must reach home anyway, so they are joined there if the ranks include any at home.
+fn groups(domains: &[DomainId], direction: Direction, has_tiny_runs: bool) -> Vec<Group> {
+    let mut by_domain: BTreeMap<DomainId, Vec<usize>> = BTreeMap::new();
+    for (rank, &domain) in domains.iter().enumerate() {
+        by_domain.entry(domain).or_default().push(rank);
+    }
+    let everyone = || (0..domains.len()).collect();
+    match (direction, by_domain.get(&DomainId::HOME)) {
+        (Direction::Write, Some(home)) => {
+            vec![Group { clients: everyone(), candidates: home.clone() }]
+        }
+        (Direction::Write, None) if has_tiny_runs => {
+            vec![Group { clients: everyone(), candidates: everyone() }]
+        }
+        _ => by_domain
+            .into_values()
+            .map(|ranks| Group { clients: ranks.clone(), candidates: ranks })
+            .collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_is_joined_where_it_need_not_cross_again() {
+        let (home, east, west) = (DomainId::HOME, DomainId(1), DomainId(2));
+        let candidates = |domains: &[DomainId], direction, tiny| -> Vec<_> {
+            groups(domains, direction, tiny).into_iter().map(|group| group.candidates).collect()
+        };
+        assert_eq!(candidates(&[east, home, west], Direction::Write, true), [vec![1]]);
+        assert_eq!(candidates(&[east, home, east], Direction::Read, true), [vec![1], vec![0, 2]]);
+        assert_eq!(candidates(&[east, west, east], Direction::Write, false), [vec![0, 2], vec![1]]);
+        assert_eq!(candidates(&[east, west, east], Direction::Write, true), [vec![0, 1, 2]]);
+    }
+}
