@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::hierarchy::{Exchange, Group, Hierarchy, Link, Role, Turn};
-use crate::plan::{self, Plan, Span, Step};
+use crate::plan::{self, Area, Plan, Span, Step};
 use crate::tree::Subtree;
 
 /// Recursive halving swaps a piece of this length whole.
@@ -25,7 +25,7 @@ pub enum Order {
 /// What this member gives to a reduction.
 #[derive(Clone, Copy, Debug)]
 pub struct Operands {
-    /// It must not overlap the output. A member that gives nothing still gives its length.
+    /// It is the output itself, or does not overlap it. A member that gives nothing still gives its length.
     pub input: Span,
     /// The vector is cut only at multiples of this.
     pub item_bytes: usize,
@@ -44,10 +44,17 @@ impl Operands {
 }
 
 impl Plan {
+    /// The input, or a copy of it if the call is in place.
+    fn apart(&mut self, input: Span, output: Span) -> Span {
+        let is_in_place = input.area == output.area && input.area != Area::Scratch;
+        if is_in_place { self.save(input) } else { input }
+    }
+
     /// Leaves the reduction in every member's `output`.
     pub fn allreduce(&mut self, hierarchy: &Hierarchy, operands: Operands, output: Span) {
         if hierarchy.halves(operands.input.length) {
-            return Strand::begin(self, hierarchy).halve(operands, output);
+            let input = self.apart(operands.input, output);
+            return Strand::begin(self, hierarchy).halve(Operands { input, ..operands }, output);
         }
         self.allreduce_part(hierarchy, operands, 0..operands.input.length, output);
     }
@@ -62,11 +69,13 @@ impl Plan {
     ) {
         for (turn, bytes) in operands.slices(hierarchy.slices_for_all(operands.input.length)) {
             let role = hierarchy.role_for_all(turn);
-            let total = Strand::begin(self, hierarchy).reduce(
-                &role,
-                operands.input.part(bytes.clone()),
-                operands.order,
-            );
+            // A result that comes down from a leader shows that the input has been read. One that
+            // this member works out in an exchange can be ready before its own send has ended.
+            let mut input = operands.input.part(bytes.clone());
+            if !role.exchanges.is_empty() {
+                input = self.apart(input, output);
+            }
+            let total = Strand::begin(self, hierarchy).reduce(&role, input, operands.order);
             let wanted = bytes.start.max(kept.start)..bytes.end.min(kept.end);
             let within = |start| wanted.start - start..wanted.end - start;
             let total = total.unwrap_or_else(|| {
@@ -109,6 +118,7 @@ impl Plan {
         lengths: &[usize],
         output: Span,
     ) {
+        let operands = Operands { input: self.apart(operands.input, output), ..operands };
         let offsets = plan::offsets(lengths.iter().copied());
         let piece = |position| {
             let rank = hierarchy.rank(position);
@@ -154,7 +164,8 @@ impl Plan {
     ) {
         let rank = hierarchy.rank(hierarchy.me) as u32;
         for (turn, bytes) in operands.slices(hierarchy.slices(operands.input.length)) {
-            let (input, output) = (operands.input.part(bytes.clone()), output.part(bytes));
+            let input = self.apart(operands.input.part(bytes.clone()), output);
+            let output = output.part(bytes);
             let role = hierarchy.role(hierarchy.summit(turn), turn);
             let mut strand = Strand { reuses: true, ..Strand::begin(self, hierarchy) };
             strand.values.insert(Subtree::leaf(rank), input.into());

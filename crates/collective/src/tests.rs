@@ -134,6 +134,8 @@ struct Case {
     root: usize,
     /// A member all of whose receives fail.
     broken: Option<usize>,
+    /// The input lies in the output's buffer.
+    in_place: bool,
 }
 
 impl Case {
@@ -147,13 +149,14 @@ impl Case {
             order: if random.random() { Order::Fixed } else { Order::Any },
             root: random.random_range(0..size),
             broken: None,
+            in_place: false,
             random,
         }
     }
 
     fn operands(&self) -> Operands {
         Operands {
-            input: Span::given(0, 8 * self.inputs[0].len()),
+            input: Span::given(self.in_place.into(), 8 * self.inputs[0].len()),
             item_bytes: 8,
             order: self.order,
         }
@@ -174,6 +177,9 @@ impl Case {
             let mut plan = Plan::default();
             outputs.push(Buffer::zeroed(build(&mut plan, Hierarchy::new(&self.seats, rank), rank)));
             plans.push(Arc::new(plan));
+            if self.in_place {
+                outputs[rank].copy_from(&buffer(&self.inputs[rank]));
+            }
             let given = [buffer(&self.inputs[rank]), outputs[rank].clone()];
             // Scratch that an earlier run has left is not blank.
             let used = Buffer::from_vec(vec![0xee; 4096]);
@@ -272,7 +278,11 @@ fn cases() -> impl Iterator<Item = (u64, Case)> {
 #[test]
 fn allreduce_gives_the_fixed_trees_bits_wherever_ranks_are() {
     for (seed, mut case) in cases() {
-        for contributors in [case.seats.len(), case.root + 1] {
+        let everyone = case.seats.len();
+        for (contributors, in_place) in
+            [(everyone, false), (everyone, true), (case.root + 1, false)]
+        {
+            case.in_place = in_place;
             let expected = Ok(case.reduced(0..contributors));
             let outcome = case.allreduce(contributors);
             assert!(outcome.outputs.iter().all(|output| *output == expected), "seed {seed}");
@@ -280,6 +290,20 @@ fn allreduce_gives_the_fixed_trees_bits_wherever_ranks_are() {
                 outcome.link_bytes.values().all(|&bytes| bytes == case.operands().input.length);
             assert!(once || case.order == Order::Fixed, "seed {seed}");
         }
+    }
+}
+
+#[test]
+fn a_long_reduction_in_place_takes_no_copy_of_its_input() {
+    for (seed, mut case) in cases().filter(|(_, case)| case.inputs[0].len() > 16_384) {
+        case.in_place = true;
+        let (operands, root) = (case.operands(), case.root);
+        let outcome = case.run(|plan, hierarchy, _| {
+            plan.reduce(&hierarchy, root, operands, operands.input);
+            assert_eq!(plan.saved, []);
+            operands.input.length
+        });
+        assert!(outcome.outputs[root] == Ok(case.reduced(0..case.seats.len())), "seed {seed}");
     }
 }
 
@@ -292,6 +316,7 @@ fn recursive_halving_gives_the_same_bits_in_few_messages_and_fails_cleanly() {
         case.seats = (0..1 << levels).map(seat).collect();
         let input = |_| (0..items).map(|_| case.random.random()).collect();
         case.inputs = (0..1 << levels).map(input).collect();
+        case.in_place = seed % 2 == 0;
         // Some items are too long to share out.
         let item_bytes = if seed % 3 == 0 { 8 * items } else { 8 };
         let (operands, expected) =

@@ -35,8 +35,7 @@ impl<B: Buffer> Pair<B> {
                 common.complete(token, send.buffer, Err(Failure::Cancelled));
             }
         } else if unmatched || !pushed {
-            // New credit must not start a payload that the receiver has been told will not come.
-            self.short.retain(|&short| short != message);
+            self.outbound.entry(message).and_modify(|outbound| outbound.is_cancelling = true);
             self.records.push(Record::Cancel { message, pushed }, true);
             self.make_ready(common);
         }

@@ -63,7 +63,7 @@ impl<B> Common<B> {
         let mut common = Self {
             member,
             settings,
-            matcher: Matcher::default(),
+            matcher: Matcher::new(limits.read_ahead_bytes),
             pool: Pool::new(limits.pool_bytes),
             limits,
             ration: Ration::default(),

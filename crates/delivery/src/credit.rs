@@ -4,8 +4,13 @@
 //! receiver grants it more from one pool. Both ends count cumulatively, so a lost or repeated frame
 //! does no harm. Credit never decides whether a message is sent, only whether its payload goes with it.
 
+use std::time::Duration;
+
 use crate::frame::widen;
 
+/// While the pool is low, a sender that has been idle for this long is asked for its part. It is
+/// several round trips of the longest link, so that no sender is asked that only waits for a reply.
+const RECLAIM_PERIOD: Duration = Duration::from_millis(500);
 const UNIT_BYTES: usize = 64;
 
 pub fn units(bytes: usize) -> u64 {
@@ -33,6 +38,13 @@ impl Allowance {
         affordable
     }
 
+    /// Spends all that it has beyond the base, and says how much that was.
+    pub fn release(&mut self) -> u64 {
+        let surplus = self.given.saturating_sub(self.spent);
+        self.spent += surplus;
+        surplus
+    }
+
     #[inline]
     pub fn on_credit(&mut self, low: u32) {
         self.given = widen(low, self.given).unwrap_or(self.given);
@@ -43,11 +55,30 @@ impl Allowance {
 pub struct Pool {
     size: u64,
     free: u64,
+    /// A sender has run short while the pool was low.
+    is_wanted: bool,
+    reclaimed_at: Duration,
 }
 
 impl Pool {
     pub fn new(bytes: usize) -> Self {
-        Self { size: units(bytes), free: units(bytes) }
+        let size = units(bytes);
+        Self { size, free: size, is_wanted: false, reclaimed_at: Duration::ZERO }
+    }
+
+    #[inline]
+    fn is_low(&self) -> bool {
+        self.free < self.size / 4
+    }
+
+    /// Whether it is time to look for idle senders. Until the pool is wanted they keep their parts,
+    /// which are no real memory, and spare their next long message two crossings.
+    pub fn is_due_to_reclaim(&mut self, now: Duration) -> bool {
+        let is_due = self.is_wanted && now >= self.reclaimed_at + RECLAIM_PERIOD;
+        if is_due {
+            (self.is_wanted, self.reclaimed_at) = (false, now);
+        }
+        is_due
     }
 }
 
@@ -58,6 +89,8 @@ pub struct Grant {
     told: u64,
     /// The sender's part of the pool.
     extra: u64,
+    /// How many looks for idle senders have passed since this one's credit last moved.
+    idle_looks: u8,
 }
 
 impl Grant {
@@ -79,7 +112,8 @@ impl Grant {
     /// A payload has left the receiver's memory. While the pool is low, its credit goes back there.
     #[inline]
     pub fn free(&mut self, cost: u64, pool: &mut Pool) {
-        let reclaimed = if pool.free < pool.size / 4 { cost.min(self.extra) } else { 0 };
+        let reclaimed = if pool.is_low() { cost.min(self.extra) } else { 0 };
+        self.idle_looks = 0;
         self.extra -= reclaimed;
         pool.free += reclaimed;
         self.given += cost - reclaimed;
@@ -93,7 +127,23 @@ impl Grant {
         self.extra += more;
         pool.free -= more;
         self.given += more;
+        self.idle_looks = 0;
+        pool.is_wanted |= pool.is_low();
         more > 0
+    }
+
+    /// Counts a look. It is true once for each time that a sender with a part of the pool falls idle.
+    pub fn has_fallen_idle(&mut self) -> bool {
+        self.idle_looks = self.idle_looks.saturating_add(1);
+        self.extra > 0 && self.idle_looks == 2
+    }
+
+    /// The sender has spent `credit` on nothing.
+    pub fn take_back(&mut self, credit: u64, pool: &mut Pool) {
+        let reclaimed = credit.min(self.extra);
+        self.extra -= reclaimed;
+        pool.free += reclaimed;
+        self.given += credit - reclaimed;
     }
 
     /// The sender has gone.

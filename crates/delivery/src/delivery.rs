@@ -14,10 +14,11 @@ use crate::limits::Limits;
 use crate::matching::{Content, Unexpected};
 use crate::message::{
     Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Lost, Mode, Overrun, Pattern,
-    Returned, Token,
+    Returned, Token, Wait,
 };
 use crate::pair::{Network, Pair};
 use crate::placement::Placement;
+use crate::read_ahead::{Ahead, read_ahead};
 use crate::receiving::Matched;
 
 /// The driver passes each frame to `on_frame`, calls `transmit` after anything else, calls `unblock`
@@ -109,7 +110,7 @@ impl<B: Buffer> Delivery<B> {
     #[inline]
     pub fn await_message(&mut self, pattern: Pattern, into: &mut [u8]) -> Awaited {
         let matcher = &mut self.common.matcher;
-        let Some(key) = matcher.find(pattern) else {
+        let Some(key) = matcher.unexpected.first(pattern) else {
             let unrivalled = pattern.source.is_some_and(|from| !matcher.has_rival(from, pattern));
             let coming = unrivalled && self.common.refuses_receive(pattern.source).is_none();
             return if coming { Awaited::Coming } else { Awaited::Unknown };
@@ -119,7 +120,7 @@ impl<B: Buffer> Delivery<B> {
             return Awaited::Unknown;
         };
         into.copy_from_slice(payload);
-        matcher.set_aside(key);
+        matcher.unexpected.set_aside(key);
         if let Some(Unexpected { number, content: Content::Whole(payload), .. }) =
             matcher.remove(key)
         {
@@ -157,7 +158,7 @@ impl<B: Buffer> Delivery<B> {
     /// Posts a receive. A completion that is not returned here comes from `next_completion`.
     #[inline]
     pub fn receive(&mut self, pattern: Pattern, buffer: B, token: Token) -> Option<Completion<B>> {
-        match self.claim(pattern) {
+        match self.claim(pattern, Wait::Yes) {
             Ok(Some(claim)) => self.receive_claimed(claim, buffer, token),
             Ok(None) => {
                 self.common.matcher.post(pattern, buffer, token);
@@ -168,24 +169,41 @@ impl<B: Buffer> Delivery<B> {
     }
 
     /// The first waiting message that fits. Fails if none ever will.
-    pub fn probe(&self, pattern: Pattern) -> Result<Option<Envelope>, Failure> {
-        Ok(self.find(pattern)?.map(|key| self.common.matcher.envelope(key)))
+    #[inline]
+    pub fn probe(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<Envelope>, Failure> {
+        Ok(self.find(pattern, wait)?.map(|key| self.common.matcher.envelope(key)))
     }
 
     /// As `probe`, and sets the message aside for `receive_claimed`.
     #[inline]
-    pub fn claim(&mut self, pattern: Pattern) -> Result<Option<Claim>, Failure> {
-        let Some(key) = self.find(pattern)? else { return Ok(None) };
-        self.common.matcher.set_aside(key);
+    pub fn claim(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<Claim>, Failure> {
+        let Some(key) = self.find(pattern, wait)? else { return Ok(None) };
+        if matches!(self.common.matcher.unexpected.get(key).ahead, Ahead::Fetched(_)) {
+            read_ahead(key, &mut self.pairs, &mut self.common);
+        }
+        self.common.matcher.unexpected.set_aside(key);
         Ok(Some(Claim { envelope: self.common.matcher.envelope(key), key }))
     }
 
     #[inline]
-    fn find(&self, pattern: Pattern) -> Result<Option<usize>, Failure> {
-        match self.common.matcher.find(pattern) {
-            None => self.common.refuses_receive(pattern.source).map_or(Ok(None), Err),
-            found => Ok(found),
+    fn find(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<usize>, Failure> {
+        let Some(key) = self.common.matcher.unexpected.first(pattern) else {
+            return self.common.refuses_receive(pattern.source).map_or(Ok(None), Err);
+        };
+        let is_usual = self.common.matcher.unexpected.get(key).ahead == Ahead::No;
+        Ok((is_usual || self.fetch_found(key, wait)).then_some(key))
+    }
+
+    /// Returns whether to show a message whose sender lacked credit.
+    fn fetch_found(&mut self, key: usize, wait: Wait) -> bool {
+        if matches!(self.common.matcher.unexpected.get(key).ahead, Ahead::Absent(_)) {
+            read_ahead(key, &mut self.pairs, &mut self.common);
         }
+        let Unexpected { envelope, number, ahead, .. } = self.common.matcher.unexpected.get(key);
+        let is_here = |pair: &Pair<B>| pair.transfers.get(number).is_some_and(|it| it.complete);
+        let is_coming = matches!(ahead, Ahead::Fetched(_))
+            && self.pairs.get(&envelope.peer).is_some_and(|pair| !is_here(pair));
+        wait == Wait::Yes || !is_coming
     }
 
     #[inline]
@@ -195,7 +213,8 @@ impl<B: Buffer> Delivery<B> {
         buffer: B,
         token: Token,
     ) -> Option<Completion<B>> {
-        let Some(Unexpected { envelope, number, content }) = self.common.matcher.remove(claim.key)
+        let Some(Unexpected { envelope, number, content, .. }) =
+            self.common.matcher.remove(claim.key)
         else {
             return Some(Completion { token, buffer, outcome: Err(Failure::Sealed) });
         };
@@ -276,7 +295,7 @@ impl<B: Buffer> Delivery<B> {
             common.counters.malformed += 1;
         }
         let limit = common.limits.envelopes;
-        if common.matcher.unexpected_count() > limit {
+        if common.matcher.unexpected.len() > limit {
             return Err(Overrun::Envelopes { limit, from });
         }
         common.unallocated_bytes.take().map_or(Ok(()), |bytes| Err(Overrun::Memory { bytes, from }))
@@ -334,6 +353,9 @@ impl<B: Buffer> Delivery<B> {
         ticking.rotate_left(served);
         self.common.ticking = ticking;
         self.common.matcher.shrink();
+        if self.common.pool.is_due_to_reclaim(now) {
+            self.pairs.values_mut().for_each(|pair| pair.reclaim_if_idle(&mut self.common));
+        }
     }
 
     /// This rank has a new agent, or `peer` has: frames between them were probably lost.

@@ -47,6 +47,7 @@ impl<B: Buffer> Pair<B> {
         self.records_in.retain(
             |bytes| !matches!(Body::read(bytes), Some(Body::Record(record)) if record.is_message()),
         );
+        self.expect_receipts_of_unmatched(common);
         for message in self.outbound_numbers() {
             self.on_pull(message, common);
         }
@@ -141,7 +142,8 @@ impl<B: Buffer> Pair<B> {
         }
         if !self.transfers.is_empty() {
             let peer = self.peer;
-            for message in common.matcher.unexpected_mut().filter(|kept| kept.envelope.peer == peer)
+            for message in
+                common.matcher.unexpected.items_mut().filter(|kept| kept.envelope.peer == peer)
             {
                 if let Some(transfer) = self.transfers.remove(&message.number)
                     && transfer.complete
@@ -176,7 +178,7 @@ fn return_to_sender<B>(envelope: Envelope, source: Source<B>, common: &mut Commo
 pub fn close<B>(member: MemberId, closed: Closed, common: &mut Common<B>) {
     common.closed.insert(member, closed);
     let Some(failure) = common.refuses_receive(Some(member)) else { return };
-    for posted in common.matcher.withdraw_naming(member) {
+    for posted in common.matcher.withdraw(|posted| posted.pattern.source == Some(member)) {
         common.complete(posted.token, posted.buffer, Err(failure));
     }
 }

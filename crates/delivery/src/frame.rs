@@ -37,6 +37,9 @@ const COLLECTED: u8 = 12;
 const CANCEL: u8 = 13;
 const CANCELLED: u8 = 14;
 const RECEIPT: u8 = 15;
+const FETCH: u8 = 16;
+const RECLAIM: u8 = 17;
+const RELEASE: u8 = 18;
 
 /// The low halves of three counters. Windows keep the true values near those that the peer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +114,16 @@ pub enum Record<'a> {
     Pull {
         message: u64,
     },
+    /// The receiver has made room for this message's payload.
+    Fetch {
+        message: u64,
+    },
+    /// The receiver's pool is low, and this sender seems to have no use for its part.
+    Reclaim,
+    /// Answers a `Reclaim`. The sender counts this credit as spent.
+    Release {
+        credit: u32,
+    },
     /// A receive has matched this lent message, and has read it.
     Collected {
         message: u64,
@@ -150,12 +163,13 @@ impl Record<'_> {
             Record::Whole { payload, .. } => WHOLE_PREFIX_BYTES + payload.len(),
             Record::Announce { payload: Payload::Lent(_), .. } => 47,
             Record::Announce { .. } => 23,
-            Record::Tombstone { .. } => 5,
+            Record::Tombstone { .. } | Record::Release { .. } => 5,
+            Record::Fetch { .. } => 9,
             Record::Pull { .. } | Record::Collected { .. } | Record::Cancelled { .. } => 9,
             Record::Cancel { .. } => 10,
             Record::Return { .. } => 30,
             Record::ReturnPart(bytes) | Record::Receipt(bytes) => 1 + bytes.len(),
-            Record::Ledger => 1,
+            Record::Ledger | Record::Reclaim => 1,
         }
     }
 
@@ -187,6 +201,15 @@ impl Record<'_> {
             Record::Pull { message } => {
                 writer.put([PULL]);
                 writer.put(message.to_le_bytes());
+            }
+            Record::Fetch { message } => {
+                writer.put([FETCH]);
+                writer.put(message.to_le_bytes());
+            }
+            Record::Reclaim => writer.put([RECLAIM]),
+            Record::Release { credit } => {
+                writer.put([RELEASE]);
+                writer.put(credit.to_le_bytes());
             }
             Record::Collected { message } => {
                 writer.put([COLLECTED]);
@@ -347,6 +370,9 @@ impl<'a> Body<'a> {
             }),
             TOMBSTONE => Body::Record(Record::Tombstone { credit: reader.u32()? }),
             PULL => Body::Record(Record::Pull { message: reader.u64()? }),
+            FETCH => Body::Record(Record::Fetch { message: reader.u64()? }),
+            RECLAIM => Body::Record(Record::Reclaim),
+            RELEASE => Body::Record(Record::Release { credit: reader.u32()? }),
             COLLECTED => Body::Record(Record::Collected { message: reader.u64()? }),
             CANCEL => {
                 Body::Record(Record::Cancel { pushed: reader.flag()?, message: reader.u64()? })

@@ -18,7 +18,9 @@ mod message;
 mod pair;
 mod placement;
 mod planted;
+mod queue;
 mod ration;
+mod read_ahead;
 mod receipts;
 mod receiving;
 mod records;
@@ -31,7 +33,7 @@ pub use frame::WHOLE_OVERHEAD_BYTES;
 pub use limits::{Limits, TICK, WHOLE_BYTES_MAX};
 pub use message::{
     Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Loan, Lost, Mode, Overrun,
-    Pattern, Returned, Token,
+    Pattern, Returned, Token, Wait,
 };
 pub use pair::{Network, Route};
 pub use placement::{Placement, Whereabouts};

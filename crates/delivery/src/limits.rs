@@ -24,6 +24,8 @@ pub(crate) const PROBE_GAP_MAX: Duration = Duration::from_millis(500);
 pub struct Limits {
     /// Payload that a rank holds for receives not yet posted, granted to the senders that need it.
     pub pool_bytes: usize,
+    /// What it may fetch beyond that, because receives seem about to want it.
+    pub read_ahead_bytes: usize,
     /// What all senders together may send before any grant. Each gets an equal part, within `base_bytes`.
     pub bases_bytes: usize,
     pub base_bytes: std::ops::RangeInclusive<usize>,
@@ -44,7 +46,8 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            pool_bytes: 64 << 20,
+            pool_bytes: 48 << 20,
+            read_ahead_bytes: 16 << 20,
             bases_bytes: 32 << 20,
             // The lower bound lets a 64 KiB reduction cross at once in a job of any size.
             base_bytes: 72 << 10..=4 << 20,

@@ -1,24 +1,15 @@
 //! MPI's matching: the first posted receive that fits a message, and the first message that fits a receive.
-//!
-//! Both queues are kept by source, so that a deep queue from one sender costs the others nothing.
-
-use std::collections::VecDeque;
 
 use causeway_wire::MemberId;
-use rustc_hash::FxHashMap;
-use slab::Slab;
 
 use crate::frame::Payload;
 use crate::message::{Envelope, Label, Pattern, Token};
+use crate::queue::{Deeper, Item, Kind, Queue};
+use crate::read_ahead::{Ahead, ReadAhead};
 
 /// Payload allocations that are kept for the next unexpected messages.
 const SPARE_BYTES_MAX: usize = 256 << 10;
 const SPARE_OVERHEAD_BYTES: usize = 48;
-
-const NONE: u32 = u32::MAX;
-/// The two lists that hold each unexpected message.
-const ALL: usize = 0;
-const OF_SOURCE: usize = 1;
 
 pub struct Posted<B> {
     pub pattern: Pattern,
@@ -32,6 +23,7 @@ pub struct Unexpected {
     pub envelope: Envelope,
     pub number: u64,
     pub content: Content,
+    pub ahead: Ahead,
 }
 
 pub enum Content {
@@ -39,229 +31,156 @@ pub enum Content {
     Announced { payload: Payload, synchronous: bool },
 }
 
-#[derive(Clone, Copy)]
-struct Ends {
-    first: u32,
-    last: u32,
-}
-
-impl Default for Ends {
-    fn default() -> Self {
-        Self { first: NONE, last: NONE }
+impl<B> Item for Posted<B> {
+    #[inline]
+    fn pattern(&self, kind: Kind) -> Option<Pattern> {
+        (Kind::of(self.pattern) == kind).then_some(self.pattern)
     }
 }
 
-struct Node {
-    message: Unexpected,
-    before: [u32; 2],
-    after: [u32; 2],
-}
-
-struct Source<B> {
-    posted: VecDeque<Posted<B>>,
-    unexpected: Ends,
-}
-
-impl<B> Default for Source<B> {
-    fn default() -> Self {
-        Self { posted: VecDeque::new(), unexpected: Ends::default() }
+impl Item for Unexpected {
+    #[inline]
+    fn pattern(&self, kind: Kind) -> Option<Pattern> {
+        Some(kind.pattern(self.envelope.peer, self.envelope.label))
     }
 }
 
 pub struct Matcher<B> {
-    sources: FxHashMap<MemberId, Source<B>>,
-    /// The receives that name no source, and the messages of all sources.
-    any: Source<B>,
-    nodes: Slab<Node>,
+    posted: Queue<Posted<B>>,
+    /// How many of those are of each [`Kind`].
+    posted_kinds: [usize; Kind::ALL.len()],
     posts: u64,
+    pub unexpected: Queue<Unexpected>,
+    pub read_ahead: ReadAhead,
     spare: Vec<Vec<u8>>,
     spare_bytes: usize,
 }
 
-impl<B> Default for Matcher<B> {
-    fn default() -> Self {
+impl<B> Matcher<B> {
+    pub fn new(read_ahead_bytes: usize) -> Self {
         Self {
-            sources: FxHashMap::default(),
-            any: Source::default(),
-            nodes: Slab::new(),
+            posted: Queue::default(),
+            posted_kinds: Default::default(),
             posts: 0,
+            unexpected: Queue::default(),
+            read_ahead: ReadAhead::new(read_ahead_bytes),
             spare: Vec::new(),
             spare_bytes: 0,
         }
     }
-}
 
-impl<B> Matcher<B> {
     #[inline]
     pub fn post(&mut self, pattern: Pattern, buffer: B, token: Token) {
         self.posts += 1;
-        let source = match pattern.source {
-            Some(member) => self.sources.entry(member).or_default(),
-            None => &mut self.any,
-        };
-        source.posted.push_back(Posted { pattern, buffer, token, order: self.posts });
+        self.posted_kinds[Kind::of(pattern) as usize] += 1;
+        self.posted.push(Posted { pattern, buffer, token, order: self.posts });
     }
 
     /// Takes the oldest receive that accepts a message.
     #[inline(always)]
     pub fn take_posted(&mut self, from: MemberId, label: Label) -> Option<Posted<B>> {
-        let first = |queue: &VecDeque<Posted<B>>| {
-            let at = queue.iter().position(|posted| posted.pattern.accepts(label))?;
-            Some((queue[at].order, at))
+        let key = self.find_posted(from, label)?;
+        Some(self.unpost(key))
+    }
+
+    #[inline(always)]
+    fn find_posted(&mut self, from: MemberId, label: Label) -> Option<usize> {
+        let accepts = |posted: &Posted<B>| {
+            posted.pattern.accepts(label) && posted.pattern.source.is_none_or(|it| it == from)
         };
-        let wildcard = first(&self.any.posted);
-        if let Some(source) = self.sources.get_mut(&from)
-            && let Some((order, at)) = first(&source.posted)
-            && wildcard.is_none_or(|(wildcard_order, _)| order < wildcard_order)
-        {
-            return if at == 0 { source.posted.pop_front() } else { source.posted.remove(at) };
-        }
-        self.any.posted.remove(wildcard?.1)
+        self.posted.glance(accepts).unwrap_or_else(|Deeper| self.look_up_posted(from, label))
+    }
+
+    fn look_up_posted(&mut self, from: MemberId, label: Label) -> Option<usize> {
+        let oldest = Kind::ALL.map(|kind| {
+            let is_used = self.posted_kinds[kind as usize] > 0;
+            is_used.then(|| self.posted.first(kind.pattern(from, label))).flatten()
+        });
+        oldest.into_iter().flatten().min_by_key(|&key| self.posted.get(key).order)
+    }
+
+    #[inline(always)]
+    fn unpost(&mut self, key: usize) -> Posted<B> {
+        let posted = self.posted.take(key);
+        self.posted_kinds[Kind::of(posted.pattern) as usize] -= 1;
+        posted
     }
 
     /// Whether a posted receive might take a message of `from` that `pattern` accepts.
     #[inline]
-    pub fn has_rival(&self, from: MemberId, pattern: Pattern) -> bool {
-        let competes = |posted: &Posted<B>| {
-            let tags = posted.pattern.tag.zip(pattern.tag);
-            posted.pattern.context == pattern.context
-                && tags.is_none_or(|(own, other)| own == other)
+    pub fn has_rival(&mut self, from: MemberId, Pattern { context, tag, .. }: Pattern) -> bool {
+        if let Some(tag) = tag {
+            return self.find_posted(from, Label { context, tag }).is_some();
+        }
+        let competes = |Posted { pattern, .. }: &Posted<B>| {
+            pattern.context == context && pattern.source.is_none_or(|source| source == from)
         };
-        self.any.posted.iter().any(competes)
-            || self.sources.get(&from).is_some_and(|source| source.posted.iter().any(competes))
+        !matches!(self.posted.glance(competes), Ok(None))
     }
 
     pub fn posted(&self) -> impl Iterator<Item = &Posted<B>> {
-        self.sources.values().chain([&self.any]).flat_map(|source| &source.posted)
+        self.posted.keys().map(|key| self.posted.get(key))
     }
 
     /// Takes the receives that `chosen` picks, oldest first.
     pub fn withdraw(&mut self, mut chosen: impl FnMut(&Posted<B>) -> bool) -> Vec<Posted<B>> {
-        let mut withdrawn = Vec::new();
-        for source in self.sources.values_mut().chain([&mut self.any]) {
-            for _ in 0..source.posted.len() {
-                match source.posted.pop_front() {
-                    Some(posted) if chosen(&posted) => withdrawn.push(posted),
-                    kept => source.posted.extend(kept),
-                }
-            }
-        }
-        withdrawn.sort_by_key(|posted| posted.order);
-        withdrawn
-    }
-
-    /// Takes the receives that name a member who will send no more.
-    pub fn withdraw_naming(&mut self, member: MemberId) -> VecDeque<Posted<B>> {
-        let Some(source) = self.sources.get_mut(&member) else { return VecDeque::new() };
-        let posted = std::mem::take(&mut source.posted);
-        if source.unexpected.first == NONE {
-            self.sources.remove(&member);
-        }
-        posted
-    }
-
-    pub fn unexpected_count(&self) -> usize {
-        self.nodes.len()
+        let keys: Vec<_> = self.posted.keys().filter(|&key| chosen(self.posted.get(key))).collect();
+        keys.into_iter().map(|key| self.unpost(key)).collect()
     }
 
     #[inline]
-    pub fn add(&mut self, message: Unexpected) {
-        let source = self.sources.entry(message.envelope.peer).or_default();
-        let lists = [&mut self.any.unexpected, &mut source.unexpected];
-        let before = [lists[ALL].last, lists[OF_SOURCE].last];
-        let key = self.nodes.insert(Node { message, before, after: [NONE; 2] }) as u32;
-        for (list, ends) in lists.into_iter().enumerate() {
-            match std::mem::replace(&mut ends.last, key) {
-                NONE => ends.first = key,
-                last => self.nodes[last as usize].after[list] = key,
-            }
+    pub fn add(&mut self, envelope: Envelope, number: u64, content: Content) {
+        let lacks_credit =
+            matches!(content, Content::Announced { payload: Payload::Short, synchronous: false });
+        let key = self.unexpected.push(Unexpected { envelope, number, content, ahead: Ahead::No });
+        if lacks_credit {
+            self.unexpected.get_mut(key).ahead = self.read_ahead.add(envelope, key);
         }
     }
 
-    /// The key of the oldest message that a pattern accepts.
     #[inline]
-    pub fn find(&self, pattern: Pattern) -> Option<usize> {
-        if self.nodes.is_empty() {
-            return None;
-        }
-        let (list, mut key) = match pattern.source {
-            Some(member) => (OF_SOURCE, self.sources.get(&member)?.unexpected.first),
-            None => (ALL, self.any.unexpected.first),
-        };
-        loop {
-            let node = self.nodes.get(key as usize)?;
-            if pattern.accepts(node.message.envelope.label) {
-                return Some(key as usize);
-            }
-            key = node.after[list];
-        }
-    }
-
     pub fn envelope(&self, key: usize) -> Envelope {
-        self.nodes[key].message.envelope
+        self.unexpected.get(key).envelope
     }
 
     /// The payload of a message that came whole.
     #[inline]
     pub fn whole(&self, key: usize) -> Option<&[u8]> {
-        match &self.nodes[key].message.content {
+        match &self.unexpected.get(key).content {
             Content::Whole(payload) => Some(payload),
             Content::Announced { .. } => None,
-        }
-    }
-
-    /// Hides a message from `find`. Its key stays valid.
-    #[inline]
-    pub fn set_aside(&mut self, key: usize) {
-        let Node { before, after, ref message } = self.nodes[key];
-        let source = self.sources.entry(message.envelope.peer).or_default();
-        for (list, ends) in
-            [&mut self.any.unexpected, &mut source.unexpected].into_iter().enumerate()
-        {
-            match before[list] {
-                NONE => ends.first = after[list],
-                key => self.nodes[key as usize].after[list] = after[list],
-            }
-            match after[list] {
-                NONE => ends.last = before[list],
-                key => self.nodes[key as usize].before[list] = before[list],
-            }
         }
     }
 
     /// Takes a message that was set aside, unless a seal has taken it since.
     #[inline]
     pub fn remove(&mut self, key: usize) -> Option<Unexpected> {
-        self.nodes.try_remove(key).map(|node| node.message)
+        let message = self.unexpected.remove(key)?;
+        if message.ahead != Ahead::No {
+            self.read_ahead.forget(&message);
+        }
+        Some(message)
     }
 
     /// Drops a sender's message by its number, unless it has been taken or set aside.
     pub fn withdraw_message(&mut self, from: MemberId, number: u64) -> bool {
-        let mut key = self.sources.get(&from).map_or(NONE, |source| source.unexpected.last);
-        while let Some(node) =
-            self.nodes.get(key as usize).filter(|node| node.message.number >= number)
-        {
-            if node.message.number == number {
-                self.set_aside(key as usize);
-                return self.remove(key as usize).is_some();
-            }
-            key = node.before[OF_SOURCE];
-        }
-        false
+        let messages =
+            self.unexpected.keys_from_newest().map(|key| (key, self.unexpected.get(key)));
+        let mut own = messages.filter(|(_, message)| message.envelope.peer == from);
+        let found = own.find(|(_, message)| message.number <= number);
+        let key = found.filter(|(_, message)| message.number == number).map(|(key, _)| key);
+        drop(own);
+        key.inspect(|&key| self.unexpected.set_aside(key))
+            .and_then(|key| self.remove(key))
+            .is_some()
     }
 
     /// Takes every message, those set aside too, in each sender's order.
     pub fn remove_all(&mut self) -> Vec<Unexpected> {
-        for source in self.sources.values_mut().chain([&mut self.any]) {
-            source.unexpected = Ends::default();
-        }
-        let mut messages: Vec<_> = self.nodes.drain().map(|node| node.message).collect();
+        let mut messages = self.unexpected.take_all();
+        messages.iter().for_each(|message| self.read_ahead.forget(message));
         messages.sort_by_key(|message| (message.envelope.peer, message.number));
         messages
-    }
-
-    pub fn unexpected_mut(&mut self) -> impl Iterator<Item = &mut Unexpected> {
-        self.nodes.iter_mut().map(|(_, node)| &mut node.message)
     }
 
     /// A copy of a payload, in a reused allocation if there is one.
@@ -285,8 +204,8 @@ impl<B> Matcher<B> {
 
     /// Gives back the memory of a flood that has been received.
     pub fn shrink(&mut self) {
-        if self.nodes.is_empty() && self.nodes.capacity() > 4096 {
-            self.nodes = Slab::new();
-        }
+        self.posted.shrink();
+        self.unexpected.shrink();
+        self.read_ahead.shrink();
     }
 }

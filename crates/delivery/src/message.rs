@@ -59,7 +59,7 @@ pub struct Label {
 }
 
 /// The messages that a receive or a probe accepts. `None` is a wildcard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Pattern {
     pub source: Option<MemberId>,
     pub context: u64,
@@ -75,6 +75,15 @@ impl Pattern {
     pub(crate) fn accepts(&self, label: Label) -> bool {
         self.context == label.context && self.tag.is_none_or(|tag| tag == label.tag)
     }
+}
+
+/// Whether a probe's caller would wait for a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    Yes,
+    /// It has other work, which the receive that follows must not hold up. So it is not shown a
+    /// message whose payload is being fetched.
+    No,
 }
 
 /// A message without its payload.

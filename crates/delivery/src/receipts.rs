@@ -39,6 +39,13 @@ impl<B: Buffer> Pair<B> {
         }
     }
 
+    /// A leaver's synchronous sends are about to complete with no receive.
+    pub fn expect_receipts_of_unmatched(&mut self, common: &Common<B>) {
+        let unmatched =
+            self.outbound.iter().filter(|(_, it)| it.unmatched && common.settings.elastic);
+        self.unreceipted.extend(unmatched.map(|(&message, it)| (message, it.envelope)));
+    }
+
     pub fn on_receipt(&mut self, ranges: &[u8]) {
         for range in read_ranges(ranges).filter(|range| !range.is_empty()) {
             self.unreceipted.extract_if(range, |_, _| true).for_each(drop);

@@ -6,7 +6,7 @@ use crate::channel::Arrival;
 use crate::common::Common;
 use crate::credit::cost;
 use crate::frame::{Body, Head, PROMPT, Payload, Piece, Record, Signal};
-use crate::matching::{Content, Unexpected};
+use crate::matching::Content;
 use crate::message::{Buffer, Completion, Envelope, Token};
 use crate::pair::{CONFIRM_AFTER_RECORDS, Network, Owed, Pair};
 use crate::planted::{Bug, planted};
@@ -145,7 +145,7 @@ impl<B: Buffer> Pair<B> {
                     self.note_received(number, common);
                 } else {
                     let content = Content::Whole(common.matcher.copy(payload));
-                    common.matcher.add(Unexpected { envelope, number, content });
+                    common.matcher.add(envelope, number, content);
                 }
             }
             Record::Announce { label, length, payload, synchronous } => {
@@ -161,11 +161,14 @@ impl<B: Buffer> Pair<B> {
                     common.completions.extend(completion);
                 } else {
                     let content = Content::Announced { payload, synchronous };
-                    common.matcher.add(Unexpected { envelope, number, content });
+                    common.matcher.add(envelope, number, content);
                 }
             }
             Record::Tombstone { credit } => self.free(credit.into(), common),
             Record::Pull { message } => self.on_pull(message, common),
+            Record::Fetch { message } => self.on_fetch(message, common),
+            Record::Reclaim => self.on_reclaim(common),
+            Record::Release { credit } => self.grant.take_back(credit.into(), &mut common.pool),
             Record::Collected { message } => self.on_collected(message, common),
             Record::Cancel { message, pushed } => self.on_cancel(message, pushed, common),
             Record::Cancelled { message } => self.on_cancelled(message, common),
@@ -188,6 +191,23 @@ impl<B: Buffer> Pair<B> {
         self.grant.free(cost, &mut common.pool);
         if self.grant.untold() >= untold {
             self.owe(Owed::Now, common);
+        }
+    }
+
+    /// The sender's side: gives up what it holds of the receiver's pool.
+    fn on_reclaim(&mut self, common: &mut Common<B>) {
+        if let credit @ 1.. = self.allowance.release() {
+            self.records.push(Record::Release { credit: credit as u32 }, false);
+            self.make_ready(common);
+        }
+    }
+
+    /// The receiver's side: asks for the sender's part of the pool, if it has sent nothing since the last call.
+    pub fn reclaim_if_idle(&mut self, common: &mut Common<B>) {
+        let is_open = !common.closed.contains_key(&self.peer) && !common.sealed;
+        if self.grant.has_fallen_idle() && is_open {
+            self.records.push(Record::Reclaim, false);
+            self.make_ready(common);
         }
     }
 

@@ -45,6 +45,8 @@ pub struct Outbound<B> {
     /// The send is synchronous, and no receive has matched it.
     pub unmatched: bool,
     pub pushed: bool,
+    /// The receiver has been told that its payload will not come unless a receive pulls it.
+    pub is_cancelling: bool,
     /// All its chunks are confirmed.
     pub arrived: bool,
 }
@@ -194,6 +196,7 @@ impl<B: Buffer> Pair<B> {
             charged,
             unmatched: synchronous,
             pushed: false,
+            is_cancelling: false,
             arrived: false,
         };
         self.outbound.insert(number, outbound);
@@ -260,7 +263,9 @@ impl<B: Buffer> Pair<B> {
     /// Spends new credit on the oldest payloads that lacked it.
     fn push_short(&mut self, common: &mut Common<B>) {
         while let Some(&message) = self.short.front() {
-            if let Some(outbound) = self.outbound.get_mut(&message).filter(|held| !held.pushed) {
+            if let Some(outbound) =
+                self.outbound.get_mut(&message).filter(|held| !held.pushed && !held.is_cancelling)
+            {
                 if !self.allowance.spend(cost(outbound.envelope.length), common.base_units) {
                     break;
                 }

@@ -2,7 +2,7 @@
 
 use causeway_delivery::{
     Awaited, Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Lost, Mode,
-    Pattern, Placement, Returned, Token, WHOLE_OVERHEAD_BYTES,
+    Pattern, Placement, Returned, Token, WHOLE_OVERHEAD_BYTES, Wait,
 };
 use causeway_placement::Profiler;
 use causeway_segment::Port;
@@ -183,13 +183,18 @@ impl<B: Buffer> Endpoint<B> {
     }
 
     /// The first waiting message that fits. Fails if the named source has gone and none is left.
-    pub fn probe(&mut self, pattern: Pattern) -> Result<Option<Envelope>, Failure> {
-        self.delivery.probe(pattern)
+    #[inline]
+    pub fn probe(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<Envelope>, Failure> {
+        let found = self.delivery.probe(pattern, wait);
+        self.transmit();
+        found
     }
 
     /// As `probe`, and sets the message aside for `receive_claimed`.
-    pub fn claim(&mut self, pattern: Pattern) -> Result<Option<Claim>, Failure> {
-        self.delivery.claim(pattern)
+    pub fn claim(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<Claim>, Failure> {
+        let found = self.delivery.claim(pattern, wait);
+        self.transmit();
+        found
     }
 
     pub fn receive_claimed(

@@ -19,7 +19,7 @@ mod waiting;
 
 pub use causeway_delivery::{
     Buffer, Claim, Completion, Envelope, Failure, Label, Lost, Mode, Pattern, Placement, Returned,
-    Token, Whereabouts,
+    Token, Wait, Whereabouts,
 };
 pub use clock::now;
 pub use connection::report_abort;

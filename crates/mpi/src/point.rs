@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use causeway_endpoint::{Claim, Failure, Label, Mode, Pattern, now};
+use causeway_endpoint::{Claim, Failure, Label, Mode, Pattern, Wait, now};
 use causeway_history::rank as history;
 use causeway_wire::MemberId;
 
@@ -204,12 +204,14 @@ pub fn persistent_receive(from: Peer, buffer: Buffer) -> Result<i32> {
 fn search<T>(
     from: &Peer,
     wait: bool,
-    mut look: impl FnMut(&mut Engine, Pattern) -> Result<Option<T>, Failure>,
+    mut look: impl FnMut(&mut Engine, Pattern, Wait) -> Result<Option<T>, Failure>,
 ) -> Result<Option<T>> {
     let pattern = from.pattern()?;
     let mut attempt = |engine: &mut Engine| {
         let dead = || from.communicator.dead_member().filter(|_| pattern.source.is_none());
-        look(engine, pattern).transpose().or_else(|| Some(Err(Failure::Unknown(dead()?))))
+        look(engine, pattern, if wait { Wait::Yes } else { Wait::No })
+            .transpose()
+            .or_else(|| Some(Err(Failure::Unknown(dead()?))))
     };
     let mut library = runtime::lock()?;
     if wait {
@@ -223,8 +225,8 @@ pub fn probe(from: &Peer, wait: bool) -> Result<Option<Status>> {
     if from.rank == PROC_NULL {
         return Ok(Some(Status::FROM_NOBODY));
     }
-    search(from, wait, |engine, pattern| {
-        let message = engine.endpoint.probe(pattern)?;
+    search(from, wait, |engine, pattern, wait| {
+        let message = engine.endpoint.probe(pattern, wait)?;
         Ok(message.map(|message| status_of(engine.endpoint, &from.communicator, message)))
     })
 }
@@ -239,8 +241,8 @@ pub fn matched_probe(from: &Peer, wait: bool) -> Result<Option<(i32, Status)>> {
     if from.rank == PROC_NULL {
         return Ok(Some((MESSAGE_FROM_NOBODY, Status::FROM_NOBODY)));
     }
-    search(from, wait, |engine, pattern| {
-        let Some(claim) = engine.endpoint.claim(pattern)? else { return Ok(None) };
+    search(from, wait, |engine, pattern, wait| {
+        let Some(claim) = engine.endpoint.claim(pattern, wait)? else { return Ok(None) };
         let communicator = from.communicator.clone();
         let status = status_of(engine.endpoint, &communicator, claim.envelope);
         let work = Work::Receive { communicator, pattern, operation: history::post() };

@@ -1,5 +1,6 @@
 //! Groups of ranks on a network that misbehaves, in virtual time.
 
+mod backlog;
 mod group;
 mod pairs;
 mod seeded;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_delivery::{Failure, Limits, Mode, Overrun, Pattern, Token};
+use causeway_delivery::{Failure, Limits, Mode, Overrun, Pattern, Token, Wait};
 use causeway_wire::{Change, DomainId, NodeId, RankSettings, SendMode};
 use rand::Rng;
 
@@ -99,8 +99,8 @@ fn a_claimed_message_is_hidden_and_a_cancelled_receive_takes_nothing() {
     (1..=2).for_each(|length| _ = group.send(0, 1, 0, vec![5; length], Mode::Standard));
     group.run(30);
     let (delivery, pattern) = (&mut group.ranks[1].delivery, Pattern::exact(member(0), label(0)));
-    let claim = delivery.claim(pattern).unwrap().unwrap();
-    assert_eq!(delivery.probe(pattern).unwrap().unwrap().length, 2);
+    let claim = delivery.claim(pattern, Wait::Yes).unwrap().unwrap();
+    assert_eq!(delivery.probe(pattern, Wait::Yes).unwrap().unwrap().length, 2);
     assert_eq!(delivery.receive_claimed(claim, vec![0; 2], 0).unwrap().buffer, [5, 0]);
 }
 

@@ -50,10 +50,12 @@ impl Run {
         let settings = RankSettings {
             sends: if random.random() { SendMode::Buffered } else { SendMode::Confirmed },
             send_timeout: random.random_bool(0.3).then_some(Duration::from_millis(200)),
+            elastic: random.random(),
             ..RankSettings::default()
         };
         let tight = Limits {
             pool_bytes: random.random_range(0..200_000),
+            read_ahead_bytes: random.random_range(0..200_000),
             base_bytes: 0..=random.random_range(0..20_000),
             copies_bytes: 20_000,
             copies_a_pair: 4,
@@ -91,7 +93,7 @@ impl Run {
         if random.random_bool(0.6) {
             let length = [100, 100, 9000, LENGTH_MAX][random.random_range(0..4)];
             let length = random.random_range(4..=length);
-            let modes = [Mode::Standard, Mode::Standard, Mode::Collective, Mode::Synchronous];
+            let modes = [Mode::Standard, Mode::Untimed, Mode::Collective, Mode::Synchronous];
             let mode = modes[random.random_range(0..4)];
             let send = if self.at_once { Group::send_at_once } else { Group::send };
             let token =

@@ -200,7 +200,7 @@ fn shaped(planner: &mut Planner, communicator: &Communicator, shape: Shape) -> A
                     true => ballot_spans(&mut plan, bytes),
                     false => [INPUT, OUTPUT].map(|index| Span::given(index, bytes)),
                 };
-                let input = if in_place { plan.save(input) } else { input };
+                let input = if in_place { output } else { input };
                 let operands = Operands { input, item_bytes, order };
                 match (reach, remote) {
                     (Reach::All, None) => {

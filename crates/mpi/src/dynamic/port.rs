@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock, Mutex, Once};
 use std::time::Duration;
 
-use causeway_endpoint::{Label, Mode, Pattern, now};
+use causeway_endpoint::{Label, Mode, Pattern, Wait, now};
 use causeway_wire::MemberId;
 use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use serde::{Deserialize, Serialize};
@@ -140,7 +140,7 @@ impl Port {
         let knock = Knock { port: self.number, caller: runtime::member()?, call: random() };
         letter::send_note(self.owner, Knock::door(), &knock)?;
         let answered = poll_for(patience, |endpoint| {
-            Ok(endpoint.probe(Pattern::exact(self.owner, knock.line()))?.is_some())
+            Ok(endpoint.probe(Pattern::exact(self.owner, knock.line()), Wait::Yes)?.is_some())
         })?;
         if !answered {
             letter::send(self.owner, knock.line(), &REFUSAL)?;
@@ -175,7 +175,7 @@ impl Port {
 
 /// Whether a member is known to have left or died.
 fn is_gone(endpoint: &mut Endpoint, member: MemberId) -> bool {
-    endpoint.probe(Pattern::exact(member, Knock::queue(0))).is_err()
+    endpoint.probe(Pattern::exact(member, Knock::queue(0)), Wait::Yes).is_err()
 }
 
 /// Asks `ready` until it says yes or `patience` runs out. The library's own waits have no deadline.
@@ -218,7 +218,7 @@ pub fn close_port(name: &[u8]) -> Result<()> {
     let port = Port::own(name)?;
     locked(&OPEN).remove(&port.number);
     let queue = Pattern::exact(port.owner, Knock::queue(port.number));
-    while poll_for(Duration::ZERO, |endpoint| Ok(endpoint.probe(queue)?.is_some()))? {
+    while poll_for(Duration::ZERO, |endpoint| Ok(endpoint.probe(queue, Wait::Yes)?.is_some()))? {
         let knock = port.next_knock()?;
         letter::send(knock.caller, knock.line(), &REFUSAL)?;
     }

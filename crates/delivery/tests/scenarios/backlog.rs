@@ -1,0 +1,102 @@
+//! A receiver that is behind, with far more sent to it than its credit covers.
+
+use causeway_delivery::{Limits, Mode, Pattern, Wait};
+use causeway_wire::RankSettings;
+
+use crate::group::{Group, member};
+
+const ROUND_TRIP_MS: u64 = 60;
+const MESSAGES: usize = 6000;
+
+/// Rank 0 is at home, with room for a sixth of the messages.
+fn group(senders: usize) -> Group {
+    let limits = Limits {
+        pool_bytes: 128 << 10,
+        read_ahead_bytes: 192 << 10,
+        base_bytes: 1024..=1024,
+        ..Limits::default()
+    };
+    let domains: Vec<u8> = (0..=senders).map(|rank| rank.min(1) as u8).collect();
+    Group::new(&domains, &RankSettings::default(), &limits, 0)
+}
+
+fn behind(senders: usize, tag: impl Fn(usize) -> i32) -> Group {
+    let mut group = group(senders);
+    for at in 0..MESSAGES {
+        group.send(1 + at % senders, 0, tag(at), vec![at as u8; 200], Mode::Standard);
+    }
+    group.run(1000);
+    group
+}
+
+/// Receives the messages with these numbers one at a time, and gives the round trips that it took.
+fn round_trips(
+    mut group: Group,
+    order: impl Iterator<Item = usize>,
+    pattern: impl Fn(usize) -> (Option<usize>, i32),
+) -> u64 {
+    let start = group.wire.now;
+    for at in order {
+        let (from, tag) = pattern(at);
+        let token = group.receive(0, from, Some(tag), 200);
+        while group.completion(token).is_none() {
+            group.run(1);
+        }
+        assert_eq!(group.completion(token).unwrap().buffer, [at as u8; 200]);
+    }
+    (group.wire.now - start) / ROUND_TRIP_MS
+}
+
+#[test]
+fn one_tag_is_taken_first_from_few_senders_or_many() {
+    let tag = |at| i32::from(at % 7 == 0);
+    for senders in [3, 200] {
+        let order =
+            [1, 0].into_iter().flat_map(|first| (0..MESSAGES).filter(move |&at| tag(at) == first));
+        let trips = round_trips(behind(senders, tag), order, |at| (None, tag(at)));
+        assert!(trips < 40, "{trips} for {senders} senders");
+    }
+}
+
+#[test]
+fn one_sender_is_taken_after_another() {
+    let order = (0..3).flat_map(|sender| (sender..MESSAGES).step_by(3));
+    let trips = round_trips(behind(3, |_| 0), order, |at| (Some(1 + at % 3), 0));
+    assert!(trips < 60, "{trips}");
+}
+
+#[test]
+fn messages_with_tags_of_their_own_are_taken_in_either_order() {
+    let (tag, pattern) = (|at| at as i32, |at| (Some(1), at as i32));
+    let forward = round_trips(behind(1, tag), 0..MESSAGES, pattern);
+    let backward = round_trips(behind(1, tag), (0..MESSAGES).rev(), pattern);
+    assert!(forward.max(backward) < 60, "{forward} and {backward}");
+}
+
+#[test]
+fn a_probe_that_does_not_wait_shows_only_what_can_be_received_at_once() {
+    let mut group = behind(1, |at| i32::from(at == MESSAGES - 1));
+    let last = Pattern { source: None, context: 7, tag: Some(1) };
+    assert_eq!(group.ranks[0].delivery.probe(last, Wait::No), Ok(None));
+    assert!(group.ranks[0].delivery.probe(last, Wait::Yes).unwrap().is_some());
+    group.run(ROUND_TRIP_MS + 2);
+    assert_eq!(group.ranks[0].delivery.probe(last, Wait::No).unwrap().unwrap().peer, member(1));
+    let token = group.receive(0, None, Some(1), 200);
+    assert!(group.completion(token).is_some());
+}
+
+#[test]
+fn idle_senders_give_the_pool_back_to_one_that_needs_it() {
+    let mut group = group(12);
+    // Gives how many of the sends could complete before their receives were posted.
+    let mut burst = |from: usize| {
+        let tokens = [(); 90].map(|()| group.send(from, 0, 0, vec![0; 200], Mode::Standard));
+        group.run(600);
+        let completed = tokens.iter().filter(|&&token| group.completion(token).is_some()).count();
+        tokens.iter().for_each(|_| _ = group.receive(0, Some(from), None, 200));
+        group.run(600);
+        completed
+    };
+    let completed: Vec<_> = (1..=12).chain([12; 3]).map(&mut burst).collect();
+    assert_eq!((completed[0], completed[14]), (90, 90), "{completed:?}");
+}
