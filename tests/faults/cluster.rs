@@ -136,3 +136,8 @@ pub fn move_rank_zero(lab: &Lab) {
     let target = if lab.seats("job")[0].domain == "west" { "home" } else { "west" };
     lab.resize(&format!("move job 0:{target}")).done();
 }
+
+/// Waits until the job named `job` would outlive any node, even the only one of a cloud.
+pub fn protect(lab: &Lab) {
+    eventually("home has a snapshot", || !settle(lab, "job")["snapshots"]["at_home"].is_null());
+}

@@ -207,12 +207,23 @@ fn an_elastic_job_fences_a_node_that_went_silent_and_comes_back() {
 #[ignore = "times the node time-out, which needs a quiet machine"]
 fn a_dead_node_ends_a_fixed_size_job_within_the_stated_time() {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", SPREAD);
+    let witness = Witness::start(&lab, "job", &format!("--snapshots off {SPREAD}"));
     lab.kill("east-1");
     let killed = Instant::now();
     witness.job.wait().failed().said("east-1");
     assert!(killed.elapsed() < DEATH_NOTICED_WITHIN, "it took {:?}", killed.elapsed());
     witness.end();
+}
+
+#[test]
+fn a_fixed_size_job_under_traffic_outlives_a_dead_node() {
+    let lab = cluster::lab();
+    let witness = Witness::start(&lab, "job", SPREAD);
+    cluster::protect(&lab);
+    lab.kill("east-1");
+    witness.job.wait_until("a rollback", || witness.job.stderr().contains("the job runs again"));
+    lab.start("east-1");
+    cluster::recovers(&lab, witness);
 }
 
 fn survivors_go_on_within(limit: Duration, kill: fn(&Lab)) {

@@ -9,6 +9,8 @@ enum Kind {
     Join,
     Leave,
     Move,
+    /// A move of a job that has a snapshot, and so must outlive its nodes.
+    ProtectedMove,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -35,11 +37,11 @@ enum Blow {
 
 impl Kind {
     fn name(self) -> &'static str {
-        ["join", "leave", "move"][self as usize]
+        ["join", "leave", "move", "move"][self as usize]
     }
 
     fn line(self) -> &'static str {
-        ["join job west:1", "leave job 3", "move job 3:west-1"][self as usize]
+        ["join job west:1", "leave job 3", "move job 3:west-1", "move job 3:west-1"][self as usize]
     }
 
     fn node(self) -> &'static str {
@@ -49,8 +51,15 @@ impl Kind {
 
 fn case(kind: Kind, phase: &str, victim: Victim, blow: Blow) {
     let lab = cluster::lab();
-    let elastic = if kind == Kind::Move { "" } else { "--elastic" };
-    let witness = Witness::start(&lab, "job", &format!("{elastic} {SPREAD}"));
+    let options = match kind {
+        Kind::Join | Kind::Leave => "--elastic",
+        Kind::Move => "--snapshots off",
+        Kind::ProtectedMove => "",
+    };
+    let witness = Witness::start(&lab, "job", &format!("{options} {SPREAD}"));
+    if kind == Kind::ProtectedMove {
+        cluster::protect(&lab);
+    }
     let host = match victim {
         Victim::Relay => format!("{}-relay-0", &kind.node()[..4]),
         Victim::Leader => cluster::leader(&lab),
@@ -68,6 +77,7 @@ fn case(kind: Kind, phase: &str, victim: Victim, blow: Blow) {
     let committed = cluster::took_effect(&lab, kind.name(), &outcome);
 
     let deadly = match victim {
+        _ if kind == Kind::ProtectedMove => false,
         Victim::Relay | Victim::Leader | Victim::Command => false,
         // An agent that stays away for the node time-out takes its ranks with it.
         Victim::Agent => blow == Blow::Kill,
@@ -189,6 +199,7 @@ always! {
     a_leave_outlives_a_restart_of_the_leavers_agent: Leave "adopting" Agent Restart;
     a_move_outlives_the_leading_registrar: Move "preparing" Leader Kill;
     a_mover_outlives_a_restart_of_its_new_node: Move "preparing" NewNode Restart;
+    a_protected_mover_outlives_its_old_node: ProtectedMove "preparing" Node Kill;
     a_mover_outlives_a_pause_of_its_old_node: Move "adopting" Node Pause;
 }
 
@@ -231,5 +242,8 @@ matrix!(join, Join, [staging, preparing, adopting], [kill_joiner Rank Kill, paus
 // A leave has nothing to stage.
 matrix!(leave, Leave, [preparing, adopting], [kill_leaver Rank Kill, pause_leaver Rank Pause]);
 matrix!(moves, Move, [staging, preparing, adopting], [
+    kill_new_node NewNode Kill, pause_new_node NewNode Pause, restart_new_node NewNode Restart
+]);
+matrix!(protected_moves, ProtectedMove, [staging, preparing, adopting], [
     kill_new_node NewNode Kill, pause_new_node NewNode Pause, restart_new_node NewNode Restart
 ]);

@@ -36,11 +36,13 @@ pub async fn ask(node: &Node, Inquiry { job, question }: Inquiry) -> Answers {
     let mut asked = Vec::new();
     if let Some(job) = node.find(job) {
         job.touch();
+        let replica = job.replica.borrow().clone();
+        let resize = replica.as_ref().and_then(|replica| Some(replica.attempt()?.id));
         for (copy, process) in job.processes.borrow_mut().iter_mut() {
-            if process.tag().state.is_some()
-                && process.tag().stopped_for.is_none()
-                && !process.has_ended()
-            {
+            // One that stands still for a snapshot answers in a moment, and a mover may never.
+            let is_moving =
+                process.tag().stopped_for.is_some_and(|attempt| Some(attempt) == resize);
+            if process.tag().state.is_some() && !is_moving && !process.has_ended() {
                 asked.push((copy.member, process.ask(question)));
             }
         }

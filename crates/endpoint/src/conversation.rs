@@ -108,7 +108,9 @@ impl Conversation {
     }
 
     pub fn hang_up<B>(&mut self, endpoint: &mut Endpoint<B>) {
-        (self.connection, endpoint.membership.agent) = (None, None);
+        // A forked child may have the socket too, and the agent takes no new connection before this ends.
+        self.connection.take().inspect(|open| _ = open.stream.shutdown(std::net::Shutdown::Both));
+        endpoint.membership.agent = None;
     }
 
     pub fn answer<L: Layer>(&self, question: Question, locked: &Locked<L>) {

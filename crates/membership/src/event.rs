@@ -295,8 +295,7 @@ impl Job {
     }
 
     fn settle(&mut self, epoch: Epoch, stall: Option<Duration>) {
-        let released = self.attempt.iter().flat_map(|attempt| &attempt.resize.release);
-        self.strike_holders(&released.copied().collect());
+        self.strike_holders(&self.departing_holders());
         self.conclude(Verdict::Done { epoch, stall });
         self.forget_leavers(epoch);
     }

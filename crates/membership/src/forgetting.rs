@@ -42,7 +42,8 @@ impl Job {
         let is_used = |node: &NodeId| {
             self.hosts.contains(node) || self.offered.contains(node) || graves.contains(node)
         };
-        if !self.names.keys().all(is_used) {
+        // The registrars copy the names only together with the epochs that are forgotten.
+        if count > 0 && !self.names.keys().all(is_used) {
             Arc::make_mut(&mut self.names).retain(|node, _| is_used(node));
         }
     }

@@ -427,6 +427,20 @@ impl Job {
         self.end_rollback(Verdict::Overtaken(self.epoch()));
     }
 
+    /// The holders that the resize in progress lets go: those that it releases, and those outside home
+    /// that it has emptied. A cloud's node is never rented for its images alone.
+    pub(crate) fn departing_holders(&self) -> BTreeSet<NodeId> {
+        let released = self.attempt.iter().flat_map(|attempt| &attempt.resize.release);
+        let released: BTreeSet<_> = released.collect();
+        let mut holders: BTreeSet<_> =
+            self.snapshots().iter().flat_map(Snapshot::holders).collect();
+        holders.retain(|node| released.contains(node) || node.domain() != DomainId::HOME);
+        for seat in self.map().seats() {
+            holders.remove(&seat.node);
+        }
+        holders
+    }
+
     /// Stops counting on nodes that are lost or released.
     pub(crate) fn strike_holders(&mut self, gone: &BTreeSet<NodeId>) {
         let is_gone = |node| gone.contains(&node);

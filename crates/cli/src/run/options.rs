@@ -58,7 +58,7 @@ pub struct Options {
     #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
     pub genv: Vec<(OsString, OsString)>,
     /// When to copy the job, so that it outlives its nodes: from its first rank outside home, never, or at this period
-    #[arg(long, value_name = "auto|off|SECONDS", default_value = "off", value_parser = crate::set::policy)]
+    #[arg(long, value_name = "auto|off|SECONDS", default_value = "auto", value_parser = crate::set::policy)]
     pub snapshots: SnapshotPolicy,
     /// Print the job's name and exit once it runs; `attach` shows its output
     #[arg(long)]

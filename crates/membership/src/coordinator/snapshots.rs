@@ -1,6 +1,6 @@
 //! When a job's next snapshot is taken, who holds it, and its steps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -123,16 +123,18 @@ pub(super) fn next_of_snapshots(job: &Job, ballot: &Ballot) -> Option<Protect> {
 }
 
 /// Whether the resize's next step must wait for a snapshot: a job is protected before its ranks first
-/// leave home and when a resize is done, and a released node holds no copy that it needs.
+/// leave home and when a resize is done, and a node that it lets go holds no copy that it needs.
 pub(super) fn is_needed_by_resize(job: &Job) -> bool {
     let Some(attempt) = job.attempt().filter(|attempt| attempt.spawn.is_none()) else {
         return false;
     };
-    let release: BTreeSet<_> = attempt.resize.release.iter().collect();
     match (attempt.phase, job.safe_snapshot()) {
         (Phase::Preparing(_), _) | (Phase::Staging, Some(_)) => false,
         (_, None) => job.takes_snapshots(),
-        (_, Some(snapshot)) => snapshot.holders().any(|node| release.contains(&node)),
+        (_, Some(snapshot)) => {
+            let departing = job.departing_holders();
+            snapshot.holders().any(|node| departing.contains(&node))
+        }
     }
 }
 
@@ -193,7 +195,8 @@ impl Coordinator {
         let (mut sets, mut spares) = (Vec::new(), Vec::new());
         for (domain, owners) in owners {
             let mut ring: Vec<_> = owners.keys().copied().collect();
-            if ring.len() < HOLDERS {
+            // In a cloud with fewer nodes, home's copy makes up for them.
+            if ring.len() < HOLDERS && domain == DomainId::HOME {
                 let others = self.usable(job, domain).filter(|node| !owners.contains_key(&node.id));
                 for node in others.take(HOLDERS - ring.len()) {
                     ring.push(node.id);
