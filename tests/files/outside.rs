@@ -269,3 +269,27 @@ fn a_preloaded_library_reaches_ranks_that_start_in_a_cloud() {
         }
     }
 }
+
+#[test]
+fn served_libraries_are_on_the_node_before_their_rank_and_keep_their_content() {
+    let lab = lab_after(LAB, &format!("{LIBRARY}; library job/one.so 1; library job/two.so.2 2"));
+    let rank = Shell::start(&lab, "");
+    let answers = || ["./one.so", "./two.so.2"].map(|name| rank.ask(&format!("load {name}")));
+    assert_eq!(answers(), ["answer 1", "answer 2"]);
+    lab.resize("move j 0:east-0").done();
+    let served = rank.ask(&format!("grep -o ' {}/.*' /proc/$PPID/maps | uniq", shown(&lab, "job")));
+    assert_eq!(
+        served,
+        shown(&lab, "job/shell"),
+        "only the program may wait for home in a page fault"
+    );
+    assert_eq!(rank.ask("readlink /proc/$PPID/exe"), served);
+
+    lab.write("rebuild", &format!("{LIBRARY}; rm job/one.so; library job/one.so 9"));
+    lab.exec("home-login", "sh rebuild").succeeded();
+    for place in ["east-1", "home", "east-0"] {
+        lab.resize(&format!("move j 0:{place}")).done();
+        assert_eq!(answers(), ["answer 1", "answer 2"]);
+    }
+    rank.end().succeeded();
+}

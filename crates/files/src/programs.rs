@@ -25,6 +25,8 @@ pub struct Cargo {
     /// With no link at all.
     real_path: OsString,
     content: Content,
+    /// It lies in a served directory, which hides a node's own file at that path.
+    is_covered: bool,
 }
 
 impl Cargo {
@@ -33,7 +35,17 @@ impl Cargo {
             path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidFilename)?;
         let plain_path = directory.canonicalize()?.join(name).into();
         let real_path = path.canonicalize()?.into();
-        Ok(Self { path: path.into(), plain_path, real_path, content: Content::of(file)? })
+        Ok(Self {
+            path: path.into(),
+            plain_path,
+            real_path,
+            content: Content::of(file)?,
+            is_covered: false,
+        })
+    }
+
+    pub(crate) fn covered(self) -> Self {
+        Self { is_covered: true, ..self }
     }
 
     pub(crate) fn content(&self) -> Content {
@@ -85,6 +97,7 @@ impl Warehouse {
         let stored = place.clone();
         let look = move || {
             let own = sought.path().metadata().ok().filter(|own| own.len() == sought.content.size);
+            let own = own.filter(|_| !sought.is_covered);
             if own.and_then(|own| store.content(sought.path(), &own).ok()) == Some(sought.content) {
                 return Some(Landed::InPlace);
             }

@@ -172,7 +172,9 @@ impl Mover {
         let paths = open
             .chain(survey.mapped.iter().map(|file| &file.local_path))
             .chain([&survey.directory]);
-        let view = source.look_in_view(paths.cloned().collect()).await?;
+        let view = source
+            .look_in_view(paths.filter(|path| !source.serves(path.as_ref())).cloned().collect())
+            .await?;
         let unserved = |path: &std::ffi::OsString| {
             !source.serves(Path::new(path)) && !matches!(view.get(path), Some(Shown::Target { .. }))
         };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_snapshot::carrier::{self, PAGE, READY};
-use causeway_store::SHIPPED_BYTES_MAX;
+use causeway_store::{SHIPPED_BYTES_MAX, Shown, Store};
 use causeway_wire::MemberId;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -81,13 +81,19 @@ impl Mover {
         self.platform().admit(manifest.needs)?;
         manifest.forget(|path| target.serves(passage.job, path));
         let view = target.look_in_view(passage.job, manifest.paths()).await?;
-        let is_served =
-            |entry: &Entry| !entry.is_shipped && target.serves(passage.job, entry.path.as_ref());
+        let is_served = |entry: &Entry| target.serves(passage.job, entry.path.as_ref());
         let served: Vec<_> = manifest.mapped.iter().map(is_served).collect();
         self.blocking(move |shared| {
-            let found = manifest.check(&shared.store, &view)?;
-            let found = found.into_iter().zip(served);
-            let found = found.map(|(found, served)| if served { Found::Served } else { found });
+            let mut found = manifest.check(&shared.store, &view)?;
+            let each = manifest.mapped.iter().zip(&mut found).zip(served);
+            for ((entry, found), _) in each.filter(|(_, is_served)| *is_served) {
+                // The view has fetched the libraries, and a copy on the node's disk never waits for home.
+                match (view.get(&entry.path), entry.stored(&shared.store)) {
+                    (Some(Shown::Code(_)), Some(place)) => *found = Found::Shipped(place),
+                    _ if entry.is_shipped => {}
+                    _ => *found = Found::Served,
+                }
+            }
             Ok(Checked {
                 arrivals,
                 bytes: manifest.bytes,
@@ -215,6 +221,13 @@ pub(crate) struct Checked {
     arrivals: Arc<Arrivals>,
     bytes: u64,
     mapped: Vec<(Entry, Found)>,
+}
+
+impl Entry {
+    fn stored(&self, store: &Store) -> Option<PathBuf> {
+        let content = self.content?;
+        store.place(self.path.as_ref(), content).filter(|place| store.holds(place, content))
+    }
 }
 
 impl Checked {

@@ -6,6 +6,7 @@ use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,9 @@ pub const SHIPPED_BYTES_MAX: u64 = 4 << 30;
 
 /// Beyond this the oldest files go. A rank that maps one keeps it, and carries it in its next image.
 const KEPT_BYTES_MAX: u64 = 4 * SHIPPED_BYTES_MAX;
+
+/// Pruning walks the whole store, so it is done once for this much and not for each of a thousand libraries.
+const PRUNE_PERIOD_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Content {
@@ -47,6 +51,12 @@ pub enum Shown {
     Nothing,
 }
 
+/// Whether the name is a shared library's, as in `libm.so.6`.
+pub fn is_library(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+    name.split(|&byte| byte == b'.').skip(1).any(|part| part == b"so")
+}
+
 /// Device, inode, size and time of last change.
 type Version = (u64, u64, u64, i64, i64);
 
@@ -54,11 +64,12 @@ pub struct Store {
     directory: PathBuf,
     /// A node's ranks ask for the same files at once, and the inner lock lets one do the work.
     hashes: Mutex<HashMap<Version, Arc<Mutex<Option<Content>>>>>,
+    arrived_bytes: AtomicU64,
 }
 
 impl Store {
     pub fn new(directory: PathBuf) -> Self {
-        Self { directory, hashes: Mutex::default() }
+        Self { directory, hashes: Mutex::default(), arrived_bytes: AtomicU64::new(0) }
     }
 
     pub fn content(&self, path: &Path, metadata: &Metadata) -> io::Result<Content> {
@@ -118,7 +129,11 @@ impl Store {
         file.as_file().set_permissions(fs::Permissions::from_mode(0o555))?;
         // Its name will be taken as proof of its content, also after a power cut.
         file.as_file().sync_all()?;
-        self.prune(KEPT_BYTES_MAX.saturating_sub(content.size));
+        let before = self.arrived_bytes.fetch_add(content.size, Ordering::Relaxed);
+        if before == 0 || before / PRUNE_PERIOD_BYTES < (before + content.size) / PRUNE_PERIOD_BYTES
+        {
+            self.prune((KEPT_BYTES_MAX - PRUNE_PERIOD_BYTES).saturating_sub(content.size));
+        }
         fs::create_dir_all(place.parent().unwrap_or(&self.directory))?;
         // A program cannot be started while a descriptor is open for writing it.
         match file.into_temp_path().persist_noclobber(place) {

@@ -19,8 +19,18 @@ const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 const SHELL: &str = "/bin/sh";
 
 const SEARCH_PATHS: [&str; 2] = ["PATH", "LD_LIBRARY_PATH"];
-const ALWAYS_USED: [&str; 5] =
-    [LOADER, SHELL, "/etc/ld.so.cache", "/etc/ld.so.preload", "/etc/localtime"];
+
+/// What the C library reads in nearly every program, and a shell for `system`.
+const ALWAYS_USED: [&str; 8] = [
+    LOADER,
+    SHELL,
+    "/etc/ld.so.cache",
+    "/etc/ld.so.preload",
+    "/etc/localtime",
+    "/usr/lib/locale/C.utf8",
+    "/usr/lib/locale/C.utf8/LC_MESSAGES",
+    "/usr/share/locale/locale.alias",
+];
 
 /// These belong to the loader, and a node that has no view of home's uses its own.
 const C_LIBRARY: [&str; 9] = [

@@ -133,7 +133,7 @@ impl Server {
         }
         let cargo = Cargo::describe(&path, &file)?;
         self.home.blobs.pin(cargo.blob(), file)?;
-        self.home.outside.shipped.lock().unwrap().insert(cargo.real_path().into());
+        self.home.outside.code.ship(&cargo);
         Ok(cargo)
     }
 
@@ -155,7 +155,11 @@ impl Server {
             }
             let home = self.home.clone();
             tokio::spawn(counter.clone().answer(stream, |_, key| async move {
-                tokio::task::spawn_blocking(move || home.blobs.read(key)).await.ok()?
+                tokio::task::spawn_blocking(move || {
+                    home.blobs.read(key).or_else(|| home.outside.code.read(key))
+                })
+                .await
+                .ok()?
             }));
         }
     }

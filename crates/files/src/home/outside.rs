@@ -1,5 +1,7 @@
 //! Answers a node's queries about paths outside the job's directories, and names each refusal.
 
+mod code;
+
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
@@ -18,9 +20,9 @@ use super::open_file::error_number;
 use super::tree::is_public;
 use super::{Home, Server, Trouble};
 use crate::descriptors::{is_program, link_contents, open_plain, path_of, reopen};
-use crate::programs::Cargo;
 use crate::protocol::{Answer, Stat};
 use crate::sight::{Finding, Fingerprint, KERNEL, NameSet, Query, Sight, is_system, is_under};
+use code::Code;
 
 /// After so many the user has the idea.
 const NAMED_REFUSALS_MAX: usize = 20;
@@ -28,17 +30,21 @@ const NAMED_REFUSALS_MAX: usize = 20;
 /// The most names in a [`NameSet`], which then takes 48 KiB.
 const NAME_SET_MAX: usize = 16 << 10;
 
+/// Python's largest directory has about 600 files, of which this takes 20 ms to hash and 150 KB to describe.
+const SMALL_FILES_MAX: usize = 700;
+const SMALL_FILE_BYTES_MAX: u64 = 512 << 10;
+
+const LOCALES: &str = "/usr/lib/locale";
+
 /// A directory that changed more recently may change again and keep its times.
 const CLOCK_STEP_MAX: Duration = Duration::from_secs(2);
 
 pub struct Outside {
     pub began: (Instant, SystemTime),
-    /// The canonical paths of the job's programs and of the libraries that they start with.
-    pub shipped: Mutex<HashSet<PathBuf>>,
-    /// What those look at as they start, by any name.
+    pub code: Code,
+    /// What the job's programs look at as they start, by any name.
     pub start: Mutex<Vec<PathBuf>>,
     /// Every node asks about the same files, which are read once.
-    code: Mutex<HashMap<PathBuf, (Stat, Cargo)>>,
     fingerprints: Mutex<HashMap<PathBuf, (Stat, Fingerprint)>>,
     name_sets: Mutex<HashMap<PathBuf, (Stat, Option<NameSet>)>>,
     refused: Mutex<HashSet<PathBuf>>,
@@ -58,8 +64,7 @@ impl Outside {
     pub fn new() -> Self {
         Self {
             began: (Instant::now(), SystemTime::now()),
-            shipped: Mutex::default(),
-            code: Mutex::default(),
+            code: Code::default(),
             fingerprints: Mutex::default(),
             start: Mutex::default(),
             name_sets: Mutex::default(),
@@ -78,10 +83,20 @@ impl Server {
 impl Home {
     pub fn answer_query(&self, query: Query) -> io::Result<Answer> {
         let finding = match query {
-            Query::Find(paths) => self.trail(paths.iter().map(|path| Walk::to(path.as_ref()))),
+            Query::Find(paths) => {
+                let mut trail = self.trail(paths.iter().map(|path| Walk::to(path.as_ref())));
+                // The last is the one that a rank waits for.
+                if let Some(path) = paths.last().map(Path::new).filter(|path| is_system(path)) {
+                    self.add_small_files(path, &mut trail);
+                }
+                Finding::Trail(trail.into_iter().collect())
+            }
             Query::FindStart => {
                 let paths = self.outside.start.lock().unwrap().clone();
-                self.trail(paths.iter().map(|path| Walk::from_root(path)))
+                let mut trail = self.trail(paths.iter().map(|path| Walk::from_root(path)));
+                let folders = paths.iter().filter(|path| path.starts_with(LOCALES));
+                folders.for_each(|path| self.add_small_files(path, &mut trail));
+                Finding::Trail(trail.into_iter().collect())
             }
             Query::List { path, own } => Finding::Names(self.names(path.as_ref(), &own)?),
             Query::Want { path, own } => return self.compare(path.as_ref(), own),
@@ -140,7 +155,7 @@ impl Home {
         self.targets.hold(path) && !self.tree.hides(path) && !is_under(path, &KERNEL)
     }
 
-    fn trail(&self, walks: impl Iterator<Item = Walk>) -> Finding {
+    fn trail(&self, walks: impl Iterator<Item = Walk>) -> HashMap<OsString, Sight> {
         let (mut trail, asked) = (HashMap::new(), Instant::now());
         for mut walk in walks {
             while let Some(place) = walk.step() {
@@ -157,7 +172,26 @@ impl Home {
                 }
             }
         }
-        Finding::Trail(trail.into_iter().collect())
+        trail
+    }
+
+    /// A program that enters one of the system's directories goes on to read files there: a locale's
+    /// dozen, or an interpreter's modules. Each would cost a round trip.
+    fn add_small_files(&self, directory: &Path, trail: &mut HashMap<OsString, Sight>) {
+        if !matches!(trail.get(directory.as_os_str()), Some(Sight::Directory { .. })) {
+            return;
+        }
+        let entries = directory.read_dir().into_iter().flatten().flatten();
+        let entries: Vec<_> = entries.take(SMALL_FILES_MAX + 1).collect();
+        if entries.len() > SMALL_FILES_MAX {
+            return;
+        }
+        let is_small = |file: Metadata| !file.is_dir() && file.len() <= SMALL_FILE_BYTES_MAX;
+        for entry in entries.iter().filter(|entry| entry.metadata().is_ok_and(is_small)) {
+            if let Ok(sight @ (Sight::Code(..) | Sight::Link(_))) = self.examine(&entry.path()) {
+                trail.insert(entry.path().into(), sight);
+            }
+        }
     }
 
     fn sight(&self, path: &Path, asked: Instant) -> Sight {
@@ -218,7 +252,7 @@ impl Home {
         if !metadata.is_file() || self.tree.is_secret(path) {
             return Ok(Sight::Withheld);
         }
-        if let Some(code) = self.code(path, &found, &metadata) {
+        if let Some(code) = self.offer_code(path, &found, &metadata) {
             return Ok(code);
         }
         Ok(match self.is_target(path) {
@@ -248,39 +282,11 @@ impl Home {
         if self.is_target(path) {
             self.follow(path);
         }
-        let is_needed = |target: PathBuf| target.is_dir() || self.is_shipped(&target);
+        let is_needed = |target: PathBuf| target.is_dir() || self.outside.code.is_shipped(&target);
         if self.tree.is_private(path) && !path.canonicalize().is_ok_and(is_needed) {
             return Ok(Sight::Withheld);
         }
         link_contents(link).map(Sight::Link)
-    }
-
-    fn is_shipped(&self, path: &Path) -> bool {
-        self.outside.shipped.lock().unwrap().contains(path)
-    }
-
-    /// Offers a file by its hash, if it is a program or library that nodes may read.
-    fn code(&self, path: &Path, found: &File, metadata: &Metadata) -> Option<Sight> {
-        let is_public = !self.tree.is_private(path) && is_public(path, metadata);
-        let is_known_code = self.is_shipped(path) || is_public && is_system(path);
-        if !is_known_code && !is_public && !self.is_target(path) {
-            return None;
-        }
-        let stat = Stat::from(metadata);
-        let mut known = self.outside.code.lock().unwrap();
-        if let Some((_, cargo)) =
-            known.get(path).filter(|(then, _)| then.version() == stat.version())
-        {
-            return Some(Sight::Code(stat, cargo.clone()));
-        }
-        let file = reopen(found, OFlags::RDONLY).ok()?;
-        if !is_known_code && !is_program(&file) || is_key(&file) {
-            return None;
-        }
-        let cargo = Cargo::describe(path, &file).ok()?;
-        self.blobs.pin(cargo.blob(), file).ok()?;
-        known.insert(path.to_owned(), (stat, cargo.clone()));
-        Some(Sight::Code(stat, cargo))
     }
 
     /// A wrong guess at a file's content fails the job, so this tells a node nothing that goes unnoticed.
@@ -346,7 +352,7 @@ impl Home {
         };
         self.tree.roots().any(|root| root.starts_with(path))
             || self.targets.lie_in(path)
-            || self.is_shipped(path)
+            || self.outside.code.is_shipped(path)
             || !self.tree.is_private(path) && is_public_program() == Some(true)
     }
 }

@@ -1,11 +1,11 @@
 //! Home's answers about paths, kept so that starting a program costs a round trip and not hundreds.
 
 use std::collections::HashMap;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use causeway_fence::{Fence, Stamp};
+use causeway_store::is_library;
 
 use crate::sight::{Sight, is_system};
 
@@ -35,10 +35,9 @@ struct Known {
 /// Whether this is one of the many places in which a shell or the loader tries a name.
 fn is_searched(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default();
-    let is_library = name.as_bytes().split(|&byte| byte == b'.').skip(1).any(|part| part == b"so");
     let is_command =
         path.parent().is_some_and(|folder| folder.ends_with("bin") || folder.ends_with("sbin"));
-    is_library || is_command || LOADER_FOLDERS.iter().any(|folder| name == *folder)
+    is_library(path) || is_command || LOADER_FOLDERS.iter().any(|folder| name == *folder)
 }
 
 impl Known {
