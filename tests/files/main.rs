@@ -3,6 +3,7 @@
 mod order;
 mod outside;
 mod posix;
+mod waits;
 
 use std::fs;
 

@@ -33,6 +33,21 @@ fn another_ranks_open_log_is_whole_after_a_barrier() {
 }
 
 #[test]
+fn a_change_to_a_file_that_all_have_long_read_is_seen_after_a_barrier() {
+    holds("long_read");
+}
+
+#[test]
+fn an_append_follows_those_of_a_rank_that_had_the_log_to_itself() {
+    holds("shared_log");
+}
+
+#[test]
+fn whoever_finds_a_flag_file_sees_what_was_written_before_it() {
+    holds("flag_file");
+}
+
+#[test]
 fn names_that_were_made_moved_or_removed_before_a_barrier_are_so_after_it() {
     holds("names");
 }

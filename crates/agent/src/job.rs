@@ -12,6 +12,7 @@ use causeway_wire::JobId;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio_util::sync::CancellationToken;
 
+use crate::leases::WatchlistVersion;
 use crate::mount::Mount;
 use crate::moving::Move;
 use crate::node::Node;
@@ -38,6 +39,7 @@ pub struct LocalJob {
     pub moving: RefCell<Option<Move>>,
     pub recovery: Recovery,
     pub mount: RefCell<Option<Mount>>,
+    pub watchlist_version: WatchlistVersion,
     pub setting: OnceCell<Setting>,
     pub terminal: RefCell<Option<Terminal>>,
     changed: Notify,
@@ -56,6 +58,7 @@ impl LocalJob {
             moving: RefCell::default(),
             recovery: Recovery::default(),
             mount: RefCell::default(),
+            watchlist_version: WatchlistVersion::default(),
             setting: OnceCell::new(),
             terminal: RefCell::default(),
             changed: Notify::new(),
@@ -63,6 +66,7 @@ impl LocalJob {
             over: CancellationToken::new(),
         });
         job.spawn(job.clone().follow());
+        job.spawn(job.clone().follow_leases());
         job
     }
 
@@ -141,6 +145,7 @@ impl LocalJob {
             .iter()
             .for_each(|(&copy, process)| self.dismiss_keeper(copy, process));
         self.terminal.take();
+        self.forget_leases();
         self.touch();
         self.over.cancel();
     }

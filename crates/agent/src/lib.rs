@@ -14,6 +14,7 @@ mod images;
 mod inquiry;
 mod job;
 mod launch;
+mod leases;
 mod mount;
 mod moving;
 mod node;

@@ -222,6 +222,7 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
     let (MountRequest::Session(id)
     | MountRequest::Block(id, _)
     | MountRequest::Code(id, _)
+    | MountRequest::Recall(id, _)
     | MountRequest::Ready(id)) = request;
     let Some(local) = node.find(id) else { return Ok(()) };
     let job = local.clone();
@@ -245,6 +246,10 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
             MountRequest::Code(_, cargo) => {
                 let landed = node.warehouse.land(&node.fetcher, console, &cargo).await;
                 causeway_mesh::MessageWriter::new(stream).send(&landed.ok()).await?;
+            }
+            MountRequest::Recall(_, touch) => {
+                job.with_console(async |console| job.recall_lease(console, touch).await).await?;
+                stream.write_all(&[0]).await?;
             }
             MountRequest::Ready(_) => {
                 let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();

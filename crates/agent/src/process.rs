@@ -192,6 +192,18 @@ impl LocalJob {
         }
     }
 
+    /// A rank's `close` does not wait for home, so its end does. It has not succeeded if a write was lost.
+    fn finish_writing(self: &Rc<Self>, copy: CopyId) {
+        let (job, changes) = (self.clone(), self.changes_so_far());
+        self.spawn(async move {
+            let are_home = changes.settled().await;
+            job.with_process(copy, |process| {
+                process.ending.take_if(|exit| *exit == Exit::Code(0) && !are_home);
+                process.end(Exit::Vanished);
+            });
+        });
+    }
+
     fn hear_keeper(self: &Rc<Self>, copy: CopyId, report: Report) {
         match report {
             Some(FromKeeper::Output(chunk)) => {
@@ -199,6 +211,9 @@ impl LocalJob {
             }
             Some(FromKeeper::InputWanted(offset)) => {
                 return self.tell_console(ToConsole::InputWanted(copy, offset));
+            }
+            Some(FromKeeper::Finished) if self.fence().is_some() => {
+                return self.finish_writing(copy);
             }
             Some(FromKeeper::Signalled) => {
                 return self.node.keeper_signalled.set(Some(tokio::time::Instant::now()));

@@ -95,6 +95,9 @@ impl LocalJob {
                 }
             })?);
         }
+        if in_home_domain || !shared.is_empty() {
+            self.await_watchlist().await;
+        }
         Ok(Setting { context, library, served, mounted_by, view, landed: Default::default() })
     }
 

@@ -34,10 +34,13 @@ impl LocalJob {
             self.node.follower.node().domain() == DomainId::HOME || !places.roots.is_empty();
         Some(WatchPlan {
             name: watcher_name(secret),
-            watched: if writes_directly { Watched::Changes } else { Watched::Commands },
+            watched: if writes_directly { Watched::Lookups } else { Watched::Commands },
             places,
+            leases: writes_directly.then(|| self.guard_plan()),
             timeline: job.timeline(),
-            at_once: job.takes_snapshots() || !job.snapshots().is_empty(),
+            at_once: writes_directly && self.has_leases()
+                || job.takes_snapshots()
+                || !job.snapshots().is_empty(),
         })
     }
 

@@ -138,6 +138,11 @@ impl Fence {
         }
     }
 
+    /// For an answer from home that is itself news.
+    pub fn doubt_before(&self, stamp: Stamp) {
+        self.words().heard.fetch_max(stamp.0.saturating_sub(1), SeqCst);
+    }
+
     /// Call this before asking home.
     pub fn stamp(&self) -> Stamp {
         Stamp(self.words().stamped.fetch_add(1, SeqCst) + 1)

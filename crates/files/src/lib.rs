@@ -6,6 +6,7 @@
 
 mod blocks;
 mod cache;
+mod census;
 mod descriptors;
 mod home;
 pub mod listener;
@@ -13,9 +14,11 @@ mod programs;
 mod protocol;
 mod remote;
 mod sight;
+mod watchlist;
 
 pub use blocks::{Fetcher, serve_domain, write_block};
 pub use home::{Marker, MountTable, Scope, Server, Share, Trouble};
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
 pub use remote::{MountPlan, VIEW_SOCKET, id_maps, lies_in_view, mount};
+pub use watchlist::{GuardPlan, Inquiry, LEASE_SERVICE, LeaseGuard, Survey, Touch, Watchlist};

@@ -4,19 +4,27 @@ use std::ffi::OsString;
 use std::fs::Metadata;
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::MetadataExt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use causeway_wire::JobId;
 use serde::{Deserialize, Serialize};
 
+use crate::census::Census;
 use crate::programs::Cargo;
 use crate::sight::{Finding, Query};
+use crate::watchlist::Touch;
 
-/// The console's service for a mount's calls: a session's id, then [`Call`]s one way and [`Reply`]s the other.
+/// The console's service for a mount's calls: a session's id, then [`Call`]s one way and [`Delivery`]s the other.
 pub const SESSION_SERVICE: &str = "files";
 
 pub const BLOCK_BYTES: u64 = 1 << 20;
+
+/// The longest file for a [`Request::Verify`]. Reading and hashing it takes a few milliseconds.
+pub const VERIFIED_BYTES_MAX: u64 = 4 << 20;
+
+/// In place of an error number: the call did not run, since a lease is in its way. The mount makes it again.
+pub const POSTPONED: i32 = 1 << 20;
 
 /// The first message on each connection from a mount to its agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +38,8 @@ pub enum MountRequest {
     /// The directories are mounted. To each `()` that the agent then sends, the mount answers once
     /// all earlier writes are home, with a `Result<(), String>` that says whether all succeeded.
     Ready(JobId),
+    /// From a keeper. Answer with one byte, once no lease is in the way.
+    Recall(JobId, Touch),
 }
 
 /// Contents that never change: a program, or one version of a file. Knowing the id is the right to read it.
@@ -59,6 +69,16 @@ pub struct Call {
 pub struct Reply {
     pub number: u64,
     pub outcome: Outcome,
+}
+
+/// What home sends to a mount.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The leases that the mount must return. They take effect before the reply, which may tell of the cause.
+    pub recalled: Vec<Handle>,
+    pub reply: Option<Reply>,
+    /// By home's clock, since 1970.
+    pub sent: Duration,
 }
 
 /// An answer, or an error number.
@@ -97,11 +117,13 @@ pub enum Request {
         handle: Handle,
         flags: u32,
     },
+    /// With a `number`, home gives the file that one in all its answers to this mount.
     Create {
         path: OsString,
         handle: Handle,
         flags: u32,
         mode: NewMode,
+        number: Option<u64>,
     },
     /// Answered as an open is, with the file's present contents.
     Look(Handle),
@@ -187,6 +209,60 @@ pub enum Request {
     },
     /// Asks where the directories of recent [`Request::Inside`]s are now.
     Whereabouts,
+    /// As `Stat`, but a free name is answered with an [`Absence`].
+    LookUp {
+        path: OsString,
+        wants_census: bool,
+    },
+    /// As `Stat`, but fails unless the file has these contents.
+    Verify {
+        target: Target,
+        digest: Digest,
+    },
+    /// A change that has been reported as done already, so that its failure ends the job.
+    Deferred(Box<Request>),
+    /// Fails with `EINPROGRESS` while home is finding out.
+    Lease {
+        handle: Handle,
+        kind: LeaseKind,
+    },
+    /// Gives a lease back. Closing its handle does so too.
+    Return(Handle),
+    /// Home puts this in the place of a call that must be made again.
+    Postponed,
+}
+
+impl Request {
+    pub fn is_deferred(&self) -> bool {
+        matches!(self, Request::Deferred(_) | Request::Write { deferred: true, .. })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LeaseKind {
+    /// No other node of the job changes the file.
+    Shared,
+    /// Nor looks at it.
+    Exclusive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest([u8; 32]);
+
+impl Digest {
+    pub fn of(contents: &[u8]) -> Self {
+        Self(blake3::hash(contents).into())
+    }
+}
+
+/// What a mount needs in order to make a file of this name, and to find other names free, without asking.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Absence {
+    /// The directory's device, if making, renaming and removing files there is all but sure to succeed.
+    pub writable_device: Option<u64>,
+    /// As in [`Opened`].
+    pub room: u64,
+    pub census: Option<Census>,
 }
 
 /// Where a write's bytes go.
@@ -248,6 +324,7 @@ pub enum Answer {
         room: u64,
     },
     Bytes(Bytes),
+    Absent(Absence),
     Found(Finding),
     Whereabouts(Vec<(u64, OsString)>),
     Entries {
@@ -267,6 +344,8 @@ pub enum Answer {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Opened {
     pub stat: Stat,
+    /// The file's number on other nodes. The one in `stat` may be the mount's own.
+    pub number_at_home: u64,
     /// With one, the file's present contents can be read through the caches.
     pub blob: Option<BlobId>,
     /// How many bytes of deferred writes the mount may have on their way to this file's disk.
@@ -306,6 +385,10 @@ impl From<&Metadata> for Stat {
     }
 }
 
+pub fn now_since_1970() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 /// A file's inode number on every node. Fortran's and HDF5's libraries keep the numbers of open files,
 /// to see whether one is opened again, so another file must not have such a number after a move.
 ///
@@ -315,6 +398,17 @@ pub fn inode_number(device: u64, inode: u64) -> u64 {
 }
 
 impl Stat {
+    pub fn is_regular(&self) -> bool {
+        self.mode & libc::S_IFMT == libc::S_IFREG
+    }
+
+    /// Whether its last change is so old that another could not leave its times as they are. Ask at home.
+    pub fn has_settled(&self) -> bool {
+        let whole_seconds = self.changed.subsec_nanos() == 0;
+        let clock_step = Duration::from_millis(if whole_seconds { 2000 } else { 20 });
+        now_since_1970().saturating_sub(self.changed) > clock_step
+    }
+
     /// What tells this file from every other that exists now.
     pub fn number(&self) -> u64 {
         inode_number(self.device, self.inode)

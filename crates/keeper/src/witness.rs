@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
+use causeway_files::{GuardPlan, LeaseGuard};
 use causeway_undo::{Places, Recorder, Refusal};
 use causeway_watch::{Call, Watched, Watcher};
 use causeway_wire::Timeline;
@@ -25,6 +26,8 @@ pub struct WatchPlan {
     pub name: u64,
     pub watched: Watched,
     pub places: Places,
+    /// Present if the rank reaches files on which another node may have a lease.
+    pub leases: Option<GuardPlan>,
     pub timeline: Timeline,
     /// Whether to watch from the first instruction.
     pub at_once: bool,
@@ -68,7 +71,8 @@ impl Witness {
     /// Starts a thread, which must come after the keeper has entered namespaces and blocked signals.
     pub fn start(&self, plan: WatchPlan) -> io::Result<()> {
         let (watcher, watched) = (Watcher::bind(plan.name)?, plan.watched);
-        let mut observer = Observer { shared: self.shared.clone(), plan };
+        let guard = plan.leases.clone().map(LeaseGuard::new);
+        let mut observer = Observer { shared: self.shared.clone(), plan, guard };
         let serve = move || watcher.serve(watched, move |call| observer.before(call));
         std::thread::Builder::new().spawn(serve).map(drop)
     }
@@ -132,6 +136,7 @@ impl Shared {
 struct Observer {
     shared: Arc<Shared>,
     plan: WatchPlan,
+    guard: Option<LeaseGuard>,
 }
 
 impl Observer {
@@ -142,6 +147,7 @@ impl Observer {
         {
             return;
         }
+        self.guard.iter_mut().for_each(|guard| guard.before(call));
         let (channel, text) = match call {
             Call::Execute(command) => (Channel::Command, command.clone()),
             _ => match self.record(call) {

@@ -118,7 +118,8 @@ fn advise(mapping: &Mapping) {
     }
 }
 
-/// The file service may keep only the low half of an inode's number.
+/// The file service may keep only the low half of an inode's number. With the top bit set, the number is one
+/// that a mount chose for a new file, and tells nothing on another node.
 fn has_inode(file: &File, inode: u64) -> bool {
     const INODE_WORD: usize = 4;
     let (mut status, how) = ([0u64; 32], linux::AT_EMPTY_PATH_DONT_SYNC);
@@ -126,7 +127,8 @@ fn has_inode(file: &File, inode: u64) -> bool {
     let found = unsafe {
         syscall!(linux::STATX, file.0, c"".as_ptr(), how, linux::STATX_INO, status.as_mut_ptr())
     };
-    found.is_ok() && status[INODE_WORD] as u32 == inode as u32
+    let is_provisional = (inode | status[INODE_WORD]) >> 63 == 1;
+    found.is_ok() && (is_provisional || status[INODE_WORD] as u32 == inode as u32)
 }
 
 /// Reads the image's pages straight into place.

@@ -82,6 +82,61 @@ static void logs(void) {
     }
 }
 
+/* All ranks have long read a file, and so may hold leases on it, when one of them changes it. */
+static void long_read(void) {
+    int files[size], found;
+    for (int writer = 0; writer < size; writer++) {
+        char name[32];
+        sprintf(name, "input-%d", writer);
+        if (rank == 0) put(name, &(int){0}, sizeof found);
+        meet();
+        files[writer] = open(name, O_RDWR);
+    }
+    volatile int *mapped = mmap(NULL, sizeof found, PROT_READ, MAP_SHARED, open("input-2", O_RDONLY), 0);
+    for (int step = 0; step < 60; step++, meet(), usleep(10000))
+        for (int at = 0; at < size; at++) REQUIRE(pread(files[at], &found, sizeof found, 0) == sizeof found && found + *mapped == 0);
+    for (int writer = 0; writer < size; writer++) {
+        meet();
+        if (rank == writer) REQUIRE(pwrite(files[writer], &(int){7}, sizeof found, 0) == sizeof found);
+        meet();
+        REQUIRE(writer != 2 || *mapped == 7);
+        REQUIRE(pread(files[writer], &found, sizeof found, 0) == sizeof found && found == 7);
+    }
+}
+
+/* All ranks hold a log open, and each in turn has it to itself for long. */
+static void shared_log(void) {
+    enum { LINES = 30, BYTES = 2 << 20 };
+    static char lines[BYTES];
+    for (int first = 0; first < size; first++) {
+        char name[32], last;
+        sprintf(name, "shared-%d", first);
+        int file = open(name, O_RDWR | O_CREAT | O_APPEND, 0644), second = (first + 1) % size;
+        for (int count = 0; count < LINES; count++, meet(), usleep(10000))
+            if (rank == first) REQUIRE(write(file, "a", 1) == 1);
+        if (rank == first) REQUIRE(write(file, lines, BYTES) == BYTES);
+        meet();
+        if (rank == second) REQUIRE(first != 1 || pread(file, &last, 1, LINES + BYTES - 1) == 1);
+        if (rank == second) REQUIRE(write(file, "b", 1) == 1);
+        meet();
+        REQUIRE(pread(file, &last, 1, LINES + BYTES) == 1 && last == 'b' && close(file) == 0);
+    }
+}
+
+/* No message tells of the new contents, only a file that is made after them. */
+static void flag_file(void) {
+    for (int turn = 0; turn < size; turn++) {
+        char flag[32];
+        sprintf(flag, "flag-%d", turn);
+        if (rank == turn) put("news", &(int){-1}, sizeof turn);
+        let_files_age();
+        if (rank == turn) usleep(700000), put("news", &turn, sizeof turn), put(flag, "", 0);
+        for (int look = 0; access(flag, F_OK) == -1; look++) usleep(10000), look > 50 ? number_in("news") : 0;
+        REQUIRE(number_in("news") == turn);
+        meet();
+    }
+}
+
 /* Names come and go, in a directory at which every rank has just looked. */
 static void names(void) {
     for (int turn = 0; turn < 2 * size; turn++, meet()) {
@@ -204,6 +259,7 @@ int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
+        CASE(long_read), CASE(shared_log), CASE(flag_file),
         CASE(renamed_directory), CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use causeway_agent::console::{CONTEXT_SERVICE, Context, FromConsole, TERMINAL_SERVICE, ToConsole};
-use causeway_files::{Marker, SESSION_SERVICE, Server};
+use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server};
 use causeway_membership::Job;
 use causeway_mesh::{Mesh, Stream};
 use causeway_wire::NodeId;
@@ -59,6 +59,7 @@ impl Console {
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);
         console.offer(mesh, TERMINAL_SERVICE, |nodes| &nodes.ever, Self::serve_terminal);
         console.offer(mesh, SESSION_SERVICE, |nodes| &nodes.hosts, Self::serve_files);
+        console.offer(mesh, LEASE_SERVICE, |nodes| &nodes.hosts, Self::serve_leases);
         console
     }
 
@@ -68,7 +69,7 @@ impl Console {
             nodes.hosts = job.hosts().clone();
             nodes.ever.extend(job.hosts());
         });
-        self.files.retain_nodes(|node| job.hosts().contains(&node));
+        self.files.follow_hosts(job.hosts());
     }
 
     fn offer<F: Future<Output = io::Result<()>> + Send>(
@@ -117,6 +118,10 @@ impl Console {
             spawn_blocking(move || book.enter(Entry::Serving(node))).await?;
         }
         self.files.serve_session(node, stream, || self.nodes.borrow().hosts.contains(&node)).await
+    }
+
+    async fn serve_leases(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        self.files.serve_leases(NodeId(stream.peer()), stream).await
     }
 
     async fn serve_terminal(self: Arc<Self>, stream: Stream) -> io::Result<()> {

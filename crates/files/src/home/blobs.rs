@@ -6,7 +6,6 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use causeway_wire::codec;
@@ -34,11 +33,8 @@ impl Blobs {
 
     /// Offers a file's present contents, unless they could still change without its times changing.
     pub fn offer(&self, file: &Arc<File>, stat: Stat) -> Option<Arc<Blob>> {
-        let whole_seconds = stat.changed.subsec_nanos() == 0;
-        let clock_step = Duration::from_millis(if whole_seconds { 2000 } else { 20 });
-        let age = (SystemTime::UNIX_EPOCH + stat.changed).elapsed().ok()?;
         let id = BlobId(blake3::keyed_hash(&self.secret, &codec::encode(&stat.version())).into());
-        (age > clock_step && stat.size > 0).then(|| {
+        (stat.has_settled() && stat.size > 0).then(|| {
             // A write sets the times first, and may go on for long. This waits for the lock that it holds.
             let _ = rustix::fs::seek(file, SeekFrom::Data(stat.size - 1));
             self.insert(Blob { id, file: file.clone(), stat })

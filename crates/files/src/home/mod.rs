@@ -2,20 +2,23 @@
 
 mod blobs;
 mod calls;
+mod censuses;
 mod directories;
 mod keys;
+mod leases;
 mod links;
 mod locks;
 mod nfs;
 mod open_file;
 mod outside;
+mod recalling;
 mod room;
 mod session;
 mod share;
 mod tree;
 mod undoing;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -30,9 +33,11 @@ use tokio::sync::{SetOnce, mpsc};
 
 use crate::blocks::{BLOCK_SERVICE, Counter};
 use crate::programs::Cargo;
-use crate::protocol::{Call, Request};
+use crate::protocol::{Call, Delivery, Request, now_since_1970};
 use blobs::Blobs;
+use censuses::Censuses;
 use directories::Directories;
+use leases::Leases;
 use links::Targets;
 use outside::Outside;
 use room::Rooms;
@@ -73,6 +78,8 @@ struct Home {
     blobs: Blobs,
     report: Box<dyn Fn(Trouble) + Send + Sync>,
     rooms: Rooms,
+    censuses: Censuses,
+    leases: Leases,
     undo: Undo,
     directories: Directories,
     /// The error of the first deferred change that failed.
@@ -101,6 +108,8 @@ impl Server {
             blobs: Blobs::new(),
             report: Box::new(report),
             rooms: Rooms::default(),
+            censuses: Censuses::default(),
+            leases: Leases::default(),
             undo: Undo::default(),
             directories: Directories::default(),
             loss: SetOnce::new(),
@@ -178,7 +187,8 @@ impl Server {
         self.begin_search();
         let session = {
             let mut sessions = self.sessions.lock().unwrap();
-            let session = sessions.entry((node, id)).or_default().clone();
+            let new = || Arc::new(Mutex::new(Session::named((node, id))));
+            let session = sessions.entry((node, id)).or_insert_with(new).clone();
             self.home.rooms.set_mounts(sessions.len());
             session
         };
@@ -190,17 +200,16 @@ impl Server {
             }
             Ok(())
         };
-        let run = async {
+        let (leases, (replied, mut replies)) = (&self.home.leases, mpsc::channel(CALLS_AHEAD_MAX));
+        let run = async move {
             while let Some(call) = calls.recv().await {
                 if !admitted() {
                     return Err(io::ErrorKind::PermissionDenied.into());
                 }
-                if !matches!(
-                    call.request,
-                    Request::Write { deferred: true, .. } | Request::Close(_) | Request::FlushAll
-                ) {
+                if is_awaited(&call.request) {
                     *self.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
                 }
+                let call = self.clear_way((node, id), &session, call).await?;
                 let (session, home) = (session.clone(), self.home.clone());
                 let number = call.number;
                 let answer = move || {
@@ -211,13 +220,26 @@ impl Server {
                     Some(reply) => reply,
                     None => Some(self.home.undo.refuse(number).await),
                 };
-                if let Some(reply) = reply {
-                    writer.send(&reply).await?;
-                }
+                let _ = replied.send(reply).await;
             }
             Ok(())
         };
-        tokio::try_join!(receive, run).map(drop)
+        let bell = leases.bell((node, id));
+        let deliver = async {
+            let mut reply = None;
+            loop {
+                let recalled = leases.recalled((node, id));
+                writer.send(&Delivery { recalled, reply, sent: now_since_1970() }).await?;
+                reply = tokio::select! {
+                    reply = replies.recv() => match reply {
+                        Some(reply) => reply,
+                        None => return Ok(()),
+                    },
+                    () = bell.notified() => None,
+                };
+            }
+        };
+        tokio::try_join!(receive, run, deliver).map(drop)
     }
 
     /// How many calls each node's ranks have had to wait for since this was last asked.
@@ -226,11 +248,32 @@ impl Server {
     }
 
     /// Closes the files of the nodes that have left the job.
-    pub fn retain_nodes(&self, keep: impl Fn(NodeId) -> bool) {
+    pub fn follow_hosts(&self, hosts: &BTreeSet<NodeId>) {
+        self.home.leases.set_hosts(hosts);
+        self.retain_nodes(|node| hosts.contains(&node));
+    }
+
+    fn retain_nodes(&self, keep: impl Fn(NodeId) -> bool) {
+        self.home.leases.retain_sessions(|(node, _)| keep(node));
         let mut sessions = self.sessions.lock().unwrap();
         for (_, session) in sessions.extract_if(|&(node, _), _| !keep(node)) {
             // A dead node's connection keeps its session, and with it locks that other ranks need.
             self.home.undo.retire(session);
         }
     }
+}
+
+/// Whether a rank waits for the answer, and this is the call that counts for that wait.
+fn is_awaited(request: &Request) -> bool {
+    let is_beside = matches!(
+        request,
+        Request::Close(_)
+            | Request::FlushAll
+            | Request::Flush { .. }
+            | Request::Look(_)
+            | Request::Verify { .. }
+            | Request::Lease { .. }
+            | Request::Return(_)
+    );
+    !is_beside && !request.is_deferred()
 }

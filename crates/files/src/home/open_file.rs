@@ -18,6 +18,7 @@ const READ_BYTES_MAX: u64 = 16 * BLOCK_BYTES;
 pub struct OpenFile {
     pub file: Arc<File>,
     pub number: u64,
+    pub inode: u64,
     readable: bool,
     offered: Option<Arc<Blob>>,
     device: u64,
@@ -33,11 +34,20 @@ pub fn error_number(error: io::Error) -> i32 {
 impl OpenFile {
     pub fn new(file: File, readable: bool) -> io::Result<Self> {
         let stat = calls::stat(&file)?;
-        if stat.mode & libc::S_IFMT != libc::S_IFREG {
+        if !stat.is_regular() {
             return Err(Errno::NXIO.into());
         }
         let (nfs, file, number) = (NfsCache::of(&file), Arc::new(file), stat.number());
-        Ok(Self { file, number, readable, offered: None, device: stat.device, owes: false, nfs })
+        Ok(Self {
+            file,
+            number,
+            readable,
+            offered: None,
+            inode: stat.inode,
+            device: stat.device,
+            owes: false,
+            nfs,
+        })
     }
 
     /// Describes the file, and offers its present contents to the caches.
@@ -50,6 +60,7 @@ impl OpenFile {
         let blob = self.offered.as_ref().map(|blob| blob.id);
         Ok(Answer::Opened(Opened {
             stat,
+            number_at_home: self.number,
             blob,
             room: home.rooms.share(&self.file, self.device, 0),
         }))

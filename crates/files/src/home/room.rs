@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 /// Asking a network file system for its free space is a call to its server.
@@ -12,30 +12,54 @@ const MEASURE_PERIOD: Duration = Duration::from_millis(100);
 /// The free space of each of home's devices, shared out among the mounts.
 #[derive(Default)]
 pub struct Rooms {
-    free: Mutex<HashMap<u64, (u64, Instant)>>,
-    mounts: AtomicU64,
+    devices: Mutex<HashMap<u64, Free>>,
+    mounts: AtomicUsize,
+}
+
+#[derive(Clone, Copy)]
+struct Free {
+    bytes: u64,
+    files: u64,
+    measured: Instant,
 }
 
 impl Rooms {
     pub fn set_mounts(&self, mounts: usize) {
-        self.mounts.store(mounts as u64, Ordering::Relaxed);
+        self.mounts.store(mounts, Ordering::Relaxed);
     }
 
-    /// One mount's share, after it has `written` more. Half is left for home's own writers.
+    pub fn mounts(&self) -> usize {
+        self.mounts.load(Ordering::Relaxed).max(1)
+    }
+
+    /// One mount's share of the bytes, after it has `written` more. Half is left for home's own writers.
     pub fn share(&self, file: &File, device: u64, written: usize) -> u64 {
-        let mut devices = self.free.lock().unwrap();
-        let known = devices.get(&device).filter(|(_, when)| when.elapsed() < MEASURE_PERIOD);
-        let (free, when) = match known {
-            Some(&(free, when)) => (free.saturating_sub(written as u64), when),
-            None => (free_bytes(file), Instant::now()),
-        };
-        devices.insert(device, (free, when));
-        free / (2 * self.mounts.load(Ordering::Relaxed).max(1))
+        let mut devices = self.devices.lock().unwrap();
+        let free =
+            match devices.get(&device).filter(|free| free.measured.elapsed() < MEASURE_PERIOD) {
+                Some(&free) => Free { bytes: free.bytes.saturating_sub(written as u64), ..free },
+                None => Free::measure(file),
+            };
+        devices.insert(device, free);
+        free.bytes / (2 * self.mounts() as u64)
+    }
+
+    /// As of the last [`Self::share`].
+    pub fn free_files(&self, device: u64) -> u64 {
+        self.devices.lock().unwrap().get(&device).map_or(0, |free| free.files)
     }
 }
 
-/// Some file systems state no size at all.
-fn free_bytes(file: &File) -> u64 {
-    let space = rustix::fs::fstatvfs(file).ok().filter(|space| space.f_blocks > 0);
-    space.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize))
+impl Free {
+    /// Some file systems state no size, or no limit on files.
+    fn measure(file: &File) -> Self {
+        let space = rustix::fs::fstatvfs(file).ok();
+        let sized = space.as_ref().filter(|space| space.f_blocks > 0);
+        let counted = space.as_ref().filter(|space| space.f_files > 0);
+        Self {
+            bytes: sized.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize)),
+            files: counted.map_or(u64::MAX, |space| space.f_favail),
+            measured: Instant::now(),
+        }
+    }
 }

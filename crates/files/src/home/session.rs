@@ -1,5 +1,6 @@
 //! One mount's open files, and the calls that it makes.
 
+mod caching;
 mod screen;
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -11,15 +12,18 @@ use std::sync::Arc;
 use rustix::fs::{Access, AtFlags, FallocateFlags, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
+use super::leases::SessionId;
 use super::locks::Locks;
 use super::open_file::{OpenFile, error_number};
 use super::undoing::Admission;
 use super::{Home, calls, links};
 use crate::descriptors::{link_contents, path_of, reopen};
 use crate::protocol::{Answer, Call, Handle, Reply, Request, Stat, Target};
+use crate::watchlist::Touch;
 
 #[derive(Default)]
 pub struct Session {
+    id: Option<SessionId>,
     next: u64,
     /// Replies that the mount may have missed.
     replies: VecDeque<Reply>,
@@ -27,12 +31,20 @@ pub struct Session {
     /// The open files that lie behind links, outside the job's directories.
     link_targets: HashSet<Handle>,
     locks: Locks,
+    /// The number that the mount gave each file that it made without waiting, by home's own.
+    provisional: HashMap<u64, u64>,
+    /// Changes that ran while a lease was still in their way.
+    pub unsettled: Vec<Touch>,
 }
 
 #[derive(Default)]
 struct OpenFiles(HashMap<Handle, OpenFile>);
 
 impl Session {
+    pub fn named(id: SessionId) -> Self {
+        Self { id: Some(id), ..Self::default() }
+    }
+
     /// Runs a call, or repeats its reply. A call whose reply the mount has already gets none.
     pub fn answer(&mut self, home: &Home, admission: &Admission, call: Call) -> Option<Reply> {
         while self.replies.pop_front_if(|reply| reply.number < call.answered).is_some() {}
@@ -43,7 +55,7 @@ impl Session {
         self.next = call.number + 1;
         let reply = Reply {
             number: call.number,
-            outcome: self.run(home, admission, call.request).map_err(error_number),
+            outcome: self.perform(home, admission, call.request).map_err(error_number),
         };
         self.replies.push_back(reply.clone());
         Some(reply)
@@ -53,13 +65,6 @@ impl Session {
         if let Some(&loss) = home.loss.get() {
             return Err(io::Error::from_raw_os_error(loss));
         }
-        let request = match request {
-            Request::Inside { directory, number, request } => {
-                home.directories.check(&home.tree, &directory, number)?;
-                *request
-            }
-            request => request,
-        };
         if let Some(answer) = self.screen(home, &request)? {
             return Ok(answer);
         }
@@ -87,7 +92,7 @@ impl Session {
                 let file = reopen(&*open.find(home, &target)?, flags)?;
                 return open.add(home, handle, file, flags);
             }
-            Request::Create { path, handle, flags, mode } => {
+            Request::Create { path, handle, flags, mode, .. } => {
                 let flags = allowed(flags) | OFlags::CREATE;
                 let file = calls::make(mode, |mode| tree.open(&path, flags, mode))?;
                 return open.add(home, handle, file.into(), flags);
@@ -163,11 +168,18 @@ impl Session {
                 rustix::fs::unlinkat(parent, name, flags)?;
                 return Ok(Answer::Stat(removed));
             }
-            Request::Inside { .. } => return Err(Errno::INVAL.into()),
             Request::Whereabouts => {
                 return Ok(Answer::Whereabouts(home.directories.whereabouts(tree)));
             }
             Request::Outside(query) => return home.answer_query(query),
+            Request::Return(_) => {}
+            // These are taken apart in `caching`, and none may lie inside another.
+            Request::Inside { .. }
+            | Request::Deferred(_)
+            | Request::LookUp { .. }
+            | Request::Verify { .. }
+            | Request::Lease { .. }
+            | Request::Postponed => return Err(Errno::INVAL.into()),
         }
         Ok(Answer::Done)
     }

@@ -1,5 +1,6 @@
 //! What `/proc` says about the processes behind a request.
 
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -7,6 +8,9 @@ use std::time::Duration;
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::io::Errno;
+
+use crate::watchlist::Touch;
 
 /// Some of `/proc` waits for a process that is inside `exec`, which waits for our answer.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -14,7 +18,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Whether no process of this thread's rank holds the file with this inode number in a descriptor or
 /// a mapping. In doubt, one does.
 pub async fn has_let_go(thread: u32, inode: u64) -> bool {
-    let look = move || any_below(keeper_of(thread)?, &|process| holds(process, inode));
+    let holds = move |process| Ok(uses(process)?.iter().any(|touch| touch.inode == inode));
+    let look = move || any_below(keeper_of(thread)?, &holds);
     let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look));
     matches!(looked.await, Ok(Ok(Ok(false))))
 }
@@ -22,14 +27,19 @@ pub async fn has_let_go(thread: u32, inode: u64) -> bool {
 /// Whether this thread's process has a shared mapping of the file with this inode number. In doubt, it has.
 pub async fn maps_shared(thread: u32, inode: u64) -> bool {
     let look = move || {
-        let (mappings, inode) = (fs::read(format!("/proc/{thread}/maps"))?, inode.to_string());
-        io::Result::Ok(String::from_utf8_lossy(&mappings).lines().any(|line| {
-            let fields: Vec<_> = line.split(' ').take(5).collect();
-            matches!(fields[..], [_, access, _, _, number] if access.ends_with('s') && number == inode)
-        }))
+        let mappings = mappings(format!("/proc/{thread}").as_ref())?;
+        io::Result::Ok(mappings.iter().any(|(own, access)| *own == inode && access.ends_with('s')))
     };
     let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look));
     !matches!(looked.await, Ok(Ok(Ok(false))))
+}
+
+/// The files that a rank and all its processes could use with no further call that names them.
+pub fn held_files(rank: u32) -> io::Result<Vec<Touch>> {
+    let found = RefCell::new(Vec::new());
+    let note = |process| uses(process).map(|uses| found.borrow_mut().extend(uses)).map(|()| false);
+    any_below(keeper_of(rank)?, &note)?;
+    Ok(found.into_inner())
 }
 
 /// The nearest ancestor that runs our own program. It adopts the rank's orphans, so all that could
@@ -72,28 +82,47 @@ fn unless_ended<T: Default>(process: u32, answer: io::Result<T>) -> io::Result<T
 
 /// A thread that has ended, even the first, shows no descriptors and no mappings. So this takes the
 /// word of one that has mappings after its descriptors were read.
-fn holds(process: u32, inode: u64) -> io::Result<bool> {
+fn uses(process: u32) -> io::Result<Vec<Touch>> {
     for task in fs::read_dir(format!("/proc/{process}/task"))? {
         let task = task?.path();
-        let has_open = has_open(&task, inode);
-        let mappings = fs::read(task.join("maps"))?;
-        if !mappings.is_empty() {
-            let has_mapped = String::from_utf8_lossy(&mappings).contains(&format!(" {inode} "));
-            return Ok(has_open? || has_mapped);
+        let open = open_files(&task);
+        let mapped = mappings(&task)?;
+        if !mapped.is_empty() {
+            let mapped = mapped.into_iter().map(|(inode, access)| Touch {
+                inode,
+                changes: access.ends_with('s') && access.contains('w'),
+            });
+            return Ok(open?
+                .into_iter()
+                .map(|inode| Touch { inode, changes: false })
+                .chain(mapped)
+                .collect());
         }
     }
-    Ok(false)
+    Ok(Vec::new())
 }
 
-fn has_open(task: &Path, inode: u64) -> io::Result<bool> {
+/// The inode number and the access of each mapping.
+fn mappings(task: &Path) -> io::Result<Vec<(u64, String)>> {
+    let parse = |line: &str| match line.split(' ').take(5).collect::<Vec<_>>()[..] {
+        [_, access, _, _, inode] => Some((inode.parse().ok()?, access.to_owned())),
+        _ => None,
+    };
+    Ok(String::from_utf8_lossy(&fs::read(task.join("maps"))?).lines().filter_map(parse).collect())
+}
+
+fn open_files(task: &Path) -> io::Result<Vec<u64>> {
+    let mut inodes = Vec::new();
     for descriptor in fs::read_dir(task.join("fd"))? {
         // Asking home about each file would cost a round trip.
         let flags = AtFlags::STATX_DONT_SYNC;
-        if rustix::fs::statx(CWD, descriptor?.path(), flags, StatxFlags::INO)?.stx_ino == inode {
-            return Ok(true);
+        match rustix::fs::statx(CWD, descriptor?.path(), flags, StatxFlags::INO) {
+            Ok(status) => inodes.push(status.stx_ino),
+            Err(Errno::NOENT) => {}
+            Err(error) => return Err(error.into()),
         }
     }
-    Ok(false)
+    Ok(inodes)
 }
 
 fn children(process: u32) -> io::Result<Vec<u32>> {

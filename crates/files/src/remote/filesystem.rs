@@ -8,18 +8,21 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{
-    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags,
-    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
-    ReplyOpen, ReplyStatfs, ReplyWrite, Request as Caller, RequestId, SecurityContext, SetAttr,
-    TimeOrNow, WriteFlags,
+    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Generation, INodeNo,
+    InitFlags, IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags,
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
+    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request as Caller, RequestId, SecurityContext,
+    SetAttr, TimeOrNow, WriteFlags,
 };
 
-use super::inodes::Asked;
+use super::knowledge::Asked;
+use super::lookup::stat_in;
+use super::naming::NUMBER_AT_HOME;
 use super::replies::{attr, attributes, conflict, data, done, errno, kind, space, waypoint};
-use super::volume::{Closer, Volume};
+use super::volume::Volume;
+use super::writing::Closer;
 use crate::protocol::{
-    Answer, Handle, Lock, NewMode, Outcome, Place, Records, Request, Target, Time,
+    Answer, Handle, Lock, NewMode, Outcome, Place, Records, Request, Stat, Target, Time,
 };
 
 /// How long the kernel may pass through a directory without asking. It asks about files every time.
@@ -53,48 +56,53 @@ impl Filesystem {
         self.0.state().inodes.get(ino).target()
     }
 
-    /// Makes a call whose answer describes the file at `path`.
-    fn entry(&self, caller: &Caller, path: PathBuf, request: Request, reply: ReplyEntry) {
-        let asker = (caller.pid(), self.0.asking());
-        self.call(request, move |volume, outcome| entry(volume, asker, path, outcome, reply));
+    /// Makes a call that gives a name to a file, and whose answer describes it.
+    fn add_name(&self, parent: INodeNo, path: PathBuf, request: Request, reply: ReplyEntry) {
+        self.0.change_names(request, move |volume, outcome| {
+            let found = stat_in(outcome).map(|stat| (stat, Some(volume.asking())));
+            entry(volume, Some(parent), path, found, reply)
+        });
     }
 
     pub fn look_up(&self, thread: u32, path: PathBuf, reply: ReplyEntry) {
-        self.look_up_in(INodeNo::ROOT, thread, path, reply);
+        self.look_up_in(None, thread, path, reply);
     }
 
-    fn look_up_in(&self, parent: INodeNo, thread: u32, path: PathBuf, reply: ReplyEntry) {
-        let asker = (thread, self.0.asking());
+    fn look_up_in(&self, parent: Option<INodeNo>, thread: u32, path: PathBuf, reply: ReplyEntry) {
         if let Some(stat) = self.0.successor(thread, &path) {
-            return entry(&self.0, asker, path, Ok(Answer::Stat(stat)), reply);
+            return entry(&self.0, parent, path, Ok((stat, None)), reply);
         }
-        let (volume, request) = (self.0.clone(), Request::Stat(Target::Path(path.clone().into())));
-        self.0.call_about(parent, request, move |outcome| {
-            entry(&volume, asker, path, outcome, reply)
-        });
+        let volume = self.0.clone();
+        self.0
+            .look_up(parent, path.clone(), move |found| entry(&volume, parent, path, found, reply));
     }
 }
 
+/// With a time, what was `found` is home's word and is kept.
 fn entry(
     volume: &Volume,
-    (thread, asked): (u32, Asked),
+    parent: Option<INodeNo>,
     path: PathBuf,
-    outcome: Outcome,
+    found: Result<(Stat, Option<Asked>), i32>,
     reply: ReplyEntry,
 ) {
     // A rank must reach its agent's socket while home is cut off.
     let stays = volume.leads_to_local(&path);
-    let stat = match outcome {
-        Ok(Answer::Stat(stat)) => stat,
-        Err(_) if stays => waypoint(&path),
-        other => return reply.error(errno(other)),
+    let (stat, asked) = match found {
+        Ok(found) => found,
+        Err(_) if stays => (waypoint(&path), None),
+        Err(number) => return reply.error(Errno::from_i32(number)),
     };
     let trust = match kind(stat.mode) {
         _ if stays => FOREVER,
         FileType::Directory => DIRECTORY_TRUST_TIME,
         _ => Duration::ZERO,
     };
-    let generation = volume.found(thread, path, stat, asked);
+    let mut state = volume.state();
+    let inode = state.inodes.found(path, &stat);
+    inode.parent = parent;
+    let generation = Generation(inode.generation);
+    asked.inspect(|&asked| volume.learn(&mut state, INodeNo(stat.number()), (stat, None), asked));
     reply.entry_with_ttls(&Duration::ZERO, &trust, &attributes(&stat), generation);
 }
 
@@ -113,24 +121,15 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.look_up_in(parent, caller.pid(), self.0.child(parent, name), reply);
+        self.look_up_in(Some(parent), caller.pid(), self.0.child(parent, name), reply);
     }
 
     fn forget(&self, _: &Caller, ino: INodeNo, lookups: u64) {
         self.0.state().inodes.forget(ino, lookups);
     }
 
-    fn getattr(&self, caller: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        if let Some(stat) = self.0.take_fresh(caller.pid(), ino) {
-            return attr(reply, Ok(Answer::Stat(stat)));
-        }
-        let volume = self.0.clone();
-        self.0.call_about(ino, Request::Stat(self.target(ino)), move |outcome| {
-            if let Ok(Answer::Stat(stat)) = &outcome {
-                volume.state().inodes.get(ino).notice(stat);
-            }
-            attr(reply, outcome);
-        });
+    fn getattr(&self, _: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.0.describe(ino, |outcome| attr(reply, outcome));
     }
 
     fn setattr(
@@ -142,7 +141,13 @@ impl fuser::Filesystem for Filesystem {
         _: bool,
         reply: ReplyAttr,
     ) {
-        self.0.state().inodes.get(ino).change();
+        let only_resizes = changes.mode.is_none() && changes.atime.or(changes.mtime).is_none();
+        if let Some((handle, size)) = handle.zip(changes.size).filter(|_| only_resizes)
+            && let Some(stat) = self.0.resize_at_once(ino, Handle(handle.0), size)
+        {
+            return attr(reply, Ok(Answer::Stat(stat)));
+        }
+        self.0.state().inodes.get(ino).change_blindly(&self.0.session.fence);
         let target =
             handle.map_or_else(|| self.target(ino), |handle| Target::Open(Handle(handle.0)));
         let times = [changes.atime, changes.mtime].map(|time| match time? {
@@ -161,6 +166,9 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn access(&self, _: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        if self.0.is_known_to_permit(ino, mask.bits() as u32) {
+            return reply.ok();
+        }
         let request = Request::Access { target: self.target(ino), mask: mask.bits() as u32 };
         self.0.call_about(ino, request, |outcome| done(reply, outcome));
     }
@@ -172,12 +180,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readlink(&self, _: &Caller, ino: INodeNo, reply: ReplyData) {
-        self.call(Request::ReadLink(self.target(ino)), |_, outcome| data(reply, outcome));
+        self.0.read_link(ino, |outcome| data(reply, outcome));
     }
 
     fn mkdir(
         &self,
-        caller: &Caller,
+        _: &Caller,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -187,8 +195,8 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEntry,
     ) {
         let path = self.0.child(parent, name);
-        self.entry(
-            caller,
+        self.add_name(
+            parent,
             path.clone(),
             Request::MakeDirectory { path: path.into(), mode: new_mode(mode, umask) },
             reply,
@@ -196,13 +204,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn unlink(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let request = Request::Remove { path: self.0.child(parent, name).into(), directory: false };
-        self.call(request, |_, outcome| done(reply, outcome));
+        self.0.unlink((parent, name), |outcome| done(reply, outcome));
     }
 
     fn rmdir(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let request = Request::Remove { path: self.0.child(parent, name).into(), directory: true };
-        self.call(request, |volume, outcome| {
+        self.0.change_names(request, |volume, outcome| {
             if let Ok(Answer::Stat(stat)) = &outcome {
                 volume.state().inodes.removed(stat);
             }
@@ -212,7 +219,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn symlink(
         &self,
-        caller: &Caller,
+        _: &Caller,
         parent: INodeNo,
         name: &OsStr,
         contents: &Path,
@@ -221,8 +228,8 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEntry,
     ) {
         let path = self.0.child(parent, name);
-        self.entry(
-            caller,
+        self.add_name(
+            parent,
             path.clone(),
             Request::Symlink { path: path.into(), contents: contents.into() },
             reply,
@@ -243,23 +250,13 @@ impl fuser::Filesystem for Filesystem {
         if flags.bits() & !libc::RENAME_NOREPLACE != 0 {
             return reply.error(Errno::EINVAL);
         }
-        let (from, to) = (self.0.child(parent, name), self.0.child(new_parent, new_name));
-        let request = Request::Rename {
-            from: from.clone().into(),
-            to: to.clone().into(),
-            flags: flags.bits(),
-        };
-        self.call(request, move |volume, outcome| {
-            if outcome.is_ok() {
-                volume.state().inodes.renamed(&from, &to);
-            }
-            done(reply, outcome);
-        });
+        let names = ((parent, name), (new_parent, new_name));
+        self.0.rename(names, flags.bits(), |outcome| done(reply, outcome));
     }
 
     fn link(
         &self,
-        caller: &Caller,
+        _: &Caller,
         ino: INodeNo,
         new_parent: INodeNo,
         new_name: &OsStr,
@@ -267,7 +264,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let from = self.0.state().inodes.get(ino).path.clone().into();
         let to = self.0.child(new_parent, new_name);
-        self.entry(caller, to.clone(), Request::Link { from, to: to.into() }, reply);
+        self.add_name(new_parent, to.clone(), Request::Link { from, to: to.into() }, reply);
     }
 
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
@@ -279,7 +276,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn create(
         &self,
-        caller: &Caller,
+        _: &Caller,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -290,22 +287,12 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
-        let (handle, path) = (self.0.session.new_handle(), self.0.child(parent, name));
-        let request = Request::Create {
-            path: path.clone().into(),
-            handle,
-            flags: flags.0 as u32,
-            mode: new_mode(mode, umask),
-        };
-        let (thread, asked) = (caller.pid(), self.0.asking());
-        self.call(request, move |volume, outcome| match outcome {
-            Ok(Answer::Opened(opened)) => {
-                let file = (handle, flags.0 as u32);
-                let generation = volume.created(thread, path, file, opened, asked);
-                let (handle, stat) = (FileHandle(handle.0), opened.stat);
+        self.0.create((parent, name), flags.0 as u32, new_mode(mode, umask), |made| match made {
+            Ok((stat, generation, handle)) => {
+                let handle = FileHandle(handle.0);
                 reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
             }
-            other => reply.error(errno(other)),
+            Err(number) => reply.error(Errno::from_i32(number)),
         });
     }
 
@@ -361,10 +348,10 @@ impl fuser::Filesystem for Filesystem {
         if !syncs {
             return volume.write(ino, handle, write, true, answer);
         }
-        let (written, outcome) = std::sync::mpsc::channel();
-        volume.write(ino, handle, write, false, move |length| _ = written.send(length));
-        volume.sync(ino, handle, flags.0 & libc::O_SYNC != libc::O_SYNC, move |synced| {
-            answer(synced.and(outcome.try_recv().expect("calls are answered in order")))
+        let data_only = flags.0 & libc::O_SYNC != libc::O_SYNC;
+        self.0.write(ino, handle, write, false, move |written| match written {
+            Ok(_) => volume.sync(handle, data_only, move |synced| answer(synced.and(written))),
+            failed => answer(failed),
         });
     }
 
@@ -379,7 +366,7 @@ impl fuser::Filesystem for Filesystem {
         flags: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.0.state().inodes.get(ino).change();
+        self.0.state().inodes.get(ino).change_blindly(&self.0.session.fence);
         let (handle, flags) = (Handle(handle.0), flags.bits() as u32);
         self.call(Request::Allocate { handle, offset, length, flags }, |_, outcome| {
             done(reply, outcome)
@@ -395,7 +382,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let closer = Closer { thread: caller.pid(), lock_owner: owner.0 };
-        self.0.flush(ino, Handle(handle.0), Some(closer), |outcome| done(reply, outcome));
+        self.0.flush(ino, Handle(handle.0), closer, || reply.ok());
     }
 
     fn release(
@@ -415,12 +402,12 @@ impl fuser::Filesystem for Filesystem {
     fn fsync(
         &self,
         _: &Caller,
-        ino: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.0.sync(ino, Handle(handle.0), data_only, |outcome| done(reply, outcome));
+        self.0.sync(Handle(handle.0), data_only, |outcome| done(reply, outcome));
     }
 
     fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -523,7 +510,7 @@ impl fuser::Filesystem for Filesystem {
     fn ioctl(
         &self,
         _: &Caller,
-        _: INodeNo,
+        ino: INodeNo,
         handle: FileHandle,
         _: IoctlFlags,
         command: u32,
@@ -531,6 +518,9 @@ impl fuser::Filesystem for Filesystem {
         room: u32,
         reply: ReplyIoctl,
     ) {
-        self.0.describe_locks(Handle(handle.0), command, room, reply);
+        match command {
+            NUMBER_AT_HOME => self.0.tell_number_at_home(ino, Handle(handle.0), reply),
+            _ => self.0.describe_locks(Handle(handle.0), command, room, reply),
+        }
     }
 }

@@ -50,6 +50,8 @@ impl Volume {
         self.call_about(inode, Request::List { target, position }, move |outcome| match outcome {
             Ok(Answer::Entries { entries, more }) => {
                 let mut state = volume.state();
+                // A name that has come or gone may be a sign that other files are ready.
+                volume.session.fence.hear();
                 answer(&entries, reply);
                 state.listings.insert(handle, Page { entries, more });
             }

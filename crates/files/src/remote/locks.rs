@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, INodeNo, ReplyEmpty, ReplyIoctl};
-use tokio::sync::oneshot;
 
 use super::replies::{done, errno};
 use super::volume::Volume;
@@ -56,17 +55,16 @@ impl Volume {
         });
     }
 
-    /// Whoever held the lock before may have changed the file, so a look follows in the same round trip.
+    /// Whoever held the lock before may have changed any file. A look at this one follows in the same round trip.
     async fn try_lock(
         self: &Arc<Self>,
         inode: INodeNo,
         handle: Handle,
         request: Request,
     ) -> Outcome {
-        let (looked, look) = oneshot::channel();
+        self.session.fence.hear();
         let outcome = self.session.ask(request);
-        self.look(inode, handle, move || looked.send(()).unwrap_or_default());
-        let _ = look.await;
+        self.look(inode, handle, self.asking()).await;
         outcome.await
     }
 

@@ -10,10 +10,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use fuser::{INodeNo, Notifier};
+use fuser::INodeNo;
 
 use super::caller;
-use super::volume::Volume;
+use super::volume::{State, Volume};
 use crate::protocol::{Answer, Handle, Outcome};
 
 /// What the kernel's pages of one file held when they were last read or written. It lies on the node's
@@ -61,6 +61,7 @@ impl Volume {
         let answer = self.read(number, handle, offset, length).await?;
         let mut state = self.state();
         let is_writable = state.is_open_for_writing(number);
+        self.count_mappings(&mut state);
         if let Answer::Bytes(bytes) = &answer
             && is_writable
         {
@@ -88,20 +89,37 @@ impl Volume {
         // One that can write may yet be mapped again, and its stores must not be missed.
         file.has_private_mapping = !is_shared && !file.is_writable;
         if is_shared && state.mapped.insert(number) {
-            self.session.count_mapped_files(1);
+            self.count_mappings(&mut state);
         }
+    }
+
+    /// Tells the node's ranks whether their messages have mappings to refresh.
+    pub fn count_mappings(&self, state: &mut State) {
+        let has_any = !exposed(state).is_empty();
+        if std::mem::replace(&mut state.has_exposed_mappings, has_any) != has_any {
+            self.session.count_mapping_volumes(if has_any { 1 } else { -1 });
+        }
+    }
+
+    pub fn refresh_mappings(&self) {
+        let numbers = exposed(&mut self.state());
+        numbers.into_iter().for_each(|number| self.drop_pages(number));
+    }
+
+    /// Has the kernel write back a file's changed pages, and drop the rest. It calls on the volume for that.
+    pub fn drop_pages(&self, number: INodeNo) {
+        // The file may have been closed and forgotten meanwhile.
+        self.kernel.get().map(|kernel| kernel.inval_inode(number, 0, 0));
     }
 }
 
-/// Has the kernel write back the changed pages of all shared mappings, and drop the rest.
-pub fn refresh(volumes: &[(Arc<Volume>, Notifier)]) {
-    for (volume, kernel) in volumes {
-        let mapped = volume.state().mapped.clone();
-        for number in mapped {
-            // The file may have been closed and forgotten meanwhile.
-            let _ = kernel.inval_inode(number, 0, 0);
-        }
-    }
+/// The mapped files that this node or another may change with no word to the other.
+fn exposed(state: &mut State) -> Vec<INodeNo> {
+    let mut numbers: Vec<_> = state.mapped.iter().copied().collect();
+    numbers.retain(|&number| {
+        state.is_open_for_writing(number) || !state.inodes.get(number).leasing.covers_pages
+    });
+    numbers
 }
 
 #[cfg(test)]

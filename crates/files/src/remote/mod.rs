@@ -1,22 +1,30 @@
 //! The node side: a process that mounts a job's directories for the ranks of one node.
 
 mod agent;
-mod caller;
+pub(crate) mod caller;
+mod extents;
 mod filesystem;
 mod following;
 mod inodes;
+mod knowledge;
+mod leases;
 mod listing;
 mod locks;
+mod lookup;
 mod mappings;
+mod names;
 mod namespace;
+mod naming;
 mod opening;
 mod own_disk;
 mod reader;
+mod reading;
 mod replies;
 mod session;
 mod settling;
 mod view;
 mod volume;
+mod writing;
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -96,8 +104,15 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
         let _inside = runtime.enter();
         runtime.spawn(view.advise(Listener::bind(&directory.join(VIEW_SOCKET))?));
     }
+    let introduce = |(volume, kernel): (Arc<Volume>, _)| {
+        volume.kernel.get_or_init(|| kernel);
+        volume
+    };
+    let volumes: Vec<_> = volumes.into_iter().map(introduce).collect();
     let fence = session.fence.clone();
-    std::thread::spawn(move || fence.serve_refreshes(|| mappings::refresh(&volumes)));
+    std::thread::spawn(move || {
+        fence.serve_refreshes(|| volumes.iter().for_each(|volume| volume.refresh_mappings()))
+    });
     let (begin, begun) = oneshot::channel();
     let (arranged, is_arranged) = oneshot::channel();
     let server = std::thread::spawn(move || {

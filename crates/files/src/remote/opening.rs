@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Generation, INodeNo};
+use fuser::INodeNo;
 
-use super::inodes::{Asked, Snapshot};
-use super::volume::Volume;
-use crate::protocol::{Answer, Handle, Opened, Request, Stat};
+use super::inodes::Inode;
+use super::knowledge::{Asked, Knowledge};
+use super::volume::{State, Volume};
+use crate::protocol::{Answer, Handle, NewMode, Opened, Request, Stat, Target};
 
 /// How long a successor is kept for a thread that does not come back.
 const SUCCESSOR_TIME: Duration = Duration::from_secs(10);
@@ -22,6 +23,20 @@ pub struct Successor {
     flags: u32,
     handle: Handle,
     stat: Stat,
+}
+
+/// The bits of `access` that an open with these flags needs.
+fn access_for(flags: u32) -> u32 {
+    let access = match flags as i32 & libc::O_ACCMODE {
+        libc::O_RDONLY => libc::R_OK,
+        libc::O_WRONLY => libc::W_OK,
+        _ => libc::R_OK | libc::W_OK,
+    };
+    (access | if truncates(flags) { libc::W_OK } else { 0 }) as u32
+}
+
+fn truncates(flags: u32) -> bool {
+    flags as i32 & libc::O_TRUNC != 0
 }
 
 impl Volume {
@@ -35,7 +50,7 @@ impl Volume {
         let mut state = self.state();
         match state.successors.remove(&thread) {
             Some(kept) if (kept.stat.number(), kept.flags) == (number.0, flags) => {
-                state.inodes.get(number).change();
+                state.inodes.get(number).change_blindly(&self.session.fence);
                 state.add_file(number, kept.handle, flags);
                 return then(Ok(kept.handle));
             }
@@ -43,38 +58,78 @@ impl Volume {
             None => {}
         }
         let (inode, handle) = (state.inodes.get(number), self.session.new_handle());
-        let (volume, path, changes) = (self.clone(), inode.path.clone(), inode.changes);
+        if self.open_at_once(inode, number, (handle, flags)) {
+            state.add_file(number, handle, flags);
+            return then(Ok(handle));
+        }
+        if truncates(flags) {
+            inode.change_blindly(&self.session.fence);
+        }
+        let (volume, path, asked) = (self.clone(), inode.path.clone(), self.asking());
         let request = Request::Open { target: inode.target(), handle, flags };
-        let asked = self.asking();
         self.session.call(request, move |outcome| match outcome {
             Ok(Answer::Opened(opened)) if opened.stat.number() == number.0 => {
-                let unchanged = volume.state().inodes.get(number).changes == changes;
-                volume.opened(thread, (handle, flags), opened, unchanged.then_some(asked));
+                volume.opened(&mut volume.state(), (handle, flags), opened, asked);
                 then(Ok(handle));
             }
             Ok(Answer::Opened(Opened { stat, .. })) => {
+                volume.session.fence.hear();
                 volume.keep(thread, Successor { path, flags, handle, stat });
                 then(Err(libc::ESTALE));
             }
             // The second try finds the file missing, or creates it.
-            Err(libc::ENOENT) => then(Err(libc::ESTALE)),
+            Err(libc::ENOENT) => {
+                volume.session.fence.hear();
+                then(Err(libc::ESTALE))
+            }
             other => then(Err(other.err().unwrap_or(libc::EIO))),
         });
     }
 
-    /// Records a file that home has created or opened for a lookup that found nothing.
-    pub fn created(
-        &self,
-        thread: u32,
-        path: PathBuf,
+    /// Opens a file without waiting, if home has allowed that before and no read will need home's descriptor.
+    fn open_at_once(
+        self: &Arc<Self>,
+        inode: &mut Inode,
+        number: INodeNo,
         file: (Handle, u32),
-        opened: Opened,
-        asked: Asked,
-    ) -> Generation {
-        let generation = self.found(thread, path, opened.stat, asked);
-        let unchanged = self.state().inodes.get(INodeNo(opened.stat.number())).handles.is_empty();
-        self.opened(thread, file, opened, unchanged.then_some(asked));
-        generation
+    ) -> bool {
+        let (fence, (handle, flags)) = (&self.session.fence, file);
+        let only_writes = flags as i32 & libc::O_ACCMODE == libc::O_WRONLY;
+        let (target, is_permitted) = (inode.target(), inode.permits(access_for(flags)));
+        let is_usable = is_permitted && !inode.is_detached;
+        let Some(known) = inode.current(fence).filter(|_| is_usable) else { return false };
+        if truncates(flags) || only_writes {
+            // If another has just removed the file, what is written must not go with it.
+            let mode = NewMode { asked: known.stat.mode & 0o777, umask: 0 };
+            let request = match target {
+                Target::Path(path) => Request::Create { path, handle, flags, mode, number: None },
+                target => Request::Open { target, handle, flags },
+            };
+            if truncates(flags) {
+                known.resize(0);
+                inode.changed = fence.stamp();
+            }
+            self.session.defer(Request::Deferred(request.into()), drop);
+            return true;
+        }
+        if !known.extents.is_whole() {
+            return false;
+        }
+        inode.unconfirmed_opens += 1;
+        let volume = self.clone();
+        let request = Request::Deferred(Request::Open { target, handle, flags }.into());
+        self.session.call(request, move |outcome| {
+            let is_same =
+                matches!(outcome, Ok(Answer::Opened(opened)) if opened.stat.number() == number.0);
+            if let Some(inode) = volume.state().inodes.find(number) {
+                inode.unconfirmed_opens = inode.unconfirmed_opens.saturating_sub(1);
+                inode.is_detached |= !is_same && inode.handles.contains(&handle);
+            }
+            if !is_same {
+                volume.session.fence.hear();
+            }
+        });
+        true
     }
 
     /// The file at `path` that this thread is about to open.
@@ -82,15 +137,27 @@ impl Volume {
         self.state().successors.get(&thread).filter(|kept| kept.path == path).map(|kept| kept.stat)
     }
 
-    /// Home's answer describes the file only if this node has left it unchanged since it `asked`.
-    fn opened(&self, thread: u32, file: (Handle, u32), opened: Opened, asked: Option<Asked>) {
-        let (mut state, number) = (self.state(), INodeNo(opened.stat.number()));
-        state.add_file(number, file.0, file.1);
-        state.rooms.insert(opened.stat.device, opened.room);
+    pub fn opened(
+        &self,
+        state: &mut State,
+        (handle, flags): (Handle, u32),
+        opened: Opened,
+        asked: Asked,
+    ) {
+        let Opened { stat, blob, room, .. } = opened;
+        let number = INodeNo(stat.number());
+        state.add_file(number, handle, flags);
+        state.rooms.insert(stat.device, room);
         let inode = state.inodes.get(number);
-        inode.snapshot = asked.and_then(|asked| Snapshot::new(opened, asked));
-        let stamp = asked.map(|asked| asked.stamp).unwrap_or_default();
-        inode.refresh(thread, Some(opened.stat), stamp);
+        // The descriptor that makes a file can write to it, whatever its mode.
+        let by_mode = if stat.size == 0 { stat.mode >> 6 } else { u32::MAX };
+        let before = if inode.permitted.1 == stat.mode { inode.permitted.0 } else { 0 };
+        inode.permitted = (before | access_for(flags) & by_mode, stat.mode);
+        if truncates(flags) && inode.changed < asked.stamp {
+            // The change is this node's own, and so is no news.
+            inode.knowledge = Some(Knowledge::new(stat, blob, asked));
+        }
+        self.learn(state, number, (stat, blob), asked);
     }
 
     fn keep(self: &Arc<Self>, thread: u32, successor: Successor) {

@@ -1,26 +1,31 @@
 //! A mount's ordered calls to home, kept until they are answered and repeated on each new connection.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use causeway_fence::Fence;
+use causeway_fence::{Fence, Mark};
 use causeway_mesh::MessageWriter;
 use causeway_wire::Timeline;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
 use super::agent::{Agent, RETRY_DELAY};
-use crate::protocol::{Call, Handle, MountRequest, Outcome, Reply, Request};
+use crate::protocol::{
+    Call, Delivery, Handle, MountRequest, Outcome, POSTPONED, Reply, Request, now_since_1970,
+};
 
 /// The most that ranks may write ahead of home. It fills 10 Gbit/s over a round trip of 100 ms.
 const UNANSWERED_BYTES_MAX: usize = 128 << 20;
 
 /// What a call costs beyond its bytes, so that many tiny writes are bounded too.
 const CALL_BYTES: usize = 256;
+
+/// Marks the number of a file that home has yet to make. Home's own numbers lack it.
+const PROVISIONAL_BIT: u64 = 1 << 63;
 
 type Then = Box<dyn FnOnce(Outcome) + Send>;
 
@@ -32,15 +37,19 @@ pub struct Session {
     called: Notify,
     pub fence: Arc<Fence>,
     pub deferred: Notify,
-    mapped_files: Mutex<isize>,
+    /// How many volumes have mappings that a message must refresh.
+    mapping_volumes: Mutex<isize>,
+    /// What gives each lease back.
+    leases: Mutex<HashMap<Handle, Box<dyn FnOnce() + Send>>>,
 }
 
 #[derive(Default)]
 struct Calls {
     /// The number of the first unanswered call.
     answered: u64,
-    unanswered: VecDeque<(Request, Then, Instant)>,
-    quickest: Option<Duration>,
+    unanswered: VecDeque<(Request, Then)>,
+    /// Home's clock and this node's, at the last delivery.
+    clocks: (Duration, Duration),
     bytes: usize,
     waiting_for_room: VecDeque<Box<dyn FnOnce() + Send>>,
 }
@@ -59,7 +68,8 @@ impl Session {
             called: Notify::new(),
             fence,
             deferred: Notify::new(),
-            mapped_files: Mutex::new(0),
+            mapping_volumes: Mutex::new(0),
+            leases: Mutex::default(),
         })
     }
 
@@ -67,24 +77,43 @@ impl Session {
         Handle(self.handles.fetch_add(1, Ordering::Relaxed))
     }
 
-    /// Queues a call. The `then`s of all calls run in the order of the calls.
+    /// Queues a call. The `then`s run in the order of the calls, but for one that has to wait for a lease.
     pub fn call(&self, request: Request, then: impl FnOnce(Outcome) + Send + 'static) {
         let mut calls = self.calls.lock().unwrap();
         calls.bytes += cost(&request);
-        calls.unanswered.push_back((request, Box::new(then), Instant::now()));
+        calls.unanswered.push_back((request, Box::new(then)));
         self.called.notify_one();
     }
 
     /// Queues a change that the caller is about to report as done.
     pub fn defer(&self, request: Request, then: impl FnOnce(Outcome) + Send + 'static) {
-        // In this order, a flush that is queued after a mark was read follows all changes up to that mark.
         self.call(request, then);
-        self.fence.raise();
-        self.deferred.notify_one();
+        self.raise_fence();
     }
 
-    pub fn count_mapped_files(&self, change: isize) {
-        let mut count = self.mapped_files.lock().unwrap();
+    /// Holds the node's later messages until the calls so far have run. A flush that is queued after a mark
+    /// was read thus follows all changes up to that mark.
+    pub fn raise_fence(&self) -> Mark {
+        self.fence.raise();
+        self.deferred.notify_one();
+        self.fence.raised()
+    }
+
+    /// Random, so that it is not one that a rank has brought along from another node.
+    pub fn new_provisional_number(&self) -> u64 {
+        PROVISIONAL_BIT | self.id.wrapping_add(self.new_handle().0)
+    }
+
+    pub fn on_recall(&self, handle: Handle, give_back: impl FnOnce() + Send + 'static) {
+        self.leases.lock().unwrap().insert(handle, Box::new(give_back));
+    }
+
+    pub fn forget_recall(&self, handle: Handle) {
+        self.leases.lock().unwrap().remove(&handle);
+    }
+
+    pub fn count_mapping_volumes(&self, change: isize) {
+        let mut count = self.mapping_volumes.lock().unwrap();
         *count += change;
         self.fence.set_has_mappings(*count > 0);
     }
@@ -100,9 +129,10 @@ impl Session {
         async { receiver.await.unwrap_or(Err(libc::EIO)) }
     }
 
-    /// The time that the quickest call so far has taken.
-    pub fn round_trip(&self) -> Duration {
-        self.calls.lock().unwrap().quickest.unwrap_or_default()
+    /// Since 1970, and never ahead of home's clock.
+    pub fn time_at_home(&self) -> Duration {
+        let (homes, own) = self.calls.lock().unwrap().clocks;
+        (homes + now_since_1970()).saturating_sub(own)
     }
 
     /// Runs `then` as soon as there is room to write ahead, which is usually at once.
@@ -121,8 +151,8 @@ impl Session {
                 causeway_mesh::messages(agent.connect(MountRequest::Session).await);
             if writer.send(&(self.id, self.timeline)).await.is_ok() {
                 let receive = async {
-                    while let Ok(reply) = reader.expect().await {
-                        self.accept(reply);
+                    while let Ok(delivery) = reader.expect().await {
+                        self.take(delivery);
                     }
                 };
                 tokio::select! {
@@ -157,20 +187,34 @@ impl Session {
         Some(Call { number, answered: calls.answered, request: request.clone() })
     }
 
+    fn take(&self, Delivery { recalled, reply, sent }: Delivery) {
+        self.calls.lock().unwrap().clocks = (sent, now_since_1970());
+        let give_back = |handle| {
+            let lease = self.leases.lock().unwrap().remove(handle);
+            lease.into_iter().for_each(|give_back| give_back());
+        };
+        recalled.iter().for_each(give_back);
+        reply.into_iter().for_each(|reply| self.accept(reply));
+        // The reply may have granted one of them.
+        recalled.iter().for_each(give_back);
+    }
+
     fn accept(&self, reply: Reply) {
         let mut calls = self.calls.lock().unwrap();
         let is_next = reply.number == calls.answered;
-        let Some((request, then, made)) = calls.unanswered.pop_front_if(|_| is_next) else {
+        let Some((request, then)) = calls.unanswered.pop_front_if(|_| is_next) else {
             return;
         };
         calls.answered += 1;
-        calls.quickest = Some(made.elapsed().min(calls.quickest.unwrap_or(Duration::MAX)));
         calls.bytes -= cost(&request);
         let has_room = calls.bytes <= UNANSWERED_BYTES_MAX;
         let waiting =
             if has_room { std::mem::take(&mut calls.waiting_for_room) } else { VecDeque::new() };
         drop(calls);
-        then(reply.outcome);
+        match reply.outcome {
+            Err(POSTPONED) => self.call(request, then),
+            outcome => then(outcome),
+        }
         waiting.into_iter().for_each(|then| then());
     }
 }

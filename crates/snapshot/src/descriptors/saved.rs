@@ -75,6 +75,8 @@ enum Position {
 struct Saved {
     number: RawFd,
     inode: Inode,
+    /// What another node will find.
+    lasting_inode: u64,
     flags: OFlags,
     on_exec: FdFlags,
     position: Position,
@@ -121,6 +123,7 @@ impl Descriptors {
             this.saved.push(Saved {
                 number,
                 inode: descriptor.inode,
+                lasting_inode: lasting_inode(number, descriptor.inode.1),
                 flags: descriptor.flags,
                 on_exec: io::fcntl_getfd(borrow(number)).or_cannot("read a descriptor's flags")?,
                 position: Position::of(descriptor, &path)?,
@@ -270,7 +273,8 @@ impl Descriptors {
     fn check_identity(&self, saved: &Saved) -> Result<(), Failure> {
         let Recipe::Named { path, is_unique, .. } = saved.recipe else { return Ok(()) };
         let found = birth::identify(borrow(saved.number));
-        let is_same = found.is_some_and(|((_, inode), _)| inode as u32 == saved.inode.1 as u32);
+        let found = found.map(|((_, inode), _)| lasting_inode(saved.number, inode));
+        let is_same = found.is_some_and(|inode| inode as u32 == saved.lasting_inode as u32);
         if !is_same && (is_unique || is_served(saved.number)) {
             return Err(replaced(self.path(path).to_bytes()));
         }
@@ -368,6 +372,16 @@ impl Saved {
         }
         io::fcntl_setfd(borrow(number), self.on_exec).or_cannot("set a descriptor's flags")
     }
+}
+
+/// A mount gives a new file a number of its own, with the top bit set, and can tell home's.
+fn lasting_inode(number: RawFd, mut inode: u64) -> u64 {
+    const NUMBER_AT_HOME: usize = 0x8008_4302;
+    if inode >> 63 == 1 {
+        // SAFETY: the request's size is that of `inode`. Another file system refuses it, and writes nothing.
+        let _ = unsafe { syscall!(libc::SYS_ioctl, number, NUMBER_AT_HOME, &raw mut inode) };
+    }
+    inode
 }
 
 fn replaced(path: &[u8]) -> Failure {

@@ -49,7 +49,8 @@ impl Bench {
 
     fn create(&mut self, path: PathBuf) {
         let (flags, mode) = (libc::O_RDWR as u32, NewMode { asked: 0o600, umask: 0 });
-        self.call(Request::Create { path: path.into(), handle: HANDLE, flags, mode }).unwrap();
+        self.call(Request::Create { path: path.into(), handle: HANDLE, flags, mode, number: None })
+            .unwrap();
     }
 }
 
@@ -140,7 +141,7 @@ fn damaged_requests_and_replies_are_refused_or_harmless() {
     let mode = NewMode { asked: 0o600, umask: 0 };
     let times = [Some(Time::Now), Some(Time::Since1970(Duration::MAX))];
     let requests = [
-        Request::Create { path: path(), handle, flags: libc::O_RDWR as u32, mode },
+        Request::Create { path: path(), handle, flags: libc::O_RDWR as u32, mode, number: None },
         Request::Write { handle, place: Place::At(5), bytes: "text".into(), deferred: false },
         Request::Read { handle, offset: u64::MAX - 1, length: u32::MAX },
         Request::Look(handle),

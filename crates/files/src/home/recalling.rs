@@ -1,0 +1,109 @@
+//! Holds a call back, a mount's or a direct node's, until the leases in its way have been returned.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use causeway_wire::NodeId;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use super::Server;
+use super::leases::SessionId;
+use super::session::Session;
+use crate::protocol::{Call, Request};
+use crate::watchlist::{Inquiry, Survey, Touch};
+
+/// How long a call that a rank waits for may hold up its session's other calls. The mount then makes it again.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+/// The least time between two watchlists for one node, so that many new leases share a survey.
+const WATCHLIST_PAUSE: Duration = Duration::from_millis(100);
+
+impl Server {
+    /// Gives the call once it may run, or else one that postpones it.
+    pub(super) async fn clear_way(
+        &self,
+        id: SessionId,
+        session: &Arc<Mutex<Session>>,
+        call: Call,
+    ) -> io::Result<Call> {
+        let leases = &self.home.leases;
+        if leases.is_empty() {
+            return Ok(call);
+        }
+        let (home, shared) = (self.home.clone(), session.clone());
+        let resolve = move || (shared.lock().unwrap().touches(&home, &call), call);
+        let (touches, call) = tokio::task::spawn_blocking(resolve).await?;
+        let holders = leases.clash(&touches, Some(id));
+        if holders.is_empty() {
+            return Ok(call);
+        }
+        let returned = self.recall(&touches, Some(id));
+        if !call.request.is_deferred() {
+            let is_clear = tokio::time::timeout(PATIENCE, returned).await.is_ok();
+            return Ok(if is_clear { call } else { Call { request: Request::Postponed, ..call } });
+        }
+        // The rank has gone on, so this call must keep its place among the session's.
+        if leases.stall(id, &holders) {
+            let _stall = Stall(self, id);
+            returned.await;
+        } else {
+            session.lock().unwrap().unsettled.extend(&touches);
+        }
+        Ok(call)
+    }
+
+    async fn recall(&self, touches: &[Touch], by: Option<SessionId>) {
+        let mut changes = self.home.leases.changes.subscribe();
+        while !self.home.leases.clash(touches, by).is_empty() {
+            let _ = changes.changed().await;
+        }
+    }
+
+    /// Serves one connection from a node's agent: see [`Inquiry`].
+    pub async fn serve_leases(
+        &self,
+        node: NodeId,
+        stream: impl AsyncRead + AsyncWrite,
+    ) -> io::Result<()> {
+        let (mut reader, mut writer) = causeway_mesh::messages(stream);
+        if let Inquiry::Recall(touch) = reader.expect().await? {
+            self.recall(&[touch], None).await;
+            return writer.cast().send(&()).await;
+        }
+        let (leases, mut reader) = (&self.home.leases, reader.cast::<Survey>());
+        let mut changes = leases.changes.subscribe();
+        let send = async {
+            loop {
+                writer.send(&leases.watchlist()).await?;
+                tokio::time::sleep(WATCHLIST_PAUSE).await;
+                let _ = changes.changed().await;
+            }
+        };
+        let receive = async {
+            while let Some(survey) = reader.receive().await? {
+                let is_last = matches!(survey, Survey::Exempt);
+                leases.note_survey(node, survey);
+                if is_last {
+                    return Ok(());
+                }
+            }
+            Err(io::ErrorKind::UnexpectedEof.into())
+        };
+        let ended: io::Result<()> = tokio::select! {
+            result = send => result,
+            result = receive => result,
+        };
+        ended?;
+        writer.finish().await
+    }
+}
+
+/// Ends a stall, also if its connection breaks.
+struct Stall<'a>(&'a Server, SessionId);
+
+impl Drop for Stall<'_> {
+    fn drop(&mut self) {
+        self.0.home.leases.end_stall(self.1);
+    }
+}

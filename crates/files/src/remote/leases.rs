@@ -1,0 +1,171 @@
+//! Leases on open files, for which this node's messages need not wait.
+//!
+//! While a node has a lease, home lets no other process of the job change the file, or with an exclusive one
+//! even look at it, until the node has returned the lease. So a message cannot put what the node knows in
+//! doubt, and cannot overtake its writes. A lease is asked for once it would have saved a wait, and never waited for.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use causeway_fence::Stamp;
+use fuser::INodeNo;
+
+use super::inodes::Inode;
+use super::knowledge::TRUST_TIME;
+use super::volume::{State, Volume};
+use crate::protocol::{Answer, Handle, LeaseKind, Request};
+
+/// Between two requests that home has to check with its own nodes, and after a refusal.
+const PENDING_DELAY: Duration = Duration::from_millis(100);
+const REFUSED_DELAY: Duration = Duration::from_secs(10);
+
+/// How long after its last use a leased file is still checked for changes from outside the job.
+const WATCH_TIME: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Leasing {
+    held: Option<Lease>,
+    /// The kernel has no page of the file from before the lease.
+    pub covers_pages: bool,
+    is_seeking: bool,
+    used: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Lease {
+    /// It ends when this is closed.
+    handle: Handle,
+    kind: LeaseKind,
+    since: Stamp,
+}
+
+impl Leasing {
+    pub fn covers(&self, asked: Stamp) -> bool {
+        self.held.is_some_and(|lease| asked >= lease.since)
+    }
+
+    pub fn is_exclusive(&self) -> bool {
+        self.held.is_some_and(|lease| lease.kind == LeaseKind::Exclusive)
+    }
+
+    pub fn note_use(&mut self) {
+        self.used = Some(Instant::now());
+    }
+}
+
+impl Volume {
+    pub fn seek_lease(
+        self: &Arc<Self>,
+        state: &mut State,
+        number: INodeNo,
+        handle: Handle,
+        kind: LeaseKind,
+    ) {
+        let leasing = &mut state.inodes.get(number).leasing;
+        if leasing.held.is_some_and(|lease| lease.kind >= kind) || leasing.is_seeking {
+            return;
+        }
+        leasing.is_seeking = true;
+        let (volume, handle) = (self.clone(), leasing.held.map_or(handle, |lease| lease.handle));
+        self.runtime.spawn(async move {
+            let lease = volume.negotiate(number, handle, kind).await;
+            if let Some(inode) = volume.state().inodes.find(number) {
+                inode.leasing.is_seeking = false;
+            }
+            if let Some(lease) = lease {
+                volume.watch(number, lease).await;
+            }
+        });
+    }
+
+    /// Gives the lease once it is held, or nothing when it is time to try again.
+    async fn negotiate(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        kind: LeaseKind,
+    ) -> Option<Lease> {
+        loop {
+            // A file that is closed again soon is not worth home's trouble.
+            tokio::time::sleep(PENDING_DELAY).await;
+            self.state().files.get(&handle)?;
+            let (volume, lease) =
+                (self.clone(), Lease { handle, kind, since: self.asking().stamp });
+            let (answered, answer) = tokio::sync::oneshot::channel();
+            // The lease must be in place before the next reply, which may recall it.
+            self.session.call(Request::Lease { handle, kind }, move |outcome| {
+                if let Ok(Answer::Done) = outcome {
+                    volume.take_lease(number, lease);
+                }
+                let _ = answered.send(outcome);
+            });
+            match answer.await.ok()? {
+                Ok(_) => return Some(lease),
+                Err(libc::EINPROGRESS) => {}
+                Err(_) => break,
+            }
+        }
+        tokio::time::sleep(REFUSED_DELAY).await;
+        None
+    }
+
+    fn take_lease(self: &Arc<Self>, number: INodeNo, lease: Lease) {
+        let mut state = self.state();
+        if state.files.contains_key(&lease.handle) {
+            state.inodes.get(number).leasing.held = Some(lease);
+            let volume = self.clone();
+            self.session.on_recall(lease.handle, move || {
+                volume.end_lease(&mut volume.state(), number, lease.handle);
+                volume.session.call(Request::Return(lease.handle), drop);
+            });
+        }
+    }
+
+    /// For a recall, or the close of a handle.
+    pub fn end_lease(&self, state: &mut State, number: INodeNo, handle: Handle) {
+        self.session.forget_recall(handle);
+        if let Some(inode) = state.inodes.find(number)
+            && inode.leasing.held.take_if(|lease| lease.handle == handle).is_some()
+        {
+            inode.leasing.covers_pages = false;
+            self.count_mappings(state);
+        }
+    }
+
+    /// Keeps what is known of a leased file young, for as long as it is being read.
+    async fn watch(self: &Arc<Self>, number: INodeNo, lease: Lease) {
+        let mut paged = None;
+        while let Some(is_in_use) = self.while_held(number, lease, |inode, is_mapped| {
+            is_mapped || inode.leasing.used.is_some_and(|used| used.elapsed() < WATCH_TIME)
+        }) {
+            let next = tokio::time::sleep(TRUST_TIME / 2);
+            if is_in_use {
+                self.look(number, lease.handle, self.asking()).await;
+            }
+            let mapped = self.while_held(number, lease, |inode, is_mapped| {
+                inode.knowledge.as_ref().filter(|_| is_mapped).map(|known| known.stat.version())
+            });
+            if let Some(version) = mapped.flatten().filter(|&version| Some(version) != paged) {
+                let volume = self.clone();
+                let _ = tokio::task::spawn_blocking(move || volume.drop_pages(number)).await;
+                paged = Some(version);
+                self.while_held(number, lease, |inode, _| inode.leasing.covers_pages = true);
+                self.count_mappings(&mut self.state());
+            }
+            next.await;
+        }
+    }
+
+    /// `act` also learns whether the file has a shared mapping.
+    fn while_held<T>(
+        &self,
+        number: INodeNo,
+        lease: Lease,
+        act: impl FnOnce(&mut Inode, bool) -> T,
+    ) -> Option<T> {
+        let mut state = self.state();
+        let is_mapped = state.mapped.contains(&number);
+        let inode = state.inodes.find(number).filter(|inode| inode.leasing.held == Some(lease))?;
+        Some(act(inode, is_mapped))
+    }
+}

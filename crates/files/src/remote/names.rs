@@ -1,0 +1,94 @@
+//! What a node knows of the names in one directory.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
+
+use causeway_fence::{Fence, Stamp};
+use fuser::INodeNo;
+
+use super::knowledge::Asked;
+use crate::census::{Census, Family, fingerprint};
+use crate::protocol::Absence;
+
+/// Past this many, all is forgotten. That costs one round trip.
+const ENTRIES_MAX: usize = 64 << 10;
+
+/// Only home can say what a longer name's error is.
+const NAME_BYTES_MAX: usize = 255;
+
+#[derive(Default)]
+pub struct Names {
+    /// The file that has each name, or none. These overrule the censuses, which lack this node's later changes.
+    entries: HashMap<OsString, (Option<INodeNo>, Asked)>,
+    /// By the family that each covers, or none for the whole directory.
+    censuses: HashMap<Option<Family>, (HashSet<u32>, Asked)>,
+    /// A census from before this time may lack a name that is no longer among the entries.
+    cleared: Stamp,
+    is_renewing: bool,
+    has_missed: bool,
+    /// Home's device, if home expects that files can be made and removed here.
+    pub writable_device: Option<u64>,
+}
+
+pub enum Finding {
+    Present(INodeNo),
+    Absent(Asked),
+    Unknown,
+}
+
+impl Names {
+    pub fn find(&self, name: &OsStr, fence: &Fence) -> Finding {
+        match self.entries.get(name) {
+            Some((Some(number), asked)) if asked.is_current(fence) => Finding::Present(*number),
+            Some((None, asked)) if asked.is_current(fence) => Finding::Absent(*asked),
+            Some((Some(_), _)) => Finding::Unknown,
+            _ if name.len() > NAME_BYTES_MAX => Finding::Unknown,
+            _ => {
+                let families = [None, Some(Family::of(name))].into_iter();
+                let mut censuses = families.filter_map(|family| self.censuses.get(&family));
+                let lacks = |(names, asked): &&(HashSet<u32>, Asked)| {
+                    asked.is_current(fence) && !names.contains(&fingerprint(name))
+                };
+                censuses.find(lacks).map_or(Finding::Unknown, |(_, asked)| Finding::Absent(*asked))
+            }
+        }
+    }
+
+    /// The file that had this name when the node last knew.
+    pub fn last_known(&self, name: &OsStr) -> Option<INodeNo> {
+        self.entries.get(name)?.0
+    }
+
+    /// A program that looks for one name again and again, such as a stop file's, needs no census.
+    pub fn wants_census(&self, name: &OsStr) -> bool {
+        self.has_missed && !self.entries.contains_key(name)
+    }
+
+    /// Says once that an answer which is still being used is about to be too old.
+    pub fn begin_renewal(&mut self, asked: Asked) -> bool {
+        asked.is_ageing() && !std::mem::replace(&mut self.is_renewing, true)
+    }
+
+    pub fn set(&mut self, name: &OsStr, file: Option<INodeNo>, asked: Asked, fence: &Fence) {
+        if self.entries.len() >= ENTRIES_MAX {
+            *self = Self { cleared: fence.stamp(), ..Self::default() };
+        }
+        let is_newer = |(_, known): &(_, Asked)| asked.stamp >= known.stamp;
+        if self.entries.get(name).is_none_or(is_newer) {
+            self.entries.insert(name.into(), (file, asked));
+        }
+        self.is_renewing = false;
+    }
+
+    pub fn note_absence(&mut self, name: &OsStr, absence: Absence, asked: Asked, fence: &Fence) {
+        self.set(name, None, asked, fence);
+        self.has_missed = true;
+        self.writable_device = absence.writable_device;
+        if let Some(Census { family, names }) =
+            absence.census.filter(|_| asked.stamp > self.cleared)
+        {
+            self.censuses.retain(|_, (_, asked)| asked.is_current(fence));
+            self.censuses.insert(family, (names.into_iter().collect(), asked));
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Making, renaming and removing files. Where no other node can be racing for the name, the rank does not wait.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+use fuser::{Generation, INodeNo, ReplyIoctl};
+
+use super::knowledge::Knowledge;
+use super::names::Finding;
+use super::replies::errno;
+use super::volume::{State, Volume};
+use crate::protocol::{
+    Answer, Handle, NewMode, Outcome, Request, Stat, inode_number, now_since_1970,
+};
+
+/// What the disk must have free beyond the writes that are on their way, for a new file and its name.
+const NAME_ROOM_BYTES: u64 = 1 << 20;
+
+/// `_IOR('C', 2, uint64_t)`: see [`Volume::tell_number_at_home`].
+pub const NUMBER_AT_HOME: u32 = 0x8008_4302;
+
+type Name<'a> = (INodeNo, &'a OsStr);
+
+impl Volume {
+    /// Makes a change of names that the rank waits for. Programs use those as locks, and so the answer is news.
+    pub fn change_names(
+        self: &Arc<Self>,
+        request: Request,
+        then: impl FnOnce(&Volume, Outcome) + Send + 'static,
+    ) {
+        let volume = self.clone();
+        self.session.call(request, move |outcome| {
+            volume.session.fence.hear();
+            then(&volume, outcome);
+        });
+    }
+
+    /// Home's device, if a change to this name is all but sure to succeed. Home hides some dot files.
+    fn device_for(&self, state: &mut State, (parent, name): Name) -> Option<u64> {
+        let device = state.inodes.get(parent).names.writable_device?;
+        let has_room =
+            self.session.unanswered_bytes() + NAME_ROOM_BYTES <= *state.rooms.get(&device)?;
+        (has_room && !name.as_encoded_bytes().starts_with(b".")).then_some(device)
+    }
+
+    /// The regular file of this name, if this node made it.
+    fn own_file(&self, state: &mut State, (parent, name): Name) -> Option<INodeNo> {
+        let number = state.inodes.get(parent).names.last_known(name)?;
+        state.inodes.find(number)?.is_own.then_some(number)
+    }
+
+    /// Records a change that this node makes now.
+    fn set_name(&self, state: &mut State, (parent, name): Name, file: Option<INodeNo>) {
+        let (fence, directory) = (&self.session.fence, state.inodes.get(parent));
+        let before = directory.names.last_known(name).filter(|&before| Some(before) != file);
+        directory.names.set(name, file, self.asking(), fence);
+        directory.change_blindly(fence);
+        // A file that is renamed loses one name and gains another.
+        for (number, gain) in [(before, -1), (file, 1)] {
+            if let Some(inode) = number.and_then(|number| state.inodes.find(number)) {
+                inode.changed = fence.stamp();
+                let links = inode.knowledge.as_mut().map(|known| &mut known.stat.links);
+                links.into_iter().for_each(|links| *links = links.saturating_add_signed(gain));
+            }
+        }
+    }
+
+    pub fn create(
+        self: &Arc<Self>,
+        (parent, name): Name,
+        flags: u32,
+        mode: NewMode,
+        then: impl FnOnce(Result<(Stat, Generation, Handle), i32>) + Send + 'static,
+    ) {
+        let (handle, path) = (self.session.new_handle(), self.child(parent, name));
+        let request =
+            |number| Request::Create { path: path.clone().into(), handle, flags, mode, number };
+        let mut state = self.state();
+        let finding = state.inodes.get(parent).names.find(name, &self.session.fence);
+        let device = self.device_for(&mut state, (parent, name));
+        let may_race = flags as i32 & libc::O_EXCL != 0;
+        let (Finding::Absent(absent), Some(device), false) = (finding, device, may_race) else {
+            let (request, name) = (request(None), name.to_owned());
+            drop(state);
+            return self.change_names(request, move |volume, outcome| match outcome {
+                Ok(Answer::Opened(opened)) => {
+                    let (asked, number) = (volume.asking(), INodeNo(opened.stat.number()));
+                    let mut state = volume.state();
+                    state.inodes.get(parent).names.set(
+                        &name,
+                        Some(number),
+                        asked,
+                        &volume.session.fence,
+                    );
+                    let inode = state.inodes.found(path, &opened.stat);
+                    (inode.parent, inode.is_own) = (Some(parent), may_race);
+                    let generation = Generation(inode.generation);
+                    volume.opened(&mut state, (handle, flags), opened, asked);
+                    then(Ok((opened.stat, generation, handle)));
+                }
+                other => then(Err(other.err().unwrap_or(libc::EIO))),
+            });
+        };
+        let number = self.session.new_provisional_number();
+        let stat = new_file(device, number, mode);
+        // Without `O_TRUNC`, the file is empty only if the name really was free.
+        let asked = if flags as i32 & libc::O_TRUNC != 0 { self.asking() } else { absent };
+        let volume = self.clone();
+        self.session.defer(Request::Deferred(request(Some(number)).into()), move |outcome| {
+            if let Ok(Answer::Opened(opened)) = outcome
+                && let Some(inode) = volume.state().inodes.find(INodeNo(number))
+            {
+                inode.number_at_home = Some(opened.number_at_home);
+            }
+        });
+        let inode = state.inodes.found(path, &stat);
+        inode.knowledge = Some(Knowledge::new(Stat { links: 0, ..stat }, None, asked));
+        (inode.parent, inode.is_own) = (Some(parent), true);
+        inode.permitted = (stat.mode >> 6 & (libc::R_OK | libc::W_OK) as u32, stat.mode);
+        self.set_name(&mut state, (parent, name), Some(INodeNo(number)));
+        state.inodes.count_kept(INodeNo(number));
+        state.add_file(INodeNo(number), handle, flags);
+        then(Ok((stat, Generation(0), handle)));
+    }
+
+    /// For a rank that is about to move, and must know its file again on the next node.
+    pub fn tell_number_at_home(&self, number: INodeNo, handle: Handle, reply: ReplyIoctl) {
+        if let Some(number) = self.state().inodes.get(number).number_at_home {
+            return reply.ioctl(0, &number.to_ne_bytes());
+        }
+        self.session.call(Request::Look(handle), |outcome| match outcome {
+            Ok(Answer::Opened(opened)) => reply.ioctl(0, &opened.number_at_home.to_ne_bytes()),
+            other => reply.error(errno(other)),
+        });
+    }
+
+    pub fn unlink(self: &Arc<Self>, name: Name, then: impl FnOnce(Outcome) + Send + 'static) {
+        let request = Request::Remove { path: self.child(name.0, name.1).into(), directory: false };
+        let mut state = self.state();
+        if self.device_for(&mut state, name).is_some() && self.own_file(&mut state, name).is_some()
+        {
+            self.session.defer(Request::Deferred(request.into()), drop);
+            self.set_name(&mut state, name, None);
+            return then(Ok(Answer::Done));
+        }
+        let (parent, name) = (name.0, name.1.to_owned());
+        drop(state);
+        self.change_names(request, move |volume, outcome| {
+            if outcome.is_ok() {
+                volume.set_name(&mut volume.state(), (parent, &name), None);
+            }
+            then(outcome);
+        });
+    }
+
+    pub fn rename(
+        self: &Arc<Self>,
+        (old, new): (Name, Name),
+        flags: u32,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let (from, to) = (self.child(old.0, old.1), self.child(new.0, new.1));
+        let request = Request::Rename { from: from.clone().into(), to: to.clone().into(), flags };
+        let mut state = self.state();
+        let devices = [old, new].map(|name| self.device_for(&mut state, name));
+        if let Some(number) = self.own_file(&mut state, old)
+            && flags == 0
+            && matches!(devices, [Some(one), Some(other)] if one == other)
+        {
+            self.session.defer(Request::Deferred(request.into()), drop);
+            self.set_name(&mut state, new, Some(number));
+            self.set_name(&mut state, old, None);
+            let inode = state.inodes.get(number);
+            (inode.path, inode.parent) = (to, Some(new.0));
+            return then(Ok(Answer::Done));
+        }
+        drop(state);
+        self.change_names(request, move |volume, outcome| {
+            if outcome.is_ok() {
+                volume.state().inodes.renamed(&from, &to);
+            }
+            then(outcome);
+        });
+    }
+}
+
+fn new_file(device: u64, number: u64, mode: NewMode) -> Stat {
+    let now = now_since_1970();
+    Stat {
+        device,
+        // Taking a number of a number gives the inode back.
+        inode: inode_number(device, number),
+        mode: libc::S_IFREG | mode.asked & !mode.umask & 0o1777,
+        links: 1,
+        size: 0,
+        blocks: 0,
+        accessed: now,
+        modified: now,
+        changed: now,
+    }
+}

@@ -1,0 +1,129 @@
+//! Writing to an open file, and closing it. The rank waits only for a sync, or when home's disk is nearly full.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::INodeNo;
+
+use super::caller;
+use super::volume::Volume;
+use crate::protocol::{Answer, Handle, LeaseKind, Outcome, Place, Request, Stat, Target};
+
+/// No file system refuses a size below this, so setting one need not wait.
+const SURE_SIZE_MAX: u64 = 1 << 40;
+
+/// Who closes a descriptor.
+#[derive(Clone, Copy)]
+pub struct Closer {
+    pub thread: u32,
+    /// The owner of its process's record locks.
+    pub lock_owner: u64,
+}
+
+impl Volume {
+    /// Gives `then` the number of bytes written. That is at once if the write `may_defer`, and the disk is
+    /// sure to have room for it.
+    pub fn write(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        (place, bytes): (Place, Bytes),
+        may_defer: bool,
+        then: impl FnOnce(Result<u32, i32>) + Send + 'static,
+    ) {
+        let (fence, mut state) = (&self.session.fence, self.state());
+        let (device, length) = (state.inodes.get(number).device, bytes.len() as u32);
+        let room = state.rooms.get(&device).copied().unwrap_or(0);
+        let is_sure = !matches!(place, Place::At(SURE_SIZE_MAX..))
+            && self.session.unanswered_bytes() + u64::from(length) <= room;
+        let deferred = may_defer && is_sure;
+        let is_leased =
+            state.inodes.get(number).leasing.is_exclusive() && !state.mapped.contains(&number);
+        let inode = state.inodes.get(number);
+        match inode.knowledge.as_mut().is_some_and(|known| deferred && known.write(&place, &bytes))
+        {
+            true => inode.changed = fence.stamp(),
+            false => inode.change_blindly(fence),
+        }
+        state.inodes.count_kept(number);
+        let volume = self.clone();
+        let note = move |outcome| match outcome {
+            Ok(Answer::Written { bytes, room }) => {
+                volume.state().rooms.insert(device, room);
+                Ok(bytes)
+            }
+            other => Err(other.err().unwrap_or(libc::EIO)),
+        };
+        let request = Request::Write { handle, place, bytes, deferred };
+        if !deferred {
+            return self.session.call(request, move |outcome| then(note(outcome)));
+        }
+        self.session.call(request, move |outcome| _ = note(outcome));
+        let Some(file) = state.files.get_mut(&handle) else { return then(Err(libc::EBADF)) };
+        file.has_unfenced_writes |= is_leased;
+        if !is_leased {
+            let has_held_up = file.last_write.is_some_and(|mark| fence.wanted() >= mark);
+            file.last_write = Some(self.session.raise_fence());
+            if has_held_up {
+                self.seek_lease(&mut state, number, handle, LeaseKind::Exclusive);
+            }
+        }
+        drop(state);
+        self.session.when_there_is_room(move || then(Ok(length)));
+    }
+
+    /// Sets the size of a file that is open for writing, and describes it. Gives nothing if home must be asked.
+    pub fn resize_at_once(&self, number: INodeNo, handle: Handle, size: u64) -> Option<Stat> {
+        let mut state = self.state();
+        state.files.get(&handle).filter(|file| file.is_writable && size < SURE_SIZE_MAX)?;
+        let inode = state.inodes.get(number);
+        let known = inode.knowledge.as_mut()?;
+        known.resize(size);
+        let (target, stat) = (Target::Open(handle), known.stat);
+        inode.changed = self.session.fence.stamp();
+        let request = Request::Alter { target, mode: None, size: Some(size), times: [None; 2] };
+        self.session.defer(Request::Deferred(request.into()), drop);
+        Some(stat)
+    }
+
+    /// What closing one descriptor does. Nothing that the rank does next is seen before the file's writes are
+    /// home, and its locks have gone.
+    pub fn flush(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        closer: Closer,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let mut state = self.state();
+        let unlocks = state.inodes.get(number).has_record_locks;
+        let Some(file) = state.files.get_mut(&handle) else { return then() };
+        if std::mem::take(&mut file.has_unfenced_writes) {
+            self.session.raise_fence();
+        }
+        let (volume, owner) = (self.clone(), closer.lock_owner);
+        let unlock = move |last| volume.session.defer(Request::Flush { handle, owner, last }, drop);
+        if file.has_locked {
+            // The kernel tells of a last close only after it has returned. By then the rank may have told
+            // another to go ahead, which would find the file still locked.
+            self.runtime.spawn(async move {
+                unlock(caller::has_let_go(closer.thread, number.0).await);
+                then();
+            });
+            return;
+        } else if unlocks {
+            unlock(false);
+        }
+        then();
+    }
+
+    /// Runs `then` once the file is on home's disk, and reads see what other ranks have synced.
+    pub fn sync(
+        self: &Arc<Self>,
+        handle: Handle,
+        data_only: bool,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        self.session.call(Request::Sync { target: Target::Open(handle), data_only }, then);
+    }
+}

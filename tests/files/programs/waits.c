@@ -1,0 +1,103 @@
+/* One habit of real models, by name. It checks all that it reads, and prints how many seconds it took. */
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define REQUIRE(holds) \
+    ((holds) ? 0 : (fprintf(stderr, "rank %d, line %d: %s (%m)\n", rank, __LINE__, #holds), MPI_Abort(MPI_COMM_WORLD, 1)))
+
+enum { COUNT = 200 };
+
+static int rank, size;
+static double began;
+
+static void meet(void) { MPI_Barrier(MPI_COMM_WORLD); }
+
+/* Each file is looked for, written under another name and renamed. After a message all are read, and half removed. */
+static void small_files(void) {
+    static int field[3000];
+    char name[32], draft[32];
+    struct stat status;
+    for (int number = 0; number < COUNT; number++) {
+        sprintf(name, "field.%d.%d", number, rank), sprintf(draft, "draft.%d.%d", number, rank);
+        REQUIRE(stat(name, &status) == -1);
+        FILE *file = fopen(draft, "w");
+        field[2999] = number;
+        REQUIRE(fwrite(field, sizeof field, 1, file) == 1 && fclose(file) == 0 && rename(draft, name) == 0);
+    }
+    meet();
+    for (int number = 0; number < COUNT; number++) {
+        sprintf(name, "field.%d.%d", number, rank);
+        FILE *file = fopen(name, "r");
+        REQUIRE(fstat(fileno(file), &status) == 0 && status.st_size == sizeof field && status.st_nlink == 1);
+        REQUIRE(fread(field, sizeof field, 1, file) == 1 && field[2999] == number && fclose(file) == 0);
+        if (number % 2) REQUIRE(unlink(name) == 0 && access(name, F_OK) == -1);
+    }
+}
+
+/* The test has filled the file with ones. */
+static void records(void) {
+    long record[100];
+    char name[32];
+    sprintf(name, "records.%d", rank);
+    int file = open(name, O_RDWR);
+    for (long turn = 0; turn < 2 * COUNT; turn++) {
+        off_t place = turn * 77 % COUNT * sizeof record;
+        REQUIRE(pread(file, record, sizeof record, place) == sizeof record && record[0] == (turn < COUNT ? -1 : place));
+        record[0] = place;
+        REQUIRE(pwrite(file, record, sizeof record, place) == sizeof record);
+    }
+    REQUIRE(ftruncate(file, 8) == 0 && lseek(file, 0, SEEK_END) == 8 && close(file) == 0);
+}
+
+/* Each step reads its forcing, also through a mapping, writes a line of its log, and exchanges messages. The clock
+ * starts with the first run of steps that is quicker than the test's round trip. */
+static void steps(void) {
+    char name[32], byte;
+    sprintf(name, "log.%d", rank);
+    int log = open(name, O_WRONLY | O_CREAT | O_APPEND, 0644), forcing = open("forcing", O_RDWR);
+    volatile char *table = mmap(NULL, 1, PROT_READ, MAP_SHARED, open("table", O_RDONLY), 0);
+    for (int quick = 0, step = 0; quick < COUNT; step++) {
+        double before = MPI_Wtime();
+        REQUIRE(step < 10 * COUNT && pread(forcing, &byte, 1, step) == 1 && byte == 'f' && *table == 't');
+        REQUIRE(write(log, "step\n", 5) == 5);
+        int is_slow = MPI_Wtime() - before > 0.1;
+        meet();
+        is_slow |= MPI_Wtime() - before > 0.1;
+        MPI_Allreduce(MPI_IN_PLACE, &is_slow, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+        if (is_slow && quick < COUNT / 2) quick = 0, began = MPI_Wtime();
+        else quick++;
+        REQUIRE(!is_slow || step < 60 || quick > 0);
+    }
+}
+
+/* The test changes the forcing and makes a stop file, from outside the job. Prints when each is seen. */
+static void outsider(void) {
+    int forcing = open("forcing", O_RDONLY), has_changed = 0, has_stopped = 0;
+    for (int step = 0; !has_changed || !has_stopped; step++, usleep(5000)) {
+        char byte;
+        if (step == 200) puts("ready"), fflush(stdout);
+        REQUIRE(pread(forcing, &byte, 1, 0) == 1);
+        has_changed = byte != 'f', has_stopped = access("STOP", F_OK) == 0;
+    }
+    puts("seen"), fflush(stdout);
+}
+
+int main(int argc, char **argv) {
+#define CASE(name) {#name, name}
+    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(outsider)};
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    meet(), began = MPI_Wtime();
+    for (size_t at = 0; at < sizeof cases / sizeof *cases; at++)
+        if (!strcmp(argv[1], cases[at].name)) cases[at].run();
+    if (rank == 0) printf("%f\n", MPI_Wtime() - began);
+    MPI_Finalize();
+    return 0;
+}
