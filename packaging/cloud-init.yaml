@@ -19,4 +19,7 @@ write_files:
   - path: /etc/causeway/agent.env
     content: DOMAIN=east
 runcmd:
+  - [/usr/share/causeway/allow-namespaces]
   - [systemctl, enable, --now, causeway-agent]
+  # On a spot machine, add this with aws, google or azure:
+  # - [systemctl, enable, --now, causeway-spot@aws]

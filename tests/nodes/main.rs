@@ -1,6 +1,7 @@
 //! Draining, starting, stopping and accounting for nodes, on a real lab.
 
 mod day;
+mod doctor;
 mod drain;
 mod fleet;
 mod messages;

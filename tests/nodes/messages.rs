@@ -49,3 +49,16 @@ fn registrars_that_lost_their_disks_under_a_job_are_named_as_the_cause() {
     });
     lab.run("-n 1 true").wait().exited(1).said("do not believe the leading registrar");
 }
+
+#[test]
+fn jobs_that_start_together_get_different_names() {
+    let lab = Lab::up("--domain home:1");
+    let jobs =
+        [(); 8].map(|()| lab.run("-n 1 sh -c 'echo up; until [ -e stop ]; do sleep 0.1; done'"));
+    jobs.iter().for_each(|job| drop(job.wait_for("up")));
+    let status = lab.causeway("--json status").succeeded().json();
+    let names = status["jobs"].as_array().unwrap().iter().map(|job| job["name"].as_str());
+    assert_eq!(std::collections::BTreeSet::from_iter(names).len(), 8);
+    lab.write("stop", "");
+    jobs.iter().for_each(|job| drop(job.wait().succeeded()));
+}

@@ -17,6 +17,9 @@ const NUMPY_TARGETS: [(u8, &str); 3] = [
     (5, "AVX512_CLX AVX512_CNL AVX512_ICL AVX512_SPR"),
 ];
 
+/// Clears bits 57 and 33 of OpenSSL's capability vector, which are AES-NI and PCLMULQDQ.
+const OPENSSL_WITHOUT_AES: &str = "~0x200000200000000";
+
 /// The variables to set in each rank, over those of the user, which `inherited` looks up.
 ///
 /// With no baseline a rank may use all that its first processor has, and moves only to processors
@@ -35,6 +38,9 @@ pub fn launch_environment(
         tunables.push(format!("glibc.cpu.hwcaps={},-XSAVEC", masked.join(",")));
         variables.push(("GLIBC_TUNABLES", tunables));
         variables.push((BASELINE_VARIABLE, baseline.to_string().into()));
+        if baseline.forbids_aes() {
+            variables.push(("OPENSSL_ia32cap", OPENSSL_WITHOUT_AES.into()));
+        }
 
         let level = (2..=4).rev().find(|&level| baseline.lacks(Cpu::level(level)).is_none());
         let (openblas, mkl) = match level {

@@ -48,8 +48,9 @@ impl Platform {
             ))
         } else if let Some(missing) = self.cpu.lacks(needs.cpu) {
             Err(Refusal::new(format_args!(
-                "the target's CPU lacks {missing}; start the job with a --cpu-baseline that all \
-                 its nodes have"
+                "the target's CPU lacks {missing}; start the job with the --cpu-baseline that \
+                 `causeway doctor` gives, such as {}",
+                self.cpu.common(Cpu(needs.cpu.0 | Cpu::makers().0)).as_baseline()
             )))
         } else if needs.same_ids && !self.keeps_ids {
             Err(Refusal::new(format_args!("the target {}", forbids_namespaces())))
@@ -70,7 +71,7 @@ impl Platform {
 
 fn forbids_namespaces() -> String {
     format!(
-        "forbids the namespaces that keep a moved rank's locks and clock right; allow them \
+        "lacks or forbids the namespaces that keep a moved rank's locks and clock right; allow them \
          (`causeway doctor` says how), or start the job with {NEW_IDS_VARIABLE}=allow"
     )
 }

@@ -23,6 +23,8 @@ enum Word {
     Saving,
     Avx10,
     Maker,
+    /// No processor has these. They are words for a baseline.
+    Wish,
 }
 
 struct Feature {
@@ -45,7 +47,7 @@ const TILES: u64 = 0x6_0000;
 const MORE_REGISTERS: u64 = 0x8_0000;
 
 /// What compilers emit and numerical libraries dispatch on. Positions are part of the wire format.
-const FEATURES: [Feature; 60] = [
+const FEATURES: [Feature; 61] = [
     feature("sse3", Word::Basic, 0, 2, 0),
     feature("ssse3", Word::Basic, 9, 2, 0),
     feature("cx16", Word::Basic, 13, 2, 0),
@@ -107,6 +109,7 @@ const FEATURES: [Feature; 60] = [
     // The makers' approximate reciprocals and x87 functions give different bits.
     feature("intel", Word::Maker, 0, 5, 0),
     feature("amd", Word::Maker, 1, 5, 0),
+    feature("no-aes", Word::Wish, 0, 5, 0),
 ];
 
 /// A set of features. As text it is a list of levels and features, such as `x86-64-v3,aes`.
@@ -131,6 +134,7 @@ impl Cpu {
             leaf(0xd, 1).map_or(0, |leaf| leaf.eax),
             leaf(0x24, 0).map_or(0, |leaf| u32::from(leaf.ebx & 0xff >= 2)),
             is_made_by(b"Genu") | is_made_by(b"Auth") << 1,
+            0,
         ];
         let state = vectors::enabled_state();
         Self::select(|feature| {
@@ -152,11 +156,27 @@ impl Cpu {
         if self.0 & Self::makers().0 == 0 { Cpu(self.0 | Self::makers().0) } else { self }
     }
 
+    /// No level has these, but ciphers use them wherever they find them, so a baseline allows them
+    /// unless it says `no-aes`.
+    fn ciphers() -> Self {
+        Self::select(|feature| matches!(feature.name, "aes" | "pclmulqdq"))
+    }
+
+    pub fn forbids_aes(self) -> bool {
+        self.names().any(|name| name == "no-aes")
+    }
+
+    /// The baseline under which a rank can move to any processor that has these features.
+    pub fn as_baseline(self) -> Self {
+        let no_aes = Self::select(|feature| feature.name == "no-aes");
+        let wishes = self.lacks(Self::ciphers()).map_or(0, |_| no_aes.0);
+        Cpu(self.or_any_maker().0 | wishes)
+    }
+
     /// What a process may rely on that starts on this processor with a baseline.
     pub(crate) fn held_to(self, baseline: Cpu) -> Self {
-        // Ciphers use these wherever they find them, ours included.
-        let ciphers = Self::select(|feature| matches!(feature.name, "aes" | "pclmulqdq"));
-        let allowed = baseline.0 | ciphers.0 | Self::makers().0;
+        let ciphers = if baseline.forbids_aes() { 0 } else { Self::ciphers().0 };
+        let allowed = baseline.0 | ciphers | Self::makers().0;
         let takes_any_maker = baseline.lacks(Self::makers()).is_none();
         self.common(Cpu(if takes_any_maker { allowed & !Self::makers().0 } else { allowed }))
     }
@@ -242,6 +262,16 @@ mod tests {
         let first = cpu("x86-64-v4,aes,sha,amd");
         assert_eq!(first.held_to(cpu("x86-64-v3")), cpu("x86-64-v3,aes,amd"));
         assert_eq!(first.held_to(cpu("x86-64-v3,intel,amd")), cpu("x86-64-v3,aes"));
+    }
+
+    #[test]
+    fn the_advised_baseline_admits_a_processor_without_aes() {
+        let [rich, poor] = ["x86-64-v4,aes,pclmulqdq,amd", "x86-64-v2,amd"]
+            .map(|text| text.parse::<Cpu>().unwrap());
+        let baseline = rich.common(poor).as_baseline();
+        assert_eq!(baseline.to_string(), "x86-64-v2,amd,no-aes");
+        assert_eq!(poor.lacks(rich.held_to(baseline)), None);
+        assert!(!rich.as_baseline().forbids_aes());
     }
 
     #[test]

@@ -26,6 +26,7 @@ pub fn best() -> Option<Cipher> {
 fn choose(first: Cpu, baseline: Option<Cpu>) -> Option<Cipher> {
     let has = |cpu: Cpu, feature| cpu.names().any(|name| name == feature);
     match baseline {
+        Some(baseline) if baseline.forbids_aes() => None,
         Some(baseline) => has(baseline, "avx").then_some(Cipher::Narrow),
         None => Some(if has(first, "vaes") { Cipher::Wide } else { Cipher::Narrow }),
     }

@@ -54,6 +54,18 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(scope: Scope) -> io::Result<Self> {
+        let probe = openat2(
+            rustix::fs::CWD,
+            "/",
+            OFlags::PATH | OFlags::CLOEXEC,
+            Mode::empty(),
+            ResolveFlags::empty(),
+        );
+        probe.map_err(|error| {
+            io::Error::other(format!(
+                "cannot serve files from this host, for lack of openat2 (Linux 5.6): {error}"
+            ))
+        })?;
         let mut sorted = scope.directories.clone();
         sorted.sort();
         sorted.dedup_by(|inner, outer| inner.starts_with(outer));

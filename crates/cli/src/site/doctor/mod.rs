@@ -1,16 +1,19 @@
 //! `causeway doctor`: tests this host, the cluster as seen from it, and a program.
 
 mod host;
+mod kernel;
 mod network;
 mod program;
 
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use causeway_mesh::Cluster;
 use serde::Serialize;
 
 use crate::Globals;
+use crate::fleet::Fleets;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -68,7 +71,10 @@ pub fn examine(arguments: Arguments, globals: &Globals) -> anyhow::Result<ExitCo
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         host::examine(&mut findings);
         match globals.cluster_file() {
-            Ok(file) => network::examine(file, arguments.domain.as_deref(), &mut findings).await,
+            Ok(file) => {
+                examine_commands(file, &mut findings);
+                network::examine(file, arguments.domain.as_deref(), &mut findings).await;
+            }
             Err(error) => {
                 findings.add(Verdict::Warning, "cluster", format!("not tested, with {error}"))
             }
@@ -82,6 +88,35 @@ pub fn examine(arguments: Arguments, globals: &Globals) -> anyhow::Result<ExitCo
         findings.iter().for_each(print);
     }
     Ok(if healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The commands that start and stop nodes. They are not run.
+fn examine_commands(file: &Path, findings: &mut Findings) {
+    let Ok(cluster) = Cluster::load(file) else { return };
+    let fleets = match Fleets::load(&cluster) {
+        Ok(fleets) => fleets,
+        Err(error) => return findings.add(Verdict::Failed, "commands", error),
+    };
+    let is_operator =
+        file.with_file_name("credentials").join(&cluster.home().name).join("operator.pem").exists();
+    for fleet in fleets.iter().filter(|_| is_operator) {
+        let programs = Vec::from_iter(fleet.start.iter().chain(&fleet.stop));
+        let mut problems = Vec::from_iter(programs.iter().filter_map(|program| {
+            let error = rustix::fs::access(&program.path, rustix::fs::Access::EXEC_OK).err()?;
+            Some(format!("cannot run {}: {error}", program.path.display()))
+        }));
+        if fleet.start.is_some() && fleet.stop.is_none() {
+            problems.push(format!(
+                "nodes.{} has no `stop`, so the nodes that `grow` starts are left running",
+                fleet.domain_name
+            ));
+        }
+        if !programs.is_empty() {
+            let well =
+                format!("{} has commands for {} nodes", fleet.domain_name, fleet.names.len());
+            findings.add_all(Verdict::Warning, "commands", problems, well);
+        }
+    }
 }
 
 fn print(finding: &Finding) {

@@ -230,7 +230,7 @@ async fn nodes(client: &Client, findings: &mut Findings) {
     } else {
         let text = format!(
             "processors differ; ranks can move among all of them with `run --cpu-baseline {}`",
-            common.or_any_maker()
+            common.as_baseline()
         );
         findings.add(Verdict::Warning, "baseline", text);
     }
