@@ -6,7 +6,7 @@
 use crate::channel::Arrival;
 use crate::common::Common;
 use crate::credit::cost;
-use crate::frame::{Body, HEAD_BYTES, Head, PROMPT, WHOLE_PREFIX_BYTES, write_whole};
+use crate::frame::{Body, Haste, Head, whole_bytes, write_whole};
 use crate::message::{Buffer, Envelope, Label, Mode, Pattern};
 use crate::pair::{Network, Pair};
 
@@ -25,14 +25,17 @@ impl<B: Buffer> Pair<B> {
             return false;
         }
         self.expect_receipt(Envelope { peer: self.peer, label, length: bytes.len() }, mode, common);
-        let length = WHOLE_PREFIX_BYTES + bytes.len();
-        let write = |body: &mut [u8]| write_whole(body, label).copy_from_slice(bytes);
+        let (length, haste) = (whole_bytes(label, bytes.len()), self.choose_haste(false, common));
+        let write = |body: &mut [u8]| {
+            write_whole(body, label).copy_from_slice(bytes);
+            body[0] |= haste as u8;
+        };
         let next = self.records.channel.caught_up(common.limits.window_records);
         let sent = next.is_some_and(|number| {
             let (head, route) = (self.head(number), self.record_route(self.records.unconfirmed()));
-            network.send(route, HEAD_BYTES + length, |frame| write(head.write(frame)))
+            network.send(route, head.length() + length, |frame| write(head.write(frame)))
         });
-        self.records.push_with(length, false, write);
+        self.records.push_with(length, haste, write);
         if sent {
             self.records.channel.advance();
             self.told();
@@ -64,7 +67,7 @@ impl<B: Buffer> Pair<B> {
         let message = self.records_in.accept();
         self.note_received(message, common);
         self.free(cost(payload.len()), common);
-        self.confirm_if_due(bytes[0] & PROMPT != 0, common);
+        self.confirm_if_due(Haste::of(bytes), common);
         Some(Envelope { peer: self.peer, label, length: payload.len() })
     }
 }

@@ -52,6 +52,10 @@ pub struct Common<B> {
     pub ready: VecDeque<MemberId>,
     pub blocked: VecDeque<MemberId>,
     pub ticking: Vec<MemberId>,
+    /// Each of those is visited once in this many ticks.
+    pub ticks_a_visit: u32,
+    /// A small message has left since the last tick.
+    pub has_sent: bool,
     pub completions: VecDeque<Completion<B>>,
     pub returned: VecDeque<Returned>,
     pub lost: VecDeque<Lost>,
@@ -76,6 +80,8 @@ impl<B> Common<B> {
             ready: VecDeque::new(),
             blocked: VecDeque::new(),
             ticking: Vec::new(),
+            ticks_a_visit: 1,
+            has_sent: false,
             completions: VecDeque::new(),
             returned: VecDeque::new(),
             lost: VecDeque::new(),

@@ -20,6 +20,7 @@ use crate::pair::{Network, Pair};
 use crate::placement::Placement;
 use crate::read_ahead::{Ahead, read_ahead};
 use crate::receiving::Matched;
+use crate::timers::{MANY_PAIRS, TICKS_A_RARE_VISIT};
 
 /// The driver passes each frame to `on_frame`, calls `transmit` after anything else, calls `unblock`
 /// when the network may have room again, and calls `tick` every [`TICK`](crate::TICK) while `needs_tick`.
@@ -342,14 +343,19 @@ impl<B: Buffer> Delivery<B> {
     pub fn tick(&mut self, now: Duration) {
         let mut ticking = std::mem::take(&mut self.common.ticking);
         self.common.ration.refill(now, ticking.len());
+        let is_crowded = std::mem::take(&mut self.common.has_sent) && ticking.len() > MANY_PAIRS;
+        self.common.ticks_a_visit = if is_crowded { TICKS_A_RARE_VISIT } else { 1 };
+        let mut visits = ticking.len().div_ceil(self.common.ticks_a_visit as usize);
         let mut served = 0;
         ticking.retain(|peer| {
+            let Some(left) = visits.checked_sub(1) else { return true };
+            visits = left;
             let Some(pair) = self.pairs.get_mut(peer) else { return false };
             pair.ticking = pair.tick(now, &mut self.common);
-            served += usize::from(pair.ticking && !self.common.ration.has_denied());
+            served += usize::from(pair.ticking && (is_crowded || !self.common.ration.has_denied()));
             pair.ticking
         });
-        // The first pair that was denied a probe goes first next time.
+        // The first pair that was not visited, or else was denied a probe, goes first next time.
         ticking.rotate_left(served);
         self.common.ticking = ticking;
         self.common.matcher.shrink();

@@ -2,24 +2,51 @@
 //!
 //! Every frame starts with a [`Head`] and a kind. *Records* are numbered, kept until they are
 //! confirmed, and acted on in order. *Chunks* are numbered apart from them, and acted on as they
-//! come. The other frames state how things stand, and may be lost. Integers are little-endian.
+//! come. The other frames state how things stand, and may be lost.
+
+mod fields;
+mod head;
 
 use std::ops::Range;
 
 use causeway_wire::Lane;
 
+use self::fields::{Reader, Writer, varint_bytes};
+pub use self::head::{Head, widen};
 use crate::message::{Label, Loan};
 
-pub const HEAD_BYTES: usize = 12;
-/// The kind and the label before the payload of a [`Record::Whole`].
-pub const WHOLE_PREFIX_BYTES: usize = 13;
-/// What a frame adds to a small payload.
-pub const WHOLE_OVERHEAD_BYTES: usize = HEAD_BYTES + WHOLE_PREFIX_BYTES;
+/// About what a frame adds to a small payload, at most.
+pub const WHOLE_OVERHEAD_BYTES: usize = 24;
 pub const CHUNK_PREFIX_BYTES: usize = 26;
 pub const RANGE_BYTES: usize = 16;
 
-/// A flag in the kind: the sender waits for this frame's confirmation.
-pub const PROMPT: u8 = 0x80;
+/// How soon a frame's sender wants it confirmed. It is the top two bits of the kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    Usual = 0,
+    /// The sender has many peers and waits for none, so the confirmation may wait for a frame to ride on.
+    Lazy = 0x40,
+    /// The sender waits for it.
+    Prompt = 0x80,
+}
+
+const HASTE_MASK: u8 = 0xc0;
+
+impl Haste {
+    #[inline]
+    pub fn of(body: &[u8]) -> Self {
+        match body[0] & HASTE_MASK {
+            0 => Haste::Usual,
+            0x40 => Haste::Lazy,
+            _ => Haste::Prompt,
+        }
+    }
+
+    #[inline]
+    pub fn prompt_if(is_awaited: bool) -> Self {
+        if is_awaited { Haste::Prompt } else { Haste::Usual }
+    }
+}
 
 const WHOLE: u8 = 0;
 const ANNOUNCE: u8 = 1;
@@ -40,44 +67,8 @@ const RECEIPT: u8 = 15;
 const FETCH: u8 = 16;
 const RECLAIM: u8 = 17;
 const RELEASE: u8 = 18;
-
-/// The low halves of three counters. Windows keep the true values near those that the peer knows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Head {
-    /// How many of the peer's records have been accepted.
-    pub confirmed: u32,
-    /// All the credit that the peer has been given.
-    pub credit: u32,
-    /// The number of a record or a chunk. In other frames, how many chunks have been accepted.
-    pub number: u32,
-}
-
-impl Head {
-    /// Writes the head, and gives the rest of the frame.
-    #[inline]
-    pub fn write(self, frame: &mut [u8]) -> &mut [u8] {
-        let mut writer = Writer(frame);
-        writer.put(self.confirmed.to_le_bytes());
-        writer.put(self.credit.to_le_bytes());
-        writer.put(self.number.to_le_bytes());
-        writer.0
-    }
-
-    /// The head of a frame, and its body.
-    #[inline]
-    pub fn read(frame: &[u8]) -> Option<(Self, &[u8])> {
-        let mut reader = Reader(frame);
-        let head = Self { confirmed: reader.u32()?, credit: reader.u32()?, number: reader.u32()? };
-        Some((head, reader.0))
-    }
-}
-
-/// The counter whose low half is `low`, if it is not behind `known`.
-#[inline]
-pub fn widen(low: u32, known: u64) -> Option<u64> {
-    let ahead = low.wrapping_sub(known as u32);
-    (ahead < 1 << 31).then(|| known + u64::from(ahead))
-}
+/// A `WHOLE` whose context is zero, and is left out.
+const WHOLE_IN_ZERO: u8 = 19;
 
 /// Where the payload of an announced message is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,7 +151,7 @@ impl Record<'_> {
 
     pub fn length(&self) -> usize {
         match self {
-            Record::Whole { payload, .. } => WHOLE_PREFIX_BYTES + payload.len(),
+            Record::Whole { label, payload } => whole_bytes(*label, payload.len()),
             Record::Announce { payload: Payload::Lent(_), .. } => 47,
             Record::Announce { .. } => 23,
             Record::Tombstone { .. } | Record::Release { .. } => 5,
@@ -242,12 +233,24 @@ impl Record<'_> {
     }
 }
 
+/// The length of a [`Record::Whole`].
+#[inline]
+pub fn whole_bytes(label: Label, payload_bytes: usize) -> usize {
+    let context_bytes = if label.context == 0 { 0 } else { size_of::<u64>() };
+    1 + context_bytes + varint_bytes(label.tag as u32) + payload_bytes
+}
+
 /// Starts a [`Record::Whole`] in place, and gives the room for its payload.
 #[inline]
 pub fn write_whole(body: &mut [u8], label: Label) -> &mut [u8] {
     let mut writer = Writer(body);
-    writer.put([WHOLE]);
-    writer.label(label);
+    if label.context == 0 {
+        writer.put([WHOLE_IN_ZERO]);
+    } else {
+        writer.put([WHOLE]);
+        writer.put(label.context.to_le_bytes());
+    }
+    writer.varint(label.tag as u32);
     writer.0
 }
 
@@ -266,7 +269,7 @@ impl Piece {
     /// Starts a chunk, and gives the room for its bytes.
     pub fn write(self, body: &mut [u8], prompt: bool) -> &mut [u8] {
         let mut writer = Writer(body);
-        writer.put([CHUNK | if prompt { PROMPT } else { 0 }, self.charged.into()]);
+        writer.put([CHUNK | Haste::prompt_if(prompt) as u8, self.charged.into()]);
         for field in [self.message, self.offset, self.length] {
             writer.put(field.to_le_bytes());
         }
@@ -350,12 +353,16 @@ impl<'a> Body<'a> {
     #[inline]
     pub fn read_whole(body: &'a [u8]) -> Option<(Label, &'a [u8])> {
         let mut reader = Reader(body);
-        reader.u8().filter(|kind| kind & !PROMPT == WHOLE)?;
-        Some((reader.label()?, reader.0))
+        let context = match reader.u8()? & !HASTE_MASK {
+            WHOLE_IN_ZERO => 0,
+            WHOLE => reader.u64()?,
+            _ => return None,
+        };
+        Some((Label { context, tag: reader.varint()? as i32 }, reader.0))
     }
 
     fn read_rare(mut reader: Reader<'a>) -> Option<Self> {
-        Some(match reader.u8()? & !PROMPT {
+        Some(match reader.u8()? & !HASTE_MASK {
             ANNOUNCE => Body::Record(Record::Announce {
                 payload: match reader.u8()? {
                     0 => Payload::Pushed,
@@ -406,61 +413,5 @@ impl<'a> Body<'a> {
             }
             _ => return None,
         })
-    }
-}
-
-struct Writer<'a>(&'a mut [u8]);
-
-impl Writer<'_> {
-    #[inline]
-    fn put<const N: usize>(&mut self, bytes: [u8; N]) {
-        let (field, rest) = std::mem::take(&mut self.0).split_at_mut(N);
-        field.copy_from_slice(&bytes);
-        self.0 = rest;
-    }
-
-    #[inline]
-    fn label(&mut self, label: Label) {
-        self.put(label.context.to_le_bytes());
-        self.put(label.tag.to_le_bytes());
-    }
-}
-
-struct Reader<'a>(&'a [u8]);
-
-impl Reader<'_> {
-    #[inline]
-    fn take<const N: usize>(&mut self) -> Option<[u8; N]> {
-        let (field, rest) = self.0.split_first_chunk()?;
-        self.0 = rest;
-        Some(*field)
-    }
-
-    #[inline]
-    fn u8(&mut self) -> Option<u8> {
-        self.take().map(u8::from_le_bytes)
-    }
-
-    #[inline]
-    fn u32(&mut self) -> Option<u32> {
-        self.take().map(u32::from_le_bytes)
-    }
-
-    #[inline]
-    fn u64(&mut self) -> Option<u64> {
-        self.take().map(u64::from_le_bytes)
-    }
-
-    #[inline]
-    fn label(&mut self) -> Option<Label> {
-        Some(Label { context: self.u64()?, tag: self.take().map(i32::from_le_bytes)? })
-    }
-
-    fn flag(&mut self) -> Option<bool> {
-        Some(self.u8()? != 0)
-    }
-
-    fn lane(&mut self) -> Option<Lane> {
-        Some(if self.flag()? { Lane::Bulk } else { Lane::Small })
     }
 }

@@ -26,6 +26,7 @@ mod receiving;
 mod records;
 mod sending;
 mod timeout;
+mod timers;
 
 pub use common::Counters;
 pub use delivery::Delivery;

@@ -8,14 +8,7 @@ pub const TICK: Duration = Duration::from_millis(25);
 /// The largest payload that travels with its envelope.
 pub const WHOLE_BYTES_MAX: usize = 16 << 10;
 
-/// How long a confirmation that nobody waits for may wait for a frame to ride on, or for more to confirm.
-pub(crate) const CONFIRM_AFTER: Duration = Duration::from_millis(75);
-
-/// How long a channel goes without a confirmation before it probes. Both waits cover a delayed
-/// confirmation, and the second covers the longest round trip between domains as well.
-pub(crate) const PROBE_AFTER_NEAR: Duration = Duration::from_millis(175);
-pub(crate) const PROBE_AFTER_FAR: Duration = Duration::from_millis(300);
-/// Further probes are an eighth of the silence apart, within these bounds.
+/// After the first, probes are an eighth of the silence apart, within these bounds.
 pub(crate) const PROBE_GAP_MIN: Duration = Duration::from_millis(50);
 pub(crate) const PROBE_GAP_MAX: Duration = Duration::from_millis(500);
 

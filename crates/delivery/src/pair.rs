@@ -9,10 +9,8 @@ use rustc_hash::FxHashMap;
 use crate::channel::{Incoming, Outgoing};
 use crate::common::Common;
 use crate::credit::{Allowance, Grant};
-use crate::frame::{CHUNK_PREFIX_BYTES, HEAD_BYTES, Head, PROMPT, Piece, Signal};
-use crate::limits::{CONFIRM_AFTER, PROBE_AFTER_FAR, PROBE_AFTER_NEAR};
+use crate::frame::{CHUNK_PREFIX_BYTES, Haste, Head, Piece, Signal};
 use crate::message::{Buffer, Envelope, Loan, Returned};
-use crate::planted::{Bug, planted};
 use crate::receipts::Receipts;
 use crate::receiving::Transfer;
 use crate::records::Records;
@@ -129,7 +127,11 @@ pub struct Pair<B> {
     pub chunks_told: u64,
     pub owed: Owed,
     /// The first tick at which something accepted had not been confirmed.
-    untold_since: Option<Duration>,
+    pub untold_since: Option<Duration>,
+    /// All of that came as [`Haste::Lazy`].
+    pub may_confirm_lazily: bool,
+    /// This rank's newest message went so.
+    pub is_lazy: bool,
     /// The first tick since the last frame came at which something was unconfirmed.
     pub silent_since: Option<Duration>,
     /// The count of records in both directions at the last tick.
@@ -170,6 +172,8 @@ impl<B: Buffer> Pair<B> {
             chunks_told: 0,
             owed: Owed::Nothing,
             untold_since: None,
+            may_confirm_lazily: true,
+            is_lazy: false,
             silent_since: None,
             traffic_at_tick: 0,
         }
@@ -245,13 +249,13 @@ impl<B: Buffer> Pair<B> {
         Route { light, ..self.route(Lane::Small, false) }
     }
 
-    fn has_told_all(&self) -> bool {
+    pub fn has_told_all(&self) -> bool {
         (self.records_told, self.chunks_told)
             == (self.records_in.accepted(), self.chunks_in.accepted())
     }
 
     /// Whether chunks have come that did not ask to be confirmed. No record's head can do that.
-    fn owes_for_chunks(&self) -> bool {
+    pub fn owes_for_chunks(&self) -> bool {
         !self.far && self.chunks_told != self.chunks_in.accepted()
     }
 
@@ -260,7 +264,7 @@ impl<B: Buffer> Pair<B> {
     pub fn told(&mut self) {
         self.records_told = self.records_in.accepted();
         self.grant.tell();
-        self.untold_since = None;
+        (self.untold_since, self.may_confirm_lazily) = (None, true);
         if self.owed == Owed::Now {
             self.owed = Owed::Nothing;
         }
@@ -274,9 +278,9 @@ impl<B: Buffer> Pair<B> {
             route.after_loss = self.records.channel.was_sent(number);
             route.light &= !route.after_loss;
             let body = self.records.body(number);
-            route.urgent = body[0] & PROMPT != 0;
+            route.urgent = Haste::of(body) == Haste::Prompt;
             let write = |frame: &mut [u8]| head.write(frame).copy_from_slice(body);
-            if !network.send(route, HEAD_BYTES + body.len(), write) {
+            if !network.send(route, head.length() + body.len(), write) {
                 return false;
             }
             common.counters.resent += u64::from(self.records.channel.advance());
@@ -313,8 +317,8 @@ impl<B: Buffer> Pair<B> {
             let length = outbound.envelope.length;
             let charged = outbound.charged;
             let piece = Piece { message, offset: offset as u64, length: length as u64, charged };
-            let bytes = HEAD_BYTES + CHUNK_PREFIX_BYTES + chunk_bytes.min(length - offset);
             let head = self.head(number);
+            let bytes = head.length() + CHUNK_PREFIX_BYTES + chunk_bytes.min(length - offset);
             let write =
                 |frame: &mut [u8]| outbound.read(offset, piece.write(head.write(frame), prompt));
             let mut route = self.route(Lane::Bulk, awaited);
@@ -392,57 +396,12 @@ impl<B: Buffer> Pair<B> {
         };
         let head = self.head(self.chunks_in.accepted());
         let write = |frame: &mut [u8]| signal.write(head.write(frame));
-        let sent = network.send(route, HEAD_BYTES + signal.length(), write);
+        let sent = network.send(route, head.length() + signal.length(), write);
         if sent && route.lane == Lane::Small {
             self.told();
             (self.chunks_told, self.owed) = (self.chunks_in.accepted(), Owed::Nothing);
         }
         common.counters.probes += u64::from(sent && matches!(signal, Signal::Probe { .. }));
         sent
-    }
-
-    /// Runs the pair's timers, and returns whether it needs another tick.
-    pub fn tick(&mut self, now: Duration, common: &mut Common<B>) -> bool {
-        if !planted(Bug::NeverProbe) {
-            let probe_after = if self.far { PROBE_AFTER_FAR } else { PROBE_AFTER_NEAR };
-            self.records.channel.tick(now, probe_after, &mut common.ration);
-            self.chunks.tick(now, probe_after, &mut common.ration);
-        }
-        let gaps = self.records_in.tick() | self.chunks_in.tick();
-        let timing = self.time_out(now, common) | self.tick_receipts(now, common);
-        let untold = !self.has_told_all();
-        if untold && now - *self.untold_since.get_or_insert(now) >= CONFIRM_AFTER {
-            self.owed = self.owed.max(Owed::Now);
-        }
-        if self.owes_for_chunks() {
-            self.owed = Owed::Urgently;
-        }
-        let due = self.owed != Owed::Nothing
-            || self.records.channel.probe().or(self.chunks.probe()).is_some()
-            || self.records_in.owes_status()
-            || self.chunks_in.owes_status();
-        if due && !self.cut {
-            self.make_ready(common);
-        }
-        let traffic = self.records.channel.unconfirmed().end + self.records_in.accepted();
-        let busy = std::mem::replace(&mut self.traffic_at_tick, traffic) != traffic;
-        let unsettled =
-            gaps || timing || busy || untold && !self.cut || !(self.is_flushed() || self.cut);
-        if !unsettled {
-            self.silent_since = None;
-            self.records.shrink();
-            self.chunks.shrink();
-            self.waiting.shrink_to(4);
-        }
-        unsettled
-    }
-
-    /// The way to the peer has changed.
-    pub fn suspect(&mut self, now: Duration, common: &mut Common<B>) {
-        self.records.channel.suspect(now);
-        self.chunks.suspect(now);
-        if !self.is_flushed() || self.owed != Owed::Nothing || !self.has_told_all() {
-            self.make_ready(common);
-        }
     }
 }

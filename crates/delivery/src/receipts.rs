@@ -16,7 +16,7 @@ use crate::planted::{Bug, planted};
 
 /// A receipt leaves once it covers this many messages, or is this old. So receipts add under 2% to a
 /// busy pair's frames and one a second to a slow pair's, and a death casts doubt on few messages
-/// that were in fact received.
+/// that were in fact received. A rank with many peers stretches the age as it does its ticks.
 const RECEIPT_MESSAGES: u32 = 64;
 const RECEIPT_AGE: Duration = Duration::from_secs(1);
 
@@ -89,8 +89,8 @@ impl<B: Buffer> Pair<B> {
 
     /// Returns whether a receipt is still waiting to leave.
     pub fn tick_receipts(&mut self, now: Duration, common: &mut Common<B>) -> bool {
-        let receipts = &mut self.receipts;
-        if receipts.messages > 0 && now - *receipts.since.get_or_insert(now) >= RECEIPT_AGE {
+        let (receipts, age) = (&mut self.receipts, RECEIPT_AGE * common.ticks_a_visit);
+        if receipts.messages > 0 && now - *receipts.since.get_or_insert(now) >= age {
             self.send_receipt(common);
         }
         self.receipts.messages > 0
@@ -102,7 +102,8 @@ impl<B: Buffer> Pair<B> {
         if !ranges.is_empty() && !common.closed.contains_key(&self.peer) {
             let mut bytes = vec![0; RANGE_BYTES * ranges.len()];
             write_ranges(&ranges, &mut bytes);
-            self.records.push(Record::Receipt(&bytes), false);
+            let (receipt, haste) = (Record::Receipt(&bytes), self.choose_haste(false, common));
+            self.records.push_with(receipt.length(), haste, |body| receipt.write(body));
             self.make_ready(common);
         }
     }

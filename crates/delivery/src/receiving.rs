@@ -5,7 +5,7 @@ use causeway_wire::Lane;
 use crate::channel::Arrival;
 use crate::common::Common;
 use crate::credit::cost;
-use crate::frame::{Body, Head, PROMPT, Payload, Piece, Record, Signal};
+use crate::frame::{Body, Haste, Head, Payload, Piece, Record, Signal};
 use crate::matching::Content;
 use crate::message::{Buffer, Completion, Envelope, Token};
 use crate::pair::{CONFIRM_AFTER_RECORDS, Network, Owed, Pair};
@@ -66,16 +66,17 @@ impl<B: Buffer> Pair<B> {
     pub fn on_frame(&mut self, frame: &[u8], common: &mut Common<B>) -> Option<()> {
         let (head, bytes) = Head::read(frame)?;
         let body = Body::read(bytes)?;
-        let prompt = bytes[0] & PROMPT != 0;
+        let haste = Haste::of(bytes);
         self.on_head(head, common);
         match body {
             Body::Record(record) => {
                 self.on_record(head.number, record, bytes, common);
-                self.confirm_if_due(prompt, common);
+                self.confirm_if_due(haste, common);
             }
             Body::Chunk(piece, bytes) => {
                 self.on_chunk(head.number, piece, bytes, common)?;
-                if prompt {
+                self.may_confirm_lazily = false;
+                if haste == Haste::Prompt {
                     self.owe(Owed::Urgently, common);
                 }
             }
@@ -86,9 +87,12 @@ impl<B: Buffer> Pair<B> {
 
     /// A record has come, whose sender may be waiting to hear of it.
     #[inline]
-    pub fn confirm_if_due(&mut self, prompt: bool, common: &mut Common<B>) {
+    pub fn confirm_if_due(&mut self, haste: Haste, common: &mut Common<B>) {
         let untold = self.records_in.accepted() - self.records_told;
-        if prompt || untold >= CONFIRM_AFTER_RECORDS.min(common.limits.window_records / 2) {
+        self.may_confirm_lazily &= haste == Haste::Lazy;
+        if haste == Haste::Prompt
+            || untold >= CONFIRM_AFTER_RECORDS.min(common.limits.window_records / 2)
+        {
             self.owe(Owed::Now, common);
         }
     }

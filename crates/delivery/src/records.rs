@@ -1,10 +1,12 @@
 //! The kept copies of a pair's records, end to end in one reused allocation.
 
 use crate::channel::Outgoing;
-use crate::frame::{Body, PROMPT, Record};
+use crate::frame::{Body, Haste, Record};
 
 /// An idle pair keeps this much room.
 const IDLE_BYTES: usize = 512;
+/// Each record has room for this to take its place.
+const TOMBSTONE: Record = Record::Tombstone { credit: 0 };
 
 #[derive(Clone, Copy)]
 pub struct Kept {
@@ -28,20 +30,21 @@ pub struct Records {
 impl Records {
     /// Numbers a record that `write` fills in.
     #[inline(always)]
-    pub fn push_with(&mut self, length: usize, prompt: bool, write: impl FnOnce(&mut [u8])) -> u64 {
-        if (self.end - self.origin) as usize + length > self.bytes.len() {
-            self.make_room(length);
+    pub fn push_with(&mut self, length: usize, haste: Haste, write: impl FnOnce(&mut [u8])) -> u64 {
+        let room = length.max(TOMBSTONE.length());
+        if (self.end - self.origin) as usize + room > self.bytes.len() {
+            self.make_room(room);
         }
         let body = &mut self.bytes[(self.end - self.origin) as usize..][..length];
         write(body);
-        body[0] |= if prompt { PROMPT } else { 0 };
-        let kept = Kept { position: self.end, length: length as u32, room: length as u32 };
-        self.end += length as u64;
+        body[0] |= haste as u8;
+        let kept = Kept { position: self.end, length: length as u32, room: room as u32 };
+        self.end += room as u64;
         self.channel.push(kept)
     }
 
     pub fn push(&mut self, record: Record<'_>, prompt: bool) -> u64 {
-        self.push_with(record.length(), prompt, |body| record.write(body))
+        self.push_with(record.length(), Haste::prompt_if(prompt), |body| record.write(body))
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use causeway_wire::SendMode;
 
 use crate::common::Common;
 use crate::credit::cost;
-use crate::frame::{Head, Payload, Record, WHOLE_PREFIX_BYTES, write_whole};
+use crate::frame::{Head, Payload, Record, whole_bytes, write_whole};
 use crate::limits::WHOLE_BYTES_MAX;
 use crate::message::{Buffer, Completion, Envelope, Label, Mode, Token};
 use crate::pair::{Network, Pair};
@@ -122,12 +122,13 @@ impl<B: Buffer> Pair<B> {
         label: Label,
         length: usize,
         prompt: bool,
-        common: &Common<B>,
+        common: &mut Common<B>,
         read: impl FnOnce(&mut [u8]),
     ) -> Option<u64> {
         let fits = self.spend_on_whole(length, common);
         let write = |body: &mut [u8]| read(write_whole(body, label));
-        fits.then(|| self.records.push_with(WHOLE_PREFIX_BYTES + length, prompt, write))
+        let haste = self.choose_haste(prompt, common);
+        fits.then(|| self.records.push_with(whole_bytes(label, length), haste, write))
     }
 
     #[inline]

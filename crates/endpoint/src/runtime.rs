@@ -117,12 +117,16 @@ impl<L: Layer> Runtime<L> {
 
     #[inline]
     pub fn lock(&self) -> Guard<'_, L> {
-        Guard { locked: self.locked.lock(), turn: &self.turn }
+        Guard { locked: self.locked.lock(), turn: &self.turn, is_quiet: false }
     }
 
     /// For a caller that may hold the lock already, as a signal handler's thread does.
     pub fn lock_within(&self, patience: std::time::Duration) -> Option<Guard<'_, L>> {
-        Some(Guard { locked: self.locked.try_lock_for(patience)?, turn: &self.turn })
+        Some(Guard {
+            locked: self.locked.try_lock_for(patience)?,
+            turn: &self.turn,
+            is_quiet: false,
+        })
     }
 }
 
@@ -168,10 +172,15 @@ impl<L: Layer> Locked<L> {
     /// Has every waiting thread look again.
     #[inline]
     pub(crate) fn wake_waiters(&mut self, turn: &Condvar) {
-        let threads = &mut self.endpoint.threads;
-        if threads.followers > 0 {
+        if self.endpoint.threads.followers > 0 {
             turn.notify_all();
         }
+        self.wake_leader();
+    }
+
+    #[inline]
+    fn wake_leader(&mut self) {
+        let threads = &mut self.endpoint.threads;
         if threads.leader_asleep
             && !std::mem::replace(&mut threads.leader_rung, true)
             && let Some(bells) = &threads.bells
@@ -211,6 +220,7 @@ impl<L: Layer> Locked<L> {
 pub struct Guard<'a, L: Layer> {
     pub(crate) locked: MutexGuard<'a, Locked<L>>,
     pub(crate) turn: &'a Condvar,
+    is_quiet: bool,
 }
 
 impl<L: Layer> Guard<'_, L> {
@@ -224,7 +234,17 @@ impl<L: Layer> Guard<'_, L> {
     fn before_release(&mut self) {
         self.locked.endpoint.threads.calls += 1;
         self.locked.hand_over();
-        self.locked.wake_waiters(self.turn);
+        if self.is_quiet {
+            self.locked.wake_leader();
+        } else {
+            self.locked.wake_waiters(self.turn);
+        }
+    }
+
+    /// Lets the followers sleep on. If this call has taken in news, their leader tells them.
+    #[inline]
+    pub fn release_quietly(mut self) {
+        self.is_quiet = true;
     }
 }
 

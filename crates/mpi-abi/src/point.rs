@@ -18,7 +18,7 @@ macro_rules! sends {
             buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
         ) on comm {
             let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
-            request.checked()?.set(request::post(|engine| point::post_send(engine, to, buffer, $mode))?)
+            request.checked()?.set(request::post_transfer(|engine| point::post_send(engine, to, buffer, $mode))?)
         }
 
         fn $persistent[c](
@@ -104,7 +104,7 @@ calls! {
         buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
     ) on comm {
         let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
-        request.checked()?.set(request::post(|engine| point::post_receive(engine, from, buffer))?)
+        request.checked()?.set(request::post_transfer(|engine| point::post_receive(engine, from, buffer))?)
     }
 
     fn Recv_init[c](
@@ -153,11 +153,11 @@ calls! {
     }
 
     fn Probe(rank: i32, tag: i32, comm: Comm, status: StatusOut) on comm {
-        found(None, status, point::probe(&Peer::source(comm.get()?, rank, tag)?, true)?)
+        found(None, status, point::probe(comm.0, rank, tag, true)?)
     }
 
     fn Iprobe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, status: StatusOut) on comm {
-        found(Some(flag), status, point::probe(&Peer::source(comm.get()?, rank, tag)?, false)?)
+        found(Some(flag), status, point::probe(comm.0, rank, tag, false)?)
     }
 
     fn Mprobe(rank: i32, tag: i32, comm: Comm, message: Out<i32>, status: StatusOut) on comm {

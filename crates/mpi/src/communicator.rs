@@ -1,6 +1,8 @@
 //! Communicators, and the contexts that keep their messages apart.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use causeway_endpoint::Label;
@@ -37,6 +39,8 @@ pub enum Channel {
 
 impl Context {
     const CHANNEL_MASK: u64 = 7;
+    /// Its point-to-point messages carry no context, which saves eight bytes.
+    pub(crate) const SHORTEST: Self = Self(0);
 
     pub fn of(origin: &impl Serialize) -> Self {
         let hash = blake3::hash(&codec::encode(origin));
@@ -313,6 +317,7 @@ pub(crate) fn carrier(context: Context) -> Option<Arc<Communicator>> {
 pub(crate) fn install(communicator: Arc<Communicator>) {
     let at = (communicator.handle() - WORLD) as usize;
     let _old = locked(&PREDEFINED[at]).replace(communicator);
+    forget_recent();
 }
 
 /// The hints that MPI defines for a communicator. They allow optimisations and demand none.
@@ -352,6 +357,36 @@ pub fn get(handle: i32) -> Result<Arc<Communicator>> {
     }
 }
 
+/// The communicator that this thread last used, and the count of changes to handles by then.
+struct Recent {
+    handle: i32,
+    changes: u64,
+    communicator: Arc<Communicator>,
+}
+
+static CHANGES: AtomicU64 = AtomicU64::new(0);
+thread_local!(static RECENT: Cell<Option<Recent>> = const { Cell::new(None) });
+
+fn forget_recent() {
+    CHANGES.fetch_add(1, Ordering::Release);
+    let _ = RECENT.try_with(Cell::take);
+}
+
+/// As [`get`], for a call that a program makes in a tight loop. It spares four atomic operations,
+/// which are a third of a probe that finds nothing.
+#[inline]
+pub fn with<T>(handle: i32, call: impl FnOnce(&Arc<Communicator>) -> Result<T>) -> Result<T> {
+    let changes = CHANGES.load(Ordering::Acquire);
+    // A program's exit handlers run when its thread's variables are gone.
+    let recent = match RECENT.try_with(Cell::take) {
+        Ok(Some(recent)) if (recent.handle, recent.changes) == (handle, changes) => recent,
+        _ => Recent { handle, changes, communicator: get(handle)? },
+    };
+    let result = call(&recent.communicator);
+    let _ = RECENT.try_with(|cell| cell.set(Some(recent)));
+    result
+}
+
 /// Where errors on a handle go, if it is valid.
 pub fn scope(handle: i32) -> Option<Scope> {
     get(handle).ok().map(|communicator| communicator.scope())
@@ -361,5 +396,7 @@ pub fn scope(handle: i32) -> Option<Scope> {
 pub fn free(handle: i32) -> Result<()> {
     COMMUNICATORS.get(handle)?.properties.attributes.clear(handle)?;
     buffered::detach(handle)?;
-    COMMUNICATORS.release(handle).map(drop)
+    let released = COMMUNICATORS.release(handle).map(drop);
+    forget_recent();
+    released
 }

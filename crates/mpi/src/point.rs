@@ -40,10 +40,7 @@ impl Peer {
 
     #[inline(always)]
     pub fn source(communicator: Arc<Communicator>, rank: i32, tag: i32) -> Result<Self> {
-        ensure!((ANY_TAG..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
-        if rank != PROC_NULL && rank != ANY_SOURCE {
-            communicator.peers().member(rank)?;
-        }
+        check_source(&communicator, rank, tag)?;
         Ok(Self { communicator, rank, tag })
     }
 
@@ -65,14 +62,28 @@ impl Peer {
 
     #[inline]
     fn pattern(&self) -> Result<Pattern> {
-        self.communicator.check_admitted()?;
-        let source = match self.rank {
-            ANY_SOURCE => None,
-            rank => Some(self.communicator.peers().member(rank)?),
-        };
-        let context = self.communicator.label(0).context;
-        Ok(Pattern { source, context, tag: (self.tag != ANY_TAG).then_some(self.tag) })
+        pattern(&self.communicator, self.rank, self.tag)
     }
+}
+
+#[inline(always)]
+fn check_source(communicator: &Communicator, rank: i32, tag: i32) -> Result<()> {
+    ensure!((ANY_TAG..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
+    if rank != PROC_NULL && rank != ANY_SOURCE {
+        communicator.peers().member(rank)?;
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn pattern(communicator: &Communicator, rank: i32, tag: i32) -> Result<Pattern> {
+    communicator.check_admitted()?;
+    let source = match rank {
+        ANY_SOURCE => None,
+        rank => Some(communicator.peers().member(rank)?),
+    };
+    let context = communicator.label(0).context;
+    Ok(Pattern { source, context, tag: (tag != ANY_TAG).then_some(tag) })
 }
 
 #[inline]
@@ -201,17 +212,16 @@ pub fn persistent_receive(from: Peer, buffer: Buffer) -> Result<i32> {
 }
 
 /// Looks for a message with `look`, once or until one is there.
+#[inline(always)]
 fn search<T>(
-    from: &Peer,
+    (communicator, pattern): (&Communicator, Pattern),
     wait: bool,
     mut look: impl FnMut(&mut Engine, Pattern, Wait) -> Result<Option<T>, Failure>,
 ) -> Result<Option<T>> {
-    let pattern = from.pattern()?;
     let mut attempt = |engine: &mut Engine| {
-        let dead = || from.communicator.dead_member().filter(|_| pattern.source.is_none());
-        look(engine, pattern, if wait { Wait::Yes } else { Wait::No })
-            .transpose()
-            .or_else(|| Some(Err(Failure::Unknown(dead()?))))
+        let dead = || communicator.dead_member().filter(|_| pattern.source.is_none());
+        let found = look(engine, pattern, if wait { Wait::Yes } else { Wait::No });
+        found.transpose().or_else(|| Some(Err(Failure::Unknown(dead()?))))
     };
     let mut library = runtime::lock()?;
     if wait {
@@ -221,13 +231,17 @@ fn search<T>(
     Ok(attempt(&mut library.engine()).transpose()?)
 }
 
-pub fn probe(from: &Peer, wait: bool) -> Result<Option<Status>> {
-    if from.rank == PROC_NULL {
-        return Ok(Some(Status::FROM_NOBODY));
-    }
-    search(from, wait, |engine, pattern, wait| {
-        let message = engine.endpoint.probe(pattern, wait)?;
-        Ok(message.map(|message| status_of(engine.endpoint, &from.communicator, message)))
+#[inline]
+pub fn probe(handle: i32, rank: i32, tag: i32, wait: bool) -> Result<Option<Status>> {
+    communicator::with(handle, |communicator| {
+        check_source(communicator, rank, tag)?;
+        if rank == PROC_NULL {
+            return Ok(Some(Status::FROM_NOBODY));
+        }
+        search((communicator, pattern(communicator, rank, tag)?), wait, |engine, pattern, wait| {
+            let message = engine.endpoint.probe(pattern, wait)?;
+            Ok(message.map(|message| status_of(engine.endpoint, communicator, message)))
+        })
     })
 }
 
@@ -241,7 +255,7 @@ pub fn matched_probe(from: &Peer, wait: bool) -> Result<Option<(i32, Status)>> {
     if from.rank == PROC_NULL {
         return Ok(Some((MESSAGE_FROM_NOBODY, Status::FROM_NOBODY)));
     }
-    search(from, wait, |engine, pattern, wait| {
+    search((&from.communicator, from.pattern()?), wait, |engine, pattern, wait| {
         let Some(claim) = engine.endpoint.claim(pattern, wait)? else { return Ok(None) };
         let communicator = from.communicator.clone();
         let status = status_of(engine.endpoint, &communicator, claim.envelope);

@@ -283,6 +283,15 @@ pub fn post(post: impl FnOnce(&mut Engine) -> Result<RequestId>) -> Result<i32> 
     Ok(post(&mut runtime::lock()?.engine())?.handle())
 }
 
+/// As [`post`], for one send or receive.
+#[inline]
+pub fn post_transfer(post: impl FnOnce(&mut Engine) -> Result<RequestId>) -> Result<i32> {
+    let mut library = runtime::lock()?;
+    let handle = post(&mut library.engine())?.handle();
+    library.release_quietly();
+    Ok(handle)
+}
+
 /// Makes an inactive persistent request.
 pub fn persistent(
     start: impl FnMut(&mut Engine) -> Result<RequestId> + Send + 'static,

@@ -78,6 +78,7 @@ impl Library {
     }
 
     /// One round of progress.
+    #[inline]
     pub fn poll(&mut self) {
         self.0.poll();
         self.engine().advance();
@@ -102,6 +103,12 @@ impl Library {
             let mut engine = Engine { requests: &mut state.requests, endpoint, background: false };
             ready(&mut state.membership, &mut engine)
         })
+    }
+
+    /// For a call that has done nothing for other threads' requests.
+    #[inline]
+    pub(crate) fn release_quietly(self) {
+        self.0.release_quietly();
     }
 
     /// Runs `call` without the lock.

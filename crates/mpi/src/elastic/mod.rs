@@ -91,7 +91,8 @@ fn make_world(
 ) -> Communicator {
     let context = Context::of(&("world", id, map.epoch()));
     let mut world = Communicator::new(context, members, member, map, properties);
-    world.point_context = Context::of(&("world", id));
+    world.point_context =
+        if id == FIRST_WORLD { Context::SHORTEST } else { Context::of(&("world", id)) };
     world
 }
 

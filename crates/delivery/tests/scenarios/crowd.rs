@@ -1,0 +1,45 @@
+//! Ranks that each send a little to each of many others.
+
+use causeway_delivery::Mode;
+use rand::Rng;
+
+use crate::group::{Group, Weather};
+
+const RANKS: usize = 150;
+
+/// Each pair carries five messages a second each way. Gives the group, and the messages sent.
+fn scatter(weather: Weather, milliseconds: u64) -> (Group, u64) {
+    let (mut group, mut messages) = (Group::plain(&[0; RANKS]), 0);
+    group.wire.weather = weather;
+    for _ in 0..milliseconds / 4 {
+        for from in (0..RANKS).flat_map(|rank| [rank; 3]) {
+            let to = (from + group.wire.random.random_range(1..RANKS)) % RANKS;
+            group.receive(to, None, None, 8);
+            group.send_at_once(from, to, 0, vec![0; 8], Mode::Standard);
+            messages += 1;
+        }
+        group.run(4);
+    }
+    (group, messages)
+}
+
+#[test]
+fn most_confirmations_ride_on_messages_and_few_pairs_are_probed() {
+    let (mut group, messages) = scatter(Weather { delay: 5, ..Weather::default() }, 2000);
+    let frames = group.wire.frames;
+    println!("{messages} messages, {frames} frames, {} bytes", group.wire.bytes);
+    assert!(frames * 100 < messages * 115);
+    group.run(1000);
+    assert!(group.ranks.iter().all(|rank| !rank.delivery.needs_tick()));
+    let probes: u64 = group.ranks.iter().map(|rank| rank.delivery.counters().probes).sum();
+    assert!(probes * 100 < messages, "{probes} probes");
+}
+
+#[test]
+fn lazy_pairs_still_repair_every_loss() {
+    let (mut group, messages) =
+        scatter(Weather { delay: 5, loss: 0.02, ..Weather::default() }, 500);
+    group.run(3000);
+    let completions: usize = group.ranks.iter().map(|rank| rank.completions.len()).sum();
+    assert_eq!(completions as u64, 2 * messages);
+}
