@@ -73,7 +73,11 @@ pub enum Query {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Finding {
     /// The paths that were asked for, and each that the kernel will ask for if it follows a link there.
-    Trail(Vec<(OsString, Sight)>),
+    Trail {
+        sights: Vec<(OsString, Sight)>,
+        /// The code among these is about to be opened.
+        needed: Vec<OsString>,
+    },
     /// Names, each with the file type bits of its mode.
     Names(Vec<(OsString, u32)>),
 }
@@ -88,6 +92,8 @@ pub enum Sight {
         is_target: bool,
         /// Absent if there are too many.
         names: Option<NameSet>,
+        /// As [`Finding::Names`], for some of the system's directories.
+        listing: Option<Vec<(OsString, u32)>>,
     },
     Link(OsString),
     /// A program or library, to be fetched by its hash.

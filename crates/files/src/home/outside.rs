@@ -1,6 +1,7 @@
 //! Answers a node's queries about paths outside the job's directories, and names each refusal.
 
 mod code;
+mod foresight;
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
@@ -30,9 +31,7 @@ const NAMED_REFUSALS_MAX: usize = 20;
 /// The most names in a [`NameSet`], which then takes 48 KiB.
 const NAME_SET_MAX: usize = 16 << 10;
 
-/// Python's largest directory has about 600 files, of which this takes 20 ms to hash and 150 KB to describe.
-const SMALL_FILES_MAX: usize = 700;
-const SMALL_FILE_BYTES_MAX: u64 = 512 << 10;
+type Trail = HashMap<OsString, Sight>;
 
 const LOCALES: &str = "/usr/lib/locale";
 
@@ -83,21 +82,8 @@ impl Server {
 impl Home {
     pub fn answer_query(&self, query: Query) -> io::Result<Answer> {
         let finding = match query {
-            Query::Find(paths) => {
-                let mut trail = self.trail(paths.iter().map(|path| Walk::to(path.as_ref())));
-                // The last is the one that a rank waits for.
-                if let Some(path) = paths.last().map(Path::new).filter(|path| is_system(path)) {
-                    self.add_small_files(path, &mut trail);
-                }
-                Finding::Trail(trail.into_iter().collect())
-            }
-            Query::FindStart => {
-                let paths = self.outside.start.lock().unwrap().clone();
-                let mut trail = self.trail(paths.iter().map(|path| Walk::from_root(path)));
-                let folders = paths.iter().filter(|path| path.starts_with(LOCALES));
-                folders.for_each(|path| self.add_small_files(path, &mut trail));
-                Finding::Trail(trail.into_iter().collect())
-            }
+            Query::Find(paths) => self.find(&paths),
+            Query::FindStart => self.find_start(),
             Query::List { path, own } => Finding::Names(self.names(path.as_ref(), &own)?),
             Query::Want { path, own } => return self.compare(path.as_ref(), own),
             Query::Change(path) => return Err(self.refuse_change(path.as_ref())),
@@ -155,43 +141,51 @@ impl Home {
         self.targets.hold(path) && !self.tree.hides(path) && !is_under(path, &KERNEL)
     }
 
-    fn trail(&self, walks: impl Iterator<Item = Walk>) -> HashMap<OsString, Sight> {
-        let (mut trail, asked) = (HashMap::new(), Instant::now());
-        for mut walk in walks {
-            while let Some(place) = walk.step() {
-                let goes_on = match trail
-                    .entry(place.clone().into())
-                    .or_insert_with(|| self.sight(&place, asked))
-                {
-                    Sight::Link(contents) => walk.turn(contents).is_some(),
-                    Sight::Directory { .. } => !self.tree.holds(&place),
-                    _ => false,
-                };
-                if !goes_on {
-                    break;
-                }
+    fn find(&self, paths: &[OsString]) -> Finding {
+        let (mut trail, mut needed) = (Trail::new(), Vec::new());
+        let ends = paths.iter().map(|path| self.add_trail(Walk::to(path.as_ref()), &mut trail));
+        // The last is the one that a rank waits for.
+        if let Some(wanted) = ends.collect::<Vec<_>>().pop() {
+            self.add_small_files(&wanted, &mut trail);
+            if let Some(Sight::Code(..)) = trail.get(wanted.as_os_str()) {
+                needed = self.add_needed(&wanted, &mut trail);
             }
         }
-        trail
+        Finding::Trail {
+            sights: trail.into_iter().collect(),
+            needed: needed.into_iter().map(Into::into).collect(),
+        }
     }
 
-    /// A program that enters one of the system's directories goes on to read files there: a locale's
-    /// dozen, or an interpreter's modules. Each would cost a round trip.
-    fn add_small_files(&self, directory: &Path, trail: &mut HashMap<OsString, Sight>) {
-        if !matches!(trail.get(directory.as_os_str()), Some(Sight::Directory { .. })) {
-            return;
+    fn find_start(&self) -> Finding {
+        let (mut trail, mut needed) = (Trail::new(), Vec::new());
+        for path in self.outside.start.lock().unwrap().clone() {
+            let real = self.add_trail(Walk::from_root(&path), &mut trail);
+            if real.starts_with(LOCALES) {
+                self.add_small_files(&real, &mut trail);
+            }
+            needed.push(real.into());
         }
-        let entries = directory.read_dir().into_iter().flatten().flatten();
-        let entries: Vec<_> = entries.take(SMALL_FILES_MAX + 1).collect();
-        if entries.len() > SMALL_FILES_MAX {
-            return;
-        }
-        let is_small = |file: Metadata| !file.is_dir() && file.len() <= SMALL_FILE_BYTES_MAX;
-        for entry in entries.iter().filter(|entry| entry.metadata().is_ok_and(is_small)) {
-            if let Ok(sight @ (Sight::Code(..) | Sight::Link(_))) = self.examine(&entry.path()) {
-                trail.insert(entry.path().into(), sight);
+        Finding::Trail { sights: trail.into_iter().collect(), needed }
+    }
+
+    /// Adds each place on a walk, and gives the one where it ends.
+    fn add_trail(&self, mut walk: Walk, trail: &mut Trail) -> PathBuf {
+        let asked = Instant::now();
+        while let Some(place) = walk.step() {
+            let goes_on = match trail
+                .entry(place.clone().into())
+                .or_insert_with(|| self.sight(&place, asked))
+            {
+                Sight::Link(contents) => walk.turn(contents).is_some(),
+                Sight::Directory { .. } => !self.tree.holds(&place),
+                _ => false,
+            };
+            if !goes_on {
+                break;
             }
         }
+        walk.at
     }
 
     fn sight(&self, path: &Path, asked: Instant) -> Sight {
@@ -243,6 +237,7 @@ impl Home {
                 stat: (&metadata).into(),
                 is_target: self.is_target(path),
                 names: self.name_set(path, &found, &metadata),
+                listing: None,
             };
             return Ok(root.map_or(directory, |root| Sight::Link(root.into())));
         }
@@ -342,6 +337,12 @@ impl Home {
             ));
         }
         Ok(names)
+    }
+
+    /// The names in one of the system's directories, if anybody may list it.
+    fn open_listing(&self, path: &Path) -> Option<Vec<(OsString, u32)>> {
+        let is_open = is_system(path) && is_public(path, &path.metadata().ok()?);
+        is_open.then(|| self.names(path, &[]).ok()).flatten()
     }
 
     /// Whether it is served, is on the way to something that is, or is code that anybody can read.

@@ -38,7 +38,7 @@ impl View {
         writer.send(&join_all(paths.iter().map(|path| self.prepare(path.as_ref()))).await).await
     }
 
-    async fn prepare(&self, path: &Path) -> Shown {
+    async fn prepare(self: &Arc<Self>, path: &Path) -> Shown {
         if is_setting(path) && self.own.find(path).is_ok() {
             return Shown::Own;
         }

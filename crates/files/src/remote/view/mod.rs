@@ -8,7 +8,7 @@ mod filesystem;
 mod own;
 mod sights;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -90,15 +90,20 @@ impl View {
     }
 
     /// Asks home about some paths, and gives its answer for the one that is `wanted`.
-    async fn learn(&self, query: Query, wanted: &Path) -> Result<Sight, i32> {
+    async fn learn(self: &Arc<Self>, query: Query, wanted: &Path) -> Result<Sight, i32> {
         let asked = (Instant::now(), self.session.fence.stamp());
-        let Answer::Found(Finding::Trail(trail)) = self.ask(query).await? else {
+        let Answer::Found(Finding::Trail { sights: trail, needed }) = self.ask(query).await? else {
             return Err(libc::EIO);
         };
+        let needed: HashSet<_> = needed.into_iter().collect();
         let (mut sights, mut found) = (self.sights.lock().unwrap(), Err(libc::EIO));
         for (place, sight) in trail {
             if place == wanted {
                 found = Ok(sight.clone());
+            }
+            if let (Sight::Code(_, cargo), true) = (&sight, needed.contains(&place)) {
+                let (view, cargo) = (self.clone(), cargo.clone());
+                tokio::spawn(async move { view.land(&cargo).await });
             }
             sights.learn(place.into(), sight, asked);
         }
@@ -109,7 +114,7 @@ impl View {
         self.sights.lock().unwrap().recall(path, &self.session.fence, Instant::now())
     }
 
-    async fn sight(&self, path: &Path) -> Result<Sight, i32> {
+    async fn sight(self: &Arc<Self>, path: &Path) -> Result<Sight, i32> {
         if let Some(sight) = self.recall(path) {
             return Ok(sight);
         }
@@ -151,6 +156,9 @@ impl View {
 
     /// A directory's names, each with the file type bits of its mode.
     async fn list(&self, path: &Path) -> Result<BTreeMap<OsString, u32>, i32> {
+        if let Some(Sight::Directory { listing: Some(names), .. }) = self.recall(path) {
+            return Ok(names.into_iter().collect());
+        }
         let mut names = if is_system(path) { BTreeMap::new() } else { self.own.list(path) };
         let inner = self.mount_points.iter().filter_map(|point| point.strip_prefix(path).ok());
         names.extend(inner.filter_map(|rest| Some((rest.iter().next()?.into(), libc::S_IFDIR))));

@@ -43,7 +43,7 @@ fn is_searched(path: &Path) -> bool {
 impl Known {
     /// A job keeps the system's files as it first saw them.
     fn is_fresh(&self, path: &Path, now: Instant) -> bool {
-        is_system(path) || now - self.asked.0 < TRUST_TIME
+        is_system(path) || path == "/usr" || now - self.asked.0 < TRUST_TIME
     }
 
     fn is_held(&self, now: Instant) -> bool {
@@ -119,7 +119,12 @@ mod tests {
             (Fence::create(&directory.path().join("fence")).unwrap(), Instant::now());
         let mut sights = Sights::default();
         let names = Some(NameSet::of(["there".into()].into_iter()));
-        let folder = Sight::Directory { stat: waypoint("/".as_ref()), is_target: false, names };
+        let folder = Sight::Directory {
+            stat: waypoint("/".as_ref()),
+            is_target: false,
+            names,
+            listing: None,
+        };
         sights.learn("/opt".into(), folder, (now, fence.stamp()));
         let mut is_absent = |path: &str, now| sights.recall(path.as_ref(), &fence, now).is_some();
         assert!(is_absent("/opt/flag", now) && !is_absent("/opt/there", now));
