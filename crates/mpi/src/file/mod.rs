@@ -180,8 +180,10 @@ impl File {
         self.on_first_rank(|| self.descriptor.resize(size, grow))
     }
 
+    /// A served file needs no sync to show others' writes. The kernel would also run a node's one by one,
+    /// at a round trip each.
     pub fn sync(&self) -> Result<()> {
-        self.descriptor.sync()
+        if self.descriptor.is_served() { self.descriptor.flush() } else { self.descriptor.sync() }
     }
 
     pub fn is_atomic(&self) -> bool {

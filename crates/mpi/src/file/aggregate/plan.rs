@@ -33,6 +33,9 @@ const SPARSENESS_MAX: u64 = 8;
 /// Where ranks read the same bytes more often than this, an owner would send too many copies.
 const OVERLAP_MAX: u64 = 4;
 
+/// One rank takes longer to write more than this than several take with the round trip.
+const GATHERED_BYTES_MAX: u64 = 64 << 20;
+
 /// What an owner holds in a round. A served file's read-ahead needs this much to fill a long link.
 const ROUND_BYTES: usize = 32 << 20;
 const CHUNK_BYTES_MIN: usize = 256 << 10;
@@ -67,8 +70,9 @@ impl Plan {
         let sample = view.strides(visible..visible + data.len().min(SAMPLE_BYTES));
         let runs: usize = sample.iter().map(|stride| stride.count).sum();
         let run_bytes = data.len().min(SAMPLE_BYTES) / runs.max(1);
+        let is_served = access.descriptor.is_served();
         let threshold = match direction {
-            _ if runs <= SERVED_READ.runs || !access.descriptor.is_served() => NEAR,
+            _ if !is_served => NEAR,
             Direction::Write => SERVED_WRITE,
             Direction::Read => SERVED_READ,
         };
@@ -82,16 +86,34 @@ impl Plan {
             data.len() as u64,
             !start,
             end,
+            (!is_served).into(),
         ];
-        let [wanted, tiny, data_bytes, not_start, end] = collective::maxima(communicator, own)?;
+        let [wanted, tiny, data_bytes, not_start, end, any_unserved] =
+            collective::maxima(communicator, own)?;
 
         let (extent, total) =
             (end.saturating_sub(!not_start), data_bytes.saturating_mul(communicator.size() as u64));
+        if direction == Direction::Write
+            && any_unserved == 0
+            && (1..=GATHERED_BYTES_MAX).contains(&total)
+        {
+            let domains = collective::domains(communicator);
+            if domains.iter().all(|&domain| domain == domains[0]) {
+                return Ok(Some(Plan::gather(communicator, data_bytes as usize)));
+            }
+        }
         let is_dense = extent / SPARSENESS_MAX <= total;
         let is_repeated = direction == Direction::Read && total / OVERLAP_MAX > extent;
         let survey = Survey { has_tiny_runs: tiny != 0, data_bytes: data_bytes as usize, extent };
         Ok((wanted != 0 && is_dense && !is_repeated)
             .then(|| Plan::new(communicator, direction, &survey)))
+    }
+
+    /// A node's messages wait a round trip for its writes, unless it alone uses the file and so has a lease.
+    /// A record of many variables would pay that for each, so rank 0 makes all the writes.
+    fn gather(communicator: &Communicator, chunk_bytes: usize) -> Plan {
+        let clients = (0..if communicator.rank == 0 { communicator.size() } else { 0 }).collect();
+        Plan { chunk_bytes, rounds: 1, owners: vec![0], stripe_bytes: STRIPE_BYTES_MIN, clients }
     }
 
     fn new(communicator: &Arc<Communicator>, direction: Direction, survey: &Survey) -> Plan {
