@@ -45,7 +45,12 @@ class Faults:
         yield event
         event["ended"] = time.time()
 
-    def _interrupt(self, kind: str, hosts: list[str], seconds: float, lethal: bool = False) -> None:
+    def interrupt(self, kind: str, hosts: list[str], seconds: float, **details: bool) -> None:
+        with self.interrupting(kind, hosts, **details):
+            time.sleep(seconds)
+
+    @contextmanager
+    def interrupting(self, kind: str, hosts: list[str], **details: bool) -> Iterator[None]:
         control, signal = self.lab.control, self.lab.signal_clients
         ways: dict[str, tuple[Callable[[str], object], Callable[[str], object]]] = {
             "kill daemon": (lambda host: control("kill", host, "--daemon"), lambda host: control("start", host)),
@@ -58,20 +63,29 @@ class Faults:
             "kill a rank": (lambda host: signal(host, "KILL", 1), lambda host: None),
         }
         strike, repair = ways[kind]
-        with self._noted(kind, hosts, lethal=lethal):
+        with self._noted(kind, hosts, **details):
             for host in hosts:
                 strike(host)
-            time.sleep(seconds)
+            yield
             for host in hosts:
                 repair(host)
 
-    def cut(self, domain: str, options: list[str], meanwhile: Callable[[], object]) -> None:
+    @contextmanager
+    def cutting(self, domain: str, options: list[str]) -> Iterator[None]:
         with self._noted("cut", [], domain=domain) as event:
             self.lab.control("cut", domain, *options)
             event["certain_from"] = time.time()
-            meanwhile()
+            yield
             event["certain_until"] = time.time()
             self.lab.control("heal")
+
+    def set_round_trip(self, domain: str, milliseconds: int | None) -> None:
+        """None is the lab's own."""
+        with self._noted("slow link", [domain]):
+            for end in ("--from", "--to"):
+                self.lab.control(
+                    "set", end, domain, "--rtt-ms", str(milliseconds or round(self.round_trip_seconds * 1000))
+                )
 
     def sever(self, node: str, address: str, seconds: float) -> None:
         """Parts a node from one neighbour, while all others still reach both."""
@@ -85,7 +99,8 @@ class Faults:
         seconds = draws.uniform(6, 12) if draws.random() < 0.1 else draws.uniform(0, 3)
         choice = draws.randrange(10)
         if choice < 4:
-            self.cut(domain, draws.choice([[], ["--one-way"]]), lambda: time.sleep(seconds))
+            with self.cutting(domain, draws.choice([[], ["--one-way"]])):
+                time.sleep(seconds)
         elif choice < 6:
             with self._noted("bad link", [domain, other]):
                 if choice == 4:
@@ -97,14 +112,14 @@ class Faults:
                 self.lab.control("heal")
         else:
             hosts = draws.sample(relays(domain), draws.choice([1, 1, 2, 3]))
-            self._interrupt(draws.choice(["kill", "wipe", "pause", "unplug"]), hosts, seconds)
+            self.interrupt(draws.choice(["kill", "wipe", "pause", "unplug"]), hosts, seconds)
 
     def strike_control(self, draws: random.Random) -> None:
         """The registrars, or the host of `run` and of the resize commands."""
         if draws.random() < 0.25:
-            return self._interrupt("unplug", ["home-login"], draws.uniform(0, 3))
+            return self.interrupt("unplug", ["home-login"], draws.uniform(0, 3))
         hosts = REGISTRARS if draws.random() < 0.15 else [draws.choice(REGISTRARS)]
-        self._interrupt(draws.choice(["kill", "pause", "unplug"]), hosts, draws.uniform(0, 3))
+        self.interrupt(draws.choice(["kill", "pause", "unplug"]), hosts, draws.uniform(0, 3))
         time.sleep(draws.uniform(0, 4))
 
     def strike_a_node(self, draws: random.Random) -> None:
@@ -115,11 +130,11 @@ class Faults:
                 time.sleep(BRIEF_SECONDS)
             elif not self.is_deadly or draws.random() < 0.4:
                 kind = draws.choice(["kill daemon", "kill daemon", "pause daemon", "pause", "unplug", "pause a rank"])
-                self._interrupt(kind, [node], draws.uniform(0, BRIEF_SECONDS))
+                self.interrupt(kind, [node], draws.uniform(0, BRIEF_SECONDS))
                 # Brief silences must not add up to a long one.
                 time.sleep(BRIEF_SECONDS)
             elif draws.random() < 0.75:
-                self._interrupt(
+                self.interrupt(
                     draws.choice(["kill", "wipe", "kill a rank", "kill a rank"]),
                     [node],
                     draws.uniform(0, 2),
@@ -127,12 +142,12 @@ class Faults:
                 )
             else:
                 kind = draws.choice(["pause", "unplug", "kill daemon"])
-                self._interrupt(kind, [node], draws.uniform(9, LETHAL_SECONDS), lethal=True)
+                self.interrupt(kind, [node], draws.uniform(9, LETHAL_SECONDS), lethal=True)
 
     def switch_off(self, nodes: list[str]) -> None:
         """For nodes that a resize has released. It is no excuse for any loss."""
         free = [node for node in nodes if self.locks[node].acquire(blocking=False)]
-        self._interrupt("wipe", free, 0)
+        self.interrupt("wipe", free, 0, is_released=True)
         for node in free:
             self.locks[node].release()
 

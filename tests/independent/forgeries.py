@@ -2,10 +2,11 @@
 
 import copy
 from collections.abc import Callable
+from math import inf
 from typing import Any
 
 from job import Plan
-from judge import RULES, Rule, collectives, endings, epochs, messages, processes, streams
+from judge import RULES, Rule, collectives, endings, epochs, messages, processes, rollbacks, streams
 from record import Entry, Facts, Record
 
 PLAN_TO_FORGE = Plan(
@@ -15,7 +16,7 @@ PLAN_TO_FORGE = Plan(
     sends="confirmed",
     has_send_timeout=False,
     bytes_max=100_000,
-    features=["collect", "baton", "ping-pong", "halo", "parts"],
+    features=["collect", "baton", "ping-pong", "halo", "parts", "notes"],
     ending="finish",
 )
 
@@ -39,6 +40,12 @@ def change(kind: str, word: int, text: str) -> Forgery:
 def turn_a_trial_round(record: Record) -> None:
     """A write that worked meets a read-only disk, or the reverse."""
     change("tried", 2, "0" if first(record, "tried").words[2] == "30" else "30")(record)
+
+
+def trespass_unhindered(record: Record) -> None:
+    record.account["has_private_files"] = True
+    entry = next(entry for entry in record.entries if entry.node.startswith("east"))
+    record.entries.append(entry._replace(kind="tried", words=["unnamed", entry.node, "0"]))
 
 
 def invent(*lines: str) -> Forgery:
@@ -121,7 +128,82 @@ def run_on_another_node(record: Record) -> None:
     record.entries[record.entries.index(entry)] = entry._replace(node="north-0")
 
 
-FORGERIES: list[tuple[Rule, Forgery]] = [
+def time_out(seconds: float, is_calm: bool) -> Forgery:
+    """The first send that timed out had waited this long."""
+
+    def forge(record: Record) -> None:
+        message = next(sent for sent in messages.ledger(Facts(record)).values() if sent.error == messages.TIMED_OUT)
+        assert message.completion
+        at = record.entries.index(message.completion)
+        record.entries[at] = message.completion._replace(time=message.post.time + seconds)
+        if is_calm:
+            record.account["faults"].clear()
+
+    return forge
+
+
+def drop_a_forgotten_message(record: Record) -> None:
+    facts = Facts(record)
+    sent = (sent for sent in messages.ledger(facts).values() if {sent.post.client, sent.receiver} <= facts.intact)
+    record.entries.remove(next(message.deliveries[0] for message in sent if message.forgotten and message.deliveries))
+
+
+def report_nothing_unknown(record: Record) -> None:
+    record.entries = [entry for entry in record.entries if entry.kind != "unknown"]
+
+
+def call_a_survivors_message_unknown(record: Record) -> None:
+    facts = Facts(record)
+    tag = next(tag for tag, message in messages.ledger(facts).items() if message.receiver in facts.intact)
+    invent(f"unknown with tag {tag}")(record)
+
+
+def hide_a_dead_sender(record: Record) -> None:
+    """In the first message from it, when no barrier has dropped it."""
+    facts = Facts(record)
+    sent = (sent for sent in messages.ledger(facts).values() if facts.members[sent.post.client] in facts.departures)
+    entry = next(message.deliveries[0] for message in sent if message.deliveries)
+    words = [*entry.words[:4], str(messages.UNDEFINED), *entry.words[5:]]
+    record.entries[record.entries.index(entry)] = entry._replace(words=words)
+
+
+def prolong_the_cuts(record: Record) -> None:
+    for cut in Facts(record).cuts:
+        cut["certain_until"] += 60
+
+
+def complete_a_send_to_the_mover(record: Record) -> None:
+    """At once, and from the domain that it left. There is such a send only if the scene hit its instant."""
+    facts = Facts(record)
+    mover = next(client for client in facts.members if facts.domains(client, 0, inf) == {"east", "home"})
+    sends = (sent for sent, _ in messages.sends_into_cuts(facts) if sent.post.time > facts.cuts[-1]["certain_from"])
+    sent = next(sent for sent in sends if sent.receiver == mover and sent.completion)
+    record.entries.append(sent.post._replace(kind="sent", words=[sent.post.words[0], "0"]))
+
+
+def take_back_all(record: Record) -> None:
+    """Just after the first snapshot."""
+    safe = next(snapshot["ended"] for snapshot in record.account["snapshots"] if snapshot["status"] == 0)
+    record.abandoned.append((safe + 1e-6, [entry._replace(time=0) for entry in record.entries[:2]]))
+
+
+def receive_from_an_abandoned_timeline(record: Record) -> None:
+    facts = Facts(record)
+    abandoned = {entry.values[0]: entry for _, entries in record.abandoned for entry in entries if entry.kind == "post"}
+    # The shortest messages have no room for anything that differs.
+    abandoned = {tag: post for tag, post in abandoned.items() if post.values[3] > 16}
+    entry = next(entry for entry in facts.of["received"] if entry.values[0] in abandoned)
+    words = [*entry.words[:5], *abandoned[entry.values[0]].words[3:5]]
+    record.entries[record.entries.index(entry)] = entry._replace(words=words)
+
+
+def write_on_in_an_abandoned_timeline(record: Record) -> None:
+    record.entries += record.abandoned[0][1][-1:]
+
+
+Forgeries = list[tuple[Rule, Forgery]]
+
+OF_A_DRAWN_JOB: Forgeries = [
     (messages.what_arrives_was_sent, change("received", 6, "1")),
     (messages.what_arrives_was_sent, change("received", 0, "0")),
     (messages.a_message_has_at_most_one_fate, repeat("received")),
@@ -158,6 +240,10 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (streams.output_is_whole_and_in_order, lambda record: record.stdout.append(record.stdout.pop() + "z")),
     (streams.files_hold_every_write_once, lambda record: record.files.update(common=record.files["common"] * 2)),
     (streams.files_hold_every_write_once, lambda record: record.files.pop("own-0")),
+    (streams.files_hold_the_last_timeline, change("line", 1, "-1")),
+    (streams.a_write_comes_before_a_later_message, change("saw", 3, "0")),
+    (streams.a_write_comes_before_a_later_message, change("saw", 4, "0")),
+    (streams.a_write_comes_before_a_later_message, change("saw", 5, "0")),
     (streams.a_file_is_read_on_at_the_same_byte, repeat("read")),
     (streams.a_file_is_read_on_at_the_same_byte, invent("read 1000 0 0")),
     (streams.input_goes_on_at_the_same_byte, repeat("input")),
@@ -166,7 +252,11 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (processes.clocks_neither_go_back_nor_leap, change("clocks", 2, "-1000")),
     (processes.memory_stays_as_it_was_left, change("memory", 1, "-1")),
     (processes.only_a_remote_nodes_own_disk_is_read_only, turn_a_trial_round),
-    (processes.only_a_remote_nodes_own_disk_is_read_only, lambda record: record.account.update(has_private_files=not record.account["has_private_files"])),
+    (processes.only_a_remote_nodes_own_disk_is_read_only, trespass_unhindered),
+    (processes.a_file_keeps_its_identity, change("identity", 0, "-1")),
+    (processes.a_temporary_file_follows_its_rank, change("temporary", 1, "-1")),
+    (endings.the_exit_status_is_true, invent("tried unnamed east-0 30")),
+    (rollbacks.a_rollback_is_announced, lambda record: record.abandoned.append((0, record.entries[:1]))),
     (endings.nothing_hangs, lambda record: last_done(record, "leave").update(status=4)),
     (endings.no_daemon_crashes, lambda record: record.account["crashed"].append("home-0")),
     (endings.nobody_dies_without_cause, call_a_leave_a_death),
@@ -177,12 +267,40 @@ FORGERIES: list[tuple[Rule, Forgery]] = [
     (endings.the_dead_are_fenced, hear_from_the_dead),
 ]
 
+OF_AN_AIMED_JOB: Forgeries = [
+    (messages.a_send_times_out_only_in_a_fault, time_out(0.1, is_calm=False)),
+    (messages.a_send_times_out_only_in_a_fault, time_out(2, is_calm=True)),
+    (messages.no_message_is_lost, drop_a_forgotten_message),
+    (messages.a_send_fails_only_for_cause, change("freed", 1, "112")),
+    (messages.a_message_for_the_dead_is_reported, report_nothing_unknown),
+    (messages.a_message_for_the_dead_is_reported, call_a_survivors_message_unknown),
+    (messages.a_status_names_the_sender, hide_a_dead_sender),
+    (messages.no_send_succeeds_across_a_cut, complete_a_send_to_the_mover),
+    (collectives.no_call_gives_across_a_cut, prolong_the_cuts),
+]
 
-def overlooked(clean: Record) -> list[str]:
-    missed = [f"{rule.__name__} has no forgery" for rule in set(RULES) - {rule for rule, _ in FORGERIES}]
-    for number, (rule, forge) in enumerate(FORGERIES):
-        account = copy.deepcopy(clean.account)
-        record = Record(account, [*clean.entries], clean.stdin, [*clean.stdout], clean.stderr, {**clean.files})
+OF_A_RECOVERING_JOB: Forgeries = [
+    (rollbacks.only_a_loss_causes_a_rollback, lambda record: record.account["faults"].clear()),
+    (rollbacks.only_a_loss_causes_a_rollback, lambda record: record.account["plan"].update(snapshots="off")),
+    (rollbacks.a_rollback_is_announced, lambda record: record.stderr.clear()),
+    (rollbacks.a_safe_snapshot_is_kept, take_back_all),
+    (messages.what_arrives_was_sent, receive_from_an_abandoned_timeline),
+    (epochs.one_copy_of_a_rank_runs, write_on_in_an_abandoned_timeline),
+    (
+        epochs.outcomes_are_true,
+        lambda record: last_done(record, "shrink").update(words=["shrink", "home", "--abandon"]),
+    ),
+]
+
+FORGERIES = {"drawn": OF_A_DRAWN_JOB, "aimed": OF_AN_AIMED_JOB, "recovering": OF_A_RECOVERING_JOB}
+
+
+def overlooked(clean: Record, kind: str) -> list[str]:
+    forged = {rule for forgeries in FORGERIES.values() for rule, _ in forgeries}
+    missed = [f"{rule.__name__} has no forgery" for rule in set(RULES) - forged]
+    for number, (rule, forge) in enumerate(FORGERIES[kind]):
+        parts = {name: copy.copy(part) for name, part in vars(clean).items()}
+        record = Record(**parts | {"account": copy.deepcopy(clean.account)})
         forge(record)
         if not any(rule(Facts(record))):
             missed.append(f"forgery {number}, for {rule.__name__}")

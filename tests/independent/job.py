@@ -9,20 +9,24 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from faults import Faults
+from follower import Follower
 from lab import DOMAINS, DONE, REFUSED, Lab, eventually
-from record import archives
+from record import SEND_TIMEOUT_SECONDS, archives
 
 INPUT = "".join(f"{number}," for number in range(10_000))
 # Each domain's ranks, for every two of its nodes.
 SHAPES = [(2, 2, 1), (6,), (4, 4, 4), (1, 6, 1)]
 # A node that sends a little to each of this many others does so by way of a relay.
 SCATTERED_NODES = 16
+
+Actor = Callable[["Job", random.Random, threading.Event], None]
 
 
 @dataclass
@@ -38,6 +42,9 @@ class Plan:
     ending: str
     has_two_operators: bool = False
     murmurs: bool = False
+    snapshots: str = "off"
+    loses_nodes: bool = False
+    plays_scenes: bool = False
 
     @staticmethod
     def draw(draws: random.Random, nodes_each: int) -> "Plan":
@@ -68,7 +75,36 @@ class Plan:
             plan.murmurs = True
             # A second thread would be waiting all the time.
             plan.features = [feature for feature in plan.features if feature != "thread"]
+        # From a stream of their own, so that a seed keeps the rest of its jobs and their faults.
+        extras = random.Random(str(plan))
+        plan.features += ["notes"] * (extras.random() < 0.7) + ["trespass"] * (extras.random() < 0.2)
+        if not (is_elastic or plan.is_deadly or plan.ending == "lose a node"):
+            plan.snapshots = extras.choice(["off", "auto", "2"])
         return plan
+
+    @staticmethod
+    def draw_recovering(draws: random.Random, nodes_each: int) -> "Plan":
+        """A spawn leaves a job without a snapshot for a moment."""
+        while (plan := Plan.draw(draws, nodes_each)).is_elastic or plan.is_deadly or "spawn" in plan.features:
+            pass
+        # At home, `auto` takes none.
+        snapshots = draws.choice(["auto", "2"]) if len(plan.places) > 1 else "2"
+        ending = "finish" if plan.ending == "lose a node" else plan.ending
+        return replace(plan, snapshots=snapshots, loses_nodes=True, ending=ending)
+
+    @staticmethod
+    def draw_aimed(draws: random.Random, nodes_each: int) -> "Plan":
+        return Plan(
+            places={"home": 2, "east": 3, "west": 2},
+            is_elastic=True,
+            is_deadly=True,
+            sends="confirmed",
+            has_send_timeout=True,
+            bytes_max=draws.choice([300, 100_000]),
+            features=[feature for feature in ("collect", "hand-over") if draws.random() < 0.5],
+            ending="finish",
+            plays_scenes=True,
+        )
 
 
 class Job:
@@ -77,6 +113,7 @@ class Job:
         self.logs, self.work = folder / "logs", lab.work / folder.name
         self.faults = Faults(lab, round_trip_seconds, plan.is_deadly)
         self.resizes: list[dict[str, Any]] = []
+        self.snapshots: list[dict[str, Any]] = []
         self.signalled = float("inf")
         self.logs.mkdir(parents=True)
         self.work.mkdir()
@@ -88,13 +125,18 @@ class Job:
         self.disk = tempfile.TemporaryDirectory(prefix="independent-", dir="/var/tmp", ignore_cleanup_errors=True)
         scratch = Path(self.disk.name) / "scratch"
         scratch.mkdir()
+        # Beside the job's folder, so that it is each cloud node's own on a lab with private files.
+        self.temporary = lab.work / f"{self.name}-temporary"
+        self.temporary.mkdir()
+        self.follower = Follower(self.logs, folder / "abandoned")
 
         line = ["run", "--name", self.name, "--label", "--files", str(self.logs), "--sends", plan.sends]
-        line += ["--elastic"] * plan.is_elastic + ["--send-timeout", "0.7"] * plan.has_send_timeout
-        line += ["--snapshots", "off"] * lab.has_snapshots
+        line += ["--elastic"] * plan.is_elastic + ["--send-timeout", str(SEND_TIMEOUT_SECONDS)] * plan.has_send_timeout
+        line += ["--snapshots", plan.snapshots] * lab.has_snapshots
         # Clients tell where they are by their host name, which a moved rank would otherwise keep.
         line += ["--genv", "CAUSEWAY_REAL_NODES=1"]
-        line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}", "--genv", f"UNNAMED={scratch.parent}"]
+        line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}", "--genv", f"TMPDIR={self.temporary}"]
+        line += ["--genv", f"UNNAMED={scratch.parent}"] * ("trespass" in plan.features)
         line += ["--on", ",".join(f"{domain}:{ranks}" for domain, ranks in plan.places.items())]
         line += ["-n", str(sum(plan.places.values())), "./client", str(self.logs), str(plan.bytes_max), *plan.features]
         with open(folder / "stdin") as stdin, open(folder / "stdout", "w") as stdout:
@@ -164,7 +206,7 @@ class Job:
             else:
                 resize["occupied"] = [node for node in released if self.lab.has_clients(node)]
 
-    def disturb(self, draws: random.Random, seconds: float) -> None:
+    def disturb(self, draws: random.Random, seconds: float, more: list[Actor]) -> None:
         end = threading.Event()
 
         def keep_resizing(draws: random.Random) -> None:
@@ -183,6 +225,7 @@ class Job:
             for _ in range(1 + self.plan.has_two_operators):
                 actors.append(pool.submit(keep_resizing, random.Random(draws.random())))
             actors.append(pool.submit(keep_murmuring, random.Random(draws.random())))
+            actors += [pool.submit(actor, self, random.Random(draws.random()), end) for actor in more]
             try:
                 self.run.wait(seconds)
             except subprocess.TimeoutExpired:
@@ -214,7 +257,8 @@ class Job:
             time.sleep(1)
             outcome = None if "spawn" in self.plan.features else REFUSED
             way = draws.choice([[], ["--one-way"]])
-            self.faults.cut(target, way, lambda: self.resize("move", "0:home", expected=outcome))
+            with self.faults.cutting(target, way):
+                self.resize("move", "0:home", expected=outcome)
             (self.logs / "linger").unlink()
             self.settle()
         if self.plan.is_elastic and not self.has_ended():
@@ -263,6 +307,7 @@ class Job:
 
     def save(self, hang: str | None) -> None:
         """Adds what only the driver saw, and the job's files as home has them."""
+        self.follower.stop()
         account = {
             "plan": asdict(self.plan),
             "status": self.run.poll(),
@@ -270,6 +315,9 @@ class Job:
             "crashed": self.lab.crashed(),
             "threads": hang and self.lab.threads(),
             "has_private_files": self.lab.has_private_files,
+            "nodes_each": self.lab.nodes_each,
+            "unnamed": self.disk.name,
+            "snapshots": self.snapshots,
             "signalled": self.signalled,
             "faults": self.faults.events,
             "resizes": self.resizes,
@@ -278,6 +326,7 @@ class Job:
         }
         (self.folder / "account.json").write_text(json.dumps(account, indent=1))
         self.disk.cleanup()
+        shutil.rmtree(self.temporary)
         for archive in self.work.glob("archive-*"):
             archive.unlink()
         shutil.move(self.work, self.folder / "files")

@@ -37,6 +37,7 @@ def relays(domain: str) -> list[str]:
 class Lab:
     def __init__(self, causeway: Path, root: Path, nodes_each: int, options: list[str]) -> None:
         self.causeway, self.folder, self.work = causeway, root / "lab", root / "work"
+        self.nodes_each = nodes_each
         self.has_private_files = "--private-files" in options
         self.work.mkdir()
         self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
@@ -109,7 +110,7 @@ class Lab:
 
     def neighbours(self, node: str) -> list[str]:
         """The addresses of its domain's relays, and of the next node."""
-        number = (int(node.split("-")[1]) + 1) % (len(self.nodes) // len(DOMAINS))
+        number = (int(node.split("-")[1]) + 1) % self.nodes_each
         return [f"10.0.0.{10 + relay}" for relay in range(3)] + [f"10.0.1.{1 + number}"]
 
     def unplug(self, host: str, peers: str = "0.0.0.0/0") -> None:

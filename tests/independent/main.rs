@@ -25,3 +25,13 @@ fn a_fixed_size_job_with_remote_files_and_large_messages_keeps_the_promises() {
 fn an_elastic_job_that_loses_nodes_where_udp_is_blocked_keeps_the_promises() {
     check("--seed 11");
 }
+
+#[test]
+fn faults_at_the_worst_instants_keep_the_promises_and_every_forgery_fails() {
+    check("--seed 0 --kind aimed --forge");
+}
+
+#[test]
+fn a_job_that_loses_nodes_and_a_cloud_keeps_the_promises_and_every_forgery_fails() {
+    check("--seed 0 --kind recovering --forge");
+}

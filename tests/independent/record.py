@@ -2,12 +2,15 @@
 
 import json
 import random
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
+
+SEND_TIMEOUT_SECONDS = 0.7
 
 
 @cache
@@ -40,6 +43,8 @@ class Record:
     stdout: list[str]
     stderr: list[str]
     files: dict[str, str]
+    # Each stretch that was taken out of a client's log, after the time at which that was noticed.
+    abandoned: list[tuple[float, list[Entry]]]
 
     @staticmethod
     def read(folder: Path) -> "Record":
@@ -50,7 +55,7 @@ class Record:
             # A kill can interrupt the last write.
             for line in text(path).split("\n")[:-1]:
                 number, time, node, kind, *words = line.split(" ")
-                yield Entry(int(path.stem), int(number), float(time), node, kind, words)
+                yield Entry(int(path.name.split(".")[0]), int(number), float(time), node, kind, words)
 
         files = [*(folder / "files").glob("own-*"), *(folder / "files").glob("common")]
         return Record(
@@ -60,6 +65,9 @@ class Record:
             stdout=text(folder / "stdout").splitlines(),
             stderr=text(folder / "stderr").splitlines(),
             files={path.name: text(path) for path in files},
+            abandoned=[
+                (float(path.name.partition(".")[2]), [*entries(path)]) for path in (folder / "abandoned").iterdir()
+            ],
         )
 
 
@@ -91,6 +99,8 @@ class Facts:
             for call, step, first, size in (entry.values for entry in self.of["call"])
             if step in self.worlds
         }
+        self.times = {client: [entry.time for entry in log] for client, log in self.logs.items()}
+        self.cuts = [fault for fault in self.faults if "certain_until" in fault]
         self.members: dict[int, str] = {}
         for entry in self.of["barrier"]:
             epoch, rank = map(int, entry.words[:2])
@@ -119,6 +129,20 @@ class Facts:
 
     def departure(self, member: str) -> str | None:
         return self.epochs[self.departures[member]]["change"] if member in self.departures else None
+
+    def domains(self, client: int, began: float, ended: float) -> set[str]:
+        """Where a client may have been between these times."""
+        first, last = bisect_right(self.times[client], began) - 1, bisect_left(self.times[client], ended)
+        return {entry.node.split("-")[0] for entry in self.logs[client][max(first, 0) : last + 1]}
+
+    def cut_between(self, one: int, other: int, began: float, ended: float) -> dict[str, Any] | None:
+        """A cut that certainly parted two clients from the first time to the second, or else to its own end."""
+        for cut in self.cuts:
+            if cut["certain_from"] < began < cut["certain_until"]:
+                places = [self.domains(client, began, min(ended, cut["certain_until"])) for client in (one, other)]
+                if {cut["domain"]} in places and any(cut["domain"] not in found for found in places):
+                    return dict(cut)
+        return None
 
     def lethal_faults(self, node: str, time: float) -> list[dict[str, Any]]:
         """Those on this node that fell between this time and the end of the resize that was then running."""

@@ -11,6 +11,8 @@
 /* The world as of the last barrier. Clients are numbered by the order in which they made their logs. */
 struct world {
     int step, rank, size;
+    /* What FOLDER/scene named as this step began, or 0. */
+    int scene;
     int clients[RANKS_MAX];
     /* The first letter of each rank's host name. */
     int domains[RANKS_MAX];
@@ -19,13 +21,21 @@ struct world {
 extern struct world world;
 extern int me;
 
+/* main.c */
+/* Says whether FOLDER/NAME exists. */
+int is_told(const char *name);
+
 /* log.c */
 void open_log(const char *folder);
 void record(const char *format, ...) __attribute__((format(printf, 1, 2)));
 int class_of(int code);
 /* Records an error, and says whether there was none. */
 int succeeded(const char *call, int code);
+/* Records `errno` unless all is well. */
+void require(int is_well, const char *call);
 double now(void);
+/* Differs when a rollback makes a client do the same again, so that what is left of the first time shows. */
+uint32_t salt(void);
 uint64_t mix(uint64_t value);
 /* The client's own random number below `bound`. */
 unsigned draw(unsigned bound);
@@ -36,8 +46,9 @@ uint32_t digest(const void *bytes, size_t length);
 void start_messages(int bytes_max, int collects_returns);
 void exchange_until(MPI_Request *request, int *code);
 void exchange_once(void);
+void send_after_a_silence(void);
 void murmur_once(void);
-int play_ping_pong(void);
+int play_ping_pong(int passes_notes);
 void exchange_halos(void);
 void start_second_thread(void);
 void join_second_thread(void);
@@ -47,6 +58,7 @@ void record_open_receives(void);
 /* collectives.c */
 int call_collectives(void);
 void call_collectives_in_parts(void);
+void give_one_way(int kind);
 void open_window(void);
 void take_a_ticket(void);
 void close_window(void);
@@ -61,9 +73,15 @@ void write_baton(void);
 void read_baton(void);
 void read_archives(void);
 
+/* notes.c */
+void leave_a_note(const char *occasion);
+void read_a_note(const char *occasion, int writer);
+
 /* process.c */
 void read_clocks(void);
 void churn_memory(void);
 void try_the_disk(void);
+void identify_files(void);
+void rewrite_temporary_file(void);
 
 #endif

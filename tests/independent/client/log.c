@@ -30,6 +30,8 @@ double now(void) {
     return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
+uint32_t salt(void) { return mix(now() * 1e6); }
+
 /* The time is read before the host, so a record never shows a host that the client had left by then. */
 void record(const char *format, ...) {
     static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
@@ -57,6 +59,10 @@ int class_of(int code) {
 int succeeded(const char *call, int code) {
     if (code != MPI_SUCCESS) record("failed %s %d %d", call, class_of(code), world.step);
     return code == MPI_SUCCESS;
+}
+
+void require(int is_well, const char *call) {
+    if (!is_well) record("errno %s %d", call, errno);
 }
 
 uint64_t mix(uint64_t value) {

@@ -1,4 +1,4 @@
-/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [parts] [thread] [window] [spawn] [baton]
+/* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [parts] [thread] [window] [spawn] [baton] [notes]
  *
  * Logs to FOLDER, and steps until the file FOLDER/order says how to end. A step that meets an error is given up,
  * and the next barrier begins a new one. */
@@ -11,6 +11,10 @@
 #include "causeway.h"
 #include "client.h"
 
+/* The scenes before this one are the kinds of collective call that only give. */
+#define SILENCE_SCENE 6
+#define EARLY_SENDS_ROOM (4 << 20)
+
 struct world world;
 static char **words;
 static volatile sig_atomic_t signals;
@@ -18,6 +22,21 @@ static volatile sig_atomic_t signals;
 static int has(const char *option) {
     for (char **word = words; *word; word++)
         if (!strcmp(*word, option)) return 1;
+    return 0;
+}
+
+int is_told(const char *name) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/%s", words[1], name);
+    return !access(path, F_OK);
+}
+
+static int named_scene(void) {
+    char name[16];
+    for (int scene = 1; scene <= SILENCE_SCENE && is_told("scene"); scene++) {
+        sprintf(name, "scene/%d", scene);
+        if (is_told(name)) return scene;
+    }
     return 0;
 }
 
@@ -60,7 +79,7 @@ static void hand_over(void) {
 /* Passes the barrier, and learns who is in the world and whether to finish. */
 static int meet(int *finishes) {
     struct {
-        int client, domain, step, finishes;
+        int client, domain, step, finishes, scene;
     } mine, all[RANKS_MAX];
     int epoch;
     char host[64];
@@ -75,7 +94,9 @@ static int meet(int *finishes) {
     /* Every pass counts, also one that is given up, so that no two steps share a number. */
     gethostname(host, sizeof host);
     mine.client = me, mine.domain = host[0], mine.step = ++world.step, mine.finishes = obey_order();
-    if (!succeeded("Allgather", MPI_Allgather(&mine, 4, MPI_INT, all, 4, MPI_INT, MPI_COMM_WORLD))) return 0;
+    mine.scene = named_scene();
+    if (!succeeded("Allgather", MPI_Allgather(&mine, 5, MPI_INT, all, 5, MPI_INT, MPI_COMM_WORLD))) return 0;
+    world.scene = all[0].scene;
     char list[RANKS_MAX * 8];
     for (int rank = 0, length = 0; rank < world.size; rank++) {
         world.clients[rank] = all[rank].client;
@@ -90,14 +111,22 @@ static int meet(int *finishes) {
 
 /* While FOLDER/NAME exists no collective call begins, and so none can keep sends out of a cut, or make a rank wait. */
 static void linger(const char *name, void (*exchange)(void)) {
-    char path[4096];
-    snprintf(path, sizeof path, "%s/%s", words[1], name);
-    while (!access(path, F_OK)) exchange();
+    while (is_told(name)) exchange();
+}
+
+/* All wait until the scene's name is taken away, so that it begins at an instant of the driver's choice. */
+static void play_scene(void) {
+    record("waiting");
+    while (named_scene() == world.scene) usleep(5000);
+    if (world.scene == SILENCE_SCENE) send_after_a_silence();
+    else give_one_way(world.scene - 1);
 }
 
 static void step(void) {
     MPI_Request request;
     int passes_baton = has("baton") && world.step % 5 == 0, code;
+    int passes_notes = has("notes") && world.step % 3 == 1, noter = mix(world.step + 13) % world.size;
+    if (world.scene) play_scene();
     if (has("thread") && world.step == 1) start_second_thread();
     write_streams();
     read_input();
@@ -105,15 +134,19 @@ static void step(void) {
     read_clocks();
     churn_memory();
     try_the_disk();
+    rewrite_temporary_file();
+    if (world.step % 4 == 1) identify_files();
     if (passes_baton) write_baton();
     linger("linger", exchange_once);
     linger("murmur", murmur_once);
+    if (passes_notes && world.rank == noter) leave_a_note("barrier");
     if (!succeeded("Ibarrier", MPI_Ibarrier(MPI_COMM_WORLD, &request))) return;
     exchange_until(&request, &code);
     if (!succeeded("Ibarrier", code)) return;
+    if (passes_notes) read_a_note("barrier", world.clients[noter]);
     if (passes_baton) read_baton();
     if (!call_collectives()) return;
-    if (has("ping-pong") && world.step % 4 == 0 && !play_ping_pong()) return;
+    if (has("ping-pong") && world.step % 4 == 0 && !play_ping_pong(has("notes"))) return;
     if (has("halo") && world.step % 4 == 2) exchange_halos();
     if (has("parts") && world.step % 2) call_collectives_in_parts();
     if (has("window") && world.step % 3 == 0) take_a_ticket();
@@ -132,7 +165,7 @@ int main(int count, char **arguments) {
     if (parent != MPI_COMM_NULL) {
         be_a_child(parent);
     } else {
-        int bytes_max = atoi(words[2]), room = 8 * (bytes_max + MPI_BSEND_OVERHEAD), finishes = 0;
+        int bytes_max = atoi(words[2]), room = 8 * (bytes_max + MPI_BSEND_OVERHEAD) + EARLY_SENDS_ROOM, finishes = 0;
         MPI_Buffer_attach(malloc(room), room);
         start_messages(bytes_max, has("collect"));
         open_streams();

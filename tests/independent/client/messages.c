@@ -41,10 +41,11 @@ static void handle(MPI_Comm *comm, int *code, ...) {
     char text[MPI_MAX_ERROR_STRING];
     int length;
     (void)comm;
-    if (class_of(*code) != CAUSEWAY_ERR_RETURNED_EARLIER) return;
+    int is_unknown = class_of(*code) == CAUSEWAY_ERR_UNKNOWN_EARLIER;
+    if (class_of(*code) != CAUSEWAY_ERR_RETURNED_EARLIER && !is_unknown) return;
     MPI_Error_string(*code, text, &length);
     for (char *end; (end = strchr(text, '\n'));) *end = ' ';
-    record("handled %s", text);
+    record("%s %s", is_unknown ? "unknown" : "handled", text);
 }
 
 void start_messages(int largest, int collects) {
@@ -70,7 +71,7 @@ static struct head *compose(int lane, int rank, int bytes, int synchronous, int 
     struct head *payload = malloc(bytes);
     int serial = ++serials, tag = me << SERIAL_BITS | serial;
     if (serial >> SERIAL_BITS || me >> (28 - SERIAL_BITS)) exit(70);
-    fill(payload, bytes, tag);
+    fill(payload, bytes, tag + salt());
     *payload = (struct head){tag, bytes, is_last};
     record("post %d %d %d %d %u %d", tag, lane, world.clients[rank], bytes, digest(payload, bytes), synchronous);
     return payload;
@@ -92,6 +93,22 @@ static int post_send_of(int bytes, int synchronous, int rank, int is_last) {
 }
 
 static int post_send(int rank, int is_last) { return post_send_of(draw_size(), draw(12) == 0, rank, is_last); }
+
+/* A send that cannot tell of a failure later. Nothing says when a freed one is over, so its buffer is kept for good. */
+static void send_and_forget(int rank) {
+    int bytes = BYTES_MIN + draw(200), code;
+    struct head *payload = compose(0, rank, bytes, 0, 0);
+    MPI_Request request;
+    if (draw(2)) {
+        code = MPI_Bsend(payload, bytes, MPI_BYTE, rank, payload->tag, MPI_COMM_WORLD);
+        record("buffered %d %d", payload->tag, class_of(code));
+        free(payload);
+    } else {
+        code = MPI_Isend(payload, bytes, MPI_BYTE, rank, payload->tag, MPI_COMM_WORLD, &request);
+        if (code == MPI_SUCCESS) code = MPI_Request_free(&request);
+        record("freed %d %d", payload->tag, class_of(code));
+    }
+}
 
 /* Gives the number still open. A finished send's buffer is overwritten, as a program's would be. */
 static int test_sends(void) {
@@ -186,7 +203,8 @@ static void flood(int rank) {
 void exchange_until(MPI_Request *request, int *code) {
     static int deaf_until;
     if (draw(3) == 0 && deaf_until <= world.step) deaf_until = world.step + (draw(10) ? 1 : 12);
-    int is_deaf = world.step < deaf_until;
+    int is_deaf = world.step < deaf_until || is_told("deaf");
+    if (draw(2)) send_and_forget(draw(world.size));
     if (draw(100) == 0) flood(draw(world.size));
     for (int done = 0, pass = 0; !done; pass++) {
         collect_returns();
@@ -204,13 +222,46 @@ void exchange_until(MPI_Request *request, int *code) {
     }
 }
 
+/* With receives that name their sender. */
+static void take_backlog(void) {
+    for (int rank = 0; rank < world.size; rank++) {
+        MPI_Status status;
+        int found = 0;
+        while (succeeded("Iprobe", MPI_Iprobe(rank, MPI_ANY_TAG, MPI_COMM_WORLD, &found, &status)) && found) {
+            long order = receives_posted++;
+            int code = MPI_Recv(scratch, bytes_max, MPI_BYTE, rank, MPI_ANY_TAG, MPI_COMM_WORLD, &status);
+            if (code == MPI_SUCCESS) record_receipt(0, order, world.step, &status, scratch);
+            else record("unreceived %ld %d %d", order, world.clients[rank], class_of(code));
+        }
+    }
+}
+
 /* Slowly, so that there is always room for another send. */
 void exchange_once(void) {
+    static int was_deaf;
+    int is_deaf = is_told("deaf");
     post_send(draw(world.size), 0);
+    if (draw(4) == 0) send_and_forget(draw(world.size));
     test_sends();
-    test_receives();
-    while (take_arrival()) continue;
+    if (!is_deaf) {
+        test_receives();
+        if (was_deaf) take_backlog();
+        while (take_arrival()) continue;
+    }
+    was_deaf = is_deaf;
     usleep(40000);
+}
+
+static void send_to_all(int synchronous, double then_wait_seconds) {
+    for (int rank = 0; rank < world.size; rank++) post_send_of(BYTES_MIN, synchronous, rank, 0);
+    for (double until = now() + then_wait_seconds; now() < until; usleep(10000)) test_sends();
+}
+
+/* Synchronous sends wait for their receives, past the time-out and with nothing else on the way. Then others follow. */
+void send_after_a_silence(void) {
+    for (int used_up = 0; used_up < RECEIVES; used_up++) send_to_all(0, 0.05);
+    send_to_all(1, 2);
+    send_to_all(0, 0.5);
 }
 
 /* A little for every rank, and no waiting: what a node sends by way of a relay even inside its domain. Now and then
@@ -230,7 +281,7 @@ void murmur_once(void) {
 
 /* Blocking calls between pairs. A receive from any source fails once a member has died, so nobody
  * waits for a partner that has given the step up. */
-int play_ping_pong(void) {
+int play_ping_pong(int passes_notes) {
     MPI_Comm lane;
     int partner = world.rank ^ (1 + mix(world.step) % 3), is_well = 1;
     if (!succeeded("Comm_dup", MPI_Comm_dup(MPI_COMM_WORLD, &lane))) return 0;
@@ -238,6 +289,7 @@ int play_ping_pong(void) {
     for (int stroke = 0; stroke < strokes && is_well; stroke++) {
         if (stroke % 2 == (world.rank < partner)) {
             int bytes = draw_size();
+            if (passes_notes && stroke < 2) leave_a_note("message");
             struct head *payload = compose(world.step, partner, bytes, 0, 0);
             /* A large one is buffered, so that a partner that never receives cannot hold this client. */
             int code = (bytes <= 4096 ? MPI_Send : MPI_Bsend)(payload, bytes, MPI_BYTE, partner, payload->tag, lane);
@@ -248,6 +300,7 @@ int play_ping_pong(void) {
             MPI_Status status;
             is_well = succeeded("Recv", MPI_Recv(scratch, bytes_max, MPI_BYTE, MPI_ANY_SOURCE, MPI_ANY_TAG, lane, &status));
             if (is_well) record_receipt(world.step, receives_posted++, world.step, &status, scratch);
+            if (is_well && passes_notes && stroke < 2) read_a_note("message", world.clients[partner]);
         }
     }
     MPI_Comm_free(&lane);

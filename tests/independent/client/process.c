@@ -1,5 +1,6 @@
 /* What a process takes along when it moves, and what it finds on each node. */
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -76,6 +77,26 @@ static void try_to_write(const char *what, const char *folder) {
 }
 
 void try_the_disk(void) {
-    try_to_write("unnamed", getenv("UNNAMED"));
+    if (getenv("UNNAMED")) try_to_write("unnamed", getenv("UNNAMED"));
     try_to_write("scratch", getenv("SCRATCH"));
+}
+
+/* By name, and through a descriptor that has been open all along. */
+void identify_files(void) {
+    static int file;
+    struct stat named = {0}, opened = {0};
+    if (!file) file = open("archive-0", O_RDONLY);
+    require(!stat("archive-0", &named) && !fstat(file, &opened), "identity");
+    record("identity %lu %lu %lu %lu", named.st_dev, named.st_ino, opened.st_dev, opened.st_ino);
+}
+
+/* Records what it finds, and what it leaves. The file is closed between steps. */
+void rewrite_temporary_file(void) {
+    char path[4096];
+    uint32_t found = 0, left = salt();
+    snprintf(path, sizeof path, "%s/of-%d", getenv("TMPDIR"), me);
+    int file = open(path, O_RDWR | O_CREAT, 0600);
+    int is_read = pread(file, &found, sizeof found, 0) >= 0;
+    require(is_read && pwrite(file, &left, sizeof left, 0) == sizeof left && !close(file), "temporary");
+    record("temporary %u %u", found, left);
 }

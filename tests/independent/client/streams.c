@@ -1,6 +1,5 @@
 /* Standard streams, and files in the job's directory. Each line is `CLIENT NUMBER LENGTH`, a space, and
  * that many times one letter. */
-#include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <stdio.h>
@@ -18,10 +17,6 @@ static char line[PADDING_MAX + 64];
 static FILE *own;
 static int common;
 
-static void require(int is_well, const char *call) {
-    if (!is_well) record("errno %s %d", call, errno);
-}
-
 void open_streams(void) {
     sprintf(line, "own-%d", me);
     own = fopen(line, "w");
@@ -32,12 +27,12 @@ void open_streams(void) {
 /* The client's own file is never flushed or closed: that is left to `exit`. */
 void write_streams(void) {
     static int number;
-    int padding = draw(draw(25) ? 100 : PADDING_MAX);
+    int padding = draw(draw(25) ? 100 : PADDING_MAX) + salt() % 16;
     int length = sprintf(line, "%d %d %d ", me, number, padding);
     memset(line + length, 'a' + number % 26, padding);
     length += padding;
     line[length++] = '\n';
-    record("line %d", number++);
+    record("line %d %d", number++, padding);
     int half = length / 2;
     require(fwrite(line, 1, half, stdout) == (size_t)half && !fflush(stdout), "stdout");
     require(fwrite(line, 1, length, own) == (size_t)length, "own");
@@ -58,7 +53,7 @@ void write_baton(void) {
     char name[32];
     int length = 1 + draw(PADDING_MAX);
     sprintf(name, "baton-%d", me);
-    fill(line, length, world.step);
+    fill(line, length, salt());
     int file = open(name, O_WRONLY | O_CREAT | O_TRUNC, 0644);
     require(file >= 0 && write(file, line, length) == length && !close(file), "baton");
     record("offered %d -2 %u", world.step, digest(line, length));

@@ -4,11 +4,12 @@ from collections.abc import Callable, Iterator
 
 from record import Facts, Record
 
-from . import collectives, endings, epochs, messages, processes, streams
+from . import collectives, endings, epochs, messages, processes, rollbacks, streams
 
 Rule = Callable[[Facts], Iterator[str]]
 
-RULES: list[Rule] = [rule for part in (messages, epochs, collectives, streams, processes, endings) for rule in part.RULES]
+PARTS = (messages, epochs, collectives, streams, processes, endings, rollbacks)
+RULES: list[Rule] = [rule for part in PARTS for rule in part.RULES]
 
 
 def apply(rule: Rule, facts: Facts) -> Iterator[str]:

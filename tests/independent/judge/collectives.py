@@ -1,4 +1,4 @@
-"""Promise 6, and the answers of collective calls, windows and spawns."""
+"""Promises 5 and 6, and the answers of collective calls, windows and spawns."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -6,7 +6,7 @@ from functools import reduce
 from math import inf
 from operator import add
 
-from record import Facts
+from record import Entry, Facts
 
 from .messages import PROC_FAILED
 
@@ -60,6 +60,33 @@ def what_is_got_was_offered(facts: Facts) -> Iterator[str]:
             yield f"{entry}, but the offer was {offers.get((step, giver, way))}"
 
 
+def takers(facts: Facts, entry: Entry) -> list[int]:
+    """The clients to whom this one gave data in a call."""
+    name, world = entry.words[1].lower().removeprefix("i"), facts.calls[int(entry.words[0])]
+    root = world[int(entry.words[2])]
+    if name == "scan":
+        return world[world.index(entry.client) + 1 :]
+    if name in ("bcast", "scatter"):
+        return world if entry.client == root else []
+    return [root] if name in ("reduce", "gather") else []
+
+
+def gifts_into_cuts(facts: Facts) -> Iterator[tuple[Entry, float]]:
+    """The completion of each call that was certainly begun across a cut, and the end of that cut."""
+    for entry in facts.of["completed"]:
+        # The first client of a call may have died before writing it down.
+        clients = takers(facts, entry) if int(entry.words[0]) in facts.calls else []
+        cuts = (facts.cut_between(entry.client, taker, float(entry.words[3]), entry.time) for taker in clients)
+        if cut := next(filter(None, cuts), None):
+            yield entry, cut["certain_until"]
+
+
+def no_call_gives_across_a_cut(facts: Facts) -> Iterator[str]:
+    for entry, healed in gifts_into_cuts(facts):
+        if entry.time < healed and facts.plan["sends"] != "buffered":
+            yield f"{entry}, but the cut lasted until {healed:.3f}"
+
+
 def a_call_fails_only_after_a_death(facts: Facts) -> Iterator[str]:
     """And the world's barrier never does."""
     causes = [fault["began"] for fault in facts.faults if fault["lethal"]] + [
@@ -92,6 +119,7 @@ RULES = [
     sums_follow_the_documented_tree,
     a_barrier_waits_for_all,
     what_is_got_was_offered,
+    no_call_gives_across_a_cut,
     a_call_fails_only_after_a_death,
     each_access_to_a_window_counts_once,
     all_children_start_or_none,

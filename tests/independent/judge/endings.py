@@ -1,6 +1,7 @@
 """Promise 7: deaths, exit statuses, time limits and hangs."""
 
 from collections.abc import Iterator
+from errno import EROFS
 
 from record import Facts
 
@@ -14,7 +15,7 @@ def nothing_hangs(facts: Facts) -> Iterator[str]:
     if facts.account["hang"]:
         yield facts.account["hang"]
     for resize in facts.resizes:
-        if resize["expected"] not in (None, resize["status"]) and facts.account["status"] == 0:
+        if resize["expected"] not in (None, resize["status"]) and facts.finalised:
             yield f"with all else calm: {resize}"
 
 
@@ -42,6 +43,11 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
         allowed = {0 if is_elastic and order == "kill" else STATUSES[order]}
     else:
         allowed = {143 if facts.plan["ending"] == "cancel" else 0}
+    has_trespassed = any(entry.words[::2] == ["unnamed", str(EROFS)] for entry in facts.of["tried"])
+    is_reported = any(facts.account["unnamed"] in line and "the job fails" in line for line in facts.record.stderr)
+    # A write that home did not serve fails a job that would have succeeded. Its record may have been lost or taken back.
+    if allowed == {0} and (has_trespassed or (is_reported and "trespass" in facts.plan["features"])):
+        allowed = {1} if is_reported else set()
     is_named = any(node in line for node in struck for line in facts.record.stderr if " failed: " in line)
     # An elastic job outlives a node unless all its ranks were there.
     last_nodes = {seat["node"] for seats in facts.seats[-1:] for seat in seats}
@@ -49,10 +55,11 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
         allowed |= {1, 137}
     if status not in allowed and not facts.account["hang"]:
         yield f"run exited with {status}, not {allowed}: {facts.record.stderr[-3:]}"
+    has_finished = status == 0 or (status == 1 and is_reported and allowed == {1} and not order)
     for client, member in facts.members.items():
-        if status == 0 and client not in facts.finalised and member not in facts.departures:
-            yield f"run exited with 0, but {facts.logs[client][-1]}"
-    yield from (str(entry) for entry in facts.of["finalised"] if entry.values != [0] and status == 0)
+        if has_finished and client not in facts.finalised and member not in facts.departures:
+            yield f"run exited with {status}, but {facts.logs[client][-1]}"
+    yield from (str(entry) for entry in facts.of["finalised"] if entry.values != [0] and has_finished)
 
 
 def a_death_is_known_in_time(facts: Facts) -> Iterator[str]:

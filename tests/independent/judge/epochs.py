@@ -11,7 +11,7 @@ CHANGES = {"move": "move", "grow": "move", "shrink": "move", "join": "join", "le
 
 
 def epochs_form_a_chain(facts: Facts) -> Iterator[str]:
-    """Survivors keep their order, joiners come last, and only a move changes a member's node."""
+    """Survivors keep their order, joiners come last, and only a move or a rollback changes a member's node."""
     seen = {seat["member"] for seats in facts.seats[:1] for seat in seats}
     for number, (before, after) in enumerate(pairwise(facts.epochs), 1):
         old, new = ({seat["member"]: seat["node"] for seat in facts.seats[at]} for at in (number - 1, number))
@@ -23,7 +23,7 @@ def epochs_form_a_chain(facts: Facts) -> Iterator[str]:
             (after["epoch"], after["previous"]) != (number, before["hash"])
             or list(new) != survivors + joiners
             or seen & set(joiners)
-            or (after["change"] != "move" and any(old[member] != new[member] for member in survivors))
+            or (after["change"] not in ("move", "rollback") and any(old[member] != new[member] for member in survivors))
         ):
             yield f"epoch {number} does not follow from the one before: {old}, then {new}"
         seen |= set(new)
@@ -66,10 +66,15 @@ def one_copy_of_a_rank_runs(facts: Facts) -> Iterator[str]:
                 yield f"{before}, and then {after}"
 
 
+def ranks_in(word: str) -> range:
+    first, _, last = word.partition(":")[0].partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
 def fits(facts: Facts, resize: dict[str, Any], number: int) -> bool:
     """Whether this epoch is what the command asked for."""
     command, argument = resize["words"][:2]
-    if facts.epochs[number]["change"] != CHANGES[command]:
+    if facts.epochs[number]["change"] != ("rollback" if "--abandon" in resize["words"] else CHANGES[command]):
         return False
     old, new = facts.seats[number - 1], facts.seats[number]
     what, _, where = argument.partition(":")
@@ -77,12 +82,13 @@ def fits(facts: Facts, resize: dict[str, Any], number: int) -> bool:
         return [seat["domain"] for seat in new[len(old) :]] == [what] * int(where)
     if command in ("grow", "shrink"):
         return command == "grow" or all(seat["domain"] != what for seat in new)
-    first, _, last = what.partition("-")
-    chosen = range(int(first), int(last or first) + 1)
     if command == "leave":
-        return [seat["member"] for seat in new] == [seat["member"] for seat in old if seat["rank"] not in chosen]
+        return [seat["member"] for seat in new] == [
+            seat["member"] for seat in old if seat["rank"] not in ranks_in(what)
+        ]
+    targets = {rank: word.partition(":")[2] for word in resize["words"] if ":" in word for rank in ranks_in(word)}
     return all(
-        where in (after["domain"], after["node"]) if before["rank"] in chosen else before == after
+        targets[before["rank"]] in (after["domain"], after["node"]) if before["rank"] in targets else before == after
         for before, after in zip(old, new)
     )
 
@@ -104,7 +110,7 @@ def outcomes_are_true(facts: Facts) -> Iterator[str]:
             yield f"{resize}: the exit status is not that of the outcome"
         elif resize["status"] == DONE:
             number = resize["answer"]["epoch"]
-            if number not in unclaimed or not fits(facts, resize, number):
+            if (number not in unclaimed and "--abandon" not in resize["words"]) or not fits(facts, resize, number):
                 yield f"{resize}, but that epoch is something else"
             unclaimed.discard(number)
     unsettled = [resize for resize in facts.resizes if resize["status"] in (PENDING, ERROR, KILLED)]
@@ -132,10 +138,10 @@ def a_released_node_is_empty(facts: Facts) -> Iterator[str]:
 
 
 def no_resize_succeeds_across_a_cut(facts: Facts) -> Iterator[str]:
-    for cut in (fault for fault in facts.faults if "certain_until" in fault):
+    for cut in facts.cuts:
         for resize in facts.resizes:
             is_inside = cut["certain_from"] < resize["began"] and resize["ended"] < cut["certain_until"]
-            if is_inside and resize["status"] == DONE:
+            if is_inside and resize["status"] == DONE and "--abandon" not in resize["words"]:
                 number = resize["answer"]["epoch"]
                 used = {seat["domain"] for seats in facts.seats[number - 1 : number + 1] for seat in seats}
                 if cut["domain"] in used | {"home"} and used | {"home"} != {cut["domain"]}:

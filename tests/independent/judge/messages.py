@@ -1,18 +1,23 @@
 """Promises 1, 3, 4 and 5, for point-to-point messages."""
 
 import re
-from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
+from math import inf
 
-from record import Entry, Facts
+from record import SEND_TIMEOUT_SECONDS, Entry, Facts
 
 UNDEFINED, PROC_ABORTED, PROC_FAILED, RETURNED, TIMED_OUT = -32766, 76, 101, 110, 112
 RETURN = re.compile(r"message of (\d+) bytes with tag (\d+)")
 UNSEEN_TIME_OUT = re.compile(r"member (m\d+): .*the send to member (m\d+) timed out")
+UNKNOWN = re.compile(r"with tag (\d+)")
 LEAVER = re.compile(r"(m\d+) (?:left the job|both left)")
+# What a client can have matched without having written it down: four open receives, and one that it waits in.
+UNRECORDED_RECEIPTS = 5
+# How long after a fault's repair its hosts may still be silent.
+REDIAL_SECONDS = 10
 
 
 @dataclass
@@ -24,6 +29,9 @@ class Message:
     digest: int
     is_synchronous: bool
     completion: Entry | None = None
+    # The record of a send that was buffered or freed.
+    forgotten: Entry | None = None
+    is_reported_unknown: bool = False
     error: int = 0
     deliveries: list[Entry] = field(default_factory=list)
     returns: list[str] = field(default_factory=list)
@@ -40,6 +48,11 @@ def ledger(facts: Facts) -> dict[int, Message]:
         sent = messages[entry.values[0]]
         sent.completion, sent.error = entry, entry.values[1]
         sent.returns += [str(entry)] * (sent.error == RETURNED)
+    for entry in facts.of["buffered"] + facts.of["freed"]:
+        messages[entry.values[0]].forgotten = entry
+    for entry in facts.of["unknown"]:
+        for tag in UNKNOWN.findall(" ".join(entry.words)):
+            messages[int(tag)].is_reported_unknown = True
     for entry in facts.of["received"] + facts.of["held"]:
         # A leaver's open receive has taken a message only if all of it is there.
         if (message := messages.get(entry.values[0])) and (entry.kind != "held" or entry.values[2] == message.digest):
@@ -56,7 +69,7 @@ def ledger(facts: Facts) -> dict[int, Message]:
 def told_returns(facts: Facts) -> Iterator[tuple[str, str | None, int, int]]:
     """The text of each, the leaver if it is named, the size and the tag."""
     for text in [" ".join(entry.words) for entry in facts.of["handled"]] + facts.record.stderr:
-        if found := RETURN.search(text):
+        if (found := RETURN.search(text)) and "unknown" not in text:
             leaver = LEAVER.search(text)
             yield text, leaver[1] if leaver else None, int(found[1]), int(found[2])
 
@@ -100,9 +113,34 @@ def no_message_is_lost(facts: Facts) -> Iterator[str]:
         if message.deliveries or message.returns or is_excused:
             continue
         pair = (facts.members[message.post.client], facts.members[message.receiver])
-        reported[pair] -= 1
-        if message.completion or reported[pair] < 0:
-            yield f"{message.post}; {message.completion}"
+        reported[pair] -= not message.forgotten
+        if message.completion or message.forgotten or reported[pair] < 0:
+            yield f"{message.post}; {message.completion or message.forgotten}"
+
+
+def messages_for_the_dead(facts: Facts) -> Iterator[Message]:
+    """Those whose send succeeded, from a client that saw the job out, and of which the receiver's log says nothing."""
+    for message in ledger(facts).values():
+        success = message.completion or message.forgotten
+        is_awaited = message.post.client in facts.finalised & facts.intact and success and not success.values[1]
+        if is_awaited and facts.members[message.receiver] in facts.departures and message.receiver not in facts.intact:
+            # A synchronous send's success is its receipt.
+            if not (message.deliveries or message.returns or message.is_synchronous):
+                yield message
+
+
+def a_message_for_the_dead_is_reported(facts: Facts) -> Iterator[str]:
+    """As unknown, and no other is."""
+    unreported = defaultdict(list)
+    for message in messages_for_the_dead(facts):
+        if not message.is_reported_unknown:
+            unreported[message.receiver].append(message)
+    for receiver, messages in unreported.items():
+        if len(messages) > UNRECORDED_RECEIPTS:
+            yield f"client {receiver} died with {len(messages)} messages that nobody heard of again: {messages[0].post}"
+    for message in ledger(facts).values():
+        if message.is_reported_unknown and (message.returns or message.error or message.receiver in facts.intact):
+            yield f"{message.post}; {message.completion}; {message.returns}; and also unknown"
 
 
 def messages_keep_their_order(facts: Facts) -> Iterator[str]:
@@ -130,13 +168,18 @@ def messages_keep_their_order(facts: Facts) -> Iterator[str]:
 
 
 def a_status_names_the_sender(facts: Facts) -> Iterator[str]:
-    """In the numbering of the world in which the receive was posted."""
-    for entry in facts.of["received"]:
+    """In the numbering of the world in which the receive was posted, until a barrier has dropped the sender."""
+    epoch = 0
+    for entry in facts.record.entries:
+        if entry.kind == "barrier":
+            epoch = int(entry.words[0])
+        if entry.kind != "received":
+            continue
         tag, _, _, step, source, _, _ = entry.values
         if (message := ledger(facts).get(tag)) and step in facts.worlds:
             sender, world = message.post.client, facts.worlds[step]
             allowed = [world.index(sender) if sender in world else UNDEFINED]
-            if source not in allowed + [UNDEFINED] * (facts.members[sender] in facts.departures):
+            if source not in allowed + [UNDEFINED] * (facts.departures.get(facts.members[sender], inf) <= epoch):
                 yield f"{entry}, but that world was {world} and the sender {sender}"
 
 
@@ -151,6 +194,23 @@ def a_send_fails_only_for_cause(facts: Facts) -> Iterator[str]:
         }
         if not causes.get(message.error) or (message.returns and message.receiver not in facts.leavers):
             yield f"{message.post}; {message.completion}; {message.returns}"
+        if message.forgotten and (
+            message.forgotten.values[1] == TIMED_OUT or not causes.get(message.forgotten.values[1])
+        ):
+            yield f"{message.post}; {message.forgotten}"
+
+
+def a_send_times_out_only_in_a_fault(facts: Facts) -> Iterator[str]:
+    """And only when it has waited itself, so that the error is not another send's."""
+    for message in ledger(facts).values():
+        if message.completion and message.error == TIMED_OUT:
+            began, ended = message.post.time, message.completion.time
+            is_caused = any(
+                fault["began"] < ended and began < fault.get("ended", inf) + REDIAL_SECONDS
+                for fault in facts.faults + [{"began": entry.time} for entry in facts.of["obeying"]]
+            )
+            if ended - began < SEND_TIMEOUT_SECONDS or not is_caused:
+                yield f"{message.post}; {message.completion}"
 
 
 def a_receive_fails_only_for_cause(facts: Facts) -> Iterator[str]:
@@ -180,22 +240,10 @@ def a_synchronous_send_waits_for_its_receive(facts: Facts) -> Iterator[str]:
 
 def sends_into_cuts(facts: Facts) -> Iterator[tuple[Message, float]]:
     """Those that were certainly posted across a cut, each with the time until which that certainly lasted."""
-    cuts = [fault for fault in facts.faults if "certain_until" in fault]
-    times = {client: [entry.time for entry in log] for client, log in facts.logs.items()}
-
-    def domains(client: int, began: float, ended: float) -> set[str]:
-        first, last = bisect_right(times[client], began) - 1, bisect_left(times[client], ended)
-        return {entry.node.split("-")[0] for entry in facts.logs[client][max(first, 0) : last + 1]}
-
-    for cut in cuts:
-        began, ended = cut["certain_from"], cut["certain_until"]
-        places = {client: domains(client, began, ended) for client in facts.members}
-        inside = {client for client, found in places.items() if found == {cut["domain"]}}
-        outside = {client for client, found in places.items() if cut["domain"] not in found}
-        for message in ledger(facts).values():
-            pair = {message.post.client, message.receiver}
-            if began < message.post.time < ended and pair & inside and pair & outside:
-                yield message, ended
+    for message in ledger(facts).values():
+        ended = message.completion.time if message.completion else inf
+        if cut := facts.cut_between(message.post.client, message.receiver, message.post.time, ended):
+            yield message, cut["certain_until"]
 
 
 def no_send_succeeds_across_a_cut(facts: Facts) -> Iterator[str]:
@@ -209,9 +257,11 @@ RULES = [
     what_arrives_was_sent,
     a_message_has_at_most_one_fate,
     no_message_is_lost,
+    a_message_for_the_dead_is_reported,
     messages_keep_their_order,
     a_status_names_the_sender,
     a_send_fails_only_for_cause,
+    a_send_times_out_only_in_a_fault,
     a_receive_fails_only_for_cause,
     a_synchronous_send_waits_for_its_receive,
     no_send_succeeds_across_a_cut,

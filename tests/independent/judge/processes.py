@@ -39,4 +39,22 @@ def only_a_remote_nodes_own_disk_is_read_only(facts: Facts) -> Iterator[str]:
             yield str(entry)
 
 
-RULES = [clocks_neither_go_back_nor_leap, memory_stays_as_it_was_left, only_a_remote_nodes_own_disk_is_read_only]
+def a_file_keeps_its_identity(facts: Facts) -> Iterator[str]:
+    for before, after in successive(facts, "identity"):
+        if after.client in facts.intact and (after.words != before.words or after.words[:2] != after.words[2:]):
+            yield f"{before}, and then {after}"
+
+
+def a_temporary_file_follows_its_rank(facts: Facts) -> Iterator[str]:
+    for before, after in successive(facts, "temporary"):
+        if after.values[0] != before.values[1]:
+            yield f"{before}, and then {after}"
+
+
+RULES = [
+    clocks_neither_go_back_nor_leap,
+    memory_stays_as_it_was_left,
+    only_a_remote_nodes_own_disk_is_read_only,
+    a_file_keeps_its_identity,
+    a_temporary_file_follows_its_rank,
+]

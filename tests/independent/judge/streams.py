@@ -45,6 +45,23 @@ def files_hold_every_write_once(facts: Facts) -> Iterator[str]:
     yield from (str(entry) for entry in facts.of["errno"] if entry.client in facts.intact)
 
 
+def files_hold_the_last_timeline(facts: Facts) -> Iterator[str]:
+    """A line that is written again has another length."""
+    written = {(str(entry.client), *entry.words) for entry in facts.of["line"]}
+    for name, text in facts.record.files.items():
+        heads = [tuple(line.split(" ", 3)[:3]) for line in text.split("\n")[:-1]]
+        yield from (f"{name}: {head} is in no log" for head in heads if head not in written and not facts.has_deaths)
+
+
+def a_write_comes_before_a_later_message(facts: Facts) -> Iterator[str]:
+    """Whoever got the message finds the bytes, the length and the name, although nothing was closed or synced."""
+    noted = {(*entry.words[:2], str(entry.client)): int(entry.words[2]) for entry in facts.of["noted"]}
+    for entry in facts.of["saw"]:
+        number = noted.get(tuple(entry.words[:3]))
+        if entry.client in facts.intact and (not number or min(map(int, entry.words[3:])) < number):
+            yield f"{entry}, but the note was {number}"
+
+
 def a_file_is_read_on_at_the_same_byte(facts: Facts) -> Iterator[str]:
     offsets: Counter[tuple[int, int]] = Counter()
     for entry in facts.of["read"]:
@@ -75,6 +92,8 @@ def a_signal_reaches_each_rank_once(facts: Facts) -> Iterator[str]:
 RULES = [
     output_is_whole_and_in_order,
     files_hold_every_write_once,
+    files_hold_the_last_timeline,
+    a_write_comes_before_a_later_message,
     a_file_is_read_on_at_the_same_byte,
     input_goes_on_at_the_same_byte,
     a_signal_reaches_each_rank_once,

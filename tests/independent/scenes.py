@@ -1,0 +1,106 @@
+"""Faults that must fall on one instant, which drawing at random seldom hits. Each scene leaves the job calm."""
+
+import random
+import shutil
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+from job import Job
+from lab import eventually
+
+# As the client numbers them.
+ONE_WAY_SCENES, SILENCE_SCENE = range(1, 6), 6
+# Time enough to start a command between a step of a resize and a far domain's hearing of it.
+SLOW_ROUND_TRIP_MS = 500
+
+
+@contextmanager
+def told(job: Job, name: str) -> Iterator[None]:
+    (job.logs / name).touch()
+    yield
+    (job.logs / name).unlink()
+
+
+def gather_for(job: Job, scene: int) -> Callable[[], None]:
+    """Returns when all clients wait for the scene, with the way to begin it."""
+
+    def waiting() -> int:
+        return sum(log.read_bytes().count(b" waiting\n") for log in job.logs.glob("*.log"))
+
+    everybody = waiting() + len(job.seats())
+    (job.logs / "scene").mkdir()
+    (job.logs / "scene" / str(scene)).touch()
+    eventually("all wait for the scene", lambda: job.has_ended() or waiting() >= everybody)
+    return lambda: shutil.rmtree(job.logs / "scene")
+
+
+@contextmanager
+def resizing(job: Job, words: list[str], phase: str) -> Iterator[None]:
+    """Enters as the resize reaches that phase, on slow links to west, and leaves once it has returned."""
+    job.faults.set_round_trip("west", SLOW_ROUND_TRIP_MS)
+    watch = job.lab.start("lab", "phases", job.name, stdout=subprocess.PIPE)
+    assert watch.stdout
+    time.sleep(2)
+    with ThreadPoolExecutor() as pool:
+        resize = pool.submit(job.resize, *words)
+        resize.add_done_callback(lambda _: watch.kill())
+        next((line for line in watch.stdout if line.decode().strip() == phase), None)
+        yield
+    watch.wait()
+    job.faults.set_round_trip("west", None)
+
+
+def send_after_a_silence(job: Job, draws: random.Random) -> None:
+    gather_for(job, SILENCE_SCENE)()
+
+
+def give_into_cuts(job: Job, draws: random.Random) -> None:
+    """The calls begin before the cut is known, since afterwards none begins at all."""
+    for scene in ONE_WAY_SCENES:
+        begin = gather_for(job, scene)
+        with job.faults.cutting(draws.choice(["home", "east"]), draws.choice([[], ["--one-way"]])):
+            begin()
+            time.sleep(0.6)
+        job.wait_for_steps()
+
+
+def cut_a_half_finished_move(job: Job, draws: random.Random) -> None:
+    """A rank has been copied out of east, and east is cut off before it hears that the copy is the one to live."""
+    seats = job.seats()
+    mover, slow = ([seat for seat in seats if seat["domain"] == domain][-1] for domain in ("east", "west"))
+    with told(job, "linger"), resizing(job, ["move", f"{mover['rank']}:home", f"{slow['rank']}:home"], "preparing"):
+        with ExitStack() as cut:
+            with job.faults.interrupting("pause daemon", [slow["node"]]):
+                time.sleep(1.5)
+                cut.enter_context(job.faults.cutting("east", []))
+            time.sleep(6)
+
+
+def kill_a_leaver(job: Job, draws: random.Random) -> None:
+    """After the commit, and before it can give back the messages that it has not received."""
+    leaver = next(seat for seat in job.seats() if seat["domain"] == "west")
+    with told(job, "deaf"), resizing(job, ["leave", str(leaver["rank"])], "adopting"):
+        job.faults.interrupt("kill", [leaver["node"]], 0, lethal=True)
+
+
+def kill_a_sender(job: Job, draws: random.Random) -> None:
+    """Its messages are received when its death is known, and before any barrier."""
+    with told(job, "linger"):
+        with told(job, "deaf"):
+            time.sleep(3)
+            job.faults.interrupt("kill a rank", [job.seats()[-1]["node"]], 1, lethal=True)
+        time.sleep(1)
+
+
+# The first needs a job that has had no fault, and the last two cost it ranks.
+SCENES = [send_after_a_silence, give_into_cuts, cut_a_half_finished_move, kill_a_leaver, kill_a_sender]
+
+
+def play(job: Job, draws: random.Random) -> None:
+    for scene in SCENES:
+        if not job.has_ended():
+            scene(job, draws)
+            job.settle()
