@@ -30,6 +30,8 @@ So it goes in late: the rank's library puts it on all threads before the first s
 they start. A job that never bursts has none. A process that began before the filter, such as a wrapper, would go unseen, so the keeper
 checks every descendant, and the snapshot is refused until there is none.
 
+Leases later needed lookups shown too, which took `stat` from 2 µs to 13.
+
 Of the 26 µs that a watched write adds, the wake-ups take about 10, and `/proc` most of the rest. Keeping `fdinfo` open would save about 5. It was
 left: the C library's buffer is the file system's block, which is 1 MiB on NFS and Lustre.
 

@@ -47,3 +47,15 @@ It is kept until the job succeeds.
 
 A command's changes to files are undone like the rank's own. Nothing can tell whether it did more, such as submit a job. Stopping the rollback would end every model that
 calls `gzip` or `mkdir`, so the rollback goes on and names the command. The first command after a snapshot waits until the console knows of it, since its node may die next.
+
+## On real programs
+
+MITgcm's coupled case, 720 steps on seven ranks at home and in a cloud, with a snapshot every 3 s, lost six nodes: five killed and one paused. Of its 2,453 files, all but the seven
+logs were the same as stock MPICH's. The two logs that were compared line by line had the same length and the same monitor output. Each rollback took 0.2 to 0.3 s from when the log
+gave the node up.
+
+Two more faults were found by reading. The journal's hard link made a file that a rank had deleted, and still had open, look as if it had another name, which stops moves and snapshots; links
+in the store are now counted out. And `cp` gives a file its bytes by an `ioctl` on XFS and Btrfs, which no ledger would have explained. Only the first has a test.
+
+Undoing 12,000 files took 1.6 to 2.2 s with the checks on one thread, and 1.6 to 2.8 s on 16 threads; on tmpfs it takes 1 s. So threads gained nothing on a busy local disk. They were kept for file
+servers, where each call is a round trip, but none was at hand to measure.

@@ -58,6 +58,20 @@ fn a_console_that_served_files_is_replaced_by_way_of_a_rollback() {
 }
 
 #[test]
+fn a_drained_node_is_released_only_once_the_console_has_left_it() {
+    let lab = Lab::up("--domain home:3");
+    lab.run("--detach --name job -n 1 sh -c 'until test -e go; do sleep 0.05; done; echo done'")
+        .wait()
+        .succeeded();
+    let node = console(&lab);
+    let drained = lab.causeway(&format!("drain {node} --json")).succeeded().json();
+    assert_eq!(drained["released_nodes"][0], node);
+    assert_ne!(console(&lab), node);
+    lab.write("go", "");
+    assert_eq!(lab.causeway("attach job").succeeded().stdout, "done\n");
+}
+
+#[test]
 fn an_interrupt_goes_to_the_ranks_and_a_termination_only_ends_attach() {
     let lab = Lab::up("--domain home:2");
     lab.run("--detach --name job -n 1 sh -c 'trap \"exit 3\" INT; echo ready; while :; do sleep 0.05; done'").wait().succeeded();

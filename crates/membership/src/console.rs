@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 
-use causeway_wire::HostId;
+use causeway_wire::{HostId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Job;
@@ -11,6 +11,8 @@ use crate::Job;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ConsoleSite {
     pub host_name: String,
+    /// For a detached job, whose console runs on a node.
+    pub node: Option<NodeId>,
     /// The directory that holds a detached job's output. Only such a job's console can be replaced.
     pub spool: Option<OsString>,
 }
@@ -24,6 +26,10 @@ impl Job {
     /// A console says this just after it has created the job.
     pub fn console_site(&self) -> Option<&ConsoleSite> {
         self.console.as_ref().map(|console| &console.1)
+    }
+
+    pub fn console_node(&self) -> Option<NodeId> {
+        self.console_site()?.node
     }
 
     pub fn is_detached(&self) -> bool {

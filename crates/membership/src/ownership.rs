@@ -24,9 +24,14 @@ pub enum Drain {
 }
 
 impl Job {
-    /// The nodes that have its ranks or a snapshot that it needs, and so must not be switched off.
+    /// The nodes that have its ranks, its console or a snapshot that it needs, and so must not be
+    /// switched off.
     pub fn held_nodes(&self) -> BTreeSet<NodeId> {
-        self.hosts().clone()
+        self.hosts()
+            .iter()
+            .copied()
+            .chain(self.console_node().filter(|_| !self.is_closed()))
+            .collect()
     }
 
     /// A test for the nodes that it may use without a new offer: those that it holds, and at home

@@ -19,7 +19,7 @@ fn main() -> std::io::Result<()> {
     }
     let (watcher, mut recorder) = (Watcher::bind(name)?, Recorder::new(places, None));
     std::thread::spawn(move || {
-        watcher.serve(Watched::Changes, move |call| drop(recorder.before(call)))
+        watcher.serve(Watched::Lookups, move |call| drop(recorder.before(call)))
     });
     let mut command = std::process::Command::new(&arguments[1]);
     // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.

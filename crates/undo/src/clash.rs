@@ -2,11 +2,12 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use causeway_watch::Found;
 use rustix::fs::FileType;
 
-use crate::disk::Entry;
+use crate::disk::{Entry, in_parallel};
 use crate::ledger::Trust;
 use crate::past::{Past, Whereabouts};
 use crate::record::{FileId, Shape, Volumes, Was};
@@ -20,36 +21,46 @@ pub struct Clash {
 }
 
 pub fn find(past: &Past) -> io::Result<Vec<Clash>> {
-    let (mut clashes, mut volumes) = (Vec::new(), Volumes::default());
-    let certain = |name: &Path, evidence| Clash { name: name.into(), evidence, is_certain: true };
-    for (&id, old) in &past.files {
-        let found = match past.locate(id)? {
-            Whereabouts::Kept(path) => Found::named(path.into())?,
-            Whereabouts::InPlace(entry) => Found::named(entry.path.clone())?,
-            Whereabouts::New => continue,
-            Whereabouts::Gone => {
-                clashes.push(certain(&old.name, "has been moved, removed or replaced"));
-                continue;
+    let volumes = Mutex::new(Volumes::default());
+    let in_files =
+        in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| in_file(past, id, &old.name))?;
+    let at_names = in_parallel(&Vec::from_iter(&past.names), |&(name, &was)| {
+        at_name(past, name, was, &volumes)
+    })?;
+    Ok(in_files.into_iter().chain(at_names).flatten().collect())
+}
+
+fn certain(name: &Path, evidence: &'static str) -> Option<Clash> {
+    Some(Clash { name: name.into(), evidence, is_certain: true })
+}
+
+fn in_file(past: &Past, id: FileId, name: &Path) -> io::Result<Option<Clash>> {
+    let found = match past.locate(id)? {
+        Whereabouts::Kept(path) => Found::named(path.into())?,
+        Whereabouts::InPlace(entry) => Found::named(entry.path.clone())?,
+        Whereabouts::New => return Ok(None),
+        Whereabouts::Gone => return Ok(certain(name, "has been moved, removed or replaced")),
+    };
+    Ok(in_bytes(past, name, id, &found))
+}
+
+fn at_name(
+    past: &Past,
+    name: &Path,
+    was: Was,
+    volumes: &Mutex<Volumes>,
+) -> io::Result<Option<Clash>> {
+    let Some((entry, found)) = Entry::taken(name)? else { return Ok(None) };
+    if found.kind() == FileType::Directory && !matches!(was, Was::Directory { .. }) {
+        for inner in entry.path.read_dir()? {
+            let inner = name.join(inner?.file_name());
+            if !past.names.contains_key(&inner) {
+                return Ok(certain(&inner, "has been put into a directory that the job made"));
             }
-        };
-        clashes.extend(in_bytes(past, &old.name, id, &found));
-    }
-    for (name, was) in &past.names {
-        let Some((entry, found)) = Entry::taken(name)? else { continue };
-        let id = volumes.identify(&found, name);
-        if found.kind() == FileType::Directory && !matches!(was, Was::Directory { .. }) {
-            for inner in entry.path.read_dir()? {
-                let inner = name.join(inner?.file_name());
-                if !past.names.contains_key(&inner) {
-                    clashes
-                        .push(certain(&inner, "has been put into a directory that the job made"));
-                }
-            }
-        } else if !past.kept.contains_key(&id) {
-            clashes.extend(in_bytes(past, name, id, &found));
         }
     }
-    Ok(clashes)
+    let id = volumes.lock().unwrap().identify(&found, name);
+    Ok(if past.kept.contains_key(&id) { None } else { in_bytes(past, name, id, &found) })
 }
 
 fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash> {

@@ -15,6 +15,27 @@ use tempfile::NamedTempFile;
 const LOCAL_FILE_SYSTEMS: [i64; 7] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0x2fc1_2fc1, 0xf2f5_2010];
 
+/// Files that are worked on at once. Each waits for a disk or a server most of the time.
+const THREADS: usize = 16;
+
+pub fn in_parallel<T: Sync, R: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> io::Result<R> + Sync,
+) -> io::Result<Vec<R>> {
+    let work = &work;
+    std::thread::scope(|scope| {
+        let shares = items.chunks(items.len().div_ceil(THREADS).max(1));
+        let start = |share| {
+            scope.spawn(move || <[T]>::iter(share).map(work).collect::<io::Result<Vec<_>>>())
+        };
+        let mut results = Vec::with_capacity(items.len());
+        for thread in shares.map(start).collect::<Vec<_>>() {
+            results.extend(thread.join().expect("the work does not panic")?);
+        }
+        Ok(results)
+    })
+}
+
 /// Whether one kernel serves all who use this path. It then has no stale caches, and loses no writes
 /// with a writer. Any other file system is taken to be a network's.
 pub fn is_local(path: &Path) -> bool {

@@ -1,7 +1,6 @@
 //! The directory of records for the time from one snapshot to the next.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
@@ -49,9 +48,7 @@ impl Interval {
     /// there they then change. So a state is sure to be the old one only if this holds after it was read.
     pub fn confirm_open(&self) -> io::Result<()> {
         let store = Store { directory: disk::parent(&self.directory).into() };
-        let ours = Notice { timeline: self.timeline, snapshot: Some(self.snapshot) };
-        let is_open = Notice::read(&File::open(store.notice_path())?)? == Some(ours);
-        if is_open { Ok(()) } else { Err(io::Error::other("another interval has begun")) }
+        store.confirm(Notice { timeline: self.timeline, snapshot: Some(self.snapshot) })
     }
 
     /// In their order.

@@ -27,7 +27,6 @@ pub struct Journal {
 /// What a rollback did.
 #[derive(Debug, Default)]
 pub struct Undone {
-    pub files: usize,
     /// Files that may have held another writer's bytes too.
     pub doubts: Vec<PathBuf>,
 }
@@ -39,10 +38,6 @@ impl Journal {
             |root: &&Path| rustix::fs::access(*root, rustix::fs::Access::WRITE_OK).is_ok();
         let roots = places.roots.iter().map(Path::new).filter(is_writable);
         Self { stores: roots.map(|root| Store { directory: root.join(&places.store) }).collect() }
-    }
-
-    pub fn has_store(&self) -> bool {
-        !self.stores.is_empty()
     }
 
     fn existing(&self) -> impl Iterator<Item = &Store> {
@@ -127,9 +122,8 @@ impl Journal {
                 std::fs::create_dir_all(store.directory.join(KEEP))?;
             }
             intervals.last().map_or(Ok(()), |last| last.mark_disturbed())?;
-            restore(&past, &aside)?;
-            let names = past.names.keys().chain(past.files.values().map(|old| &old.name));
-            undone.files += names.collect::<BTreeSet<_>>().len();
+            let confirm = || store.confirm(Notice { timeline, snapshot: None });
+            restore(&past, &aside, confirm).and_then(|()| confirm())?;
         }
         self.mark(timeline, snapshot).map(|()| undone)
     }

@@ -13,6 +13,7 @@ use causeway_watch::Edit;
 use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::in_parallel;
 use crate::interval::Interval;
 use crate::record::{FileId, Key};
 
@@ -129,8 +130,8 @@ impl Default for Account {
 impl Account {
     pub fn read(interval: &Interval, keys: &[Key]) -> io::Result<Self> {
         let mut account = Self::default();
-        for &key in keys.iter().filter(|key| matches!(key, Key::Ledger(_))) {
-            let bytes = std::fs::read(interval.path(key))?;
+        let ledgers = Vec::from_iter(keys.iter().filter(|key| matches!(key, Key::Ledger(_))));
+        for bytes in in_parallel(&ledgers, |&&key| std::fs::read(interval.path(key)))? {
             let trust = [Trust::Sealed, Trust::Local]
                 .into_iter()
                 .find(|&it| bytes.first() == Some(&(it as u8)));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::disk::{self, Entry};
+use crate::disk::{self, Entry, in_parallel};
 use crate::interval::Interval;
 use crate::ledger::Account;
 use crate::record::{FileId, Key, Shape, Was};
@@ -30,6 +30,12 @@ pub struct OldFile {
     pub blocks: BTreeMap<u64, PathBuf>,
 }
 
+impl OldFile {
+    pub fn has_bytes(&self) -> bool {
+        self.whole.is_some() || !self.blocks.is_empty()
+    }
+}
+
 /// Where a file whose bytes or shape the job has changed is now.
 pub enum Whereabouts<'a> {
     Kept(&'a Path),
@@ -53,22 +59,22 @@ impl Past {
         let keys = interval.keys()?;
         self.account.add(Account::read(interval, &keys)?);
         self.is_disturbed |= interval.is_disturbed();
-        for &key in &keys {
-            match key {
-                Key::Shape(id) if !self.files.contains_key(&id) => {
-                    let (shape, name) = interval.read(key)?;
-                    self.files
-                        .insert(id, OldFile { name, shape, whole: None, blocks: BTreeMap::new() });
-                }
-                Key::Name(_) => {
-                    let (was, name) = interval.read(key)?;
-                    if let (false, Was::File(id)) = (self.names.contains_key(&name), was) {
-                        self.kept.entry(id).or_insert_with(|| interval.path(Key::Kept(id)));
-                    }
-                    self.names.entry(name).or_insert(was);
-                }
-                _ => {}
+        let shaped = keys.iter().filter_map(|key| match key {
+            Key::Shape(id) if !self.files.contains_key(id) => Some(*id),
+            _ => None,
+        });
+        let old_file = |&id: &FileId| {
+            let (shape, name) = interval.read(Key::Shape(id))?;
+            Ok((id, OldFile { name, shape, whole: None, blocks: BTreeMap::new() }))
+        };
+        let files = in_parallel(&Vec::from_iter(shaped), old_file)?;
+        self.files.extend(files);
+        let named = Vec::from_iter(keys.iter().copied().filter(|key| matches!(key, Key::Name(_))));
+        for (was, name) in in_parallel(&named, |&key| interval.read(key))? {
+            if let (false, Was::File(id)) = (self.names.contains_key(&name), was) {
+                self.kept.entry(id).or_insert_with(|| interval.path(Key::Kept(id)));
             }
+            self.names.entry(name).or_insert(was);
         }
         // Blocks sort before the whole file, so only an earlier interval's whole file hides them.
         for key in keys {

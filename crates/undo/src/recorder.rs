@@ -13,7 +13,7 @@ use causeway_wire::Timeline;
 use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{self, Draft};
+use crate::disk::{self, Draft, Entry};
 use crate::interval::Interval;
 use crate::ledger::{Ledger, Tally};
 use crate::record::{BLOCK_BYTES, FileId, Key, Shape, Volumes, Was};
@@ -214,7 +214,10 @@ impl Recorder {
         may_change: fn(&Option<Found>) -> bool,
     ) -> Result<(), Refusal> {
         // A call fails on a name that cannot be looked up.
-        let Some(found) = disk::look(name).ok().filter(may_change) else { return Ok(()) };
+        let Ok((entry, found)) = Entry::taken(name).map(Option::unzip) else { return Ok(()) };
+        if !may_change(&found) {
+            return Ok(());
+        }
         let was = match &found {
             None => Was::Absent,
             Some(found) if found.kind() == FileType::Directory => Was::Directory {
@@ -224,7 +227,7 @@ impl Recorder {
             Some(found) => Was::File(self.volumes.identify(found, name)),
         };
         self.page(name, false)?
-            .map_or(Ok(()), |page| page.save_name(name, was).map_err(irreversible(name)))
+            .map_or(Ok(()), |page| page.save_name(name, entry, was).map_err(irreversible(name)))
     }
 
     /// Records go by path, so a directory takes all that it holds from one path to another.
@@ -335,14 +338,14 @@ impl Shelf {
 }
 
 impl Page {
-    fn save_name(&mut self, name: &Path, was: Was) -> io::Result<()> {
+    fn save_name(&mut self, name: &Path, entry: Option<Entry>, was: Was) -> io::Result<()> {
         if self.names.contains_key(name) {
             return Ok(());
         }
         let key = Key::of_name(name);
-        if let Was::File(id) = was
+        if let (Was::File(id), Some(entry)) = (was, entry)
             && !self.interval.has(key)?
-            && let Err(error) = disk::link_or_copy(name, &self.interval.path(Key::Kept(id)))
+            && let Err(error) = disk::link_or_copy(&entry.path, &self.interval.path(Key::Kept(id)))
             // Another writer may have saved the name and removed the file meanwhile.
             && !self.interval.has(key)?
         {

@@ -11,16 +11,13 @@ use std::time::SystemTime;
 use causeway_watch::Found;
 use rustix::fs::FileType;
 
-use crate::disk::{self, Draft, Entry, explain, tolerate};
+use crate::disk::{self, Draft, Entry, explain, in_parallel, tolerate};
 use crate::past::{OldFile, Past, Whereabouts};
 use crate::record::{BLOCK_BYTES, FileId, Shape, Was};
 
 /// A file is set aside whole if that takes at most this many times the bytes that are undone in it.
 /// Otherwise a rollback would take time for all that the job has ever written.
 const WHOLE_COPY_RATIO_MAX: u64 = 4;
-
-/// Files that are restored at once. Each waits for a disk or a server most of the time.
-const THREADS: usize = 16;
 
 /// Where a rollback puts what it takes away: each file under its own name.
 pub struct Aside<'a> {
@@ -31,12 +28,18 @@ pub struct Aside<'a> {
 }
 
 impl Aside<'_> {
+    fn parked(&self, inode: u64) -> PathBuf {
+        self.parking.join(format!("parked-{inode}"))
+    }
+
     fn place(&self, name: &Path, suffix: &str) -> io::Result<PathBuf> {
         let inner = name.strip_prefix(self.root).unwrap_or(name).components();
         let mut place = self.directory.clone();
         let mut parts = inner.filter(|part| matches!(part, Component::Normal(_))).peekable();
         while let Some(part) = parts.next() {
-            tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&place))?;
+            if !place.exists() {
+                tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&place))?;
+            }
             place.push(part);
             // A name may have been a file's and a directory's in turn, and no link may be followed.
             let wants_directory = parts.peek().is_some();
@@ -67,37 +70,37 @@ impl Aside<'_> {
     }
 }
 
-pub fn restore(past: &Past, aside: &Aside) -> io::Result<()> {
-    let files: Vec<_> = past.files.iter().collect();
-    in_parallel(&files, |&(&id, old)| {
+/// `confirm` comes before each change. It fails once another console has finished this rollback.
+pub fn restore(
+    past: &Past,
+    aside: &Aside,
+    confirm: impl Fn() -> io::Result<()> + Sync,
+) -> io::Result<()> {
+    in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| {
+        confirm()?;
         restore_file(past, id, old, aside).map_err(explain("restore", &old.name))
     })?;
-    let (directories, others): (Vec<_>, Vec<_>) = past.names.iter().partition(|(name, _)| {
-        Entry::taken(name)
-            .is_ok_and(|taken| taken.is_some_and(|(_, found)| found.kind() == FileType::Directory))
-    });
-    let directories_then = past.names.values().filter_map(|was| match was {
+    let names = Vec::from_iter(&past.names);
+    let uncleared = in_parallel(&names, |&(name, &was)| {
+        confirm()?;
+        clear_file(past, name, was, aside).map_err(explain("set aside", name))
+    })?;
+    let wanted = HashSet::from_iter(past.names.values().filter_map(|was| match was {
         Was::Directory { id, .. } => Some(id.inode),
         _ => None,
-    });
-    let wanted: HashSet<_> = directories_then.collect();
-    let clear = |&(name, &was): &(&PathBuf, &Was)| {
-        clear(past, name, was, aside, &wanted).map_err(explain("set aside", name))
+    }));
+    for (&(name, _), _) in names.iter().zip(uncleared).rev().filter(|&(_, is_left)| is_left) {
+        confirm()?;
+        clear_directory(name, aside, &wanted).map_err(explain("remove", name))?;
+    }
+    let fill = |&(name, &was): &(&PathBuf, &Was)| {
+        confirm()?;
+        fill(past, name, was, aside).map_err(explain("restore", name))
     };
-    in_parallel(&others, clear)?;
-    directories.iter().rev().try_for_each(clear)?;
-    past.names
-        .iter()
-        .try_for_each(|(name, &was)| fill(past, name, was, aside).map_err(explain("restore", name)))
-}
-
-fn in_parallel<T: Sync>(items: &[T], work: impl Fn(&T) -> io::Result<()> + Sync) -> io::Result<()> {
-    std::thread::scope(|scope| {
-        let shares = items.chunks(items.len().div_ceil(THREADS).max(1));
-        let threads: Vec<_> =
-            shares.map(|share| scope.spawn(|| share.iter().try_for_each(&work))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("restoring does not panic"))
-    })
+    let (directories, others): (Vec<_>, Vec<_>) =
+        names.into_iter().partition(|(_, was)| matches!(was, Was::Directory { .. }));
+    directories.iter().try_for_each(fill)?;
+    in_parallel(&others, fill).map(drop)
 }
 
 fn restore_file(past: &Past, id: FileId, old: &OldFile, aside: &Aside) -> io::Result<()> {
@@ -109,11 +112,10 @@ fn restore_file(past: &Past, id: FileId, old: &OldFile, aside: &Aside) -> io::Re
     };
     let found = Found::named(path.into())?;
     let now = Shape::of(&found);
-    let has_old_bytes = old.whole.is_some() || !old.blocks.is_empty();
     if found.kind() != FileType::RegularFile {
         return Ok(());
     }
-    if has_old_bytes || now.size != old.shape.size {
+    if old.has_bytes() || now.size != old.shape.size {
         if now.mode & 0o600 != 0o600 {
             // This fails for another user's file, which the job can have written only if it needs none.
             let _ = std::fs::set_permissions(path, Permissions::from_mode(now.mode | 0o600));
@@ -157,36 +159,30 @@ fn put_bytes_back(path: &Path, old: &OldFile) -> io::Result<()> {
     }
     file.set_len(old.shape.size)?;
     // The saved bytes are about to be discarded, and `fsync` may once have confirmed them.
-    file.sync_data()
+    if old.has_bytes() { file.sync_data() } else { Ok(()) }
 }
 
-/// Frees a name that stands for something else than it did.
-fn clear(
-    past: &Past,
-    name: &Path,
-    was: Was,
-    aside: &Aside,
-    wanted: &HashSet<u64>,
-) -> io::Result<()> {
-    let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
+/// Frees a name that stands for another file than it did. Says whether a directory must leave it instead.
+fn clear_file(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<bool> {
+    let Some((entry, found)) = Entry::taken(name)? else { return Ok(false) };
+    let identity = |file: &Found| (file.device(), file.stat.stx_ino);
     let is_it = |kept: &PathBuf| {
-        Found::named(kept.clone()).is_ok_and(|kept| {
-            (kept.device(), kept.stat.stx_ino) == (found.device(), found.stat.stx_ino)
-        })
+        Found::named(kept.clone()).is_ok_and(|kept| identity(&kept) == identity(&found))
     };
     match (found.kind(), was) {
-        (FileType::Directory, Was::Directory { .. }) => Ok(()),
-        (FileType::Directory, _) => {
-            let inode = found.stat.stx_ino;
-            let is_movable = wanted.contains(&inode) && entry.path.read_dir()?.next().is_none();
-            let is_parked = is_movable
-                && std::fs::rename(&entry.path, aside.parking.join(format!("parked-{inode}")))
-                    .is_ok();
-            if is_parked { Ok(()) } else { std::fs::remove_dir(&entry.path) }
-        }
-        (_, Was::File(id)) if is_it(&past.kept[&id]) => Ok(()),
-        _ => aside.take(&entry, name),
+        (FileType::Directory, _) => Ok(!matches!(was, Was::Directory { .. })),
+        (_, Was::File(id)) if is_it(&past.kept[&id]) => Ok(false),
+        _ => aside.take(&entry, name).map(|()| false),
     }
+}
+
+/// `wanted` has the inode numbers of the directories that are to come back.
+fn clear_directory(name: &Path, aside: &Aside, wanted: &HashSet<u64>) -> io::Result<()> {
+    let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
+    let inode = found.stat.stx_ino;
+    let is_movable = wanted.contains(&inode) && entry.path.read_dir()?.next().is_none();
+    let is_parked = is_movable && std::fs::rename(&entry.path, aside.parked(inode)).is_ok();
+    if is_parked { Ok(()) } else { std::fs::remove_dir(&entry.path) }
 }
 
 fn fill(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<()> {
@@ -201,10 +197,7 @@ fn fill(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<()> {
             let entry = entry()?;
             if disk::look(&entry.path)?.is_none() {
                 // A directory that was only renamed comes back as itself, with its group, lists and striping.
-                let _ = std::fs::rename(
-                    aside.parking.join(format!("parked-{}", id.inode)),
-                    &entry.path,
-                );
+                let _ = std::fs::rename(aside.parked(id.inode), &entry.path);
             }
             tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&entry.path))?;
             let mode = std::fs::set_permissions(&entry.path, Permissions::from_mode(mode));

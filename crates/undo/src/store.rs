@@ -74,6 +74,11 @@ impl Store {
         file.write_all_at(words.map(u32::to_le_bytes).as_flattened(), 0)
     }
 
+    pub fn confirm(&self, notice: Notice) -> io::Result<()> {
+        let is_posted = Notice::read(&File::open(self.notice_path())?)? == Some(notice);
+        if is_posted { Ok(()) } else { Err(io::Error::other("the job has gone on meanwhile")) }
+    }
+
     pub fn interval(&self, timeline: Timeline, snapshot: SnapshotId) -> Interval {
         Interval::new(&self.directory, timeline, snapshot)
     }

@@ -57,7 +57,7 @@ impl Job {
         let mut recorder = Recorder::new(self.places.clone(), Some(self.timeline));
         let (watcher, noted) = (Watcher::bind(name).unwrap(), refusals.clone());
         std::thread::spawn(move || {
-            watcher.serve(Watched::Changes, move |call| {
+            watcher.serve(Watched::Lookups, move |call| {
                 noted.lock().unwrap().extend(recorder.before(call).err())
             })
         });

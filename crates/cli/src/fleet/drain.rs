@@ -115,7 +115,15 @@ async fn drain_job(
         let job = client.job(&id.to_string()).await?;
         let held =
             Vec::from_iter(job.held_nodes().into_iter().filter(|&node| nodes.contains(node)));
-        if held.is_empty()
+        if let Some(node) =
+            job.console_node().filter(|&node| held == [node] && !job.hosts().contains(&node))
+        {
+            // A standby takes over by itself, if the job can bear that.
+            let mut watch = client.watch(job);
+            let left = watch.wait_for(|job| job.console_node() != Some(node) || job.is_closed());
+            let has_left = arguments.dry_run || timeout(ENDING_WAIT, left).await.is_ok();
+            return Ok(if has_left { 0 } else { PENDING });
+        } else if held.is_empty()
             || held_before.replace(held.len()).is_some_and(|before| before <= held.len())
         {
             return Ok(0);

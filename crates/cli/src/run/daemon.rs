@@ -18,9 +18,9 @@ use anyhow::{Context, ensure};
 use causeway_agent::consoles::{self, Invocation, Outcome};
 use causeway_control::Client;
 use causeway_keeper::Limits;
-use causeway_membership::Job;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::timing::CONSOLE_SUSPECT;
+use causeway_membership::{ConsoleSite, Job};
 use causeway_wire::{DomainId, JobId, Lane, NodeId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -29,7 +29,7 @@ use super::book::Book;
 use super::input::Feeder;
 use super::output::Printer;
 use super::spool::{self, Reader, Writer};
-use super::tenure::{self, Tenure};
+use super::tenure::Tenure;
 use super::transcript::{Entry, Transcript};
 
 /// With the console itself they outlast the loss of any two nodes, as a snapshot does.
@@ -78,12 +78,14 @@ pub async fn home_nodes(
     allocation: &BTreeSet<NodeId>,
 ) -> anyhow::Result<Vec<(NodeId, String)>> {
     let domains = client.domains(&[DomainId::HOME]).await?;
-    let nodes = domains
+    let home = domains
         .into_iter()
-        .filter(|domain| domain.id == DomainId::HOME)
-        .flat_map(|home| home.nodes);
-    let nodes = nodes.filter(|node| allocation.is_empty() || allocation.contains(&node.id));
-    Ok(nodes.map(|node| (node.id, node.name)).collect())
+        .find(|domain| domain.id == DomainId::HOME)
+        .context("there is no home")?;
+    let is_drained = |node: NodeId| home.uses.get(&node).is_some_and(|node| node.drain.is_some());
+    let is_allowed = |node: NodeId| allocation.is_empty() || allocation.contains(&node);
+    let nodes = home.nodes.iter().filter(|node| is_allowed(node.id) && !is_drained(node.id));
+    Ok(nodes.map(|node| (node.id, node.name.clone())).collect())
 }
 
 pub struct Daemon {
@@ -135,8 +137,12 @@ impl Daemon {
     }
 
     fn claim(&self) -> ConsoleRequest {
-        let mut site = tenure::site(Some(self.spool()));
-        self.duty.node.iter().for_each(|(_, name)| site.host_name.clone_from(name));
+        let (node, host_name) = self.duty.node.clone().unzip();
+        let site = ConsoleSite {
+            host_name: host_name.unwrap_or_default(),
+            node,
+            spool: Some(self.duty.spool.clone()),
+        };
         ConsoleRequest::Claim(site)
     }
 

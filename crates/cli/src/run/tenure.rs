@@ -2,7 +2,6 @@
 
 use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,11 +31,6 @@ pub struct Tenure {
 
 pub fn new_store_name() -> String {
     format!("{}{:012x}", causeway_undo::STORE_PREFIX, rand::random::<u64>() >> 16)
-}
-
-pub fn site(spool: Option<&Path>) -> ConsoleSite {
-    let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    ConsoleSite { host_name, spool: spool.map(PathBuf::from).map(Into::into) }
 }
 
 fn own(stream: impl AsFd) -> io::Result<Patient> {
@@ -72,7 +66,9 @@ impl Tenure {
         if let Some(daemon) = &self.daemon {
             return daemon.take_office(client, job, &self.book).await;
         }
-        let (client, job, claim) = (client.clone(), job.id(), ConsoleRequest::Claim(site(None)));
+        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let site = ConsoleSite { host_name, node: None, spool: None };
+        let (client, job, claim) = (client.clone(), job.id(), ConsoleRequest::Claim(site));
         tokio::spawn(async move {
             while client
                 .console(job, claim.clone())

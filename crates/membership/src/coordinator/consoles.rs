@@ -1,6 +1,6 @@
 //! Naming a job's console, and replacing a detached job's.
 
-use causeway_wire::{HostId, Timeline};
+use causeway_wire::{DomainId, HostId, NodeId, Timeline};
 
 use super::Coordinator;
 use super::decide::clip;
@@ -8,7 +8,7 @@ use super::requests::Held;
 use super::rollbacks::Loss;
 use crate::messages::{ConsoleRequest, Reply};
 use crate::timing::CONSOLE_SUSPECT;
-use crate::{Event, Job, Life, Protect};
+use crate::{ConsoleSite, Event, Job, Life, Protect};
 
 impl Coordinator {
     pub(super) fn serve_console(
@@ -19,7 +19,7 @@ impl Coordinator {
     ) -> Option<Reply> {
         let event = match request {
             ConsoleRequest::Claim(site) => self
-                .may_claim(held.command, job)
+                .may_claim(held.command, site, job)
                 .then(|| Event::Console(held.command, site.clone())),
             ConsoleRequest::LeaveTimeline(timeline, cause) => {
                 self.leave_timeline(job, *timeline, cause)
@@ -30,13 +30,17 @@ impl Coordinator {
         None
     }
 
-    fn may_claim(&self, command: HostId, job: &Job) -> bool {
+    fn may_claim(&self, command: HostId, site: &ConsoleSite, job: &Job) -> bool {
         // A closed job has no timers.
         let Some(timers) = self.timers.get(&job.id()) else { return false };
         if command == job.console() {
             return job.console_site().is_none();
         }
-        job.is_detached() && self.vigil.watched(timers.console_heard) > CONSOLE_SUSPECT
+        let is_silent = self.vigil.watched(timers.console_heard) > CONSOLE_SUSPECT;
+        let is_drained = |node: NodeId| self.drain_of(node).is_some();
+        let is_relief =
+            job.console_node().is_some_and(is_drained) && !site.node.is_some_and(is_drained);
+        job.is_detached() && (is_silent || (is_relief && can_spare_console(job)))
     }
 
     fn leave_timeline(&self, job: &Job, timeline: Timeline, cause: &str) -> Option<Event> {
@@ -51,4 +55,12 @@ impl Coordinator {
         };
         Some(Event::Protect(plan.map_or_else(Protect::GiveUp, Protect::RollBack)))
     }
+}
+
+/// Whether the console is all that keeps its node, and the job would outlive a change of console.
+fn can_spare_console(job: &Job) -> bool {
+    let is_last_on_node = job.console_node().is_some_and(|node| !job.hosts().contains(&node));
+    let is_steady = job.life() == Life::Running && job.attempt().is_none() && !job.stands_still();
+    let is_all_home = job.hosts().iter().all(|node| node.domain() == DomainId::HOME);
+    is_last_on_node && is_steady && (is_all_home || job.safe_snapshot().is_some())
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use causeway_membership::{Ending, Exit, Life};
-use causeway_wire::Epoch;
+use causeway_membership::messages::{ConsoleRequest, FromCommand, Link, Request};
+use causeway_membership::{ConsoleSite, Ending, Exit, Life, Token};
 use causeway_wire::local::Stage;
+use causeway_wire::{DomainId, Epoch, HostId, Role};
 
 use crate::bench::Bench;
 
@@ -114,6 +115,36 @@ fn a_job_ends_when_its_console_is_gone() {
     assert_eq!(bench.job().life(), Life::Running);
     bench.pass(2);
     assert_eq!(bench.job().life(), Life::Closed(Ending::ConsoleLost));
+}
+
+#[test]
+fn only_a_detached_job_s_silent_console_gives_way_and_only_to_one_standby() {
+    for spool in [None, Some("/spool".into())] {
+        let (mut bench, is_detached) = (Bench::new(false), spool.is_some());
+        let (id, first) = (bench.job().id(), bench.job().console());
+        let site = ConsoleSite { host_name: "login".into(), node: None, spool };
+        let request = Request::Console(id, ConsoleRequest::Claim(site));
+        bench.ask(Token(1), false, request.clone());
+        let standbys = ["a", "b"].map(|name| HostId::new(DomainId::HOME, Role::Operator, name));
+        let claim = |bench: &mut Bench| {
+            for standby in standbys {
+                let claim = FromCommand::Request {
+                    token: Token(2),
+                    repeated: false,
+                    request: request.clone(),
+                };
+                bench.coordinator.handle_command(standby, Link::Up, bench.now);
+                bench.coordinator.handle_command(standby, Link::Message(claim), bench.now);
+            }
+            bench.settle();
+            bench.job().console()
+        };
+        bench.pass(5);
+        assert_eq!(claim(&mut bench), first);
+        bench.console_speaks = false;
+        bench.pass(4);
+        assert_eq!(claim(&mut bench), if is_detached { standbys[0] } else { first });
+    }
 }
 
 #[test]
