@@ -48,6 +48,8 @@ pub struct Chaos<'a> {
     pub elastic_ranks: Option<u32>,
     /// Whether a fault may cost more than time.
     pub deadly: bool,
+    /// Whether nodes die under a job that has a snapshot to go back to.
+    pub loses_nodes: bool,
     pub start: Instant,
 }
 
@@ -166,13 +168,21 @@ impl Chaos<'_> {
 
     fn strike_nodes(&self, random: &mut StdRng) {
         let node = format!("{}-{}", DOMAINS.choose(random).unwrap(), random.random_range(0..2));
-        let lethal = self.deadly && random.random_bool(0.6);
+        let lethal = (self.deadly || self.loses_nodes)
+            && random.random_bool(0.6)
+            && (self.deadly || self.is_protected());
         // A lethal silence ends close to the node time-out, on one side or the other.
         let time =
             Duration::from_millis(random.random_range(if lethal { 9000..14_000 } else { 0..3000 }));
         let (lab, node) = (self.lab, &*node);
         let ranks = |signal| move || _ = lab.signal_named(node, "witness", signal);
-        match random.random_range(0..if lethal { 11 } else { 6 }) {
+        let kinds = match (lethal, self.deadly) {
+            (false, _) => 6,
+            // A rank that is killed alone ends even a job with a snapshot.
+            (true, false) => 8,
+            (true, true) => 11,
+        };
+        match random.random_range(0..kinds) {
             0 | 1 => self.outage(&[node], time),
             2 => self.pause(node, time),
             3 => self.filter(&[node], "reject", time),
@@ -209,6 +219,15 @@ impl Chaos<'_> {
                 || {},
             ),
         }
+    }
+
+    /// Whether the job has made up for its last loss, and so must outlive another.
+    fn is_protected(&self) -> bool {
+        let ask = |command| self.lab.causeway(&format!("--json {command} {}", self.name));
+        let has_copy_at_home = |status: causeway_harness::Finished| {
+            status.code == 0 && !status.json()["jobs"][0]["snapshots"]["at_home"].is_null()
+        };
+        ask("snapshot").code == 0 && has_copy_at_home(ask("status"))
     }
 
     fn resize(&self, random: &mut StdRng) {

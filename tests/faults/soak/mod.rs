@@ -89,6 +89,7 @@ impl<'a> Soak<'a> {
             job,
             elastic_ranks: None,
             deadly: false,
+            loses_nodes: false,
             start: Instant::now(),
         }
     }
@@ -104,8 +105,14 @@ impl<'a> Soak<'a> {
         let (places, ranks) = *[(SPREAD, 5), ("--on home:4,east:4,west:4 -n 12", 12)]
             .choose(&mut self.random)
             .unwrap();
-        let options =
-            format!("{} --sends {sends} {places}", if elastic { "--elastic" } else { "" });
+        let kind = if elastic {
+            "--elastic"
+        } else if deadly {
+            "--snapshots off"
+        } else {
+            ""
+        };
+        let options = format!("{kind} --sends {sends} {places}");
         let name = self.next_job(&format!("{options}, deadly: {deadly}"));
         let witness = Witness::launch(self.lab, &name, &options, self.random.random_range(1..10));
         witness.progresses();
@@ -160,11 +167,12 @@ impl<'a> Soak<'a> {
         self.forget_history(&name);
     }
 
-    /// Runs a program that checks itself, prints `step ` and ends on `NAME.stop`, through harmless faults.
+    /// Runs a program that checks itself, prints `step ` and ends on `NAME.stop`, through faults that it must outlive.
     fn outlast(&mut self, name: &str, line: &str, elastic_ranks: Option<u32>) -> Finished {
         let job = self.lab.run(&format!("--name {name} --history {name}-history {line}"));
         job.wait_for("step ");
-        Chaos { elastic_ranks, ..self.chaos(name, &job) }.run(&mut self.random, JOB_TIME);
+        Chaos { elastic_ranks, loses_nodes: elastic_ranks.is_none(), ..self.chaos(name, &job) }
+            .run(&mut self.random, JOB_TIME);
         self.lab.write(&format!("{name}.stop"), "");
         let ending = job.wait().succeeded();
         eprintln!("{}", self.lab.check(&format!("{name}-history")).stdout);
