@@ -208,7 +208,8 @@ impl LocalJob {
         self.node.follower.report(self.id, review.report);
         for action in review.image_actions {
             match action {
-                ImageAction::Capture(snapshot, copies) => self.capture(snapshot, copies),
+                ImageAction::Stage(snapshot, copies) => self.capture(snapshot, copies),
+                ImageAction::Freeze => self.freeze_staged(),
                 ImageAction::Fetch(image) => self.node.fetch_image(self.id, image),
                 ImageAction::Discard(image) => self.node.discard_image(self.id, image),
                 ImageAction::Restore(copy, image) => self.restore(copy, image),

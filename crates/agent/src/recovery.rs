@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use causeway_membership::timing::FREEZE_TIME_MAX;
-use causeway_membership::{CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
-use causeway_mover::{Arrivals, Captured, Passage, Restorer, Survey, Target};
+use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
+use causeway_mover::{Arrivals, Passage, Restorer, Survey, Target};
 use causeway_store::Shown;
 use causeway_wire::{JobId, MemberId, SnapshotId};
 
@@ -30,25 +30,38 @@ pub struct Recovery {
 
 struct Capture {
     snapshot: SnapshotId,
+    step: CaptureStep,
     ranks: usize,
-    /// The ranks that stand still so far, or why one cannot.
-    frozen: Result<Vec<(MemberId, Survey)>, String>,
+    /// The ranks that have completed each step.
+    staged: usize,
+    frozen: Vec<(MemberId, Survey)>,
     is_tied: bool,
+}
+
+impl Capture {
+    fn count_staged(&mut self) {
+        self.staged += 1;
+        if self.staged == self.ranks {
+            self.step = CaptureStep::Staged;
+        }
+    }
+
+    fn count_frozen(&mut self, member: MemberId, survey: &Survey) {
+        self.frozen.push((member, survey.clone()));
+        if self.frozen.len() == self.ranks {
+            let mut surveys = std::mem::take(&mut self.frozen);
+            tie(&mut surveys);
+            self.is_tied = surveys.iter().any(|(_, survey)| !survey.companions.is_empty());
+            self.step = CaptureStep::Frozen;
+        }
+    }
 }
 
 impl LocalJob {
     pub fn image_facts(&self) -> ImageFacts {
         let Recovery { capture, restores, predecessors, .. } = &self.recovery;
         let is_tied = capture.borrow().as_ref().is_some_and(|capture| capture.is_tied);
-        let capture =
-            capture.borrow().as_ref().map(|Capture { snapshot, ranks, frozen, .. }| {
-                let progress = match frozen {
-                    Ok(frozen) if frozen.len() == *ranks => Progress::Done,
-                    Ok(_) => Progress::Working,
-                    Err(cause) => Progress::Failed(cause.clone()),
-                };
-                (*snapshot, progress)
-            });
+        let capture = capture.borrow().as_ref().map(|it| (it.snapshot, it.step.clone()));
         predecessors.borrow_mut().retain(|older| !older.is_empty());
         ImageFacts {
             capture,
@@ -92,28 +105,25 @@ impl LocalJob {
 
     pub fn capture(self: &Rc<Self>, snapshot: SnapshotId, copies: Vec<CopyId>) {
         let ranks = copies.len();
+        let (step, frozen) = (CaptureStep::Staging, Vec::new());
         self.recovery.capture.replace(Some(Capture {
             snapshot,
+            step,
             ranks,
-            frozen: Ok(Vec::new()),
+            staged: 0,
+            frozen,
             is_tied: false,
         }));
         for copy in copies {
             let (job, image) = (self.clone(), ImageId { snapshot, member: copy.member });
             self.node.acquire_image(self.id, image, async move {
+                let Err(cause) = job.capture_rank(copy, image, ranks).await else { return Ok(()) };
                 let rank = job.replica().await.map().rank(copy.member).unwrap_or_default();
-                let explain = |cause: &str| format!("rank {rank} cannot be copied: {cause}");
-                let captured = job.capture_rank(copy, snapshot, ranks).await;
-                let captured = captured.map_err(|cause| explain(&cause));
-                job.count_captured(
-                    snapshot,
-                    captured
-                        .as_ref()
-                        .map(|it| (copy.member, it.survey.clone()))
-                        .map_err(Clone::clone),
-                );
-                let kept = job.node.mover.keep_image(passage(job.id, image), captured?).await;
-                kept.map_err(|cause| explain(&cause.0))
+                let cause = format!("rank {rank} cannot be copied: {cause}");
+                job.with_capture(snapshot, |capture| {
+                    capture.step = CaptureStep::Failed(cause.clone())
+                });
+                Err(cause)
             });
         }
         // Without this, a cut or the loss of the registrars would stop ranks that have no need of either.
@@ -123,40 +133,49 @@ impl LocalJob {
                 job.replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));
             if tokio::time::timeout(FREEZE_TIME_MAX, thawed).await.is_err() {
                 let cause = format!("its ranks were let go after {FREEZE_TIME_MAX:?}");
-                job.count_captured(snapshot, Err(cause));
+                job.with_capture(snapshot, |capture| capture.step = CaptureStep::Failed(cause));
             }
         });
+    }
+
+    pub fn freeze_staged(&self) {
+        self.recovery
+            .capture
+            .borrow_mut()
+            .iter_mut()
+            .for_each(|it| it.step = CaptureStep::Freezing);
+        self.touch();
     }
 
     async fn capture_rank(
         self: &Rc<Self>,
         copy: CopyId,
-        snapshot: SnapshotId,
+        image: ImageId,
         ranks: usize,
-    ) -> Result<Captured, String> {
+    ) -> Result<(), String> {
+        let (mover, snapshot) = (&self.node.mover, image.snapshot);
         // After a restart of the agent, it says which files the job's own service supplies.
         self.setting().await.map_err(|error| format!("{error:#}"))?;
         self.watch_ranks(&[copy]).await?;
         let source = Original { job: self, copy, attempt: snapshot.attempt(), departure: None };
-        let captured = self.node.mover.capture(&source, ranks).await.map_err(|cause| cause.0)?;
-        Note::decode(&captured.note).map(|_| captured)
+        let room = mover.make_room(&source, ranks).await.map_err(|cause| cause.0)?;
+        self.with_capture(snapshot, Capture::count_staged);
+
+        let is_due = |it: &Capture| it.snapshot == snapshot && it.step == CaptureStep::Freezing;
+        self.until(|| self.recovery.capture.borrow().as_ref().is_some_and(is_due).then_some(()))
+            .await;
+        let captured = mover.capture(&source, room).await.map_err(|cause| cause.0)?;
+        Note::decode(&captured.note)?;
+        self.with_capture(snapshot, |capture| capture.count_frozen(copy.member, &captured.survey));
+        mover.keep_image(passage(self.id, image), captured).await.map_err(|cause| cause.0)
     }
 
-    fn count_captured(&self, snapshot: SnapshotId, outcome: Result<(MemberId, Survey), String>) {
-        let mut capture = self.recovery.capture.borrow_mut();
-        let Some(capture) = capture.as_mut().filter(|it| it.snapshot == snapshot) else { return };
-        match (&mut capture.frozen, outcome) {
-            (Ok(frozen), Ok(rank)) => {
-                frozen.push(rank);
-                if frozen.len() == capture.ranks {
-                    tie(frozen);
-                    capture.is_tied =
-                        frozen.iter().any(|(_, survey)| !survey.companions.is_empty());
-                }
-            }
-            (Ok(_), Err(cause)) => capture.frozen = Err(cause),
-            (Err(_), _) => {}
-        }
+    /// A capture that has failed stays so.
+    fn with_capture(&self, snapshot: SnapshotId, change: impl FnOnce(&mut Capture)) {
+        let is_open = |it: &&mut Capture| {
+            it.snapshot == snapshot && !matches!(it.step, CaptureStep::Failed(_))
+        };
+        self.recovery.capture.borrow_mut().as_mut().filter(is_open).map(change);
         self.touch();
     }
 

@@ -58,8 +58,8 @@ pub use overview::{DomainView, EndedJob, Footprint, JobView, Overview};
 pub use ownership::{Drain, NodeUse};
 pub use parcel::{Fanout, Parcel};
 pub use participant::{
-    Action, CopyId, Facts, ImageAction, ImageFacts, MoveStep, Mover, Process, Progress, Review,
-    Transfer, review,
+    Action, CaptureStep, CopyId, Facts, ImageAction, ImageFacts, MoveStep, Mover, Process,
+    Progress, Review, Transfer, review,
 };
 pub use protection::{Protect, Recovery, Rollback, RollbackPlan, RollbackStep};
 pub use registry::{Position, Record, Registry, name_taken};

@@ -12,7 +12,7 @@ use causeway_wire::{AttemptId, Change, MemberId, NodeId, Seat, WorldId};
 use serde::{Deserialize, Serialize};
 
 use self::images::is_settled;
-pub use self::images::{ImageAction, ImageFacts, Progress};
+pub use self::images::{CaptureStep, ImageAction, ImageFacts, Progress};
 use crate::planted::{Bug, planted};
 use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Phase, Report};
 

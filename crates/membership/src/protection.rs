@@ -1,8 +1,8 @@
 //! What lets a fixed-size job outlive its nodes: its snapshots, and its rollbacks to them.
 //!
 //! ```text
-//! snapshot: Freeze ─▶ Frozen ─▶ Marked ─▶ Saved [─▶ SendHome ─▶ SentHome]      or Spoil
-//! rollback: RollBack ─▶ Stopped ─▶ Undone ─▶ Resume               or RollBack again, or GiveUp
+//! snapshot: Begin ─▶ Staged ─▶ Frozen ─▶ Marked ─▶ Saved [─▶ SendHome ─▶ SentHome]    or Spoil
+//! rollback: RollBack ─▶ Stopped ─▶ Undone ─▶ Resume    or RollBack again, or GiveUp
 //! ```
 //!
 //! `Marked` and `Undone` are the console's word. Every other step is the nodes' vote.
@@ -100,11 +100,12 @@ pub struct RollbackPlan {
 pub enum Protect {
     SetPolicy(SnapshotPolicy),
     /// `spares` describes the holders that run none of the job's ranks.
-    Freeze {
+    Begin {
         token: Option<Token>,
         sets: Arc<Vec<ImageSet>>,
         spares: Vec<NodeEntry>,
     },
+    Staged,
     Frozen,
     Marked,
     Saved {
@@ -254,9 +255,10 @@ impl Job {
                     self.drop_snapshots("snapshots were switched off");
                 }
             }
-            (Protect::Freeze { token, sets, spares }, ..) if self.can_freeze() => {
+            (Protect::Begin { token, sets, spares }, ..) if self.can_freeze() => {
                 self.freeze(*token, sets, spares);
             }
+            (Protect::Staged, Some(Staging), ..) => self.enter_snapshot_step(Freezing),
             (Protect::Frozen, Some(Freezing), ..) => self.enter_snapshot_step(Marking),
             (Protect::Marked, Some(Marking), ..) => self.enter_snapshot_step(Copying),
             (&Protect::Saved { is_tied }, Some(Copying), ..) => self.save(is_tied),
@@ -298,7 +300,7 @@ impl Job {
             id: SnapshotId(self.attempts.0),
             token,
             epoch: self.epoch(),
-            step: SnapshotStep::Freezing,
+            step: SnapshotStep::Staging,
             home: if is_all_home { HomeCopy::Held } else { HomeCopy::Absent },
             sets: sets.clone(),
             is_tied: false,

@@ -23,6 +23,8 @@ pub struct Snapshot {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SnapshotStep {
+    /// The ranks run on, while their nodes check them and make room for their images.
+    Staging,
     /// Ranks stop and are copied to their own nodes, which send their writes and output home.
     Freezing,
     /// Every rank stands still, and the console notes how far the files and streams are.
@@ -83,7 +85,7 @@ impl Snapshot {
         self.step == SnapshotStep::Safe
     }
 
-    /// Whether the ranks stand still for it.
+    /// Whether the ranks stand still for it, or are about to.
     pub fn is_frozen(&self) -> bool {
         self.step < SnapshotStep::Copying
     }

@@ -39,7 +39,7 @@ pub use environment::launch_environment;
 pub use host::{Passage, Restorer, Source, Target};
 pub use platform::Platform;
 pub use protocol::{read as read_message, write as write_message};
-pub use saving::Captured;
+pub use saving::{Captured, Room};
 pub use source::Staged;
 pub use target::Served;
 pub use transfer::{Sent, Turn};

@@ -22,6 +22,9 @@ use crate::capture::Capture;
 use crate::manifest::{Entry, Manifest};
 use crate::{Mover, Passage, Refusal, Source, Target, memory, protocol, source, transfer};
 
+/// Memory and a file for one rank's image.
+pub struct Room(Capture<NamedTempFile>);
+
 /// The image of a rank that may run again, before it is packed.
 pub struct Captured {
     image: Capture<NamedTempFile>,
@@ -44,15 +47,28 @@ impl Mover {
         tokio::task::spawn_blocking(|| drop(file));
     }
 
-    /// Stops a rank and copies it to memory, as one of `ranks` that do so at once on this node. It
-    /// then waits to be [released](crate::release), as it may after a failure.
-    pub async fn capture(&self, source: &impl Source, ranks: usize) -> Result<Captured, Refusal> {
+    /// Checks a running rank and makes room for its image, as one of `ranks` on this node.
+    pub async fn make_room(&self, source: &impl Source, ranks: usize) -> Result<Room, Refusal> {
         let survey = self.survey(source).await?;
-        let bytes = survey.bytes;
-        let (file, available) = self
-            .blocking(move |shared| (shared.archive.incoming(bytes), memory::available_bytes()))
-            .await;
-        let file = file.map_err(Refusal::new)?;
+        self.blocking(move |shared| {
+            // The store remembers the hashes, which the capture would otherwise wait for.
+            Manifest::describe(&survey, &shared.store)?;
+            let file = shared.archive.incoming(survey.bytes).map_err(Refusal::new)?;
+            // Half of the spare memory is left for ranks that grow.
+            let memory_bytes_max = memory::available_bytes() / 2 / ranks as u64;
+            Capture::new(survey.bytes, memory_bytes_max, file).map(Room).map_err(cannot_copy)
+        })
+        .await
+    }
+
+    /// Stops a rank and copies it to memory. It then waits to be [released](crate::release), as it may
+    /// after a failure.
+    pub async fn capture(
+        &self,
+        source: &impl Source,
+        Room(mut image): Room,
+    ) -> Result<Captured, Refusal> {
+        let survey = self.survey(source).await?;
         let describe = self.blocking(move |shared| {
             let manifest = Manifest::describe(&survey, &shared.store)?;
             let mapped = survey.mapped.iter().map(|file| File::open(&file.local_path));
@@ -60,10 +76,8 @@ impl Mover {
         });
         let copy = async {
             let (_socket, mut input) = source::stop(source).await?;
-            // Half of the spare memory is left for ranks that grow.
-            let memory_bytes_max = available / 2 / ranks as u64;
             let read = self.blocking(move |_| {
-                let image = Capture::read(&mut input, memory_bytes_max, file)?;
+                image.read(&mut input)?;
                 source::accept(input).map(|()| image)
             });
             let (image, note) = tokio::join!(read, source.note());

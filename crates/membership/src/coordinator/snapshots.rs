@@ -24,8 +24,10 @@ const SETS_PER_HOME_NODE: usize = 4;
 
 /// The next snapshot waits this many times the cost of the last, which keeps that cost under 1%.
 const PERIOD_PER_COST: u32 = 125;
-/// The ranks run while images are copied, and lose about this part of that time to it.
-const COPYING_PER_COST: u32 = 4;
+/// The ranks run while room is made and images are copied, and lose about this part of that time to it.
+const BACKGROUND_PER_COST: u32 = 4;
+/// A snapshot that keeps failing with its ranks frozen takes at most 5% of their time.
+const PERIOD_PER_FAILED_PAUSE: u32 = 20;
 /// More frequent snapshots of a small job would save it next to nothing.
 const PERIOD_MIN: Duration = Duration::from_secs(15);
 /// Home's copy has the link for one part of the time in this many, which is 5%.
@@ -34,14 +36,22 @@ const TIME_PER_HOME_TRANSFER: u32 = 20;
 /// What the leader times of one job's snapshots.
 #[derive(Debug)]
 pub(super) struct Schedule {
-    /// The snapshot that is being taken, when it began, and when its ranks were let go.
-    taking: Option<(SnapshotId, Duration, Option<Duration>)>,
+    taking: Option<Taking>,
     /// When the last one ended, and how long the next waits by default.
     last: (Duration, Duration),
     sending_since: Option<Duration>,
     next_sending: Duration,
     /// Ranks are frozen only while the console, whose word they then wait for, is heard.
     pub has_console: bool,
+}
+
+/// The snapshot that is being taken, and when it reached each step.
+#[derive(Clone, Copy, Debug)]
+struct Taking {
+    id: SnapshotId,
+    began: Duration,
+    frozen: Option<Duration>,
+    thawed: Option<Duration>,
 }
 
 impl Schedule {
@@ -63,18 +73,21 @@ impl Schedule {
 
     pub fn observe(&mut self, job: &Job, now: Duration) {
         let current = job.unsafe_snapshot();
-        let is_over = |taking: &mut (SnapshotId, _, _)| current.is_none_or(|at| at.id != taking.0);
-        if let Some((id, began, thawed)) = self.taking.take_if(is_over) {
-            let thawed = thawed.unwrap_or(now);
-            let cost = (thawed - began) + (now - thawed) / COPYING_PER_COST;
+        if let Some(taken) =
+            self.taking.take_if(|taking| current.is_none_or(|at| at.id != taking.id))
+        {
+            let pause = taken.thawed.unwrap_or(now) - taken.frozen.unwrap_or(now);
+            let cost = pause + (now - taken.began - pause) / BACKGROUND_PER_COST;
             // One that failed may have waited for a fault, which says nothing of the next one's cost.
-            let period =
-                if job.snapshot(id).is_some() { cost * PERIOD_PER_COST } else { self.last.1 };
-            self.last = (now, period.max(PERIOD_MIN).max(cost * TIME_PER_HOME_TRANSFER));
+            let after_failure = self.last.1.max(pause * PERIOD_PER_FAILED_PAUSE);
+            let period = job.snapshot(taken.id).map_or(after_failure, |_| cost * PERIOD_PER_COST);
+            self.last = (now, period.max(PERIOD_MIN));
         }
-        if let Some(snapshot) = current {
-            let (_, _, thawed) = self.taking.get_or_insert((snapshot.id, now, None));
-            *thawed = thawed.or((!snapshot.is_frozen()).then_some(now));
+        if let Some(&Snapshot { id, step, .. }) = current {
+            let taking =
+                self.taking.get_or_insert(Taking { id, began: now, frozen: None, thawed: None });
+            taking.frozen = taking.frozen.or((step >= SnapshotStep::Freezing).then_some(now));
+            taking.thawed = taking.thawed.or((step >= SnapshotStep::Copying).then_some(now));
         }
         if sending(job).is_some() {
             self.sending_since.get_or_insert(now);
@@ -109,6 +122,7 @@ pub(super) fn next_of_snapshots(job: &Job, ballot: &Ballot) -> Option<Protect> {
     let is_in = |at: &Snapshot| ballot.is_clear(|finding| *finding == Finding::Unsaved(at.id));
     let taking = job.unsafe_snapshot().and_then(|snapshot| match snapshot.step {
         _ if let Some(reason) = spoilt(ballot, snapshot) => Some(Protect::Spoil(reason)),
+        SnapshotStep::Staging if is_in(snapshot) => Some(Protect::Staged),
         SnapshotStep::Freezing if is_in(snapshot) => Some(Protect::Frozen),
         SnapshotStep::Copying if is_in(snapshot) => Some(Protect::Saved {
             is_tied: ballot.findings().any(|(_, finding)| *finding == Finding::Tied),
@@ -149,7 +163,7 @@ impl Coordinator {
             let snapshot = job.unsafe_snapshot()?;
             let cut = self.domains.cut(&job.domains(), &self.vigil).map(|cut| self.describe_cut(cut));
             let is_late = snapshot.is_frozen()
-                && schedule.taking.is_some_and(|(_, began, _)| self.vigil.watched(began) > FREEZE_TIME_MAX);
+                && schedule.taking.is_some_and(|taking| self.vigil.watched(taking.began) > FREEZE_TIME_MAX);
             let late = || format!("the ranks, their output and their writes were not still within {FREEZE_TIME_MAX:?}");
             cut.or(is_late.then(late)).map(Protect::Spoil)
         })
@@ -215,7 +229,7 @@ impl Coordinator {
                 });
             }
         }
-        Some(Protect::Freeze { token, sets: Arc::new(sets), spares })
+        Some(Protect::Begin { token, sets: Arc::new(sets), spares })
     }
 
     fn send_home(&self, job: &Job, snapshot: &Snapshot) -> Option<Protect> {

@@ -16,13 +16,22 @@ pub enum Progress {
     Failed(String),
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum CaptureStep {
+    Staging,
+    Staged,
+    Freezing,
+    /// The ranks all stand still, and their writes and output are home.
+    Frozen,
+    /// The ranks may run. A capture must fail before any does so without the log's word.
+    Failed(String),
+}
+
 /// What a node knows of a job's snapshots, apart from the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ImageFacts {
-    /// The last snapshot for which this life of the agent froze its ranks. It is done when they all
-    /// stand still, and their writes and output are home. If it has failed they may run, and so it
-    /// must fail before any runs without the log's word.
-    pub capture: Option<(SnapshotId, Progress)>,
+    /// The last snapshot for which this life of the agent captured its ranks.
+    pub capture: Option<(SnapshotId, CaptureStep)>,
     /// Whether that capture found ranks that share memory or temporary files.
     pub is_tied: bool,
     /// The images that the node has or is getting.
@@ -35,8 +44,10 @@ pub struct ImageFacts {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ImageAction {
-    /// Freeze these copies and keep their images. Set the capture, and list the images.
-    Capture(SnapshotId, Vec<CopyId>),
+    /// Check these copies and make room for their images. List those, and set [`CaptureStep::Staging`].
+    Stage(SnapshotId, Vec<CopyId>),
+    /// Freeze the staged copies and keep their images. Set [`CaptureStep::Freezing`].
+    Freeze,
     /// List the image, and get it from [`Snapshot::suppliers`].
     Fetch(ImageId),
     /// Stop any work on the image, and drop it.
@@ -56,7 +67,7 @@ pub(super) fn is_settled(job: &Job, process: &Process) -> bool {
 
 impl ImageFacts {
     pub(super) fn has_given_up(&self, attempt: AttemptId) -> bool {
-        matches!(self.capture, Some((id, Progress::Failed(_))) if id.attempt() == attempt)
+        matches!(self.capture, Some((id, CaptureStep::Failed(_))) if id.attempt() == attempt)
     }
 }
 
@@ -130,16 +141,20 @@ impl Reviewer<'_> {
             return;
         };
         let capture = self.facts.images.capture.as_ref().filter(|(id, _)| *id == snapshot.id);
-        match capture.map(|(_, progress)| progress) {
+        match capture.map(|(_, step)| step) {
             _ if set.incarnation != self.facts.incarnation => {
                 self.spoil(snapshot.id, "its agent restarted");
             }
-            Some(Progress::Done) => return self.find(Finding::Tied, self.facts.images.is_tied),
-            Some(Progress::Failed(reason)) => self.spoil(snapshot.id, reason),
-            Some(Progress::Working) => {}
+            Some(CaptureStep::Frozen) => {
+                return self.find(Finding::Tied, self.facts.images.is_tied);
+            }
+            Some(CaptureStep::Failed(reason)) => self.spoil(snapshot.id, reason),
+            Some(CaptureStep::Staged) if snapshot.step == SnapshotStep::Staging => return,
+            Some(CaptureStep::Staged) => self.image_actions.push(ImageAction::Freeze),
+            Some(CaptureStep::Staging | CaptureStep::Freezing) => {}
             None => {
                 let copies = set.members.iter().map(|&member| self.living_copy(member));
-                self.image_actions.push(ImageAction::Capture(snapshot.id, copies.collect()));
+                self.image_actions.push(ImageAction::Stage(snapshot.id, copies.collect()));
             }
         }
         self.findings.insert(Finding::Unsaved(snapshot.id));

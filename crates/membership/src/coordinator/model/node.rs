@@ -23,6 +23,7 @@ pub struct Node {
     pub processes: Vec<Process>,
     moving: Option<(Transfer, MoveStep)>,
     pub images: ImageFacts,
+    pub staged: Vec<CopyId>,
     timeline: Timeline,
     /// All that it has said of the log's newest version.
     pub reports: BTreeSet<BTreeSet<Finding>>,
@@ -89,6 +90,7 @@ impl Node {
             processes: vec![],
             moving: None,
             images: ImageFacts::default(),
+            staged: vec![],
             timeline: Timeline(0),
             reports: BTreeSet::new(),
         }

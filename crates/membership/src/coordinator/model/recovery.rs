@@ -12,8 +12,8 @@ use crate::coordinator::ballot::Ballot;
 use crate::coordinator::rollbacks::{loss, next_of_rollback, plan};
 use crate::coordinator::snapshots::next_of_snapshots;
 use crate::{
-    Event, Finding, ImageAction, ImageId, ImageSet, Job, NodeInfo, Progress, Protect, RollbackStep,
-    SnapshotStep,
+    CaptureStep, Event, Finding, ImageAction, ImageId, ImageSet, Job, NodeInfo, Progress, Protect,
+    RollbackStep, SnapshotStep,
 };
 
 /// What has truly happened to snapshots.
@@ -36,16 +36,23 @@ impl Images {
 impl Node {
     pub fn act_on_images(&mut self, action: ImageAction, ghost: &mut Ghost) {
         match action {
-            ImageAction::Capture(snapshot, copies) => {
+            ImageAction::Stage(snapshot, copies) => {
+                (self.images.capture, self.staged) =
+                    (Some((snapshot, CaptureStep::Staged)), copies);
+            }
+            ImageAction::Freeze => {
+                let Some((snapshot, _)) = self.images.capture else { return };
+                let copies = std::mem::take(&mut self.staged);
                 if ghost.images.thawed.contains(&snapshot) {
                     ghost.images.torn.insert(snapshot);
                 }
                 let is_alive =
                     |copy| self.processes.iter().any(|at| at.copy == copy && at.exit.is_none());
                 if !copies.iter().copied().all(is_alive) {
-                    return self.images.capture = Some((snapshot, Progress::Failed(String::new())));
+                    return self.images.capture =
+                        Some((snapshot, CaptureStep::Failed(String::new())));
                 }
-                self.images.capture = Some((snapshot, Progress::Done));
+                self.images.capture = Some((snapshot, CaptureStep::Frozen));
                 for copy in copies {
                     self.change(copy, |process| process.stopped_for = Some(snapshot.attempt()));
                     let image = ImageId { snapshot, member: copy.member };
@@ -64,7 +71,7 @@ impl Node {
 
     /// Its ranks have stood still for too long.
     pub fn give_up_capture(&mut self) {
-        self.images.capture.iter_mut().for_each(|(_, at)| *at = Progress::Failed(String::new()));
+        self.images.capture.iter_mut().for_each(|(_, at)| *at = CaptureStep::Failed(String::new()));
     }
 }
 
@@ -86,7 +93,7 @@ impl State {
             (!set.members.is_empty()).then_some(set)
         });
         let sets = Arc::new(sets.collect());
-        let freeze = Protect::Freeze { token: None, sets, spares: Vec::from_iter(spare) };
+        let freeze = Protect::Begin { token: None, sets, spares: Vec::from_iter(spare) };
         (job.can_freeze() && hosts.all(is_settled)).then_some(Event::Protect(freeze))
     }
 
