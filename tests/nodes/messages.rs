@@ -1,6 +1,6 @@
 //! What commands say of names, limits and faults.
 
-use causeway_harness::{Lab, eventually};
+use causeway_harness::{Lab, compile, eventually};
 
 use crate::{ensemble, finish, live, nodes};
 
@@ -61,4 +61,18 @@ fn jobs_that_start_together_get_different_names() {
     assert_eq!(std::collections::BTreeSet::from_iter(names).len(), 8);
     lab.write("stop", "");
     jobs.iter().for_each(|job| drop(job.wait().succeeded()));
+}
+
+#[test]
+fn a_console_at_its_limit_of_open_files_takes_the_blame() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 2 --private-files .");
+    let opener = compile("tests/nodes/opener.c");
+    let job = lab.spawn(
+        "home-login",
+        &format!("sh -c 'ulimit -n 256; exec causeway run --name j -n 2 {opener}'"),
+    );
+    job.wait_for_lines("ready", 2);
+    lab.resize("move j 0-1:east").refused().said("`ulimit -Hn` for `causeway run`");
+    lab.write("stop", "");
+    job.wait().succeeded().said("limit of 256 open files");
 }

@@ -16,7 +16,7 @@ use super::leases::SessionId;
 use super::locks::Locks;
 use super::open_file::{OpenFile, error_number};
 use super::undoing::Admission;
-use super::{Home, calls, links};
+use super::{Home, Trouble, calls, links};
 use crate::descriptors::{link_contents, path_of, reopen};
 use crate::protocol::{Answer, Call, Handle, Reply, Request, Stat, Target};
 use crate::watchlist::Touch;
@@ -55,7 +55,9 @@ impl Session {
         self.next = call.number + 1;
         let reply = Reply {
             number: call.number,
-            outcome: self.perform(home, admission, call.request).map_err(error_number),
+            outcome: self
+                .perform(home, admission, call.request)
+                .map_err(|error| error_for_node(home, error)),
         };
         self.replies.push_back(reply.clone());
         Some(reply)
@@ -211,6 +213,24 @@ impl OpenFiles {
         self.0.insert(handle, file);
         Ok(answer)
     }
+}
+
+/// A node would take `EMFILE` for its own rank's limit, so it is told `ENFILE`, and the user why.
+fn error_for_node(home: &Home, error: io::Error) -> i32 {
+    static TOLD: std::sync::Once = std::sync::Once::new();
+    let number = error_number(error);
+    if number != libc::EMFILE {
+        return number;
+    }
+    TOLD.call_once(|| {
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        (home.report)(Trouble::Warning(format!(
+            "the console has reached its limit of {} open files, and holds one for each that a rank \
+             outside home has open; start the job under a higher `ulimit -Hn`",
+            limit.unwrap_or(u64::MAX)
+        )));
+    });
+    libc::ENFILE
 }
 
 fn stat(home: &Home, path: &OsStr) -> io::Result<Stat> {

@@ -34,6 +34,7 @@ impl fmt::Display for Errno {
             13 => "permission denied",
             17 => "already in use",
             22 => "invalid argument",
+            23 => "too many open files at home; raise `ulimit -Hn` for `causeway run`",
             24 => "too many open files",
             28 => "no space left",
             32 | 104 => "the other end closed",
