@@ -1,6 +1,7 @@
 //! Moves of live MPI ranks on a real lab. What one process carries is tested in `crates/mover`.
 
 mod refusals;
+mod teams;
 mod world;
 
 use causeway_harness::{Lab, Process, Program, compile_with, example};

@@ -100,6 +100,12 @@ impl LocalJob {
         if watches_pmi {
             variables.insert(PMI_VARIABLE.into(), PMI_DESCRIPTOR_TEXT.into());
         }
+        for (name, value) in
+            causeway_cores::environment(|name| variables.get(OsStr::new(name)).cloned())
+        {
+            variables.remove(OsStr::new(name));
+            variables.extend((!value.is_empty()).then(|| (name.into(), value)));
+        }
         variables.extend(self.temporary_environment(setting));
         variables.entry("GFORTRAN_UNBUFFERED_PRECONNECTED".into()).or_insert_with(|| "y".into());
         variables.extend(

@@ -8,6 +8,7 @@
 pub mod console;
 pub mod consoles;
 mod copying;
+mod cores;
 mod fence;
 mod gauges;
 mod images;

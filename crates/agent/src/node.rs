@@ -39,6 +39,7 @@ pub struct Options {
 
 pub struct Node {
     pub cores: u32,
+    pub topology: causeway_cores::Topology,
     pub state: State,
     pub library_directory: PathBuf,
     pub mesh: Mesh,
@@ -100,6 +101,7 @@ impl Node {
             jobs: RefCell::default(),
             job_added: Notify::new(),
             keeper_signalled: Cell::default(),
+            topology: causeway_cores::Topology::detect(cores),
             cores,
             state,
             library_directory,
@@ -140,6 +142,10 @@ impl Node {
 
     pub fn has_jobs(&self) -> bool {
         !self.jobs.borrow().is_empty()
+    }
+
+    pub fn all_jobs(&self) -> Vec<Rc<LocalJob>> {
+        self.jobs.borrow().values().cloned().collect()
     }
 
     pub fn find(&self, id: JobId) -> Option<Rc<LocalJob>> {

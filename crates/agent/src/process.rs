@@ -63,6 +63,7 @@ pub struct Process {
     /// Its keeper was found after a restart, and has not answered yet.
     pub unknown: bool,
     pub link: Option<Link>,
+    pub demand: Option<causeway_wire::cores::Demand>,
     /// Its keeper is known to see all of its file calls.
     pub is_watched: bool,
     /// Absent unless it has moved here since this agent started.
@@ -220,6 +221,7 @@ impl LocalJob {
             }
             _ => {}
         }
+        let ends = matches!(report, None | Some(FromKeeper::Ended(_)));
         self.with_process(copy, |process| match report {
             Some(FromKeeper::Hello { tag, pid }) => {
                 process.pid = pid;
@@ -240,5 +242,8 @@ impl LocalJob {
             }
             _ => process.end(Exit::Vanished),
         });
+        if ends {
+            self.node.deal_cores();
+        }
     }
 }

@@ -47,6 +47,7 @@ pub struct Link {
     reach: Reach,
     /// It was told to freeze, so this connection says nothing about whether it runs.
     pub frozen: bool,
+    pub allotment: Option<causeway_wire::cores::Allotment>,
 }
 
 impl Link {
@@ -114,6 +115,7 @@ impl Process {
             ToAgent::Hello { state, .. } | ToAgent::State(state) => {
                 self.retag(|tag| tag.state = Some(state))
             }
+            ToAgent::Cores(demand) => self.demand = Some(demand),
             ToAgent::Spawn(request) => {
                 self.spawns.retain(|known| known.serial != request.serial);
                 self.spawns.push(request);
@@ -199,6 +201,7 @@ impl LocalJob {
             neighbours: Vec::new(),
             reach: Reach::default(),
             frozen: false,
+            allotment: None,
         };
         let welcome = Welcome {
             settings: job.spec().settings.clone(),
@@ -225,6 +228,10 @@ impl LocalJob {
         while let Ok(message) = reader.expect().await {
             match message {
                 ToAgent::Key(request) => self.fetch_key(copy.member, request),
+                ToAgent::Cores(_) => {
+                    self.with_process(copy, |process| process.hear(message));
+                    self.node.deal_cores();
+                }
                 message => _ = self.with_process(copy, |process| process.hear(message)),
             }
         }

@@ -7,9 +7,12 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use causeway_cores::Team;
 use causeway_delivery::TICK;
 use causeway_segment::Sleeper;
 use causeway_wire::AttemptId;
+use causeway_wire::cores::Demand;
+use causeway_wire::local::ToAgent;
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use parking_lot::MutexGuard;
 
@@ -53,7 +56,9 @@ impl<L: Layer> Background<L> {
     fn run(&mut self) {
         let mut agent_spoke = true;
         loop {
+            let new_demand = self.review_team();
             let mut locked = self.runtime.locked.lock();
+            new_demand.inspect(|&demand| locked.endpoint.membership.tell(&ToAgent::Cores(demand)));
             if agent_spoke {
                 self.listen(&mut locked);
             }
@@ -92,6 +97,7 @@ impl<L: Layer> Background<L> {
             let unconnected = self.conversation.as_ref().filter(|_| connection.is_none());
             let deadlines =
                 self.tick_at.into_iter().chain(unconnected.map(|talk| talk.reconnect_at));
+            let deadlines = deadlines.chain(self.conversation.as_ref().map(|talk| talk.review_at));
             let timeout = deadlines.map(|at| at.saturating_sub(now)).chain(timeout).min();
             let socket = connection.map(|connection| connection.stream.as_fd());
             let datagrams = datagrams.as_ref().map(|socket| socket.as_fd());
@@ -101,6 +107,13 @@ impl<L: Layer> Background<L> {
             }
             agent_spoke = readable || unconnected.is_some();
         }
+    }
+
+    /// The rank's demand for cores, if a review is due and has changed it.
+    fn review_team(&mut self) -> Option<Demand> {
+        let conversation = self.conversation.as_mut().filter(|talk| now() >= talk.review_at)?;
+        conversation.review_at = now() + Team::REVIEW_PERIOD;
+        conversation.team.review().then(|| conversation.team.demand())
     }
 
     fn work(&mut self, locked: &mut Locked<L>) {
@@ -126,6 +139,12 @@ impl<L: Layer> Background<L> {
         {
             match request {
                 Request::Ask(question) => conversation.answer(question, locked),
+                Request::Cores(allotment) => {
+                    let cores = conversation.team.demand().cores;
+                    locked.endpoint.set_crowding(allotment.is_crowded, cores);
+                    // This takes the dynamic linker's lock, whose holder may be waiting for ours.
+                    MutexGuard::unlocked(locked, || conversation.team.take_up(allotment));
+                }
                 Request::Freeze(attempt, image) => self.freeze(locked, attempt, image),
             }
         }
@@ -160,6 +179,7 @@ impl<L: Layer> Background<L> {
         locked.endpoint.delivery.distrust_map(now(), decided);
         if let Some(ticket) = ticket {
             conversation.ticket = ticket;
+            conversation.team.note_move();
         }
         match fenced::Fenced::find(&conversation.ticket) {
             Ok(fenced) => locked.endpoint.paths.fenced = fenced,

@@ -4,8 +4,10 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use causeway_cores::Team;
 use causeway_delivery::Buffer;
 use causeway_segment::Port;
+use causeway_wire::cores::Allotment;
 use causeway_wire::local::{Origin, Question, RankState, Ticket, ToAgent, ToRank, Wait, Welcome};
 use causeway_wire::{AttemptId, codec};
 
@@ -28,12 +30,16 @@ pub struct Conversation {
     pub connection: Option<Connection>,
     /// When to try to connect next, by the job clock.
     pub reconnect_at: Duration,
+    pub team: Team,
+    /// When to look at the team next.
+    pub review_at: Duration,
 }
 
 /// What the endpoint cannot do alone.
 pub enum Request {
     Ask(Question),
     Freeze(AttemptId, OwnedFd),
+    Cores(Allotment),
 }
 
 impl Conversation {
@@ -71,7 +77,10 @@ impl Conversation {
             obey(&mut endpoint, wait(&mut connection)?, &mut connection)?;
         }
         endpoint.membership.epochs.clear();
-        Ok((Self { ticket, connection: Some(connection), reconnect_at: Duration::ZERO }, endpoint))
+        let (team, review_at) = (Team::new(), now() + Team::REVIEW_PERIOD);
+        endpoint.membership.tell(&ToAgent::Cores(team.demand()));
+        let (connection, reconnect_at) = (Some(connection), Duration::ZERO);
+        Ok((Self { ticket, connection, reconnect_at, team, review_at }, endpoint))
     }
 
     /// Connects if that is due, and obeys the agent's messages up to the first request.
@@ -88,6 +97,7 @@ impl Conversation {
             self.connection = hello(&self.ticket, endpoint.membership.state).ok();
             endpoint.membership.agent = Some(self.connection.as_ref()?.stream.clone());
             endpoint.membership.repeat_spawns();
+            endpoint.membership.tell(&ToAgent::Cores(self.team.demand()));
         }
         let connection = self.connection.as_mut()?;
         let mut listen = || {
@@ -129,11 +139,10 @@ impl Conversation {
                 moving::survey(&descriptors, &ranges)
             }
             Question::Watch(watcher) => moving::watch(watcher),
-            Question::Profile => codec::encode(&endpoint.profiler.profile(
-                now(),
-                clock::processor(),
-                clock::queued(),
-            )),
+            Question::Profile => codec::encode(&causeway_placement::Profile {
+                cores: self.team.demand().cores,
+                ..endpoint.profiler.profile(now(), clock::processor(), clock::queued())
+            }),
             Question::Calls => codec::encode(&endpoint.profiler.calls()),
             Question::Waits => {
                 let operations = endpoint.describe_waits(L::is_standing).join(", ");
@@ -202,6 +211,7 @@ fn obey<B: Buffer>(
         ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),
         ToRank::Taken => return Err(io::Error::other(TAKEN)),
         ToRank::Orphaned => return Err(io::Error::other(ORPHANED)),
+        ToRank::Cores(allotment) => return Ok(Some(Request::Cores(allotment))),
         ToRank::Ask(question) => return Ok(Some(Request::Ask(question))),
         ToRank::Freeze(attempt) => {
             return Ok(Some(Request::Freeze(attempt, connection.descriptor()?)));

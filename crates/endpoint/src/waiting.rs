@@ -32,6 +32,8 @@ const CROWDED_FOR: Duration = Duration::from_millis(5);
 /// What a rank has learnt about spinning.
 #[derive(Default)]
 pub(crate) struct Patience {
+    /// The size of this rank's team, while the node has more threads than cores.
+    crowded_team: Option<u32>,
     halvings: u32,
     crowded_until: Duration,
     /// Calls of `poll` in a row that found nothing.
@@ -98,7 +100,15 @@ pub(crate) fn sleep_on<const N: usize>(
 
 impl<B> Endpoint<B> {
     pub(crate) fn set_ranks_on_node(&mut self, ranks: u32) {
-        self.paths.shares_cores = ranks > self.membership.welcome.cores;
+        let is_crowded = self.threads.patience.crowded_team.is_some();
+        self.paths.shares_cores = is_crowded || ranks > self.membership.welcome.cores;
+    }
+
+    /// `team` is how many cores this rank can use.
+    pub(crate) fn set_crowding(&mut self, is_crowded: bool, team: u32) {
+        self.threads.patience.crowded_team = is_crowded.then_some(team);
+        let others = self.paths.neighbours.keys().filter(|&&member| member != self.member);
+        self.set_ranks_on_node(others.count() as u32 + 1);
     }
 
     /// Whether the node's other ranks that are awake leave a core free. If they do not, each turn that
@@ -106,7 +116,8 @@ impl<B> Endpoint<B> {
     fn has_spare_core(&self) -> bool {
         let Some(port) = &self.paths.port else { return false };
         let others = self.paths.neighbours.iter().filter(|&(&member, _)| member != self.member);
-        let cores = self.membership.welcome.cores as usize;
+        let team = self.threads.patience.crowded_team.unwrap_or(1);
+        let cores = self.membership.welcome.cores.div_ceil(team.max(1)) as usize;
         others.filter(|&(_, &slot)| !port.is_asleep(slot)).take(cores).count() < cores
     }
 
@@ -171,6 +182,7 @@ impl<L: Layer> Guard<'_, L> {
         if wait.polls == 0 {
             // This call may already have done what another thread waits for.
             self.locked.wake_waiters(self.turn);
+            causeway_cores::tune_from_program();
         }
         let Endpoint { threads, paths, .. } = &mut self.locked.endpoint;
         paths.direct.turn();

@@ -62,9 +62,12 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
     let entries = || unsafe { each(given) };
     let find = |name: &str| entries().find_map(|entry| value_of(entry, name));
     let look_up = |name: &str| find(name).map(|value| OsStr::from_bytes(value).to_owned());
-    let changes: [(&str, OsString); 3] = match LIBRARY.get() {
-        Some(library) if has_other_launcher(look_up) => withdraw(library, look_up),
-        Some(library) if find(TICKET_VARIABLE).is_some() => substitute(library, look_up),
+    let changes: Vec<(&str, OsString)> = match LIBRARY.get() {
+        Some(library) if has_other_launcher(look_up) => withdraw(library, look_up).into(),
+        Some(library) if find(TICKET_VARIABLE).is_some() => {
+            // A wrapper is also where sites set OpenMP's variables.
+            [substitute(library, look_up).into(), causeway_cores::environment(look_up)].concat()
+        }
         _ => return start(given),
     };
     if changes.iter().all(|(name, value)| find(name).unwrap_or_default() == value.as_bytes()) {

@@ -139,6 +139,7 @@ unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
         let (routine, argument) = *Box::from_raw(start.cast::<Start>());
         equip();
         causeway_snapshot::start_thread_at_zero();
+        causeway_cores::bind_new_thread(routine as *const c_void);
         routine(argument)
     }
 }

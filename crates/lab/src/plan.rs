@@ -57,6 +57,10 @@ pub struct Options {
     /// Pin each node to this many cores of its own
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u16).range(1..))]
     pub cores_per_node: Option<u16>,
+    /// The cores that each node offers, though it shares them [default: its part of the machine's]
+    #[arg(long, value_name = "K", conflicts_with = "cores_per_node", value_parser = clap::value_parser!(u16).range(1..))]
+    #[serde(default)]
+    pub cores_offered: Option<u16>,
     #[command(flatten)]
     pub conditions: Adjustment,
     /// The largest packet between domains
@@ -133,7 +137,8 @@ impl Plan {
         let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let nodes: usize = options.domains.iter().map(|domain| domain.nodes as usize).sum();
         let share = (cores.len() / nodes.max(1)).max(1);
-        let cores_offered = options.cores_per_node.map_or(share, usize::from);
+        let cores_offered =
+            options.cores_per_node.or(options.cores_offered).map_or(share, usize::from);
         let (hosts, spare_cores) = (Vec::new(), Vec::new());
         let mut plan = Self { options, conditions, hosts, spare_cores, cores_offered };
         for name in &plan.options.dial_out_only {

@@ -75,6 +75,8 @@ pub struct Profile {
     pub processor: Duration,
     /// The time for which its main thread was ready to run and had no core.
     pub queued: Duration,
+    /// How many cores it can keep busy: its team, whatever it has to run on now.
+    pub cores: u32,
     /// Its collective calls and turns of receiving and accessing, since it started.
     pub meetings: u64,
     pub peers: Vec<(MemberId, Peer)>,
@@ -217,6 +219,7 @@ impl Profiler {
             worked: self.worked(now),
             processor,
             queued,
+            cores: 1,
             meetings: self.meetings,
             peers: busiest(peers, PEERS_MAX, |peer| {
                 peer.sent.count + peer.received.count + peer.access_turns

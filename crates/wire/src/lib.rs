@@ -2,6 +2,7 @@
 //! conversation between a rank and its agent.
 
 pub mod codec;
+pub mod cores;
 pub mod direct;
 pub mod environment;
 mod epoch;

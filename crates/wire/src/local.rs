@@ -52,6 +52,8 @@ pub enum ToAgent {
         state: RankState,
     },
     State(RankState),
+    /// Follows each hello, and comes again when it changes.
+    Cores(crate::cores::Demand),
     /// Asks for a new world. Sent again on each new connection until it is answered.
     Spawn(SpawnRequest),
     /// Asks for a [`ToRank::Key`] for itself and its peer. It may get no answer.
@@ -140,6 +142,8 @@ pub enum ToRank {
     Notice(Notice),
     /// The other ranks that are attached to this node's segment, and their slots.
     Neighbours(Vec<(MemberId, u32)>),
+    /// Answers a demand, and comes again when other ranks' demands change it.
+    Cores(crate::cores::Allotment),
     /// The domains that this node cannot reach now.
     Cut(Vec<DomainId>),
     /// Where the other nodes of its domain reach this node.

@@ -41,6 +41,7 @@ pub fn as_mpiexec(mut words: Vec<OsString>) -> Vec<OsString> {
             "host" | "hosts" => global.extend(["--hosts".into(), value()]),
             "f" | "hostfile" | "machinefile" => global.extend(["--hostfile".into(), value()]),
             "ppn" => global.extend(["--ppn".into(), value()]),
+            "bind-to" | "binding" => global.extend(["--bind-to".into(), value()]),
             "l" | "prepend-rank" => global.push("--label".into()),
             "version" => return vec!["causeway".into(), "--version".into()],
             // The whole environment is always forwarded, and agents start ranks without a launcher.

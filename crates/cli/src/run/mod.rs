@@ -188,7 +188,10 @@ async fn run(
     let offer = |(program, part): (_, &Part)| {
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())
     };
-    let environment: Vec<_> = std::env::vars_os().chain(options.genv.iter().cloned()).collect();
+    let environment: Vec<_> = std::env::vars_os()
+        .chain(options.genv.iter().cloned())
+        .chain(options.core_variables())
+        .collect();
     let variables = environment.iter().chain(parts.iter().flat_map(|part| &part.env));
     let temporary = variables.filter(|(name, _)| name == "TMPDIR").map(|(_, path)| path.as_ref());
     let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);

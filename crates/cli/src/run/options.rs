@@ -54,6 +54,12 @@ pub struct Options {
     /// Hold ranks to these processor features, such as x86-64-v3, so that they can move to older processors
     #[arg(long, value_name = "FEATURES")]
     pub cpu_baseline: Option<Cpu>,
+    /// The cores that each rank can keep busy [default: OMP_NUM_THREADS, or what it is seen to use]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1 << 16))]
+    cores_per_rank: Option<u32>,
+    /// Bind each rank, on every node that it comes to: none, hwthread, core, l2cache, l3cache, numa or socket
+    #[arg(long, value_name = "LEVEL[:N]")]
+    bind_to: Option<causeway_wire::cores::Binding>,
     /// Set a variable for all programs
     #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
     pub genv: Vec<(OsString, OsString)>,
@@ -97,6 +103,15 @@ pub struct Part {
 }
 
 impl Options {
+    /// The variables that tell ranks of the options about cores.
+    pub fn core_variables(&self) -> impl Iterator<Item = (OsString, OsString)> {
+        let cores =
+            self.cores_per_rank.map(|cores| (causeway_cores::CORES_VARIABLE, cores.to_string()));
+        let binding =
+            self.bind_to.map(|level| (causeway_cores::BINDING_VARIABLE, level.to_string()));
+        cores.into_iter().chain(binding).map(|(name, value)| (name.into(), value.into()))
+    }
+
     /// The programs, split at each colon.
     pub fn parts(&self) -> Result<Vec<Part>, clap::Error> {
         if self.elastic && matches!(self.snapshots, SnapshotPolicy::Every(_)) {
