@@ -53,6 +53,32 @@ for a trial, gave the reasons. One send in twelve was synchronous, and its paylo
 thread was always waiting. And with 18 nodes, two moves leave too few to scatter over. Without the first two, and on 24 nodes, 863 of
 about 2,000 periods of 250 ms qualified in a job's first half minute.
 
+## Recording a timeline that is abandoned
+
+A rollback takes back the clients' logs with the job's other files, and so erases what the judge would most like to see.
+
+| Option | Why not |
+|---|---|
+| Logs in a temporary directory | They travel in the rank's image, and go back too |
+| Logs outside the job's directories | A write there fails the job |
+| A socket to the driver | A rank that has one open cannot be copied |
+| Raw system calls, which the library does not see | It would rest on a limit that ought to go |
+| **Let the logs go back, and follow them from outside** | Chosen |
+
+That turned out to be the stricter check. The surviving logs must satisfy every old rule with no excuse for a death, and they are themselves a test of
+appends. But a replay was first the same as the original, so a frame or write from before the rollback would have passed. Payloads, terms and line lengths
+now depend on the wall clock. The follower can miss a timeline's last records, so no rule needs all of them.
+
+The rule that a safe snapshot is kept was wrong twice. It expected images in a cloud where the job has one node to outlive that node. And it dated a
+rollback by when the follower noticed, which on a loaded machine was after the next move had been done.
+
+## Instants that chance does not hit
+
+Two hundred jobs of random faults had passed release 0.3.0, which broke its promises in six ways. The judge hid three: it looked only at ranks that
+stayed in one domain for a whole cut, allowed an undefined source for any sender that ever departed, and excused every message to a rank that died. The others needed
+calls or silences that the client never made. With a scene for each, the first run on that release broke all six rules: 39 sends and 59 collective calls across a cut,
+23 forgotten sends lost, 23 time-outs without cause, 443 messages to the dead unreported, and 280 sources undefined.
+
 ## What it found
 
 | Finding | Cause |

@@ -182,9 +182,9 @@ def complete_a_send_to_the_mover(record: Record) -> None:
 
 
 def take_back_all(record: Record) -> None:
-    """Just after the first snapshot."""
-    safe = next(snapshot["ended"] for snapshot in record.account["snapshots"] if snapshot["status"] == 0)
-    record.abandoned.append((safe + 1e-6, [entry._replace(time=0) for entry in record.entries[:2]]))
+    """In the first rollback, and although no node was lost."""
+    record.account["faults"].clear()
+    record.abandoned.append((rollbacks.times(Facts(record))[0] + 1e-6, record.entries[:2]))
 
 
 def receive_from_an_abandoned_timeline(record: Record) -> None:

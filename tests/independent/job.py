@@ -315,7 +315,6 @@ class Job:
             "crashed": self.lab.crashed(),
             "threads": hang and self.lab.threads(),
             "has_private_files": self.lab.has_private_files,
-            "nodes_each": self.lab.nodes_each,
             "unnamed": self.disk.name,
             "snapshots": self.snapshots,
             "signalled": self.signalled,

@@ -1,34 +1,42 @@
 """Snapshots and rollbacks. All other rules judge the timeline that survived, as if nothing had been lost."""
 
+import re
 from collections.abc import Iterator
 from datetime import datetime
 from math import inf
 from typing import Any
 
-from lab import DONE
+from lab import DOMAINS, DONE
 from record import Facts
 
 from .endings import DEATH_KNOWN_SECONDS
 
+NODE = re.compile(r"[a-z]+-\d+")
+
+
+def time_of(epoch: dict[str, Any]) -> float:
+    return datetime.fromisoformat(epoch["time"]).timestamp()
+
 
 def times(facts: Facts) -> list[float]:
-    return [
-        datetime.fromisoformat(epoch["time"]).timestamp() for epoch in facts.epochs if epoch["change"] == "rollback"
-    ]
+    return [time_of(epoch) for epoch in facts.epochs if epoch["change"] == "rollback"]
 
 
-def abandonments(facts: Facts) -> list[dict[str, Any]]:
-    return [resize for resize in facts.resizes if "--abandon" in resize["words"]]
+def causes(facts: Facts, began: float, ended: float) -> tuple[set[str], bool]:
+    """The nodes that the job may have given up between these times, and whether a domain was abandoned."""
+
+    def overlaps(event: dict[str, Any]) -> bool:
+        return bool(event["began"] < ended and began < event.get("ended", inf))
+
+    faults = [fault for fault in facts.faults if overlaps(fault) and not fault.get("is_released")]
+    nodes = {host for fault in faults for host in fault["hosts"] if NODE.fullmatch(host)}
+    return nodes, any("--abandon" in resize["words"] and overlaps(resize) for resize in facts.resizes)
 
 
 def only_a_loss_causes_a_rollback(facts: Facts) -> Iterator[str]:
     """A cut does not, nor a relay's or registrar's fault, nor switching off a released node."""
-    nodes = {seat["node"] for seats in facts.seats for seat in seats}
-    causes = [fault for fault in facts.faults if fault.get("is_loss") or nodes & set(fault.get("hosts", []))]
-    causes = [fault for fault in causes if not fault.get("is_released")] + abandonments(facts)
     for time in times(facts):
-        is_caused = any(cause["began"] < time < cause.get("ended", inf) + DEATH_KNOWN_SECONDS for cause in causes)
-        if not is_caused or facts.plan["snapshots"] == "off":
+        if not any(causes(facts, time - DEATH_KNOWN_SECONDS, time)) or facts.plan["snapshots"] == "off":
             yield f"a rollback at {time:.3f}"
 
 
@@ -42,20 +50,24 @@ def a_rollback_is_announced(facts: Facts) -> Iterator[str]:
             yield f"{entries[0]} was gone at {noticed:.3f}"
 
 
+def needs_homes_copy(facts: Facts, began: float, ended: float) -> bool:
+    """Images lie on three of the job's nodes in their own domain, or on as many as it has there."""
+    lost, is_abandoned = causes(facts, began, ended)
+    first = max(number for number, epoch in enumerate(facts.epochs) if time_of(epoch) < began or number == 0)
+    maps = [seats for epoch, seats in zip(facts.epochs[first:], facts.seats[first:]) if time_of(epoch) < ended]
+    clouds = [{seat["node"] for seat in seats if seat["domain"] == cloud} for seats in maps for cloud in DOMAINS[1:]]
+    return is_abandoned or len(lost) > 2 or any(nodes and nodes <= lost for nodes in clouds)
+
+
 def a_safe_snapshot_is_kept(facts: Facts) -> Iterator[str]:
     """What was done before `snapshot` or a resize that succeeded stays done, unless home's copy is needed."""
     safe = [command for command in facts.account["snapshots"] + facts.resizes if command["status"] == DONE]
-    losses = [fault for fault in facts.faults if fault.get("is_loss")]
     for noticed, entries in facts.record.abandoned:
         # The first record may have had its time before the freeze, and been written after it.
         oldest = entries[1].time if entries[1:] else inf
-        for command in (command for command in safe if oldest < command["began"] and command["ended"] < noticed):
-            lost = {
-                fault["hosts"][0] for fault in losses if command["began"] < fault["ended"] and fault["began"] < noticed
-            }
-            is_abandoned = any(command["began"] <= resize["began"] < noticed for resize in abandonments(facts))
-            # In a cloud of two nodes, both hold all of its images.
-            if len(lost) < min(3, facts.account["nodes_each"]) and not is_abandoned:
+        rollback = max((time for time in times(facts) if time < noticed), default=noticed)
+        for command in (command for command in safe if oldest < command["began"] and command["ended"] < rollback):
+            if not needs_homes_copy(facts, command["began"], noticed):
                 yield f"{entries[1]} was gone at {noticed:.3f}, in spite of {command}"
 
 
