@@ -191,12 +191,28 @@ static void *thread_windows(void *number) {
     return NULL;
 }
 
-/* Four threads of ranks 0 and 1 each exchange 4,096 messages with their twin. Run it on two ranks. */
-static void threads(void) {
+static void *thread_pingpongs(void *number) {
+    int tag = (long)number;
+    double *block = out + tag * THREAD_WINDOW * words;
+    for (int turn = 0; turn < 2 * WINDOW; turn++) {
+        if (turn % 2 == rank) stamp(block, 1, round_ + turn), MPI_Send(block, words, MPI_DOUBLE, 1 - rank, tag, WORLD);
+        else MPI_Recv(block, words, MPI_DOUBLE, 1 - rank, tag, WORLD, MPI_STATUS_IGNORE), expect(block, 1, round_ + turn);
+    }
+    return NULL;
+}
+
+/* Four threads of ranks 0 and 1 each talk to their twin. Run it on two ranks. */
+static void in_threads(void *(*talk)(void *)) {
     pthread_t started[THREADS];
-    for (long at = 0; rank < 2 && at < THREADS; at++) pthread_create(&started[at], NULL, thread_windows, (void *)at);
+    for (long at = 0; rank < 2 && at < THREADS; at++) pthread_create(&started[at], NULL, talk, (void *)at);
     for (long at = 0; rank < 2 && at < THREADS; at++) pthread_join(started[at], NULL);
 }
+
+/* 4,096 messages each way a thread, 64 at a time. */
+static void threads(void) { in_threads(thread_windows); }
+
+/* A thousand round trips a thread. */
+static void blocking_threads(void) { in_threads(thread_pingpongs); }
 
 static const struct {
     const char *name;
@@ -206,7 +222,7 @@ static const struct {
              {"pingpong", pingpong}, {"window", window},       {"sendrecv", sendrecv},
              {"compute", compute},   {"computed-step", computed_step},
              {"in-place", allreduce_in_place}, {"iprobes", iprobes}, {"iallreduces", iallreduces},
-             {"unexpected", unexpected}, {"threads", threads}, {NULL, NULL}};
+             {"unexpected", unexpected}, {"threads", threads}, {"blocking-threads", blocking_threads}, {NULL, NULL}};
 
 static double slowest(void (*call)(void), long calls) {
     MPI_Barrier(WORLD);
@@ -228,7 +244,7 @@ static void measure(const char *label, double seconds) {
     CHECK(CALLS[which].name, "there is no case called %s", name);
     void (*call)(void) = CALLS[which].call;
     words = bytes < 8 ? 1 : bytes / 8;
-    size_t blocks = call == window || call == threads ? WINDOW : call == allreduce_in_place ? 1 : size < 4 ? 4 : size;
+    size_t blocks = call == window || call == threads || call == blocking_threads ? WINDOW : call == allreduce_in_place ? 1 : size < 4 ? 4 : size;
     out = allocate(blocks * words, sizeof *out), in = allocate(blocks * words, sizeof *in);
     for (int at = 0; at < words; at++) out[at] = at;
     MPI_Type_vector(words, 1, 2, MPI_DOUBLE, &every_other);

@@ -105,3 +105,13 @@ fn blocking_calls_that_agree_on_nothing_cross_once_again_after_a_move() {
     lab.write("2", "");
     job.wait().succeeded();
 }
+
+#[test]
+fn a_long_reduction_in_place_gives_the_same_bits_in_less_memory_than_its_vector() {
+    let (lab, long) = (Lab::up(THREE_DOMAINS), program("long"));
+    let at_home = lab.run(&format!("--on home:5 -n 5 {long}")).wait().succeeded();
+    for line in at_home.stdout.lines() {
+        assert!(line.strip_prefix("grew ").unwrap().parse::<u32>().unwrap() < 30_000, "{at_home}");
+    }
+    lab.run(&format!("--on home:4,east:1 -n 5 {long}")).wait().succeeded();
+}

@@ -20,6 +20,9 @@ const RANKS_IN_TEAM_MAX: usize = 16;
 pub(crate) const SLICE_BYTES_MIN: usize = 8 * 1024;
 const SLICE_BYTES_PREFERRED: usize = 256 * 1024;
 const SLICES_MAX: usize = 64;
+/// The wait between two segments is then under a few percent of the time that one takes.
+const SEGMENT_SLICES_A_MEMBER: usize = 4;
+const SEGMENT_SLICES_MIN: usize = 16;
 /// Below this length, a few whole copies in recursive doubling cost less than many slices.
 const DOUBLED_BYTES_MAX: usize = 32 * 1024;
 /// Above this one, the bytes cost more than the messages, and slices overlap better than rounds do.
@@ -186,6 +189,14 @@ impl Hierarchy {
     /// Lets only the first `count` ranks give values to reductions, as on an intercommunicator.
     pub fn with_contributors(self, count: usize) -> Hierarchy {
         Hierarchy { contributors: count as u32, ..self }
+    }
+
+    /// How many bytes of a long vector to reduce at a time, if not all. That bounds a leader's scratch,
+    /// which then stays mapped and in the cache. Across domains each part would cost a crossing.
+    pub fn segment_bytes(&self) -> Option<usize> {
+        let slices =
+            (SEGMENT_SLICES_A_MEMBER * self.size()).clamp(SEGMENT_SLICES_MIN, 4 * SLICES_MAX);
+        (self.domains.len() == 1).then_some(slices * SLICE_BYTES_PREFERRED)
     }
 
     pub(crate) fn size(&self) -> usize {

@@ -303,16 +303,22 @@ impl<B: Buffer> Delivery<B> {
     }
 
     /// Sends what has become due. Returns whether any pair had something.
-    #[inline]
+    #[inline(always)]
     pub fn transmit(&mut self, network: &mut impl Network) -> bool {
         let any = !self.common.ready.is_empty();
+        if any {
+            self.transmit_ready(network);
+        }
+        any
+    }
+
+    fn transmit_ready(&mut self, network: &mut impl Network) {
         while let Some(peer) = self.common.ready.pop_front() {
             if let Some(pair) = self.pairs.get_mut(&peer) {
                 pair.ready = false;
                 pair.transmit(&mut self.common, network);
             }
         }
-        any
     }
 
     /// Whether the network has pushed back something that is still to send.
@@ -322,10 +328,15 @@ impl<B: Buffer> Delivery<B> {
     }
 
     /// Has the next `transmit` try the blocked pairs again, with a different one first each time.
-    #[inline]
+    #[inline(always)]
     pub fn unblock(&mut self) {
-        let by = self.common.blocked.len().min(1);
-        self.common.blocked.rotate_left(by);
+        if self.is_blocked() {
+            self.retry_blocked();
+        }
+    }
+
+    fn retry_blocked(&mut self) {
+        self.common.blocked.rotate_left(1);
         while let Some(peer) = self.common.blocked.pop_front() {
             if let Some(pair) = self.pairs.get_mut(&peer) {
                 pair.blocked = false;

@@ -42,6 +42,8 @@ pub(crate) struct Running {
     task: Box<dyn Task>,
     transfers: Transfers,
     queued: bool,
+    /// It is among those that wait for one of the program's threads.
+    is_deferred: bool,
     result: Option<Result<Status>>,
 }
 
@@ -64,7 +66,7 @@ pub struct Io<'a> {
     transfers: &'a mut Transfers,
     background: bool,
     deferred: bool,
-    wakes_others: bool,
+    woken: Vec<RequestId>,
 }
 
 impl Io<'_> {
@@ -96,9 +98,14 @@ impl Io<'_> {
         !self.background
     }
 
-    /// Has all tasks advanced, since this one has changed something that they may wait for.
-    pub(crate) fn wake_others(&mut self) {
-        self.wakes_others = true;
+    /// This task's request, by which another can [`Io::wake`] it.
+    pub(crate) fn id(&self) -> RequestId {
+        self.id
+    }
+
+    /// Has other tasks advanced, since this one has changed something that they wait for.
+    pub(crate) fn wake(&mut self, others: Vec<RequestId>) {
+        self.woken.extend(others);
     }
 
     fn posted(&mut self, step: u32, completion: Option<Completion<Payload>>) {
@@ -122,7 +129,7 @@ impl Engine<'_> {
     /// Opens a request for `task`, and runs it as far as it goes.
     pub fn start(&mut self, task: impl Task + 'static) -> RequestId {
         let (task, transfers) = (Box::new(task), Transfers::default());
-        let running = Running { task, transfers, queued: false, result: None };
+        let running = Running { task, transfers, queued: false, is_deferred: false, result: None };
         let id = self.requests.insert(Work::Task(Box::new(running)));
         self.run_task(id);
         id
@@ -152,17 +159,18 @@ impl Engine<'_> {
     pub(crate) fn run_task(&mut self, id: RequestId) {
         let Work::Task(running) = &mut self.requests.table[id.0].work else { return };
         running.queued = false;
-        let mut wakes_others = false;
+        running.is_deferred &= self.background;
+        let mut woken = Vec::new();
         if running.result.is_none() {
             let (transfers, background) = (&mut running.transfers, self.background);
             let (endpoint, scratch) = (&mut *self.endpoint, &mut self.requests.scratch);
             let mut io =
-                Io { endpoint, scratch, id, transfers, background, deferred: false, wakes_others };
+                Io { endpoint, scratch, id, transfers, background, deferred: false, woken };
             RUNNING.set(true);
             running.result = running.task.advance(&mut io);
             RUNNING.set(false);
-            wakes_others = io.wakes_others;
-            if io.deferred && !self.requests.deferred.contains(&id) {
+            woken = io.woken;
+            if io.deferred && !std::mem::replace(&mut running.is_deferred, true) {
                 self.requests.deferred.push(id);
             }
             if running.result.is_some() && running.transfers.open > 0 {
@@ -173,9 +181,7 @@ impl Engine<'_> {
         if let Some(result) = running.result.take_if(|_| running.transfers.open == 0) {
             self.requests.finish(id, result.into());
         }
-        if wakes_others {
-            self.wake_all();
-        }
+        woken.into_iter().for_each(|other| self.wake(other));
     }
 }
 

@@ -4,7 +4,7 @@
 //! Instead every so many of them start a *poll* in the background, and its result applies from the call
 //! that starts the following poll. By then it has nearly always ended. If not, that call's plan waits.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use causeway_collective::STRAND_BITS;
 use causeway_endpoint::Label;
@@ -15,13 +15,19 @@ use super::prepare::{Manner, Prepared, Turn};
 use super::{Call, maximum_call, words};
 use crate::communicator::Channel;
 use crate::engine::{Engine, RequestId};
+use crate::handle::locked;
 use crate::task::{Io, Task};
 use crate::{Buffer, Communicator, Result, Status};
 
 const CALLS_A_POLL: u32 = 16;
 
-/// Once it has ended: the newest epoch of every member, if that was the same for all.
-type Poll = OnceLock<Option<Arc<RankMap>>>;
+#[derive(Default)]
+struct Poll {
+    /// Once it has ended: the newest epoch of every member, if that was the same for all.
+    result: OnceLock<Option<Arc<RankMap>>>,
+    /// The calls whose plans wait for it.
+    waiting: Mutex<Vec<RequestId>>,
+}
 
 /// The polls of a communicator's non-blocking calls, or of one persistent request.
 pub(super) struct Lookout {
@@ -64,7 +70,7 @@ impl Outlook {
     /// The same on all members, once it is known.
     pub fn map(&self) -> Option<&Arc<RankMap>> {
         let Some(due) = &self.due else { return Some(&self.first) };
-        let newer = due.get()?.as_ref().filter(|polled| polled.epoch() > self.first.epoch());
+        let newer = due.result.get()?.as_ref().filter(|polled| polled.epoch() > self.first.epoch());
         Some(newer.unwrap_or(&self.first))
     }
 
@@ -124,8 +130,8 @@ impl Task for Polling {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         let outcome = self.execution.advance(io)?;
         let unanimous = outcome.is_ok() && *self.votes.bytes() == self.cast;
-        self.poll.get_or_init(|| unanimous.then(|| self.named.clone()));
-        io.wake_others();
+        self.poll.result.get_or_init(|| unanimous.then(|| self.named.clone()));
+        io.wake(std::mem::take(&mut locked(&self.poll.waiting)));
         Some(outcome)
     }
 }
@@ -139,7 +145,14 @@ struct Deferred {
 
 impl Task for Deferred {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
-        let map = Some(self.outlook.map()?);
+        let Some(map) = self.outlook.map() else {
+            let waiting = &mut locked(&self.outlook.due.as_ref()?.waiting);
+            if !waiting.contains(&io.id()) {
+                waiting.push(io.id());
+            }
+            return None;
+        };
+        let map = Some(map);
         if let Some((call, turn)) = self.waiting.take() {
             let communicator = self.communicator.clone();
             match Prepared::new(&communicator, call, Turn { map, ..turn }) {

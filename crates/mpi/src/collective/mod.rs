@@ -9,6 +9,7 @@ mod execute;
 mod flow;
 mod lookout;
 mod prepare;
+mod segments;
 mod state;
 
 use std::sync::Arc;
@@ -30,6 +31,14 @@ use crate::{Buffer, Class, Communicator, Error, Group, Result, request, runtime}
 /// Makes a blocking call.
 pub fn run(communicator: &Arc<Communicator>, call: Call) -> Result<()> {
     call.check(communicator)?;
+    let Some(segments) = segments::of(communicator, &call) else {
+        return run_whole(communicator, call);
+    };
+    // After an error the others still wait for this rank's part in the later segments.
+    segments.into_iter().map(|segment| run_whole(communicator, segment)).fold(Ok(()), Result::and)
+}
+
+fn run_whole(communicator: &Arc<Communicator>, call: Call) -> Result<()> {
     if communicator.collective.is_due_to_agree(&call) {
         barrier(communicator)?;
     }
