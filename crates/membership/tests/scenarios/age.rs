@@ -6,6 +6,7 @@ use std::time::Duration;
 use causeway_membership::messages::Request;
 use causeway_membership::{
     Cause, Ending, Event, Exit, Incarnation, NodeEntry, Record, Registry, Resize, Spawn, Token,
+    WallTime,
 };
 use causeway_wire::local::ToRank;
 use causeway_wire::{
@@ -29,7 +30,7 @@ fn create(registry: &mut Registry, token: u64) -> JobId {
     let seat = |member| Seat { member: MemberId(member), node: entry(0).id, ..seats()[0] };
     let (token, seats, nodes) = (Token(token), (0..RANKS).map(seat).collect(), vec![entry(0)]);
     registry
-        .apply(&Record::Create { token, spec: spec(false), seats, nodes, time: Default::default() })
+        .apply(&Record::Create { token, spec: spec(false), seats, nodes, time: WallTime(1) })
         .unwrap()
         .id()
 }
@@ -37,7 +38,8 @@ fn create(registry: &mut Registry, token: u64) -> JobId {
 fn append(registry: &mut Registry, job: JobId, events: impl IntoIterator<Item = Event>) {
     for event in events.into_iter().map(Arc::new) {
         let version = registry.live()[&job].version();
-        registry.apply(&Record::Append { job, version, event, time: Default::default() }).unwrap();
+        let time = WallTime(1 + 1000 * version);
+        registry.apply(&Record::Append { job, version, event, time }).unwrap();
     }
 }
 
@@ -65,6 +67,13 @@ fn a_resize_a_minute_for_a_week_grows_neither_the_job_nor_the_log() {
     for map in maps {
         assert_eq!(history.node_name(map.seats()[0].node), entry(map.epoch().0).name);
     }
+
+    // A move's three events take a second each, and the job holds both its nodes for two of them.
+    let account = registry.account(job, WallTime(0)).unwrap();
+    let domains = account.phases().iter().flat_map(|phase| phase.domains.values());
+    let node_time: Duration = domains.map(|domain| domain.node_time).sum();
+    assert!(account.phases().len() <= 4096 && account.time_of(job.epoch()).is_some());
+    assert_eq!(node_time, Duration::from_secs(7 * 24 * 60 * 5));
 }
 
 /// Spawns a world of one, which dies in this way or else finishes.

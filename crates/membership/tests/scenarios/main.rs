@@ -5,4 +5,5 @@ mod bench;
 mod feeds;
 mod fuzz;
 mod life;
+mod nodes;
 mod requests;

@@ -1,0 +1,91 @@
+//! A drain and a resize that race for one node.
+
+use std::time::Duration;
+
+use causeway_membership::messages::{
+    FromAgent, FromCommand, FromHerald, Link, Reply, Request, ToHerald,
+};
+use causeway_membership::{NodeInfo, Order, Outcome, Record, Resize, Token};
+use causeway_wire::{Change, DomainId, Epoch, MemberId, NodeId, Role};
+
+use crate::bench::{Bench, JOB, host, node};
+
+fn spare() -> NodeInfo {
+    NodeInfo { id: NodeId::new(DomainId(1), "spare"), name: "spare".into(), ..node(1) }
+}
+
+fn list(bench: &mut Bench, node: NodeInfo) {
+    let listing = FromHerald::Nodes { up: vec![node], down: vec![] };
+    bench.coordinator.handle_herald(host(1, Role::Relay), Link::Message(listing), bench.now);
+}
+
+fn move_to_spare() -> Request {
+    let change = Change::Move(vec![(MemberId(1), spare().id)]);
+    let (offer, release) = Default::default();
+    Request::Resize(
+        JOB,
+        Resize { base: Epoch(0), change, offer, release, deadline: Duration::from_secs(10) },
+    )
+}
+
+/// Gives the record that a request makes the leader propose, and does not commit it.
+fn propose(bench: &mut Bench, request: Request) -> Record {
+    bench.command_says(FromCommand::Request { token: Token(1), repeated: false, request });
+    let proposal = |order| if let Order::Propose(record) = order { Some(record) } else { None };
+    bench.coordinator.poll().into_iter().find_map(proposal).expect("it proposes a record")
+}
+
+/// The nodes that the leader calls empty at its next tick.
+fn vacated(bench: &mut Bench) -> Vec<NodeId> {
+    bench.coordinator.tick(bench.now);
+    let nodes = |order| {
+        if let Order::ToHerald(_, ToHerald::Vacated(nodes)) = order { nodes } else { vec![] }
+    };
+    bench.coordinator.poll().into_iter().flat_map(nodes).collect()
+}
+
+#[test]
+fn a_drain_counts_from_when_it_is_proposed() {
+    let mut bench = Bench::new(false);
+    list(&mut bench, spare());
+    propose(&mut bench, Request::Drain(vec![(spare().id, spare().name)]));
+    bench.ask(Token(2), false, move_to_spare());
+    let refusal = &bench.replies[&Token(2)];
+    assert!(
+        matches!(refusal, Reply::Outcome(Outcome::Refused(reason)) if reason == "spare is drained")
+    );
+    assert!(!bench.replies.contains_key(&Token(1)), "the drain is not yet in the log");
+}
+
+#[test]
+fn a_node_is_not_called_empty_while_a_move_to_it_is_on_its_way_into_the_log() {
+    let mut idle = Bench::new(false);
+    list(&mut idle, NodeInfo { is_drained: true, ..spare() });
+    assert_eq!(vacated(&mut idle), [spare().id]);
+
+    let mut bench = Bench::new(false);
+    list(&mut bench, spare());
+    let begin = propose(&mut bench, move_to_spare());
+    list(&mut bench, NodeInfo { is_drained: true, ..spare() });
+    assert_eq!(vacated(&mut bench), []);
+    bench.coordinator.commit(&begin, bench.now);
+    assert_eq!(vacated(&mut bench), []);
+}
+
+#[test]
+fn a_node_can_drain_only_itself() {
+    let mut bench = Bench::new(false);
+    bench.ask(Token(1), false, Request::AwaitWarning(JOB));
+    let as_another =
+        FromAgent::Hello { node: NodeInfo { is_drained: true, ..node(1) }, seen: None };
+    for message in [as_another, FromAgent::Drained(true)] {
+        bench.heralds[1].handle_agent(spare().id, Link::Message(message), bench.now);
+    }
+    list(&mut bench, NodeInfo { is_drained: true, ..node(0) });
+    bench.pass(1);
+    assert!(!bench.replies.contains_key(&Token(1)));
+
+    bench.agent_says(1, FromAgent::Drained(true));
+    bench.settle();
+    assert!(matches!(bench.replies[&Token(1)], Reply::Logged));
+}
