@@ -42,6 +42,9 @@ handler lacked `SA_RESTART`, 158 of 20,000 writes to a plain file failed with `E
 drops its buffer. After the fact, a handler cannot tell which call failed. So in a watched process the library gives every handler `SA_RESTART`, which
 leaves the call's number in the context, and a wrapper turns the restart back into `EINTR` for the calls that really wait. None then failed.
 
+**A pause.** A node can stop between the keeper's look at the timeline and its answer, and return after a rollback. So a look that took over 2 s is repeated. What remains
+is the few instructions between reading the clock and answering.
+
 **Queues.** `io_uring` and Linux's own AIO would carry writes past the filter. A watched process is told that the kernel lacks them.
 
 **A shared position.** The keeper is not told when a call ends. Two threads that write through one descriptor can both be let through at the same

@@ -30,6 +30,9 @@ Overwritten bytes are copied once an interval. With the page cache warm that mad
   block in the new interval and changes it; another, still in the old interval, saves the changed block there, and the older interval wins. A writer now
   checks, after reading and before offering, that its interval is still the open one. Intervals are merged only behind a snapshot that was taken in full.
 - **That a directory's mode can go with its inode.** The seeded test found a directory that was changed, removed and made again. It goes with its name now.
+- **That a file system can go by its highest directory.** Device numbers differ between hosts, so the first version named a file system by the topmost
+  path on it. A cloud node that shares the job's directory has another `/`, so one file had two identities, and the independent check saw a healthy job end with a false clash.
+  The store's own file system now needs no name.
 - **That every attempt can be recorded.** A model that removes `STOP` in case it is there would claim that name, and a rollback would take away the
   `STOP` that the user made afterwards. A call that is sure to fail records nothing.
 

@@ -116,6 +116,15 @@ fn files_output_and_input_go_back_with_a_lost_cloud_node_and_a_lost_home_node() 
 }
 
 #[test]
+fn a_cloud_that_shares_the_job_s_directory_and_has_other_mounts_knows_its_files_as_home_does() {
+    let lab = Lab::up(&LAB.replace("--private-files .", "--private-files /mnt"));
+    let mut job = Job::start(&lab);
+    job.advance(3);
+    lab.kill("east-1");
+    job.finish();
+}
+
+#[test]
 fn a_paused_home_node_that_returns_changes_no_file() {
     let lab = Lab::up(LAB);
     let mut job = Job::start(&lab);

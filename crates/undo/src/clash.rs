@@ -20,8 +20,8 @@ pub struct Clash {
     pub is_certain: bool,
 }
 
-pub fn find(past: &Past) -> io::Result<Vec<Clash>> {
-    let volumes = Mutex::new(Volumes::default());
+pub fn find(past: &Past, root: &Path) -> io::Result<Vec<Clash>> {
+    let volumes = Mutex::new(Volumes::new(Found::at(root.into())?.device()));
     let in_files =
         in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| in_file(past, id, &old.name))?;
     let at_names = in_parallel(&Vec::from_iter(&past.names), |&(name, &was)| {

@@ -100,7 +100,8 @@ impl Journal {
                 std::thread::sleep(NOTICE_AGE_MAX.saturating_sub(fenced_at.elapsed()));
                 past = Past::read(&intervals)?;
             }
-            let clashes = if past.is_disturbed { Vec::new() } else { clash::find(&past)? };
+            let clashes =
+                if past.is_disturbed { Vec::new() } else { clash::find(&past, store.root())? };
             if let Some(Clash { name, evidence, .. }) =
                 clashes.iter().find(|clash| clash.is_certain)
             {

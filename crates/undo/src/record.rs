@@ -20,16 +20,21 @@ pub struct FileId {
     pub inode: u64,
 }
 
-/// Device numbers differ between hosts, so a file system goes by the highest directory that it has.
-#[derive(Default)]
+/// Device numbers and mounts differ between hosts. So the store's own file system is number zero, and
+/// any other goes by the path at which it is mounted.
 pub struct Volumes(HashMap<u64, u64>);
 
 impl Volumes {
+    pub fn new(device_of_store: u64) -> Self {
+        Self(HashMap::from([(device_of_store, 0)]))
+    }
+
     pub fn identify(&mut self, file: &Found, name: &Path) -> FileId {
         let volume = *self.0.entry(file.device()).or_insert_with(|| {
             let is_on_it =
                 |path: &&Path| Found::at(path.into()).is_ok_and(|it| it.device() == file.device());
-            hash(name.ancestors().filter(is_on_it).last().unwrap_or(name)) as u64
+            let directories = name.ancestors().skip(1).skip_while(|path| !path.exists());
+            hash(directories.take_while(is_on_it).last().unwrap_or(name)) as u64
         });
         FileId { volume, inode: file.stat.stx_ino }
     }

@@ -55,7 +55,6 @@ pub struct Recorder {
     /// The file server has none: it refuses old timelines itself.
     timeline: Option<Timeline>,
     shelves: Vec<Shelf>,
-    volumes: Volumes,
 }
 
 /// One store, and what this writer has done in its open interval.
@@ -73,6 +72,7 @@ struct Page {
     interval: Interval,
     is_local: bool,
     ledger: Ledger,
+    volumes: Volumes,
     names: HashMap<PathBuf, Was>,
     files: HashMap<Birth, Touched>,
 }
@@ -113,12 +113,7 @@ impl Recorder {
             read_at: None,
             page: None,
         };
-        Self {
-            shelves: places.roots.iter().map(shelf).collect(),
-            places,
-            timeline,
-            volumes: Volumes::default(),
-        }
+        Self { shelves: places.roots.iter().map(shelf).collect(), places, timeline }
     }
 
     /// Ends this writer's part in the open interval. A snapshot may begin another before its next call.
@@ -218,16 +213,8 @@ impl Recorder {
         if !may_change(&found) {
             return Ok(());
         }
-        let was = match &found {
-            None => Was::Absent,
-            Some(found) if found.kind() == FileType::Directory => Was::Directory {
-                mode: Shape::of(found).mode,
-                id: self.volumes.identify(found, name),
-            },
-            Some(found) => Was::File(self.volumes.identify(found, name)),
-        };
         self.page(name, false)?
-            .map_or(Ok(()), |page| page.save_name(name, entry, was).map_err(irreversible(name)))
+            .map_or(Ok(()), |page| page.save_name(name, entry, found).map_err(irreversible(name)))
     }
 
     /// Records go by path, so a directory takes all that it holds from one path to another.
@@ -250,14 +237,15 @@ impl Recorder {
 
     /// Notes that the job itself puts this file at `name`, as it is.
     fn adopt(&mut self, file: &Found, name: &Path) -> Result<(), Refusal> {
-        let id = self.volumes.identify(file, name);
         let Some(page) = self.page(name, false)? else { return Ok(()) };
         if page.files.contains_key(&birth(file)) {
             return Ok(());
         }
         let (slot, mut tally) = (page.ledger.new_slot(), Tally::default());
         tally.count(Edit::Resize(file.stat.stx_size), Shape::of(file).modified);
-        page.ledger.write(slot, id, tally).map_err(irreversible(name))
+        page.ledger
+            .write(slot, page.volumes.identify(file, name), tally)
+            .map_err(irreversible(name))
     }
 
     fn before_edit(&mut self, file: &Found, edit: Edit) -> Result<(), Refusal> {
@@ -274,11 +262,8 @@ impl Recorder {
             return page.edit(file, edit).map_err(|error| irreversible(&name_of(file))(error));
         }
         let name = name_of(file);
-        let id = self.volumes.identify(file, &name);
         let Some(page) = self.page(&name, file.stat.stx_nlink > 1)? else { return Ok(()) };
-        page.touch(file, id, &name)
-            .and_then(|()| page.edit(file, edit))
-            .map_err(irreversible(&name))
+        page.touch(file, &name).and_then(|()| page.edit(file, edit)).map_err(irreversible(&name))
     }
 }
 
@@ -329,6 +314,7 @@ impl Shelf {
                 interval,
                 is_local,
                 ledger,
+                volumes: Volumes::new(self.device),
                 names: HashMap::new(),
                 files: HashMap::new(),
             });
@@ -338,10 +324,23 @@ impl Shelf {
 }
 
 impl Page {
-    fn save_name(&mut self, name: &Path, entry: Option<Entry>, was: Was) -> io::Result<()> {
+    fn save_name(
+        &mut self,
+        name: &Path,
+        entry: Option<Entry>,
+        found: Option<Found>,
+    ) -> io::Result<()> {
         if self.names.contains_key(name) {
             return Ok(());
         }
+        let was = match &found {
+            None => Was::Absent,
+            Some(found) if found.kind() == FileType::Directory => Was::Directory {
+                mode: Shape::of(found).mode,
+                id: self.volumes.identify(found, name),
+            },
+            Some(found) => Was::File(self.volumes.identify(found, name)),
+        };
         let key = Key::of_name(name);
         if let (Was::File(id), Some(entry)) = (was, entry)
             && !self.interval.has(key)?
@@ -356,7 +355,8 @@ impl Page {
         Ok(())
     }
 
-    fn touch(&mut self, file: &Found, id: FileId, name: &Path) -> io::Result<()> {
+    fn touch(&mut self, file: &Found, name: &Path) -> io::Result<()> {
+        let id = self.volumes.identify(file, name);
         // An older file that took a new name would have a second one in the store.
         let is_new = file.stat.stx_nlink == 1 && self.names.get(name) == Some(&Was::Absent);
         let old_size = if is_new {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -10,6 +11,10 @@ use crate::decode::Decoder;
 
 /// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
 const ON_CALLERS_CORE: usize = 1;
+
+/// If this process has stood still for longer, its node may have been given up meanwhile, so `before` sees
+/// the call again. No node is given up in less than 3 s.
+const VERDICT_AGE_MAX: Duration = Duration::from_secs(2);
 
 /// Shows `before` each call, and then lets it run, until no process has the filter.
 #[allow(unsafe_code)]
@@ -34,7 +39,14 @@ pub fn listen(listener: &OwnedFd, mut before: impl FnMut(&Call)) -> io::Result<(
             }
             continue;
         }
-        decoder.decode(notice.pid, &notice.data).iter().for_each(&mut before);
+        let calls = decoder.decode(notice.pid, &notice.data);
+        loop {
+            let began = Instant::now();
+            calls.iter().for_each(&mut before);
+            if began.elapsed() < VERDICT_AGE_MAX {
+                break;
+            }
+        }
         let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
         let answer = libc::seccomp_notif_resp { id: notice.id, val: 0, error: 0, flags };
         // SAFETY: the kernel only reads the answer. It fails if the caller has given up, which is harmless.
