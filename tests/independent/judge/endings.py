@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from errno import EROFS
 
+from lab import DONE
 from record import Facts
 
 from .messages import ledger
@@ -30,8 +31,12 @@ def nobody_dies_without_cause(facts: Facts) -> Iterator[str]:
         node = next(seat["node"] for seat in facts.seats[number - 1] if seat["member"] == member)
         if facts.departure(member) != "leave" and member not in suicides and node not in struck:
             yield f"{member} died on {node} in epoch {number}"
+    # A job that fails takes along the leavers of a resize that was committed and not yet done.
+    done = {resize["answer"]["epoch"] for resize in facts.resizes if resize["status"] == DONE}
+    was_ended = facts.plan["ending"] in ("abort", "cancel") and facts.account["status"] != 0
+    unfinished = {len(facts.epochs) - 1} - done if was_ended else set()
     for client in facts.leavers - facts.intact:
-        if facts.logs[client][-1].node not in struck:
+        if facts.logs[client][-1].node not in struck and facts.departures[facts.members[client]] not in unfinished:
             yield f"a leaver did not exit cleanly: {facts.logs[client][-1]}"
 
 
