@@ -39,6 +39,8 @@ pub struct ProgramContext {
     /// The program and its libraries, but for those in the job's directories.
     pub program: Option<Cargo>,
     pub libraries: Vec<Cargo>,
+    /// The others, by the names under which the loader opens them.
+    pub served: Vec<OsString>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

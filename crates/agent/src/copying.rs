@@ -137,7 +137,7 @@ impl LocalJob {
         self.check_mount().map_err(|error| error.to_string())?;
         // From the domain's cache. Whatever is still missing then comes with the image.
         if let Some(seat) = self.replica().await.seat(member) {
-            let _ = self.land_program(setting, seat.program.index()).await;
+            let _ = self.fetch_program(setting, seat.program.index()).await;
         }
         Ok(())
     }

@@ -101,8 +101,15 @@ impl LocalJob {
         Ok(Setting { context, library, served, mounted_by, view, landed: Default::default() })
     }
 
-    /// Fetches what this node lacks of one of the command line's programs.
+    /// Gets one of the command line's programs ready to start.
     pub async fn land_program(&self, setting: &Setting, index: usize) -> anyhow::Result<Shipment> {
+        let shipment = self.fetch_program(setting, index).await?;
+        setting.warm_program(index).await;
+        Ok(shipment)
+    }
+
+    /// Fetches what this node lacks of a program, outside the job's directories.
+    pub async fn fetch_program(&self, setting: &Setting, index: usize) -> anyhow::Result<Shipment> {
         let Some(ProgramContext { program, libraries, .. }) = setting.context.programs.get(index)
         else {
             return Ok(Shipment::default());

@@ -66,6 +66,21 @@ impl View {
     }
 }
 
+impl Setting {
+    /// Reads all of a program's served files at once. The loader would ask home for them one by one.
+    pub async fn warm_program(&self, index: usize) {
+        let Setting { view: Some(view), mounted_by: Some(mounted_by), .. } = self else { return };
+        let paths =
+            self.context.programs.get(index).into_iter().flat_map(|program| &program.served);
+        join_all(
+            paths
+                .filter(|_| !view.roots.is_empty())
+                .map(|path| view.warm(*mounted_by, path.clone())),
+        )
+        .await;
+    }
+}
+
 impl LocalJob {
     pub fn view_directory(&self) -> PathBuf {
         self.node.state.directory().join(format!("view-{}", self.id.0))

@@ -100,11 +100,14 @@ pub fn offer(
             .chain([program.path.clone().into()])
             .map(|path| Path::new(&program.directory).join(path)),
     );
+    let all = libraries.iter().cloned().chain([program.path.clone().into()]);
+    let served = all.filter(|path| !is_outside(path)).map(Into::into).collect();
     let libraries = libraries.into_iter().filter(|path| !is_c_library(path));
     let libraries = libraries.filter(is_outside).filter_map(ship).collect();
     Ok(ProgramContext {
         program: Some(PathBuf::from(&program.path)).filter(is_outside).and_then(ship),
         libraries,
+        served,
         environment,
     })
 }
