@@ -4,8 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_fence::{Fence, Mark};
+use causeway_membership::CopyId;
+use rustix::process::Pid;
 
 use crate::job::LocalJob;
+use crate::process::Process;
 
 /// How often to look at a fence that is not settled. It is small beside a wide-area round trip.
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
@@ -31,7 +34,20 @@ impl LocalJob {
     }
 
     /// News has come from elsewhere, which may speak of files.
+    pub fn doubt_input(&self) {
+        self.fence().inspect(|fence| fence.doubt());
+    }
+
+    /// Tells the fence of a new version of the job, and of the ranks here.
     pub fn doubt_files(&self) {
-        self.fence().inspect(|fence| fence.hear());
+        let Some(fence) = self.fence() else { return };
+        self.replica.borrow().iter().for_each(|job| fence.doubt_at_version(job.version()));
+        let processes = self.processes.borrow();
+        let session_of = |(copy, process): (&CopyId, &Process)| {
+            let holder =
+                process.tag().holder.filter(|_| !process.has_ended()).and_then(Pid::from_raw)?;
+            Some((copy.member, rustix::process::getsid(Some(holder)).ok()?.as_raw_pid() as u32))
+        };
+        fence.seat(&processes.iter().filter_map(session_of).collect::<Vec<_>>());
     }
 }

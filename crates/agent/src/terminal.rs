@@ -110,7 +110,7 @@ impl LocalJob {
         let (copy, message) = match message {
             FromConsole::Taken(copy, before) => (copy, ToKeeper::Taken(before)),
             FromConsole::Input(copy, input) => {
-                self.doubt_files();
+                self.doubt_input();
                 (copy, ToKeeper::Input(input))
             }
         };

@@ -5,22 +5,29 @@
 //!
 //! - Nothing leaves the node before the changes that were made there earlier are home. The mount
 //!   *raises* the fence before it reports such a change as done, and *settles* it on home's word.
-//! - What the mount has learnt from home is in doubt once the node has *heard* from elsewhere.
+//! - What the mount has learnt from home is in doubt once the node has *heard* from elsewhere. For each
+//!   rank that counts from its next call of the library, which moves its [`Horizon`].
 #![allow(unsafe_code)]
+
+mod horizons;
 
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use causeway_wire::JobId;
+pub use horizons::Horizon;
+use horizons::Horizons;
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
 
 const PAGE_BYTES: usize = 4096;
+const _: () = assert!(size_of::<Words>() <= PAGE_BYTES);
 
 /// A count of the node's changes to files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,16 +43,17 @@ struct Words {
     settled: AtomicU64,
     /// The highest mark that somebody waits for.
     wanted: AtomicU64,
-    stamped: AtomicU64,
-    /// The latest stamp that is older than some news from another node.
-    heard: AtomicU64,
     failed: AtomicU32,
     has_mappings: AtomicU32,
     refreshes_asked: AtomicU32,
     refreshes_done: AtomicU32,
+    horizons: Horizons,
 }
 
-pub struct Fence(NonNull<Words>);
+pub struct Fence {
+    page: NonNull<Words>,
+    inode: u64,
+}
 
 // SAFETY: the page holds only atomics.
 unsafe impl Send for Fence {}
@@ -69,25 +77,32 @@ impl Fence {
         // Opened through the C library, it could be taken for a temporary file of the rank's own.
         let how = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::CLOEXEC;
         let file = File::from(rustix::fs::open(path, how, rustix::fs::Mode::empty())?);
-        if file.metadata()?.len() != PAGE_BYTES as u64 {
+        let metadata = file.metadata()?;
+        if metadata.len() != PAGE_BYTES as u64 {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel chooses the place.
         let page =
             unsafe { rustix::mm::mmap(anywhere, PAGE_BYTES, access, MapFlags::SHARED, file, 0) }?;
-        Ok(Self(NonNull::new(page.cast()).expect("the kernel maps nothing at zero")))
+        let page = NonNull::new(page.cast()).expect("the kernel maps nothing at zero");
+        Ok(Self { page, inode: metadata.ino() })
     }
 
     #[inline]
     fn words(&self) -> &Words {
         // SAFETY: the page is mapped until the drop, and any bits are valid words.
-        unsafe { self.0.as_ref() }
+        unsafe { self.page.as_ref() }
     }
 
     /// The addresses of the page in this process.
     pub fn range(&self) -> Range<usize> {
-        self.0.addr().get()..self.0.addr().get() + PAGE_BYTES
+        self.page.addr().get()..self.page.addr().get() + PAGE_BYTES
+    }
+
+    /// Tells it from a copy, for as long as the mount holds it.
+    pub fn inode(&self) -> u64 {
+        self.inode
     }
 
     pub fn raise(&self) {
@@ -125,32 +140,6 @@ impl Fence {
 
     pub fn has_failed(&self) -> bool {
         self.words().failed.load(SeqCst) != 0
-    }
-
-    /// Call this after news has come from another node, and before a program can act on it.
-    #[inline]
-    pub fn hear(&self) {
-        let Words { stamped, heard, .. } = self.words();
-        let stamp = stamped.load(SeqCst);
-        // Most calls write nothing, so that the ranks do not take the line from each other.
-        if heard.load(SeqCst) < stamp {
-            heard.fetch_max(stamp, SeqCst);
-        }
-    }
-
-    /// For an answer from home that is itself news.
-    pub fn doubt_before(&self, stamp: Stamp) {
-        self.words().heard.fetch_max(stamp.0.saturating_sub(1), SeqCst);
-    }
-
-    /// Call this before asking home.
-    pub fn stamp(&self) -> Stamp {
-        Stamp(self.words().stamped.fetch_add(1, SeqCst) + 1)
-    }
-
-    /// Whether home's answer to a question of that time holds all that this node can have been told of.
-    pub fn is_current(&self, stamp: Stamp) -> bool {
-        self.words().heard.load(SeqCst) < stamp.0
     }
 
     pub fn set_has_mappings(&self, has_mappings: bool) {
@@ -203,12 +192,14 @@ fn wake(word: &AtomicU32) {
 impl Drop for Fence {
     fn drop(&mut self) {
         // SAFETY: this value owns the mapping.
-        let _ = unsafe { rustix::mm::munmap(self.0.as_ptr().cast(), PAGE_BYTES) };
+        let _ = unsafe { rustix::mm::munmap(self.page.as_ptr().cast(), PAGE_BYTES) };
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use causeway_wire::MemberId;
+
     use super::*;
 
     fn mount_and_rank() -> (Fence, Fence) {
@@ -235,5 +226,18 @@ mod tests {
         assert!(mount.is_current(before));
         rank.hear();
         assert!(!mount.is_current(before) && mount.is_current(mount.stamp()));
+    }
+
+    #[test]
+    fn news_reaches_a_rank_at_its_next_call_and_a_stranger_at_once() {
+        let (mount, rank) = mount_and_rank();
+        mount.seat(&[(MemberId(0), 10), (MemberId(1), 11)]);
+        let before = mount.stamp();
+        rank.hear();
+        rank.acquire(MemberId(1), &mut Horizon::default());
+        let admits = |session| mount.horizon(Some(session)).admits(before);
+        assert_eq!([10, 11, 12].map(admits), [true, false, false]);
+        mount.doubt();
+        assert!(!admits(10));
     }
 }

@@ -7,7 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use causeway_delivery::Route;
-use causeway_fence::{Fence, Mark};
+use causeway_fence::{Fence, Horizon, Mark};
+use causeway_wire::MemberId;
 use causeway_wire::local::Ticket;
 
 /// How often a rank that holds frames looks at the fence. It is small beside a wide-area round trip.
@@ -20,6 +21,8 @@ const HELD_BYTES_MAX: usize = 4 << 20;
 /// path may, and they are sent again.
 pub struct Fenced {
     fence: Fence,
+    member: MemberId,
+    acquired: Horizon,
     held: VecDeque<Held>,
     held_bytes: usize,
     /// The background thread has not been told that frames are held.
@@ -37,9 +40,14 @@ impl Fenced {
     pub fn find(ticket: &Ticket) -> io::Result<Option<Self>> {
         let directory = Path::new(&ticket.socket).parent().unwrap_or(Path::new("/"));
         match Fence::open(&Fence::path(directory, ticket.job)) {
-            Ok(fence) => {
-                Ok(Some(Self { fence, held: VecDeque::new(), held_bytes: 0, unannounced: false }))
-            }
+            Ok(fence) => Ok(Some(Self {
+                fence,
+                member: ticket.member,
+                acquired: Horizon::default(),
+                held: VecDeque::new(),
+                held_bytes: 0,
+                unannounced: false,
+            })),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(io::Error::other(format!("cannot open the node's fence: {error}"))),
         }
@@ -54,6 +62,12 @@ impl Fenced {
     pub fn hear(&self) {
         self.fence.hear();
         self.fence.refresh_mappings();
+    }
+
+    /// The program is about to learn of the frames so far, its neighbours' too.
+    #[inline]
+    pub fn acquire(&mut self) {
+        self.fence.acquire(self.member, &mut self.acquired);
     }
 
     /// What a frame that is made now must wait for, if anything.

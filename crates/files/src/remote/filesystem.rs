@@ -73,8 +73,9 @@ impl Filesystem {
             return entry(&self.0, parent, path, Ok((stat, None)), reply);
         }
         let volume = self.0.clone();
-        self.0
-            .look_up(parent, path.clone(), move |found| entry(&volume, parent, path, found, reply));
+        self.0.look_up(self.0.horizon(thread), parent, path.clone(), move |found| {
+            entry(&volume, parent, path, found, reply)
+        });
     }
 }
 
@@ -128,8 +129,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.state().inodes.forget(ino, lookups);
     }
 
-    fn getattr(&self, _: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.describe(ino, |outcome| attr(reply, outcome));
+    fn getattr(&self, caller: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.0.describe(self.0.horizon(caller.pid()), ino, |outcome| attr(reply, outcome));
     }
 
     fn setattr(
@@ -165,8 +166,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.call_about(ino, request, |outcome| attr(reply, outcome));
     }
 
-    fn access(&self, _: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        if self.0.is_known_to_permit(ino, mask.bits() as u32) {
+    fn access(&self, caller: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        if self.0.is_known_to_permit(self.0.horizon(caller.pid()), ino, mask.bits() as u32) {
             return reply.ok();
         }
         let request = Request::Access { target: self.target(ino), mask: mask.bits() as u32 };
@@ -179,8 +180,8 @@ impl fuser::Filesystem for Filesystem {
         Ok(())
     }
 
-    fn readlink(&self, _: &Caller, ino: INodeNo, reply: ReplyData) {
-        self.0.read_link(ino, |outcome| data(reply, outcome));
+    fn readlink(&self, caller: &Caller, ino: INodeNo, reply: ReplyData) {
+        self.0.read_link(self.0.horizon(caller.pid()), ino, |outcome| data(reply, outcome));
     }
 
     fn mkdir(
@@ -238,7 +239,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn rename(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -250,6 +251,7 @@ impl fuser::Filesystem for Filesystem {
         if flags.bits() & !libc::RENAME_NOREPLACE != 0 {
             return reply.error(Errno::EINVAL);
         }
+        self.0.session.fence.share(self.0.horizon(caller.pid()));
         let names = ((parent, name), (new_parent, new_name));
         self.0.rename(names, flags.bits(), |outcome| done(reply, outcome));
     }
@@ -276,7 +278,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn create(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -287,13 +289,19 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
-        self.0.create((parent, name), flags.0 as u32, new_mode(mode, umask), |made| match made {
-            Ok((stat, generation, handle)) => {
-                let handle = FileHandle(handle.0);
-                reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
-            }
-            Err(number) => reply.error(Errno::from_i32(number)),
-        });
+        self.0.create(
+            self.0.horizon(caller.pid()),
+            (parent, name),
+            flags.0 as u32,
+            new_mode(mode, umask),
+            |made| match made {
+                Ok((stat, generation, handle)) => {
+                    let handle = FileHandle(handle.0);
+                    reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
+                }
+                Err(number) => reply.error(Errno::from_i32(number)),
+            },
+        );
     }
 
     fn read(
@@ -311,7 +319,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.runtime.spawn(async move {
             // The kernel names an owner for a program's own reads, and none for its page cache's.
             let outcome = match owner {
-                Some(_) => volume.read(ino, handle, offset, length).await,
+                Some(_) => volume.read(volume.horizon(thread), ino, handle, offset, length).await,
                 None => volume.read_pages(thread, ino, handle, offset, length).await,
             };
             data(reply, outcome)

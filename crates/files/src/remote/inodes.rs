@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use causeway_fence::{Fence, Stamp};
+use causeway_fence::{Fence, Horizon, Stamp};
 use fuser::INodeNo;
 
 use super::extents::Extents;
@@ -67,11 +67,11 @@ pub struct Inode {
 
 impl Inode {
     /// What is known of it, if that may be given as an answer.
-    pub fn current(&mut self, fence: &Fence) -> Option<&mut Knowledge> {
+    pub fn current(&mut self, horizon: Horizon) -> Option<&mut Knowledge> {
         let Self { knowledge, leasing, is_detached, .. } = self;
         knowledge.as_mut().filter(|Knowledge { asked, .. }| {
             let is_leased = leasing.covers(asked.stamp) && asked.time.elapsed() < TRUST_TIME;
-            *is_detached || is_leased || asked.is_current(fence)
+            *is_detached || is_leased || asked.is_current(horizon)
         })
     }
 

@@ -1,12 +1,12 @@
 //! What a node knows of one file, and for how long it may answer from that.
 //!
-//! Knowledge is *current* until the node hears from another, since only a message can tell a rank that a file
+//! Knowledge is *current* for a rank until it hears from another node, since only a message can tell a rank that a file
 //! has changed. A lease carries it past that. Processes outside the job send no messages, so time ends it too.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use causeway_fence::{Fence, Stamp};
+use causeway_fence::{Fence, Horizon, Stamp};
 
 use super::extents::Extents;
 use crate::protocol::{BlobId, Digest, Place, Stat, VERIFIED_BYTES_MAX, now_since_1970};
@@ -29,8 +29,8 @@ impl Asked {
         Self { stamp: fence.stamp(), time: Instant::now() }
     }
 
-    pub fn is_current(&self, fence: &Fence) -> bool {
-        fence.is_current(self.stamp) && self.time.elapsed() < TRUST_TIME
+    pub fn is_current(&self, horizon: Horizon) -> bool {
+        horizon.admits(self.stamp) && self.time.elapsed() < TRUST_TIME
     }
 
     /// Whether to ask again in the background, so that a steady user never has to wait.

@@ -112,7 +112,10 @@ impl Volume {
     fn take_lease(self: &Arc<Self>, number: INodeNo, lease: Lease) {
         let mut state = self.state();
         if state.files.contains_key(&lease.handle) {
-            state.inodes.get(number).leasing.held = Some(lease);
+            let leasing = &mut state.inodes.get(number).leasing;
+            leasing.held = Some(lease);
+            // Most of these are logs, which nobody here reads.
+            leasing.used.take_if(|_| lease.kind == LeaseKind::Exclusive);
             let volume = self.clone();
             self.session.on_recall(lease.handle, move || {
                 volume.end_lease(&mut volume.state(), number, lease.handle);

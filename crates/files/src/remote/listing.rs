@@ -51,7 +51,7 @@ impl Volume {
             Ok(Answer::Entries { entries, more }) => {
                 let mut state = volume.state();
                 // A name that has come or gone may be a sign that other files are ready.
-                volume.session.fence.hear();
+                volume.session.fence.doubt();
                 answer(&entries, reply);
                 state.listings.insert(handle, Page { entries, more });
             }

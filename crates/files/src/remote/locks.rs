@@ -62,7 +62,7 @@ impl Volume {
         handle: Handle,
         request: Request,
     ) -> Outcome {
-        self.session.fence.hear();
+        self.session.fence.doubt();
         let outcome = self.session.ask(request);
         self.look(inode, handle, self.asking()).await;
         outcome.await

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_fence::Horizon;
 use fuser::INodeNo;
+use rustix::process::Pid;
 
 use super::extents::Extents;
 use super::knowledge::{Asked, Knowledge};
@@ -26,21 +28,22 @@ impl Volume {
     /// volume has that.
     pub fn look_up(
         self: &Arc<Self>,
+        horizon: Horizon,
         parent: Option<INodeNo>,
         path: PathBuf,
         then: impl FnOnce(Result<(Stat, Option<Asked>), i32>) + Send + 'static,
     ) {
-        let (fence, mut state) = (&self.session.fence, self.state());
+        let mut state = self.state();
         let (Some(parent), Some(name)) = (parent, path.file_name()) else {
             let asked = self.asking();
             return self.session.call(Request::Stat(Target::Path(path.into())), move |outcome| {
                 then(stat_in(outcome).map(|stat| (stat, Some(asked))))
             });
         };
-        match state.inodes.get(parent).names.find(name, fence) {
+        match state.inodes.get(parent).names.find(name, horizon) {
             Finding::Present(number) => {
                 let inode = state.inodes.find(number).filter(|inode| !inode.is_detached);
-                if let Some(stat) = inode.and_then(|inode| Some(inode.current(fence)?.stat)) {
+                if let Some(stat) = inode.and_then(|inode| Some(inode.current(horizon)?.stat)) {
                     state.lookups_saved += 1;
                     drop(state);
                     return then(Ok((stat, None)));
@@ -165,13 +168,14 @@ impl Volume {
 
     pub fn describe(
         self: &Arc<Self>,
+        horizon: Horizon,
         number: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
         let mut state = self.state();
         let inode = state.inodes.get(number);
         inode.leasing.note_use();
-        if let Some(known) = inode.current(&self.session.fence) {
+        if let Some(known) = inode.current(horizon) {
             return then(Ok(Answer::Stat(known.stat)));
         }
         let (volume, asked, request) = (self.clone(), self.asking(), Request::Stat(inode.target()));
@@ -215,21 +219,22 @@ impl Volume {
     }
 
     /// For `access`, which the kernel calls straight after a lookup.
-    pub fn is_known_to_permit(&self, number: INodeNo, access: u32) -> bool {
+    pub fn is_known_to_permit(&self, horizon: Horizon, number: INodeNo, access: u32) -> bool {
         let mut state = self.state();
         let inode = state.inodes.get(number);
-        let is_current = inode.current(&self.session.fence).is_some();
+        let is_current = inode.current(horizon).is_some();
         is_current && (access == libc::F_OK as u32 || inode.permits(access))
     }
 
     pub fn read_link(
         self: &Arc<Self>,
+        horizon: Horizon,
         number: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
         let mut state = self.state();
         let inode = state.inodes.get(number);
-        let changed = inode.current(&self.session.fence).map(|known| known.stat.changed);
+        let changed = inode.current(horizon).map(|known| known.stat.changed);
         if let Some((_, contents)) =
             inode.link_contents.clone().filter(|link| Some(link.0) == changed)
         {
@@ -242,6 +247,13 @@ impl Volume {
             }
             then(outcome);
         });
+    }
+
+    /// What this thread can have been told of. Each keeper, and so each rank, has a session of its own.
+    pub fn horizon(&self, thread: u32) -> Horizon {
+        let session = Pid::from_raw(thread as i32)
+            .and_then(|thread| rustix::process::getsid(Some(thread)).ok());
+        self.session.fence.horizon(session.map(|session| session.as_raw_pid() as u32))
     }
 
     pub fn child(&self, parent: INodeNo, name: &OsStr) -> PathBuf {

@@ -58,7 +58,9 @@ impl Volume {
         length: u32,
     ) -> Outcome {
         self.examine_mapping(thread, number, handle).await;
-        let answer = self.read(number, handle, offset, length).await?;
+        // The pages are for every rank of the node.
+        let answer =
+            self.read(self.session.fence.horizon(None), number, handle, offset, length).await?;
         let mut state = self.state();
         let is_writable = state.is_open_for_writing(number);
         self.count_mappings(&mut state);

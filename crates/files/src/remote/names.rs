@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 
-use causeway_fence::{Fence, Stamp};
+use causeway_fence::{Fence, Horizon, Stamp};
 use fuser::INodeNo;
 
 use super::knowledge::Asked;
@@ -37,17 +37,17 @@ pub enum Finding {
 }
 
 impl Names {
-    pub fn find(&self, name: &OsStr, fence: &Fence) -> Finding {
+    pub fn find(&self, name: &OsStr, horizon: Horizon) -> Finding {
         match self.entries.get(name) {
-            Some((Some(number), asked)) if asked.is_current(fence) => Finding::Present(*number),
-            Some((None, asked)) if asked.is_current(fence) => Finding::Absent(*asked),
+            Some((Some(number), asked)) if asked.is_current(horizon) => Finding::Present(*number),
+            Some((None, asked)) if asked.is_current(horizon) => Finding::Absent(*asked),
             Some((Some(_), _)) => Finding::Unknown,
             _ if name.len() > NAME_BYTES_MAX => Finding::Unknown,
             _ => {
                 let families = [None, Some(Family::of(name))].into_iter();
                 let mut censuses = families.filter_map(|family| self.censuses.get(&family));
                 let lacks = |(names, asked): &&(HashSet<u32>, Asked)| {
-                    asked.is_current(fence) && !names.contains(&fingerprint(name))
+                    asked.is_current(horizon) && !names.contains(&fingerprint(name))
                 };
                 censuses.find(lacks).map_or(Finding::Unknown, |(_, asked)| Finding::Absent(*asked))
             }
@@ -87,7 +87,7 @@ impl Names {
         if let Some(Census { family, names }) =
             absence.census.filter(|_| asked.stamp > self.cleared)
         {
-            self.censuses.retain(|_, (_, asked)| asked.is_current(fence));
+            self.censuses.retain(|_, (_, asked)| asked.is_current(Horizon::default()));
             self.censuses.insert(family, (names.into_iter().collect(), asked));
         }
     }

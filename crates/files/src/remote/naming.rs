@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::sync::Arc;
 
+use causeway_fence::Horizon;
 use fuser::{Generation, INodeNo, ReplyIoctl};
 
 use super::knowledge::Knowledge;
@@ -30,7 +31,7 @@ impl Volume {
     ) {
         let volume = self.clone();
         self.session.call(request, move |outcome| {
-            volume.session.fence.hear();
+            volume.session.fence.doubt();
             then(&volume, outcome);
         });
     }
@@ -67,16 +68,19 @@ impl Volume {
 
     pub fn create(
         self: &Arc<Self>,
+        horizon: Horizon,
         (parent, name): Name,
         flags: u32,
         mode: NewMode,
         then: impl FnOnce(Result<(Stat, Generation, Handle), i32>) + Send + 'static,
     ) {
+        // A neighbour may be waiting for this name, as a sign that other files are ready.
+        self.session.fence.share(horizon);
         let (handle, path) = (self.session.new_handle(), self.child(parent, name));
         let request =
             |number| Request::Create { path: path.clone().into(), handle, flags, mode, number };
         let mut state = self.state();
-        let finding = state.inodes.get(parent).names.find(name, &self.session.fence);
+        let finding = state.inodes.get(parent).names.find(name, horizon);
         let device = self.device_for(&mut state, (parent, name));
         let may_race = flags as i32 & libc::O_EXCL != 0;
         let (Finding::Absent(absent), Some(device), false) = (finding, device, may_race) else {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_fence::Horizon;
 use fuser::INodeNo;
 
 use super::inodes::Inode;
@@ -58,7 +59,7 @@ impl Volume {
             None => {}
         }
         let (inode, handle) = (state.inodes.get(number), self.session.new_handle());
-        if self.open_at_once(inode, number, (handle, flags)) {
+        if self.open_at_once(self.horizon(thread), inode, number, (handle, flags)) {
             state.add_file(number, handle, flags);
             return then(Ok(handle));
         }
@@ -73,13 +74,13 @@ impl Volume {
                 then(Ok(handle));
             }
             Ok(Answer::Opened(Opened { stat, .. })) => {
-                volume.session.fence.hear();
+                volume.session.fence.doubt();
                 volume.keep(thread, Successor { path, flags, handle, stat });
                 then(Err(libc::ESTALE));
             }
             // The second try finds the file missing, or creates it.
             Err(libc::ENOENT) => {
-                volume.session.fence.hear();
+                volume.session.fence.doubt();
                 then(Err(libc::ESTALE))
             }
             other => then(Err(other.err().unwrap_or(libc::EIO))),
@@ -89,6 +90,7 @@ impl Volume {
     /// Opens a file without waiting, if home has allowed that before and no read will need home's descriptor.
     fn open_at_once(
         self: &Arc<Self>,
+        horizon: Horizon,
         inode: &mut Inode,
         number: INodeNo,
         file: (Handle, u32),
@@ -97,7 +99,7 @@ impl Volume {
         let only_writes = flags as i32 & libc::O_ACCMODE == libc::O_WRONLY;
         let (target, is_permitted) = (inode.target(), inode.permits(access_for(flags)));
         let is_usable = is_permitted && !inode.is_detached;
-        let Some(known) = inode.current(fence).filter(|_| is_usable) else { return false };
+        let Some(known) = inode.current(horizon).filter(|_| is_usable) else { return false };
         if truncates(flags) || only_writes {
             // If another has just removed the file, what is written must not go with it.
             let mode = NewMode { asked: known.stat.mode & 0o777, umask: 0 };
@@ -126,7 +128,7 @@ impl Volume {
                 inode.is_detached |= !is_same && inode.handles.contains(&handle);
             }
             if !is_same {
-                volume.session.fence.hear();
+                volume.session.fence.doubt();
             }
         });
         true

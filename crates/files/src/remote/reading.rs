@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use causeway_fence::Horizon;
 use fuser::INodeNo;
 use tokio::sync::oneshot;
 
@@ -29,18 +30,19 @@ enum Source {
 impl Volume {
     pub async fn read(
         self: &Arc<Self>,
+        horizon: Horizon,
         number: INodeNo,
         handle: Handle,
         offset: u64,
         length: u32,
     ) -> Outcome {
         let wanted = offset..offset.saturating_add(length.into());
-        let mut source = self.source(number, handle, &wanted, None);
+        let mut source = self.source(horizon, number, handle, &wanted, None);
         if let Source::Doubted = source {
             self.seek_lease(&mut self.state(), number, handle, LeaseKind::Shared);
             let asked = self.asking();
             self.look(number, handle, asked).await;
-            source = self.source(number, handle, &wanted, Some(asked));
+            source = self.source(horizon, number, handle, &wanted, Some(asked));
         }
         let bytes = match source {
             Source::Kept(bytes) => Some(bytes),
@@ -49,13 +51,14 @@ impl Volume {
         };
         match bytes {
             Some(bytes) => Ok(Answer::Bytes(bytes)),
-            None => self.read_from_home(number, handle, wanted).await,
+            None => self.read_from_home(horizon, number, handle, wanted).await,
         }
     }
 
     /// What home said when it was `asked` for this very read is good enough, whatever the node has heard since.
     fn source(
         self: &Arc<Self>,
+        horizon: Horizon,
         number: INodeNo,
         handle: Handle,
         wanted: &Range<u64>,
@@ -64,8 +67,7 @@ impl Volume {
         let mut state = self.state();
         let inode = state.inodes.get(number);
         inode.leasing.note_use();
-        let (is_current, is_detached) =
-            (inode.current(&self.session.fence).is_some(), inode.is_detached);
+        let (is_current, is_detached) = (inode.current(horizon).is_some(), inode.is_detached);
         let Some(known) = &mut inode.knowledge else { return Source::Home };
         if !is_current && asked.is_none_or(|asked| known.asked.stamp < asked.stamp) {
             return if known.blob.is_some() { Source::Doubted } else { Source::Home };
@@ -138,16 +140,18 @@ impl Volume {
     /// For a file that is changing. What comes along is kept for the next reads.
     async fn read_from_home(
         self: &Arc<Self>,
+        horizon: Horizon,
         number: INodeNo,
         handle: Handle,
         wanted: Range<u64>,
     ) -> Outcome {
-        let (asked, fence) = (self.asking(), &self.session.fence);
+        let asked = self.asking();
         let (fetched, is_writing) = {
             let mut state = self.state();
             let inode = state.inodes.get(number);
             let changed = inode.changed;
-            let is_writing = inode.current(fence).is_some_and(|known| changed > known.asked.stamp);
+            let is_writing =
+                inode.current(horizon).is_some_and(|known| changed > known.asked.stamp);
             let file = state.files.get_mut(&handle).ok_or(libc::EBADF)?;
             let along = match wanted.start.checked_sub(file.fetched.start) {
                 Some(step) if step <= file.fetched.end - file.fetched.start => 2 * step,
@@ -167,7 +171,7 @@ impl Volume {
             self.session.ask(Request::Read { handle, offset: fetched.start, length }).await;
         // Home's descriptor, if there is one, is then another file's.
         if self.state().inodes.get(number).is_detached
-            && let Source::Kept(bytes) = self.source(number, handle, &wanted, None)
+            && let Source::Kept(bytes) = self.source(horizon, number, handle, &wanted, None)
         {
             return Ok(Answer::Bytes(bytes));
         }

@@ -1,0 +1,141 @@
+//! What each rank can have been told of, and so which of home's answers are still good for it.
+//!
+//! A rank that writes a hundred files makes no call of the library meanwhile. Frames that come for it or its
+//! neighbours then tell it nothing, and must not make it wait for home at every file.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use causeway_wire::MemberId;
+
+use crate::{Fence, Stamp};
+
+/// What fits in the page. Further ranks of a node take all news at once.
+const SEATS: usize = 240;
+
+/// The latest stamp that is older than some news.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Horizon(u64);
+
+impl Horizon {
+    pub fn admits(self, asked: Stamp) -> bool {
+        self.0 < asked.0
+    }
+}
+
+#[repr(C)]
+pub(crate) struct Horizons {
+    stamped: AtomicU64,
+    /// For frames, which a rank learns of in the library.
+    heard: AtomicU64,
+    /// For news that reaches any process with no such call.
+    doubted: AtomicU64,
+    job_version: AtomicU64,
+    seats: [Seat; SEATS],
+}
+
+#[repr(C)]
+struct Seat {
+    /// One more than the member's number, or zero.
+    member: AtomicU32,
+    /// The session of its processes, or zero.
+    session: AtomicU32,
+    heard: AtomicU64,
+}
+
+impl Fence {
+    fn horizons(&self) -> &Horizons {
+        &self.words().horizons
+    }
+
+    /// Call this before asking home.
+    pub fn stamp(&self) -> Stamp {
+        Stamp(self.horizons().stamped.fetch_add(1, SeqCst) + 1)
+    }
+
+    /// Call this after frames have come from another node, and before a program can act on them.
+    #[inline]
+    pub fn hear(&self) {
+        let Horizons { stamped, heard, .. } = self.horizons();
+        let stamp = stamped.load(SeqCst);
+        // Most calls write nothing, so that the ranks do not take the line from each other.
+        if heard.load(SeqCst) < stamp {
+            heard.fetch_max(stamp, SeqCst);
+        }
+    }
+
+    /// A rank calls this whenever it returns to its program. `known` is what it last acquired.
+    #[inline]
+    pub fn acquire(&self, member: MemberId, known: &mut Horizon) {
+        let heard = self.horizons().heard.load(SeqCst);
+        if std::mem::replace(&mut known.0, heard) != heard {
+            let is_own = |seat: &&Seat| seat.member.load(SeqCst) == member.0 + 1;
+            self.horizons()
+                .seats
+                .iter()
+                .find(is_own)
+                .map(|seat| seat.heard.fetch_max(heard, SeqCst));
+        }
+    }
+
+    /// Puts all answers so far in doubt, for every process.
+    pub fn doubt(&self) {
+        self.share(Horizon(self.horizons().stamped.load(SeqCst)));
+    }
+
+    /// For an answer from home that is itself news.
+    pub fn doubt_before(&self, stamp: Stamp) {
+        self.share(Horizon(stamp.0.saturating_sub(1)));
+    }
+
+    /// For each new version of the job's log, which may start a process, admit one or bring a signal.
+    pub fn doubt_at_version(&self, version: u64) {
+        if self.horizons().job_version.swap(version, SeqCst) != version {
+            self.doubt();
+        }
+    }
+
+    /// For a process that may be passing on what it knows without a message.
+    pub fn share(&self, horizon: Horizon) {
+        self.horizons().doubted.fetch_max(horizon.0, SeqCst);
+    }
+
+    /// That of the processes of a session, or else of the whole node.
+    pub fn horizon(&self, session: Option<u32>) -> Horizon {
+        let Horizons { heard, doubted, seats, .. } = self.horizons();
+        let own = session.filter(|&session| session != 0);
+        let seat = own.and_then(|own| seats.iter().find(|seat| seat.session.load(SeqCst) == own));
+        Horizon(seat.map_or(heard, |seat| &seat.heard).load(SeqCst).max(doubted.load(SeqCst)))
+    }
+
+    /// Whether home's answer to a question of that time holds all that this node can have been told of.
+    pub fn is_current(&self, stamp: Stamp) -> bool {
+        self.horizon(None).admits(stamp)
+    }
+
+    /// The agent names the node's ranks, each with its session.
+    pub fn seat(&self, ranks: &[(MemberId, u32)]) {
+        let Horizons { heard, seats, .. } = self.horizons();
+        let holder = |seat: &Seat| {
+            (MemberId(seat.member.load(SeqCst).wrapping_sub(1)), seat.session.load(SeqCst))
+        };
+        for seat in seats
+            .iter()
+            .filter(|seat| seat.member.load(SeqCst) != 0 && !ranks.contains(&holder(seat)))
+        {
+            seat.session.store(0, SeqCst);
+            seat.member.store(0, SeqCst);
+        }
+        for &(member, session) in ranks {
+            let is_seated = seats.iter().any(|seat| holder(seat).0 == member);
+            let Some(seat) = seats.iter().find(|seat| !is_seated && seat.member.load(SeqCst) == 0)
+            else {
+                continue;
+            };
+            // In this order, the seat has all that its rank acquired before it could find the seat.
+            seat.member.store(member.0 + 1, SeqCst);
+            seat.heard.fetch_max(heard.load(SeqCst), SeqCst);
+            seat.session.store(session, SeqCst);
+        }
+    }
+}
