@@ -48,6 +48,11 @@ fn whoever_finds_a_flag_file_sees_what_was_written_before_it() {
 }
 
 #[test]
+fn what_was_written_before_finalize_is_there_after_it() {
+    holds("finalize");
+}
+
+#[test]
 fn names_that_were_made_moved_or_removed_before_a_barrier_are_so_after_it() {
     holds("names");
 }

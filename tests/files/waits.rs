@@ -14,9 +14,10 @@ fn lab_with_program() -> Lab {
     lab
 }
 
-/// Each case makes hundreds of calls.
+/// Each case makes hundreds of calls. A snapshot would add waits of its own.
 fn waits_seldom(lab: &Lab, case: &str) {
-    let finished = lab.run(&format!("--on east:2 -n 2 ./waits {case}")).wait().succeeded();
+    let finished =
+        lab.run(&format!("--snapshots off --on east:2 -n 2 ./waits {case}")).wait().succeeded();
     let round_trips = finished.stdout.trim().parse::<f64>().unwrap() / ROUND_TRIP_SECONDS;
     assert!(round_trips < 40.0, "it took {round_trips:.0} round trips");
 }

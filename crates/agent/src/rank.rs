@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use causeway_membership::{CopyId, Job};
 use causeway_mesh::{MessageReader, Reach};
-use causeway_wire::local::{Notice, Question, RankState, Ticket, ToAgent, ToRank, Welcome};
+use causeway_wire::local::{Notice, Question, RankState, Stage, Ticket, ToAgent, ToRank, Welcome};
 use causeway_wire::{Epoch, MemberId, codec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::io::{AsyncWriteExt, Interest};
@@ -226,6 +226,9 @@ impl LocalJob {
 
     async fn converse(&self, copy: CopyId, mut reader: MessageReader<ToAgent, OwnedReadHalf>) {
         while let Ok(message) = reader.expect().await {
+            if lets_others_go_on(&message) && !self.changes_so_far().settled().await {
+                continue;
+            }
             match message {
                 ToAgent::Key(request) => self.fetch_key(copy.member, request),
                 ToAgent::Cores(_) => {
@@ -239,6 +242,17 @@ impl LocalJob {
             self.node.switch.detach(self.id, copy.member);
         }
         self.with_process(copy, |process| process.link = None);
+    }
+}
+
+/// Whether other ranks go on because of it, and may then look at the files that this one has written.
+fn lets_others_go_on(message: &ToAgent) -> bool {
+    match message {
+        ToAgent::Spawn(_) => true,
+        ToAgent::State(state) => {
+            matches!(state.stage, Stage::Waiting(_) | Stage::Finalizing | Stage::Drained)
+        }
+        _ => false,
     }
 }
 

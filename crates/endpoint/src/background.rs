@@ -170,18 +170,19 @@ impl<L: Layer> Background<L> {
             self.runtime.turn.wait(locked);
         }
         locked.endpoint.paths.detach();
-        locked.endpoint.paths.fenced = None;
+        let fence = locked.endpoint.paths.fenced.take().map(|fenced| fenced.inode());
         locked.endpoint.paths.direct.set_address(None);
         conversation.hang_up(&mut locked.endpoint);
         let ticket = moving::freeze(attempt, image);
         // A new copy runs only once its attempt is decided, so an agent that knows less is behind.
         let decided = if ticket.is_some() { attempt } else { AttemptId(0) };
         locked.endpoint.delivery.distrust_map(now(), decided);
+        let kept_fence = fence.filter(|_| ticket.is_none());
         if let Some(ticket) = ticket {
             conversation.ticket = ticket;
             conversation.team.note_move();
         }
-        match fenced::Fenced::find(&conversation.ticket) {
+        match fenced::Fenced::find_again(&conversation.ticket, kept_fence) {
             Ok(fenced) => locked.endpoint.paths.fenced = fenced,
             Err(error) => locked.endpoint.die(error),
         }

@@ -270,6 +270,17 @@ int main(int argc, char **argv) {
         meet();
         if (rank == 0) printf("%s holds\n", argv[1]);
     }
+    /* Nothing but `MPI_Finalize` itself lies between these writes and their reads. */
+    static char result[16 << 20];
+    char name[32];
+    int finalizes = !strcmp(argv[1], "finalize");
+    if (finalizes) sprintf(name, "result-%d", rank), put(name, result, sizeof result);
     MPI_Finalize();
+    for (int other = 0; finalizes && other < size; other++) {
+        struct stat status;
+        sprintf(name, "result-%d", other);
+        if (stat(name, &status) != 0 || status.st_size != sizeof result) return 1;
+    }
+    if (finalizes && rank == 0) puts("finalize holds");
     return 0;
 }

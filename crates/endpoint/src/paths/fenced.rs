@@ -53,6 +53,21 @@ impl Fenced {
         }
     }
 
+    /// After a freeze. A rank that has stayed must find the fence that it `had`, or its writes would lose their order.
+    pub fn find_again(ticket: &Ticket, had: Option<u64>) -> io::Result<Option<Self>> {
+        let found = Self::find(ticket)?;
+        match had {
+            Some(had) if found.as_ref().map(Self::inode) != Some(had) => Err(io::Error::other(
+                "its node's state directory was emptied, so its writes can no longer be kept in order",
+            )),
+            _ => Ok(found),
+        }
+    }
+
+    pub fn inode(&self) -> u64 {
+        self.fence.inode()
+    }
+
     pub fn range(&self) -> Range<usize> {
         self.fence.range()
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use causeway_fence::Horizon;
 use fuser::INodeNo;
-use rustix::process::Pid;
+use nix::unistd::{Pid, getsid};
 
 use super::extents::Extents;
 use super::knowledge::{Asked, Knowledge};
@@ -251,9 +251,9 @@ impl Volume {
 
     /// What this thread can have been told of. Each keeper, and so each rank, has a session of its own.
     pub fn horizon(&self, thread: u32) -> Horizon {
-        let session = Pid::from_raw(thread as i32)
-            .and_then(|thread| rustix::process::getsid(Some(thread)).ok());
-        self.session.fence.horizon(session.map(|session| session.as_raw_pid() as u32))
+        // Zero, as a thread or as a session, stands for one outside this process's namespace.
+        let session = (thread != 0).then(|| getsid(Some(Pid::from_raw(thread as i32))).ok());
+        self.session.fence.horizon(session.flatten().map(|session| session.as_raw() as u32))
     }
 
     pub fn child(&self, parent: INodeNo, name: &OsStr) -> PathBuf {
