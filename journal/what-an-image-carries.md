@@ -29,6 +29,22 @@ third, so it is left out. At 400 MB/s one rank's compressor is slower than a 10 
 one, and an agent does not know which it faces. So a chunk is compressed only if the one before is still waiting for the
 network. That keeps both busy without a rate estimate. After a chunk that does not shrink by a tenth, up to 16 are not tried.
 
+## Shuffling, second try: kept where a sample gains
+
+Larger programs gave another answer. One rank's written pages without the zero ones, in chunks of 256 KiB: percent left by zstd 1, and MB/s of one core
+in two runs on a busy machine.
+
+| | Plain | Always shuffled | By a sample of 16 KiB | The better of both |
+|---|---|---|---|---|
+| Coupled example, `--real-memory` | 54.6; 600, 710 | 42.6; 390, 450 | 42.5; 330, 360 | 42.5; 220, 250 |
+| PETSc, a conjugate-gradient solve | 25.6; 600, 620 | 14.7; 760, 770 | 15.0; 740, 730 | 13.5; 380, 430 |
+| MITgcm's atmosphere | 39.6; 560, 730 | 39.3; 490, 600 | 38.0; 480, 520 | 37.8; 260, 200 |
+| MITgcm's ocean | 28.2; 660, 540 | 30.3; 370, 360 | 28.2; 430, 310 | 28.0; 230, 160 |
+
+Always shuffling loses on one, and the sample never does. A frame for each plane was expected to gain by its own tables, and gained 0.2 points at most on whole chunks.
+Shuffling often saves fewer bytes for each second of work than plain zstd, so it is tried only while three of a sender's four places in its queue are full. Snapshots
+do not shuffle, since they cost the job's own cores.
+
 ## Common pages: once for each target node
 
 The guess was that Python ranks would share most of their heap. They share 1%, probably because address randomisation changes the

@@ -1,0 +1,41 @@
+# Teams and cores
+
+## The problem
+
+CloverLeaf with four threads a rank, two ranks on four cores, made 5 steps a second where two threads made 60: waiting threads spun. With
+`OMP_PROC_BIND` both ranks took cores 0 and 1. A job has to start with the burst's team, so it is crowded at home and not in the burst, and
+needs both ways of waiting in one life. The runtimes read their settings once.
+
+## Measured on stock MPICH
+
+CloverLeaf at 960 squared, 40 steps, two ranks on four cores. The machine was so busy that only processor time is worth reading. Two runs each, in seconds.
+
+| Runtime | Threads a rank | Setting | Processor time | Wall |
+|---|---|---|---|---|
+| GNU | 2, bound | Default | 6.2, 7.4 | 2.1, 2.1 |
+| GNU | 2, bound | Never spin | 5.7, 6.1 | 3.1, 3.4 |
+| GNU | 8, bound | Never spin | 6.2, 6.0 | 3.2, 3.5 |
+| GNU | 8, floating | Never spin | 6.5, 6.4 | 3.5, 3.8 |
+| GNU | 8, floating | 100 spins | 7.1, 6.8 | 3.7, 3.7 |
+| LLVM | 2, bound | Default | 6.1, 6.1 | 1.8, 1.6 |
+| LLVM | 8, floating | Never spin | 7.6, 8.9 | 3.7, 3.4 |
+| LLVM | 8, floating | Spin 1 ms, affinity disabled | 11.7, 12.7 | 5.4, 3.4 |
+| LLVM | 8, bound | Spin 1 ms, and it knows that it is crowded | 7.1, 6.6 | 2.2, 4.8 |
+
+Never spinning is cheap when crowded, and costs half again in wall time on own cores. So no fixed setting serves, and the setting is changed at run time.
+
+## Changing it
+
+GNU's count is a hidden variable. It is started at an odd value and found by that, beside its twin, which caps teams that were larger than the
+first node. If it is not found the odd value, about one wake-up's cost, stays. Standing in for `GOMP_barrier` would not reach the waits inside
+`GOMP_parallel`. LLVM has `kmp_set_blocktime`, but it belongs to the calling thread, so the main thread makes the call when it next waits in MPI.
+
+LLVM's best is to yield, which it does only if its first affinity mask was smaller than its team. That needs its own binding left on, which gives
+each later thread the first node's core numbers, and is fatal where those do not exist. So it sleeps, for about a fifth more processor time. GNU cannot yield at all.
+
+## Binding
+
+Showing the rank a set of virtual cores, by standing in for `sched_getaffinity`, would have kept `OMP_PLACES` whole. LLVM makes the system call itself and reads the
+topology from `/proc`, so the variables are taken away and the library binds.
+
+Binding crowded ranks saved about 5% above. It is not the default, since a coupler that idles would then idle a core, as would two components that take turns.
