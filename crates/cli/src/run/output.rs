@@ -1,7 +1,6 @@
 //! Printing the ranks' output: each chunk once, in whole lines, and in each rank's order.
-//!
-//! After a rollback a rank skips as many lines as it had printed past the snapshot. Their text may
-//! differ, as a time does, so bytes are not counted.
+
+mod text;
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
@@ -10,11 +9,10 @@ use causeway_keeper::{Channel, Chunk};
 use causeway_membership::CopyId;
 use causeway_wire::{MemberId, SnapshotId};
 
-/// A longer line is printed in pieces.
-const LINE_BYTES_MAX: usize = 1 << 20;
+use self::text::{Position, Text};
 
-/// How much of its latest skipped text a rank that fails is allowed to show.
-const LAST_WORDS_BYTES_MAX: usize = 2 << 10;
+/// So many ranks show a last line that may be no more than the same with another time in it.
+const DOUBTFUL_RANKS_MAX: usize = 3;
 
 pub struct Printer<W> {
     sinks: [Sink<W>; 2],
@@ -30,64 +28,6 @@ struct Sink<W> {
     marks: BTreeMap<SnapshotId, BTreeMap<MemberId, Position>>,
     /// The member whose unfinished line was printed last.
     in_line: Option<MemberId>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Position {
-    line: u64,
-    column: usize,
-}
-
-/// One member's writing on one stream.
-#[derive(Default)]
-struct Text {
-    /// How far it is on the present timeline.
-    written: Position,
-    printed: Position,
-    /// An unfinished line, from `printed` on.
-    held: Vec<u8>,
-    /// The end of what was skipped, for as long as it is behind.
-    skipped: Vec<u8>,
-}
-
-impl Text {
-    /// Returns what can be printed now.
-    fn add(&mut self, bytes: &[u8]) -> Vec<u8> {
-        let mut ready = Vec::new();
-        for mut piece in bytes.split_inclusive(|&byte| byte == b'\n') {
-            let (start, ends_line) = (self.written, piece.ends_with(b"\n"));
-            self.written = match ends_line {
-                true => Position { line: start.line + 1, column: 0 },
-                false => Position { column: start.column + piece.len(), ..start },
-            };
-            if start.line < self.printed.line {
-                self.skipped.extend(piece);
-                continue;
-            }
-            self.skipped.clear();
-            let repeated = self.printed.column.saturating_sub(start.column);
-            piece = &piece[repeated.min(piece.len() - usize::from(ends_line))..];
-            self.held.extend(piece);
-            if ends_line || self.held.len() > LINE_BYTES_MAX {
-                ready.extend(self.release());
-            }
-        }
-        self.skipped.drain(..self.skipped.len().saturating_sub(LAST_WORDS_BYTES_MAX));
-        ready
-    }
-
-    fn release(&mut self) -> Vec<u8> {
-        self.printed = self.printed.max(self.written);
-        std::mem::take(&mut self.held)
-    }
-
-    fn go_back(&mut self, to: Position) {
-        let is_in_held_line = to.line == self.printed.line;
-        let kept = if is_in_held_line { to.column.saturating_sub(self.printed.column) } else { 0 };
-        self.held.truncate(kept);
-        self.skipped.clear();
-        self.written = to;
-    }
 }
 
 impl<W: Write> Printer<W> {
@@ -122,7 +62,8 @@ impl<W: Write> Printer<W> {
             Channel::Error => &mut self.sinks[1],
             Channel::Command | Channel::Irreversible => return Ok(()),
         };
-        let ready = sink.texts.entry(copy.member).or_default().add(&chunk.bytes);
+        let ready =
+            sink.texts.entry(copy.member).or_default().add(&chunk.bytes, !sink.marks.is_empty());
         sink.write(copy.member, &ready)
     }
 
@@ -144,20 +85,37 @@ impl<W: Write> Printer<W> {
         Ok(())
     }
 
-    /// A rank that fails before it has caught up may have said why in the place of a line that it had printed.
-    pub fn show_last_words(&mut self, member: MemberId) -> io::Result<()> {
-        let take = |sink: &mut Sink<W>| {
-            sink.texts.get_mut(&member).map(|text| std::mem::take(&mut text.skipped))
-        };
-        let words: Vec<u8> = self.sinks.iter_mut().filter_map(take).flatten().collect();
-        if words.is_empty() {
-            return Ok(());
+    /// For the job's end. A rank that failed, or took another course after a rollback, may have written
+    /// new lines in the places of old ones.
+    pub fn show_skipped(&mut self, culprits: &[MemberId]) -> io::Result<()> {
+        let (mut sure, mut doubtful) = (Vec::new(), Vec::new());
+        for (stream, sink) in self.sinks.iter_mut().enumerate() {
+            for (&member, text) in &mut sink.texts {
+                if text.is_behind() || culprits.contains(&member) {
+                    sure.push((stream, member, text.take_differing()));
+                } else {
+                    doubtful.push((1, member, text.take_differing_end()));
+                }
+            }
         }
-        self.say(&format!(
-            "rank {} had not caught up since the rollback; this is the last that it wrote:",
-            member.0
-        ))?;
-        self.sinks[1].write(member, &words)
+        [&mut sure, &mut doubtful]
+            .into_iter()
+            .for_each(|list| list.retain(|(.., lines)| !lines.is_empty()));
+        doubtful.truncate(DOUBTFUL_RANKS_MAX);
+        let notes = [
+            (
+                sure,
+                "ranks ended before they had caught up with their output from before the rollback; these lines of theirs were new",
+            ),
+            (doubtful, "note: the last line of some ranks was different after the rollback"),
+        ];
+        for (list, note) in notes.into_iter().filter(|(list, _)| !list.is_empty()) {
+            self.say(&format!("{note}:"))?;
+            list.iter().try_for_each(|(stream, member, lines)| {
+                self.sinks[*stream].write(*member, lines)
+            })?;
+        }
+        Ok(())
     }
 
     pub fn mark(&mut self, snapshot: SnapshotId) {
@@ -262,21 +220,34 @@ mod tests {
         }
     }
 
-    #[test]
-    fn lines_are_skipped_whatever_their_length_and_shown_if_the_rank_fails_in_them() {
+    /// What is printed if a rank writes `before`, rolls back to its start, writes `after` and ends.
+    fn replay(before: &str, after: &str, culprits: &[MemberId]) -> [String; 2] {
         let mut printer = Printer::new(Vec::new(), Vec::new(), false);
         printer.mark(SnapshotId(1));
-        print(&mut printer, 0, 0, 0, "took 9 s\n");
-        print(&mut printer, 1, 0, 0, "fine\nfine\n");
+        print(&mut printer, 0, 0, 0, before);
         printer.roll_back(SnapshotId(1));
-        print(&mut printer, 0, 1, 0, "took 10 s\nnext\n");
-        print(&mut printer, 1, 1, 0, "no memory\n");
-        [0, 1].into_iter().for_each(|member| printer.show_last_words(MemberId(member)).unwrap());
-        let [output, error] = printer.sinks.map(|sink| String::from_utf8(sink.writer).unwrap());
-        assert_eq!(output, "took 9 s\nfine\nfine\nnext\n");
-        assert!(
-            error.starts_with("causeway: rank 1 ") && error.ends_with(":\nno memory\n"),
-            "{error}"
-        );
+        for (number, letter) in (0..).zip(after.chars()) {
+            print(&mut printer, 0, 1, number, &letter.to_string());
+        }
+        printer.release().unwrap();
+        printer.show_skipped(culprits).unwrap();
+        printer.sinks.map(|sink| String::from_utf8(sink.writer).unwrap())
+    }
+
+    #[test]
+    fn lines_are_skipped_whatever_their_length() {
+        assert_eq!(replay("took 9 s\n", "took 10 s\nnext\n", &[]), ["took 9 s\nnext\n", ""]);
+        assert_eq!(replay("took 9 s\nend\n", "took 10 s\nend\n", &[]), ["took 9 s\nend\n", ""]);
+    }
+
+    #[test]
+    fn a_rank_that_ends_before_it_has_caught_up_shows_its_new_lines() {
+        let [output, error] = replay("1\n2\n3\n4\n", "1\nstopped\nok", &[]);
+        assert_eq!(output, "1\n2\n3\n4\nstopped\nok");
+        assert!(error.contains("before they had caught up"), "{error}");
+        assert_eq!(replay("1\n2\n", "1\nno memory\n", &[MemberId(0)])[0], "1\n2\nno memory\n");
+
+        let [output, error] = replay("1\n2\n", "1\nstopped\n", &[]);
+        assert!(output == "1\n2\n" && error.ends_with(":\nstopped\n"), "{error}");
     }
 }

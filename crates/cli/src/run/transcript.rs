@@ -116,7 +116,7 @@ impl Transcript {
             Entry::Closed(culprits) => {
                 self.is_closed = true;
                 self.printer.release()?;
-                culprits.iter().try_for_each(|&member| self.printer.show_last_words(member))?;
+                self.printer.show_skipped(culprits)?;
             }
             &Entry::Exit(status) => self.exit_status = Some(status),
         }
