@@ -9,12 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 from job import Job
-from lab import eventually
+from lab import REFUSED, eventually
 
 # As the client numbers them.
 ONE_WAY_SCENES, SILENCE_SCENE = range(1, 6), 6
-# Time enough to start a command between a step of a resize and a far domain's hearing of it.
-SLOW_ROUND_TRIP_MS = 500
+# On a loaded machine a copy may take longer than a cut allows, and the move is then refused.
+MOVE_TRIES = 4
 
 
 @contextmanager
@@ -38,9 +38,11 @@ def gather_for(job: Job, scene: int) -> Callable[[], None]:
 
 
 @contextmanager
-def resizing(job: Job, words: list[str], phase: str) -> Iterator[None]:
-    """Enters as the resize reaches that phase, on slow links to west, and leaves once it has returned."""
-    job.faults.set_round_trip("west", SLOW_ROUND_TRIP_MS)
+def resizing(job: Job, words: list[str], phase: str, round_trip_ms: int) -> Iterator[None]:
+    """Enters as the resize reaches that phase, and leaves once it has returned.
+
+    West's links are slowed, so that a command can be started before west has taken its part in the phase."""
+    job.faults.set_round_trip("west", round_trip_ms)
     watch = job.lab.start("lab", "phases", job.name, stdout=subprocess.PIPE)
     assert watch.stdout
     time.sleep(2)
@@ -71,18 +73,22 @@ def cut_a_half_finished_move(job: Job, draws: random.Random) -> None:
     """A rank has been copied out of east, and east is cut off before it hears that the copy is the one to live."""
     seats = job.seats()
     mover, slow = ([seat for seat in seats if seat["domain"] == domain][-1] for domain in ("east", "west"))
-    with told(job, "linger"), resizing(job, ["move", f"{mover['rank']}:home", f"{slow['rank']}:home"], "preparing"):
-        with ExitStack() as cut:
+    words = ["move", f"{mover['rank']}:home", f"{slow['rank']}:home"]
+    for _ in range(MOVE_TRIES):
+        with told(job, "linger"), resizing(job, words, "preparing", 100), ExitStack() as cut:
             with job.faults.interrupting("pause daemon", [slow["node"]]):
-                time.sleep(1.5)
+                time.sleep(2)
                 cut.enter_context(job.faults.cutting("east", []))
             time.sleep(6)
+        job.settle()
+        if job.resizes[-1]["status"] != REFUSED:
+            break
 
 
 def kill_a_leaver(job: Job, draws: random.Random) -> None:
     """After the commit, and before it can give back the messages that it has not received."""
     leaver = next(seat for seat in job.seats() if seat["domain"] == "west")
-    with told(job, "deaf"), resizing(job, ["leave", str(leaver["rank"])], "adopting"):
+    with told(job, "deaf"), resizing(job, ["leave", str(leaver["rank"])], "adopting", 500):
         job.faults.interrupt("kill", [leaver["node"]], 0, lethal=True)
 
 
