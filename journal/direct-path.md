@@ -99,3 +99,21 @@ All together, in turn, microseconds:
 | Halo, 8 KB | 42.8, 47.7, 43.1 | 44.2, 49.5, 50.9 |
 
 The halo still loses to tuned Open MPI. Dropping the cipher is not an option: these ports are open to the whole domain.
+
+## Standard parts
+
+A reading of 0.3.0 found that a session's key travelled as an ordinary frame, which relays could read, and derived `Debug`. Its replay check was a floor
+with no bitmap, headers were not authenticated, and pieces were joined before their bundle's one tag was checked. Snapshots add that a rank's memory can come back.
+
+| Where the key comes from (reasoned) | Verdict |
+|---|---|
+| The exporter of the two agents' own connection | Most pairs of agents have none, since frames go by a grid or the relays |
+| A secret for each pair of nodes, kept, and a derivation for each session | Saves handshakes when nodes have many ranks, but needs a cache, names for its entries and a defence against a replayed request |
+| **A TLS handshake for each session, over a stream** (chosen) | Nothing is kept, and freshness and forward secrecy are TLS's own. Sessions are few and long |
+
+A frozen rank has no session, so no key or nonce is in use in an image. Dead copies are wiped too: the socket's buffer, the key's one allocation, and the stack under
+each use of the cipher. A test searches the process's memory for the key. Vector registers are not wiped.
+
+Sealing each datagram by itself costs more. On one core of an AMD EPYC with VAES, AEGIS-128X4 took 129 ns for a piece of 1,322 bytes, against 36 ns for as many bytes of a
+whole bundle. That is 0.3 ms for 4 MB at each end. The first version made that round trip take 5.3 to 5.8 ms against 2.9 to 3.2. Part of the cause was
+that the extra tags left no room for two chunks in one system call, so chunks are now 31,600 bytes.

@@ -24,6 +24,9 @@ use crate::job::LocalJob;
 use crate::node::Node;
 use crate::process::Process;
 
+/// Up to this many, telling each rank of each arrival costs less than starting them does.
+const NEIGHBOURS_TOLD_AT_ONCE: usize = 16;
+
 type Outgoing = (ToRank, Option<OwnedFd>);
 
 /// Who has called with a ticket.
@@ -61,17 +64,21 @@ impl Link {
         self.hang_up.cancel();
     }
 
-    fn inform(
-        &mut self,
-        job: &Job,
-        member: MemberId,
-        neighbours: &[(MemberId, u32)],
-        reach: &Reach,
-    ) {
-        if self.neighbours != neighbours {
+    /// Each list wakes its rank. So while many are starting, a rank gets one only when it has doubled or
+    /// is whole, and once it is dismissed it gets none. The agent carries its frames for the others.
+    fn introduce(&mut self, neighbours: &[(MemberId, u32)], processes: usize) {
+        let told = self.neighbours.len();
+        let is_growing =
+            told >= NEIGHBOURS_TOLD_AT_ONCE && neighbours.starts_with(&self.neighbours);
+        let can_wait = is_growing && neighbours.len() < processes.min(2 * told);
+        let is_dismissed = self.notice.as_ref().is_some_and(|notice| notice.dismissed);
+        if !can_wait && !is_dismissed && self.neighbours != neighbours {
             self.neighbours = neighbours.to_vec();
             self.send(ToRank::Neighbours(neighbours.to_vec()), None);
         }
+    }
+
+    fn inform(&mut self, job: &Job, member: MemberId, reach: &Reach) {
         if self.reach.unreachable != reach.unreachable {
             self.send(ToRank::Cut(reach.unreachable.iter().copied().collect()), None);
         }
@@ -134,11 +141,13 @@ impl LocalJob {
     /// Tells each rank what is new to it.
     pub fn inform_ranks(&self, job: &Job) {
         let neighbours = self.node.switch.neighbours(self.id);
+        let processes = self.processes.borrow().values().filter(|it| !it.has_ended()).count();
         let reach = self.node.mesh.reach().borrow().clone();
         for (copy, Process { link, spawns, unasked, .. }) in self.processes.borrow_mut().iter_mut()
         {
             let Some(link) = link.as_mut().filter(|link| !link.frozen) else { continue };
-            link.inform(job, copy.member, &neighbours, &reach);
+            link.introduce(&neighbours, processes);
+            link.inform(job, copy.member, &reach);
             spawns.retain(|request| {
                 let Some(outcome) = job.spawned(copy.member, request.serial).cloned() else {
                     return true;

@@ -15,6 +15,7 @@ mod membership;
 mod moving;
 mod paths;
 mod runtime;
+mod turn;
 mod waiting;
 
 pub use causeway_delivery::{

@@ -8,10 +8,11 @@ use causeway_delivery::{Buffer, Pattern};
 use causeway_segment::Bell;
 use causeway_wire::local::{Origin, TICKET_VARIABLE, Ticket, Welcome};
 use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings, Seat, WorldId};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::conversation::Conversation;
 use crate::paths::fenced::Fenced;
+use crate::turn::Turn;
 use crate::waiting::Patience;
 use crate::{Endpoint, background};
 
@@ -41,8 +42,8 @@ pub struct StartError(String);
 /// The lock and the background thread. It lasts as long as the process.
 pub struct Runtime<L: Layer> {
     pub(crate) locked: Mutex<Locked<L>>,
-    /// Where waiting threads sleep while another of them polls.
-    pub(crate) turn: Condvar,
+    /// Where threads wait while another of them polls.
+    pub(crate) turn: Turn,
 }
 
 /// What the lock protects.
@@ -109,7 +110,7 @@ impl<L: Layer> Runtime<L> {
         let bells = Bells::new().map_err(|error| fail("cannot open a socket", error))?;
         endpoint.threads.bells = Some(bells);
         let locked = Mutex::new(Locked { layer: build(&mut endpoint), endpoint });
-        let runtime = &*Box::leak(Box::new(Self { locked, turn: Condvar::new() }));
+        let runtime = &*Box::leak(Box::new(Self { locked, turn: Turn::default() }));
         background::start(runtime, conversation)
             .map_err(|error| fail("cannot start a thread", error))?;
         Ok(runtime)
@@ -117,7 +118,7 @@ impl<L: Layer> Runtime<L> {
 
     #[inline]
     pub fn lock(&self) -> Guard<'_, L> {
-        Guard { locked: self.locked.lock(), turn: &self.turn, is_quiet: false }
+        Guard { locked: self.turn.lock(&self.locked), turn: &self.turn, is_quiet: false }
     }
 
     /// For a caller that may hold the lock already, as a signal handler's thread does.
@@ -171,7 +172,7 @@ impl<L: Layer> Locked<L> {
 
     /// Has every waiting thread look again.
     #[inline]
-    pub(crate) fn wake_waiters(&mut self, turn: &Condvar) {
+    pub(crate) fn wake_waiters(&mut self, turn: &Turn) {
         if self.endpoint.threads.followers > 0 {
             turn.notify_all();
         }
@@ -219,7 +220,7 @@ impl<L: Layer> Locked<L> {
 /// Holds the lock. Dropping it wakes the threads that wait, since it may have done what they wait for.
 pub struct Guard<'a, L: Layer> {
     pub(crate) locked: MutexGuard<'a, Locked<L>>,
-    pub(crate) turn: &'a Condvar,
+    pub(crate) turn: &'a Turn,
     is_quiet: bool,
 }
 

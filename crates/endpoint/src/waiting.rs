@@ -27,6 +27,8 @@ const LONG_WAIT: Duration = Duration::from_millis(5);
 const HALVINGS_MAX: u32 = 6;
 /// A yield that takes this long ran someone else, and the thread then does not spin for a while.
 const YIELD_TAKEN: Duration = Duration::from_micros(50);
+/// With more ranks than this for each core, counting those that sleep costs more than a sleep does.
+const RANKS_A_CORE_COUNTED_MAX: usize = 16;
 const CROWDED_FOR: Duration = Duration::from_millis(5);
 
 /// What a rank has learnt about spinning.
@@ -118,7 +120,17 @@ impl<B> Endpoint<B> {
         let others = self.paths.neighbours.iter().filter(|&(&member, _)| member != self.member);
         let team = self.threads.patience.crowded_team.unwrap_or(1);
         let cores = self.membership.welcome.cores.div_ceil(team.max(1)) as usize;
+        if self.paths.neighbours.len() > RANKS_A_CORE_COUNTED_MAX * cores {
+            return false;
+        }
         others.filter(|&(_, &slot)| !port.is_asleep(slot)).take(cores).count() < cores
+    }
+
+    /// Whether each waiting thread has a core, if the node's other ranks have as many.
+    fn has_cores_for_waiters(&self) -> bool {
+        let (ranks, waiters) =
+            (self.paths.neighbours.len().max(1) as u32, self.threads.followers + 1);
+        !self.paths.shares_cores && ranks * waiters <= self.membership.welcome.cores
     }
 
     /// One look, unless spinning has been paying and keeps no other thread from the lock.
@@ -147,7 +159,8 @@ impl<L: Layer> Guard<'_, L> {
         if empty_polls == POLLS_A_SPIN {
             self.endpoint.paths.port.iter().for_each(Port::note_wait);
         }
-        if empty_polls > 0 && empty_polls.is_multiple_of(polls_a_yield) {
+        // A loop that tests a few things in turn, and then works or sleeps, is no wait.
+        if empty_polls >= POLLS_A_WAIT && empty_polls.is_multiple_of(polls_a_yield) {
             self.locked.endpoint.profiler.wait_began(now());
             self.unlocked(std::thread::yield_now);
             self.locked.endpoint.profiler.wait_ended(now());
@@ -197,10 +210,13 @@ impl<L: Layer> Guard<'_, L> {
                 wait.idle_since = None;
                 self.locked.wake_waiters(self.turn);
                 // A stream of traffic must not keep the other threads from the lock.
-                return MutexGuard::bump(&mut self.locked);
+                return self.turn.give_way(&mut self.locked);
             }
             if !spins || wait.polls.is_multiple_of(POLLS_A_LOOK.into()) {
                 break;
+            }
+            if self.turn.is_contended() {
+                return self.turn.give_way(&mut self.locked);
             }
             std::hint::spin_loop();
         }
@@ -212,7 +228,7 @@ impl<L: Layer> Guard<'_, L> {
         let (endpoint, idle) = (&self.locked.endpoint, now - *wait.idle_since.get_or_insert(now));
         let has_core = || wait.leading && endpoint.has_spare_core();
         match endpoint.threads.patience.pause(spins, has_core, idle, now) {
-            Pause::Spin => MutexGuard::bump(&mut self.locked),
+            Pause::Spin => self.turn.give_way(&mut self.locked),
             Pause::Yield => {
                 MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
                 self.locked.endpoint.threads.patience.yielded(now..crate::now());
@@ -232,7 +248,11 @@ impl<L: Layer> Guard<'_, L> {
             threads.bells.as_ref().filter(|_| leading).map(|bells| bells.waiter.clone())
         else {
             threads.followers += 1;
-            self.turn.wait(&mut self.locked);
+            if self.locked.endpoint.has_cores_for_waiters() {
+                self.turn.spin_and_wait(&mut self.locked);
+            } else {
+                self.turn.wait(&mut self.locked);
+            }
             self.locked.endpoint.threads.followers -= 1;
             return;
         };

@@ -62,7 +62,7 @@ fn one_tag_is_taken_first_from_few_senders_or_many() {
 fn one_sender_is_taken_after_another() {
     let order = (0..3).flat_map(|sender| (sender..MESSAGES).step_by(3));
     let trips = round_trips(behind(3, |_| 0), order, |at| (Some(1 + at % 3), 0));
-    assert!(trips < 60, "{trips}");
+    assert!(trips < 35, "{trips}");
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn messages_with_tags_of_their_own_are_taken_in_either_order() {
     let (tag, pattern) = (|at| at as i32, |at| (Some(1), at as i32));
     let forward = round_trips(behind(1, tag), 0..MESSAGES, pattern);
     let backward = round_trips(behind(1, tag), (0..MESSAGES).rev(), pattern);
-    assert!(forward.max(backward) < 60, "{forward} and {backward}");
+    assert!(forward.max(backward) < 35, "{forward} and {backward}");
 }
 
 #[test]
@@ -86,17 +86,20 @@ fn a_probe_that_does_not_wait_shows_only_what_can_be_received_at_once() {
 }
 
 #[test]
-fn idle_senders_give_the_pool_back_to_one_that_needs_it() {
+fn idle_senders_give_the_pool_back_to_those_that_need_it() {
     let mut group = group(12);
     // Gives how many of the sends could complete before their receives were posted.
-    let mut burst = |from: usize| {
-        let tokens = [(); 90].map(|()| group.send(from, 0, 0, vec![0; 200], Mode::Standard));
+    let mut burst = |senders: &[usize]| {
+        let senders = senders.repeat(90).into_iter();
+        let tokens: Vec<_> =
+            senders.map(|from| group.send(from, 0, 0, vec![0; 200], Mode::Standard)).collect();
         group.run(600);
         let completed = tokens.iter().filter(|&&token| group.completion(token).is_some()).count();
-        tokens.iter().for_each(|_| _ = group.receive(0, Some(from), None, 200));
+        tokens.iter().for_each(|_| _ = group.receive(0, None, None, 200));
         group.run(600);
         completed
     };
-    let completed: Vec<_> = (1..=12).chain([12; 3]).map(&mut burst).collect();
-    assert_eq!((completed[0], completed[14]), (90, 90), "{completed:?}");
+    (1..=9).for_each(|sender| _ = burst(&[sender]));
+    let completed = [(); 4].map(|()| burst(&[10, 11, 12]));
+    assert_eq!(completed[3], 270, "{completed:?}");
 }

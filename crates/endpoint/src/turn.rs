@@ -1,0 +1,91 @@
+//! How a rank's threads take turns with the lock.
+//!
+//! Parking a thread and waking it costs ten times what a message on the node does. So a thread that
+//! wants the lock, or waits for news, first spins for about as long as parking would take.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+/// Each spin takes 20 to 40 ns.
+const SPINS_FOR_THE_LOCK: u32 = 400;
+/// A follower's message is behind those of the other threads, so it spins for several turns.
+const SPINS_FOR_NEWS: u32 = 2000;
+
+#[derive(Default)]
+pub struct Turn {
+    sleepers: Condvar,
+    /// Counts the times that followers were told to look again. It changes only under the lock.
+    news: AtomicU64,
+    /// Threads that spin for the lock.
+    contenders: AtomicU32,
+}
+
+fn spin_until(spins: u32, holds: impl Fn() -> bool) -> bool {
+    (0..spins).any(|_| {
+        std::hint::spin_loop();
+        holds()
+    })
+}
+
+impl Turn {
+    #[inline]
+    pub fn lock<'a, T>(&self, mutex: &'a Mutex<T>) -> MutexGuard<'a, T> {
+        mutex.try_lock().unwrap_or_else(|| self.contend(mutex))
+    }
+
+    #[cold]
+    fn contend<'a, T>(&self, mutex: &'a Mutex<T>) -> MutexGuard<'a, T> {
+        self.contenders.fetch_add(1, Relaxed);
+        let attempt = |_| {
+            std::hint::spin_loop();
+            (!mutex.is_locked()).then(|| mutex.try_lock()).flatten()
+        };
+        let guard = (0..SPINS_FOR_THE_LOCK).find_map(attempt);
+        self.contenders.fetch_sub(1, Relaxed);
+        guard.unwrap_or_else(|| mutex.lock())
+    }
+
+    #[inline]
+    pub fn is_contended(&self) -> bool {
+        self.contenders.load(Relaxed) > 0
+    }
+
+    /// Lets the threads that want the lock have it, and takes it again.
+    #[inline]
+    pub fn give_way<T>(&self, guard: &mut MutexGuard<'_, T>) {
+        if !self.is_contended() {
+            return MutexGuard::bump(guard);
+        }
+        let mutex = MutexGuard::mutex(guard);
+        MutexGuard::unlocked(guard, || {
+            spin_until(SPINS_FOR_THE_LOCK, || !self.is_contended() && !mutex.is_locked())
+        });
+    }
+
+    pub fn notify_all(&self) {
+        self.news.store(self.news.load(Relaxed) + 1, Relaxed);
+        self.sleepers.notify_all();
+    }
+
+    /// Returns after the next [`Turn::notify_all`].
+    pub fn wait<T>(&self, guard: &mut MutexGuard<'_, T>) {
+        self.sleepers.wait(guard);
+    }
+
+    /// As [`Turn::wait`], for a thread that has a core to itself.
+    pub fn spin_and_wait<T>(&self, guard: &mut MutexGuard<'_, T>) {
+        let (mutex, seen) = (MutexGuard::mutex(guard), self.news.load(Relaxed));
+        let has_news = || self.news.load(Relaxed) != seen;
+        MutexGuard::unlocked(guard, || {
+            spin_until(SPINS_FOR_NEWS, has_news);
+            self.contenders.fetch_add(1, Relaxed);
+            spin_until(SPINS_FOR_THE_LOCK, || !mutex.is_locked());
+            self.contenders.fetch_sub(1, Relaxed);
+        });
+        if !has_news() {
+            self.wait(guard);
+        }
+    }
+}
