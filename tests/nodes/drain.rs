@@ -87,13 +87,16 @@ fn nodes_that_drain_themselves_together_make_one_resize_a_job() {
 fn a_node_drains_only_itself_and_stays_drained_through_its_agents_restart() {
     let lab = Lab::up("--domain home:1 --domain east:2 --rtt-ms 10");
     let job = ensemble(&lab, "--name j --on home:1,east:2", 3);
-    let restart = |node| {
+    // The old life is seen to end, so that what follows is said by the new one.
+    let restart = |node: &str| {
         lab.kill_daemon(node);
+        eventually("it is unlisted", || !live(&lab, "east").contains(&node.into()));
         lab.start(node);
         lab.wait_until_ready();
     };
-    restart("east-0");
-    job.wait_for_more("step", 2);
+    lab.kill_daemon("east-0");
+    lab.start("east-0");
+    job.wait_for_more("step", 10);
     assert_eq!(lab.epochs("j").len(), 1, "a restart is no drain");
     lab.exec("east-0", "causeway drain --self east-1").exited(2);
     lab.causeway("drain --self").exited(1).said("no agent");
