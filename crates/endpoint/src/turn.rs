@@ -12,6 +12,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 const SPINS_FOR_THE_LOCK: u32 = 400;
 /// A follower's message is behind those of the other threads, so it spins for several turns.
 const SPINS_FOR_NEWS: u32 = 2000;
+/// The thread that it waits for may need this very core.
+const SPINS_A_YIELD: u32 = 100;
 
 #[derive(Default)]
 pub struct Turn {
@@ -22,8 +24,11 @@ pub struct Turn {
     contenders: AtomicU32,
 }
 
-fn spin_until(spins: u32, holds: impl Fn() -> bool) -> bool {
-    (0..spins).any(|_| {
+fn spin_until(spins: u32, mut holds: impl FnMut() -> bool) -> bool {
+    (1..=spins).any(|spin| {
+        if spin % SPINS_A_YIELD == 0 {
+            std::thread::yield_now();
+        }
         std::hint::spin_loop();
         holds()
     })
@@ -38,11 +43,11 @@ impl Turn {
     #[cold]
     fn contend<'a, T>(&self, mutex: &'a Mutex<T>) -> MutexGuard<'a, T> {
         self.contenders.fetch_add(1, Relaxed);
-        let attempt = |_| {
-            std::hint::spin_loop();
-            (!mutex.is_locked()).then(|| mutex.try_lock()).flatten()
-        };
-        let guard = (0..SPINS_FOR_THE_LOCK).find_map(attempt);
+        let mut guard = None;
+        spin_until(SPINS_FOR_THE_LOCK, || {
+            guard = (!mutex.is_locked()).then(|| mutex.try_lock()).flatten();
+            guard.is_some()
+        });
         self.contenders.fetch_sub(1, Relaxed);
         guard.unwrap_or_else(|| mutex.lock())
     }

@@ -130,7 +130,8 @@ impl<B> Endpoint<B> {
     fn has_cores_for_waiters(&self) -> bool {
         let (ranks, waiters) =
             (self.paths.neighbours.len().max(1) as u32, self.threads.followers + 1);
-        !self.paths.shares_cores && ranks * waiters <= self.membership.welcome.cores
+        let is_crowded = self.paths.shares_cores || now() < self.threads.patience.crowded_until;
+        !is_crowded && ranks * waiters <= self.membership.welcome.cores
     }
 
     /// One look, unless spinning has been paying and keeps no other thread from the lock.
