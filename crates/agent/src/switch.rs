@@ -1,28 +1,22 @@
 //! The data path: frames between the jobs' segments and the mesh.
 
-mod pace;
-mod scatter;
-
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Instant;
 
 use causeway_membership::Job;
-use causeway_mesh::{Header, Kind, Mesh, Receiver};
-use causeway_segment::{Hub, Parcel};
-use causeway_wire::{HostId, JobId, Lane, MemberId, NodeId};
-use pace::{PAUSE, Pace};
-use scatter::{Scatter, Survey};
+use causeway_mesh::{Header, Kind, Mesh, Receiver, Sender};
+use causeway_segment::{Address, Hub, Parcel};
+use causeway_wire::{JobId, Lane, MemberId, NodeId};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
-/// A round of this size fills its writes without a pause, and may have left more behind.
+/// A round of this size may have left more behind.
 const FULL_ROUND_BYTES: usize = 48 << 10;
 
 /// Clones share it. A datagram holds one parcel.
@@ -33,7 +27,7 @@ pub struct Switch(Arc<Shared>);
 struct Shared {
     ports: Mutex<BTreeMap<JobId, Port>>,
     rung: Notify,
-    node: OnceLock<NodeId>,
+    mesh: OnceLock<Mesh>,
     address: OnceLock<IpAddr>,
 }
 
@@ -43,12 +37,12 @@ struct Port {
     _doorbell: AbortOnDropHandle<()>,
 }
 
-/// How much one visit to every segment found.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Round {
-    Empty,
-    Partial,
-    Full,
+/// What one visit to every segment found.
+#[derive(Default)]
+struct Round {
+    parcels: usize,
+    /// A rank waits, or has written more than one round could take.
+    is_pressing: bool,
 }
 
 impl Switch {
@@ -67,6 +61,8 @@ impl Switch {
     fn open(&self, job: Arc<Job>) -> io::Result<Port> {
         let hub = Hub::create()?;
         let doorbell = hub.doorbell().try_clone_to_owned()?;
+        let mesh = self.0.mesh.get().ok_or_else(|| io::Error::other("the agent is starting"))?;
+        let _inside = mesh.forwarding_runtime().enter();
         // SAFETY: the descriptor is owned, so it stays open and the same while it is registered.
         let doorbell = unsafe { AsyncFd::register_with_interest(doorbell, Interest::READABLE) }?;
         let shared = self.0.clone();
@@ -76,6 +72,7 @@ impl Switch {
                 shared.rung.notify_one();
             }
         });
+        self.lay_grid(None, Some(&job));
         Ok(Port { hub, job, _doorbell: AbortOnDropHandle::new(listen) })
     }
 
@@ -93,9 +90,12 @@ impl Switch {
 
     /// Routes by this version of the job from now on.
     pub fn route(&self, job: &Arc<Job>) {
-        let hosted = self.0.node.get().is_some_and(|node| job.hosts().contains(node));
+        let hosted = self.0.mesh.get().is_some_and(|mesh| job.hosts().contains(&NodeId(mesh.id())));
         match self.0.ports.lock().unwrap().entry(job.id()) {
-            Entry::Occupied(entry) => entry.into_mut().job = job.clone(),
+            Entry::Occupied(entry) => {
+                let old = std::mem::replace(&mut entry.into_mut().job, job.clone());
+                self.lay_grid(Some(&old), Some(job));
+            }
             // Faster nodes' first messages then wait here for their ranks. `attach` reports a failure.
             Entry::Vacant(entry) if hosted => {
                 _ = self.open(job.clone()).map(|port| entry.insert(port))
@@ -105,7 +105,20 @@ impl Switch {
     }
 
     pub fn close(&self, job: JobId) {
-        self.0.ports.lock().unwrap().remove(&job);
+        let port = self.0.ports.lock().unwrap().remove(&job);
+        self.lay_grid(port.as_ref().map(|port| &*port.job), None);
+    }
+
+    /// Deferred frames pass only through nodes that the job holds, since others may be switched off.
+    fn lay_grid(&self, old: Option<&Job>, new: Option<&Job>) {
+        let Some(mesh) = self.0.mesh.get() else { return };
+        if let Some(old) = old {
+            mesh.set_grid(port_number(old), &[]);
+        }
+        if let Some(job) = new {
+            let here = job.hosts().iter().filter(|node| node.domain() == mesh.id().domain());
+            mesh.set_grid(port_number(job), &here.map(|node| node.0).collect::<Vec<_>>());
+        }
     }
 
     /// Where the other nodes of the domain reach this one, if that is known.
@@ -113,54 +126,30 @@ impl Switch {
         self.0.address.get().copied()
     }
 
-    pub async fn pump(self, mesh: Mesh) {
+    /// Starts to pass frames on, on the mesh's forwarding thread. The task ends only if it fails.
+    pub fn pump(self, mesh: Mesh) -> AbortOnDropHandle<()> {
         mesh.set_receiver(self.clone());
-        self.0.node.get_or_init(|| NodeId(mesh.id()));
+        self.0.mesh.get_or_init(|| mesh.clone());
+        AbortOnDropHandle::new(mesh.forwarding_runtime().spawn(self.go_round(mesh.clone())))
+    }
+
+    async fn go_round(self, mesh: Mesh) {
         if let Some(address) = own_address(&mesh).await {
             self.0.address.get_or_init(|| address);
         }
-        let mut pace = Pace::new(Instant::now());
-        let mut scatter = Scatter::new(Instant::now());
         loop {
-            let now = Instant::now();
-            scatter.advance(now, || self.survey(mesh.id()));
-            if scatter.is_on() {
-                let rounds = self.clone().go_round(mesh.clone(), scatter);
-                let Ok(after) = mesh.forwarding_runtime().spawn(rounds).await else { return };
-                scatter = after;
-            } else if self.drain(&mesh, &mut pace, &mut scatter) == Round::Empty && self.rest() {
+            let round = self.drain(&mesh);
+            if !round.is_pressing && mesh.is_busy() {
+                mesh.doze().await;
+            } else if round.parcels == 0 && self.rest() {
                 tokio::select! {
                     () = self.0.rung.notified() => {}
                     () = mesh.room() => {}
                 }
-            } else if pace.pauses(now) {
-                tokio::time::sleep(PAUSE).await;
             } else {
                 tokio::task::yield_now().await;
             }
         }
-    }
-
-    /// Drains at fixed times, with no doorbell, until the period ends or a rank waits.
-    async fn go_round(self, mesh: Mesh, mut scatter: Scatter) -> Scatter {
-        let mut pace = Pace::new(Instant::now());
-        while scatter.is_on() && !scatter.is_due(Instant::now()) {
-            if self.drain(&mesh, &mut pace, &mut scatter) == Round::Full || !scatter.is_on() {
-                tokio::task::yield_now().await;
-            } else {
-                tokio::time::sleep(scatter::ROUND).await;
-            }
-        }
-        scatter
-    }
-
-    fn survey(&self, own: HostId) -> Survey {
-        let mut survey = Survey::default();
-        for Port { hub, job, .. } in self.0.ports.lock().unwrap().values() {
-            survey.has_waited |= hub.take_waits();
-            survey.nodes += job.hosts().iter().filter(|at| at.domain() == own.domain()).count();
-        }
-        survey
     }
 
     /// Asks the ranks to ring, and says whether there is still nothing to do.
@@ -169,44 +158,30 @@ impl Switch {
     }
 
     /// Sends a share of what the ranks have written.
-    fn drain(&self, mesh: &Mesh, pace: &mut Pace, scatter: &mut Scatter) -> Round {
-        let mut round = Round::Empty;
+    fn drain(&self, mesh: &Mesh) -> Round {
+        let mut round = Round::default();
         for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
-            let (number, mut bytes) = (port_number(job), 0);
-            if scatter.is_on() && hub.is_anyone_waiting() {
-                scatter.hurry();
-            }
-            let taken = mesh.send_batch(|sender| {
-                hub.drain(|parcel| {
-                    // For a rank of this node that has not attached yet, the mesh loops back to the hub.
-                    let Some(seat) = job.seat(parcel.address.to) else { return true };
-                    let (node, lane) = (seat.node.0, parcel.address.lane);
-                    pace.sent(node, lane);
-                    let stays = node.domain() == mesh.id().domain();
-                    // Probes multiply when frames are late, and must not pass for a load that is worth connections.
-                    let load =
-                        if stays && !parcel.address.urgent { parcel.bytes().len() } else { 0 };
-                    if lane == Lane::Bulk && parcel.bytes().len() > scatter::BULK_BYTES_MAX {
-                        scatter.hurry();
-                    }
-                    let defers = lane != Lane::Control && scatter.takes(node, stays, load);
-                    let (kind, lane) =
-                        if defers { (Kind::Deferred, Lane::Small) } else { (Kind::Datagram, lane) };
-                    let header =
-                        Header { port: number, ..Header::new(kind, lane, mesh.id(), node) };
-                    let sent = sender.try_send(header, &[parcel.bytes()]);
-                    bytes += parcel.bytes().len();
-                    sent.is_ok()
-                })
-            });
+            // What a rank wrote just before a wait is probably what it waits for.
+            let waited: BTreeSet<_> = hub.take_waits().collect();
+            round.is_pressing |= hub.is_anyone_waiting();
+            let (port, mut sent_bytes) = (port_number(job), 0);
+            let mut send = |sender: &mut Sender, parcel: Parcel| {
+                let (Address { from, to, lane, deferred, .. }, bytes) =
+                    (parcel.address, parcel.bytes());
+                // For a rank of this node that has not attached yet, the mesh loops back to the hub.
+                let Some(node) = job.seat(to).map(|seat| seat.node.0) else { return true };
+                let (kind, lane) = match deferred && !waited.contains(&from) {
+                    true => (Kind::Deferred, Lane::Small),
+                    false => (Kind::Datagram, lane),
+                };
+                let header = Header { port, ..Header::new(kind, lane, mesh.id(), node) };
+                let is_sent = sender.try_send(header, &[bytes]).is_ok();
+                sent_bytes += if is_sent { bytes.len() } else { 0 };
+                is_sent
+            };
+            round.parcels += mesh.send_batch(|sender| hub.drain(|parcel| send(sender, parcel)));
+            round.is_pressing |= sent_bytes >= FULL_ROUND_BYTES;
             hub.flush();
-            if taken > 0 {
-                let is_full = bytes >= FULL_ROUND_BYTES;
-                round = round.max(if is_full { Round::Full } else { Round::Partial });
-                if is_full || hub.is_anyone_waiting() {
-                    pace.hurry();
-                }
-            }
         }
         round
     }
@@ -248,7 +223,7 @@ impl Receiver for Switch {
                     && port.job.hosts().contains(&NodeId(header.source))
             }) {
                 let deliver = if header.kind == Kind::Deferred {
-                    Hub::deliver_unhurried
+                    Hub::deliver_deferred
                 } else {
                     Hub::deliver
                 };

@@ -138,7 +138,8 @@ impl Paths {
     fn send_handshakes(&mut self) {
         for (to, handshake) in self.direct.handshakes.drain(..) {
             let urgent = matches!(handshake, Handshake::Nudge);
-            let address = Address { from: self.member, to, lane: Lane::Control, urgent };
+            let address =
+                Address { from: self.member, to, lane: Lane::Control, urgent, deferred: false };
             let bytes = codec::encode(&handshake);
             if let Some(port) = &mut self.port {
                 port.send(Hop::Agent(self.domain), address, bytes.len(), |room| {
@@ -175,7 +176,7 @@ impl Network for Paths {
     #[inline]
     fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
         let Route { to, domain, lane, urgent, .. } = route;
-        let address = Address { from: self.member, to, lane, urgent };
+        let mut address = Address { from: self.member, to, lane, urgent, deferred: false };
         if to == self.member {
             let start = self.loopback.len();
             if start < LOOPBACK_BYTES_MAX {
@@ -190,6 +191,10 @@ impl Network for Paths {
                 && let Some(mark) = fenced.obstacle() =>
             {
                 return fenced.hold(mark, route, length, write);
+            }
+            None if self.port.as_mut().is_some_and(|port| port.defers(to, length)) => {
+                address.deferred = true;
+                Hop::Agent(domain)
             }
             None if self.direct.takes(route) => {
                 self.direct.send(to, length, write);

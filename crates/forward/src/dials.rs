@@ -10,11 +10,14 @@ const REDIAL_DOUBLINGS_MAX: u32 = 4;
 /// that many first. A longer one counts once for each [`RELAYED_BYTES`].
 const RELAYED_MAX: usize = 32;
 const RELAYED_BYTES: usize = 4 << 10;
+/// They must come within this time, or stray frames would in the end connect every pair of nodes.
+const RELAYED_WITHIN: Duration = Duration::from_secs(10);
 
 /// A neighbour whose address is known.
 #[derive(Default)]
 pub struct Dial {
     relayed: usize,
+    counted_from: Duration,
     /// How many dials in a row have failed, and when the next may begin.
     failures: u32,
     retry_at: Duration,
@@ -22,7 +25,10 @@ pub struct Dial {
 
 impl Dial {
     /// Counts a datagram that a relay will carry, and says whether a connection would pay by now.
-    pub fn is_earned(&mut self, bytes: usize) -> bool {
+    pub fn is_earned(&mut self, bytes: usize, now: Duration) -> bool {
+        if self.relayed == 0 || now > self.counted_from + RELAYED_WITHIN {
+            (self.relayed, self.counted_from) = (0, now);
+        }
         self.relayed = self.relayed.saturating_add(1 + bytes / RELAYED_BYTES);
         self.relayed > RELAYED_MAX
     }

@@ -56,6 +56,8 @@ pub struct Hop {
     pub(crate) has_sent: bool,
     /// Datagrams were dropped here while the other host was late.
     pub(crate) has_dropped: bool,
+    /// It holds or has carried packets for the other host to pass on, which are not yet taken for lost.
+    pub(crate) leads_on: bool,
     /// Its carrier takes round trips to speed up after a rest.
     pub(crate) starts_slowly: bool,
 }
@@ -134,6 +136,7 @@ impl Hops {
             is_wanted: false,
             has_sent: false,
             has_dropped: false,
+            leads_on: false,
             starts_slowly: false,
         })
     }
@@ -155,7 +158,7 @@ impl Hops {
         self.current.get(&peer).map(|id| &self[*id])
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Hop> {
+    pub fn iter(&self) -> impl Iterator<Item = &Hop> + Clone {
         self.all.iter().map(|(_, hop)| hop)
     }
 }

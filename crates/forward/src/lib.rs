@@ -8,6 +8,7 @@
 mod credit;
 mod dials;
 mod forwarder;
+mod grid;
 mod hop;
 mod liveness;
 mod outbox;

@@ -38,6 +38,7 @@ pub struct Liveness {
     waited: Duration,
     round_trip: Duration,
     round_trip_min: Duration,
+    sample: Duration,
     long_answers: u32,
 }
 
@@ -51,6 +52,7 @@ impl Liveness {
             waited: Duration::ZERO,
             round_trip,
             round_trip_min: Duration::MAX,
+            sample: Duration::ZERO,
             long_answers: 0,
         }
     }
@@ -70,6 +72,7 @@ impl Liveness {
         let Some(asked_at) = self.asked_at.take() else { return false };
         // Quick to fall and slow to rise, so that one pause does not blunt the next suspicion.
         let sample = now.saturating_sub(asked_at);
+        self.sample = sample;
         self.round_trip = sample.min(self.round_trip * 3 / 2 + Duration::from_millis(1));
         self.round_trip_min = self.round_trip_min.min(sample);
         let is_long = sample > (self.round_trip_min * LONG_FACTOR).max(LONG_MIN);
@@ -89,7 +92,7 @@ impl Liveness {
     /// Something has arrived, though not the answer: the hop is slow, and not cut. If only this
     /// direction works, the other end hears nothing and closes the hop.
     pub fn heard(&mut self) {
-        self.waited = self.waited.min(self.suspect_after() + TICK);
+        self.waited = self.waited.min(self.suspect_after() + SUSPECT_AFTER);
     }
 
     /// Something has arrived that shows both directions to work: the answer is only in a queue.
@@ -100,6 +103,17 @@ impl Liveness {
     /// When the last ping was sent.
     pub fn pinged_at(&self) -> Duration {
         self.pinged_at
+    }
+
+    /// Whether its last answer was, or its next is, late by half of what makes a hop suspect.
+    pub fn is_slow(&self) -> bool {
+        let latest = self.sample.max(self.looked_at - self.pinged_at);
+        latest.saturating_sub(self.round_trip_min) >= SUSPECT_AFTER / 2
+    }
+
+    /// The age of the oldest packet that no answer vouches for: one sent just after the ping before.
+    pub fn unconfirmed_for(&self) -> Duration {
+        self.waited + self.sample.max(TICK * 2)
     }
 
     pub fn is_waiting(&self) -> bool {

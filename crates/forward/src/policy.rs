@@ -11,6 +11,8 @@ const CONGESTED_DELAY: Duration = Duration::from_millis(40);
 pub struct Policy {
     /// The packet budget: the mean time between two writes of deferred datagrams, to any hops.
     pub write_interval: Duration,
+    /// A host with so many neighbours that its turns would be further apart passes its budget.
+    pub turn_interval_max: Duration,
     /// Past this a queue that cannot push back drops: one slow host must not hold up a hop that all
     /// others share. Its streams are marked from an eighth of it on.
     pub lane_bytes_max: usize,
@@ -20,10 +22,11 @@ pub struct Policy {
 }
 
 impl Policy {
-    /// For any host but a relay. A small write and its read take about 25 µs, so 4,000 a second are
-    /// a tenth of a core. The queues keep an agent under 50 MB.
+    /// For any host but a relay. A small write and its read take about 25 µs, so 2,000 a second are a
+    /// twentieth of a core. The queues keep an agent under 50 MB.
     pub const NODE: Policy = Policy {
-        write_interval: Duration::from_micros(250),
+        write_interval: Duration::from_micros(500),
+        turn_interval_max: Duration::from_millis(12),
         lane_bytes_max: 8 << 20,
         host_bytes_max: 24 << 20,
     };

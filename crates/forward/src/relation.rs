@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use causeway_wire::{DomainId, HostId, Role};
 
-use crate::packet::Header;
+use crate::packet::{Header, Kind};
 
 /// What the other end is to this host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,9 +72,14 @@ impl Relation {
 pub fn may_carry(own: HostId, peer: HostId, relation: Relation, header: &Header) -> bool {
     let Header { source, destination, .. } = *header;
     let stays = destination.domain() == own.domain();
+    // A domain's agents have one certificate, so one that speaks for another gains nothing.
+    let is_agent_here = |host: HostId| (host.domain(), host.role()) == (own.domain(), Role::Agent);
+    let may_pass_on =
+        header.kind == Kind::Deferred && [source, peer, destination].into_iter().all(is_agent_here);
     match relation {
+        Relation::Direct if may_pass_on => source == peer || destination == own,
         Relation::Direct => source == peer && destination == own,
-        Relation::Member => source == peer,
+        Relation::Member => source == peer || may_pass_on,
         Relation::Uplink => destination == own,
         Relation::Sibling => stays,
         // Home holds the operator and the registrars, and may pass traffic between two clouds.
@@ -95,7 +100,6 @@ mod tests {
     use causeway_wire::Lane;
 
     use super::*;
-    use crate::packet::Kind;
 
     fn host(domain: u8, role: Role) -> HostId {
         HostId::new(DomainId(domain), role, "host")
@@ -131,6 +135,22 @@ mod tests {
         assert!(!carries(relay, agent, host(0, Role::Operator), other));
         assert!(!carries(other, agent, host(0, Role::Operator), other));
         assert!(!carries(host(1, Role::Relay), agent, agent, host(1, Role::Agent)));
+    }
+
+    #[test]
+    fn an_agent_passes_on_only_deferred_datagrams_between_agents_of_its_domain_and_only_once() {
+        let [a, b, c, d] =
+            ["a", "b", "c", "d"].map(|name| HostId::new(DomainId(0), Role::Agent, name));
+        let defers = |own, peer, source, destination| {
+            let header = Header::new(Kind::Deferred, Lane::Small, source, destination);
+            may_carry(own, peer, Relation::between(own, peer).unwrap(), &header)
+        };
+        assert!(defers(b, a, a, c) && defers(c, b, a, c) && defers(host(0, Role::Relay), b, a, c));
+        assert!(!carries(b, a, a, c) && !carries(c, b, a, c) && !defers(c, b, a, d));
+        for other in [host(0, Role::Registrar), host(0, Role::Operator), host(1, Role::Agent)] {
+            assert!(!defers(b, a, a, other) && !defers(c, b, other, c));
+            assert!(!defers(host(0, Role::Relay), b, other, c));
+        }
     }
 
     #[test]

@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::hop::{Hop, HopId, Hops};
 use crate::liveness::Health;
+use crate::outbox::CHUNK_BYTES;
 use crate::packet::{DETOURS_MAX, Header, Kind};
 use crate::relation::Relation;
+
+/// A link with this much queued is at its limit, and what needs no order spills over to the others.
+const SPILL_BYTES: usize = 4 * CHUNK_BYTES;
 
 /// What a relay can reach. It tells its members, and a home relay also tells other domains.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,11 +106,14 @@ impl Routes {
             let ids = later.iter().chain(earlier).map(|(_, hop)| *hop);
             ids.max_by_key(|id| hops[*id].room(to.domain(), header.lane))
         };
+        let has_room = |id: &HopId| hops[*id].queued_bytes(header.lane) < SPILL_BYTES;
         match (header.kind, header.lane) {
             // A node sends all its deferred datagrams to one relay, so that they share its writes.
             (Kind::Deferred, _) if !is_relay => path.by_hash(own.0),
+            // It takes them from that relay too, which the relay on the other side can work out.
+            (Kind::Deferred, _) => path.by_hash(to.0).filter(has_room).or_else(roomiest),
             // A stream restores its own order, so it can use every path at once.
-            (Kind::Segment, Lane::Bulk) => path.partner.or_else(roomiest),
+            (Kind::Segment, Lane::Bulk) => path.partner.filter(has_room).or_else(roomiest),
             // An idle TCP connection needs several round trips to take over a failed one's load, so
             // small messages keep them all in use.
             (_, lane) => path

@@ -13,6 +13,7 @@ use crate::hop::HopId;
 pub struct Turns {
     waiting: Vec<HopId>,
     next_at: Duration,
+    last_cost: Duration,
 }
 
 impl Turns {
@@ -25,9 +26,9 @@ impl Turns {
         (!self.waiting.is_empty()).then_some(self.next_at)
     }
 
-    /// When the budget allows the next turn, whether or not a hop waits for it.
-    pub fn next_at(&self) -> Duration {
-        self.next_at
+    /// Whether the budget is holding turns at least `apart`.
+    pub fn is_busy(&self, apart: Duration, now: Duration) -> bool {
+        self.last_cost >= apart && now < self.next_at + apart
     }
 
     /// The hops to write now. Those that have been written meanwhile are among them.
@@ -37,6 +38,8 @@ impl Turns {
 
     /// The turn that was just taken used this much of the budget.
     pub fn pay(&mut self, cost: Duration, now: Duration) {
-        self.next_at = self.next_at.max(now + cost);
+        if !cost.is_zero() {
+            (self.next_at, self.last_cost) = (now + cost, cost);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! One host on the mesh: its forwarder, and the tasks that act on what that decides.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -23,6 +24,10 @@ use crate::roster::Directory;
 use crate::statistics::Gauges;
 use crate::stream::Streams;
 use crate::{Cluster, Reach, Receiver, dial};
+
+/// How long a busy agent's forwarding thread leaves its sockets alone. Like a network card's interrupt
+/// moderation, it lets many packets share one wake-up, which costs more than all else that they need.
+pub const DOZE: Duration = Duration::from_millis(2);
 
 pub struct Host {
     pub id: HostId,
@@ -47,6 +52,8 @@ pub struct Host {
     /// Where connections are taken, neighbours are dialled and turns are timed. An agent has a
     /// thread for that, so that its other work delays no neighbour's packets.
     pub forwarding: Handle,
+    /// That thread is to doze when it is next idle.
+    pub dozes: Arc<AtomicBool>,
     runtime: Handle,
     started: Instant,
     state: Mutex<State>,
@@ -69,8 +76,17 @@ impl Host {
         cluster: &Cluster,
     ) -> std::io::Result<Arc<Host>> {
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
+        let dozes = Arc::new(AtomicBool::new(false));
+        let when_idle = {
+            let dozes = dozes.clone();
+            move || {
+                if dozes.swap(false, Relaxed) {
+                    std::thread::sleep(DOZE);
+                }
+            }
+        };
         let forwarding = match id.role() {
-            Role::Agent => thread::start("forward", stop.clone(), &tasks)?,
+            Role::Agent => thread::start_with("forward", stop.clone(), &tasks, when_idle)?,
             _ => Handle::current(),
         };
         let forwarder = Forwarder::new(id, policy);
@@ -94,6 +110,7 @@ impl Host {
             stop,
             tasks,
             forwarding,
+            dozes,
             runtime: Handle::current(),
             started: Instant::now(),
             state: Mutex::new(state),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 
 use crate::carrier::quic;
 use crate::hop_io::HopIo;
-use crate::host::Host;
+use crate::host::{DOZE, Host};
 use crate::statistics::{self, LinkStatistics, RelayReport};
 use crate::stream::{Listener, Stream};
 use crate::{connect, dial, roster};
@@ -237,6 +238,24 @@ impl Mesh {
     /// from there wakes no other. It must not block.
     pub fn forwarding_runtime(&self) -> &Handle {
         &self.host.forwarding
+    }
+
+    /// See [`Forwarder::set_grid`].
+    pub fn set_grid(&self, port: u64, nodes: &[HostId]) {
+        self.host.forward(|forwarder, _| forwarder.set_grid(port, nodes));
+    }
+
+    /// Whether deferred datagrams wait so long for their turns that [`Mesh::doze`] would pay.
+    pub fn is_busy(&self) -> bool {
+        self.host.inspect(|forwarder| forwarder.is_busy(DOZE, self.host.now()))
+    }
+
+    /// For a task of the forwarding thread: once that is idle, it sleeps for two milliseconds whatever arrives.
+    pub async fn doze(&self) {
+        self.host.dozes.store(true, Relaxed);
+        // The runtime rounds this up to its next millisecond, which comes during the doze.
+        tokio::time::sleep(DOZE / 4).await;
+        self.host.dozes.store(false, Relaxed);
     }
 
     /// Returns when a path that was [`Full`] may have room, also if that came before this call.

@@ -109,7 +109,9 @@ impl Desks {
 
     /// Whether the party has waited since this was last asked.
     pub fn take_wait(&self, party: usize) -> bool {
-        self.word(party, WAITED_AT).swap(0, Relaxed) != 0
+        // Looking first leaves the line in the party's cache.
+        let waited = self.word(party, WAITED_AT);
+        waited.load(Relaxed) != 0 && waited.swap(0, Relaxed) != 0
     }
 
     pub fn set_ticking(&self, party: usize, ticking: bool) {

@@ -35,7 +35,7 @@ pub struct Hub {
     holders: Vec<Option<MemberId>>,
     /// Parcels for members that are not attached, oldest first.
     unclaimed: Vec<u8>,
-    /// Slots that were given an urgent parcel without hurry since the last flush.
+    /// Slots that were given an urgent parcel that had been deferred, since the last flush.
     due: Vec<usize>,
 }
 
@@ -143,7 +143,7 @@ impl Hub {
 
     /// As [`Hub::deliver`], if the sender does not wait. An urgent parcel is then left to a background
     /// thread's next tick, where one is coming.
-    pub fn deliver_unhurried(&mut self, mut parcel: Parcel<'_>) {
+    pub fn deliver_deferred(&mut self, mut parcel: Parcel<'_>) {
         if std::mem::take(&mut parcel.address.urgent) {
             self.due.extend(self.inboxes.slots.get(&parcel.address.to));
         }
@@ -155,9 +155,10 @@ impl Hub {
         self.inboxes.slots.values().any(|&slot| self.desks.is_attended(slot))
     }
 
-    /// Whether any attached rank has begun a wait since this was last asked.
-    pub fn take_waits(&self) -> bool {
-        self.inboxes.slots.values().filter(|&&slot| self.desks.take_wait(slot)).count() > 0
+    /// The attached ranks that have begun a wait since this was last asked.
+    pub fn take_waits(&self) -> impl Iterator<Item = MemberId> {
+        let waited = self.inboxes.slots.iter().filter(|(_, slot)| self.desks.take_wait(**slot));
+        waited.map(|(member, _)| *member)
     }
 
     /// How many parcels `deliver` has dropped. Their senders send them again.

@@ -12,6 +12,7 @@ mod parcel;
 mod party;
 mod port;
 mod ring;
+mod scatter;
 mod stream;
 
 pub use bell::Bell;

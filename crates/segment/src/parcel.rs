@@ -2,7 +2,7 @@
 
 use causeway_wire::{FRAME_BYTES_MAX, Lane, MemberId};
 
-/// The frame's length in two bytes, its lane and urgency in one each, and its sender and receiver in four each.
+/// The frame's length in two bytes, its lane and its flags in one each, and its sender and receiver in four each.
 pub const HEADER_BYTES: usize = 12;
 
 /// The most bytes in one parcel.
@@ -16,6 +16,8 @@ pub struct Address {
     pub lane: Lane,
     /// The sender waits for an answer, so the receiver is woken even while it computes.
     pub urgent: bool,
+    /// Nobody waits for it, so it may wait some milliseconds for others to share its packets.
+    pub deferred: bool,
 }
 
 impl Address {
@@ -25,7 +27,10 @@ impl Address {
         let (header, frame) = parcel.split_at_mut(HEADER_BYTES);
 
         header[..2].copy_from_slice(&(frame.len() as u16).to_le_bytes());
-        header[2..4].copy_from_slice(&[self.lane as u8, self.urgent.into()]);
+        header[2..4].copy_from_slice(&[
+            self.lane as u8,
+            u8::from(self.urgent) | u8::from(self.deferred) << 1,
+        ]);
         header[4..8].copy_from_slice(&self.from.0.to_le_bytes());
         header[8..].copy_from_slice(&self.to.0.to_le_bytes());
         frame
@@ -43,13 +48,14 @@ impl<'a> Parcel<'a> {
     /// The parcel at the start of `batch`, if it is whole and within the size limit.
     #[inline]
     pub fn first(batch: &'a [u8]) -> Option<Self> {
-        let &[l0, l1, lane, urgent, f0, f1, f2, f3, t0, t1, t2, t3] = batch.first_chunk()?;
+        let &[l0, l1, lane, flags, f0, f1, f2, f3, t0, t1, t2, t3] = batch.first_chunk()?;
         let length = HEADER_BYTES + usize::from(u16::from_le_bytes([l0, l1]));
         let address = Address {
             from: MemberId(u32::from_le_bytes([f0, f1, f2, f3])),
             to: MemberId(u32::from_le_bytes([t0, t1, t2, t3])),
             lane: *Lane::ALL.get(usize::from(lane))?,
-            urgent: urgent != 0,
+            urgent: flags & 1 != 0,
+            deferred: flags & 2 != 0,
         };
         let bytes = batch.get(..length).filter(|_| length <= PARCEL_BYTES_MAX)?;
         Some(Self { address, bytes })

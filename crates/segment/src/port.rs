@@ -4,13 +4,14 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
-use causeway_wire::{DomainId, Lane};
+use causeway_wire::{DomainId, Lane, MemberId};
 
 use crate::bell::Bell;
 use crate::desk::{Desks, Sleeper};
 use crate::layout::{AGENT, File, OUTBOXES, PARTIES, RingId};
 use crate::parcel::{Address, HEADER_BYTES, Parcel};
 use crate::party::{Inlets, Outlets};
+use crate::scatter::Scatter;
 
 /// The next hop of a parcel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +27,7 @@ pub struct Port {
     desks: Desks,
     inlets: Inlets,
     outlets: Outlets,
+    scatter: Scatter,
     /// Last, so that the slot is given up only when nothing is mapped.
     file: File,
 }
@@ -42,7 +44,14 @@ impl Port {
         desks.disarm(slot, Sleeper::Waiter);
         desks.set_attended(slot, false);
         desks.set_ticking(slot, false);
-        Ok(Self { slot, desks, inlets: Inlets::new(slot), outlets: Outlets::default(), file })
+        Ok(Self {
+            slot,
+            desks,
+            inlets: Inlets::new(slot),
+            outlets: Outlets::default(),
+            scatter: Scatter::default(),
+            file,
+        })
     }
 
     /// The descriptors and mapped addresses that this port holds, which a move leaves behind.
@@ -71,6 +80,12 @@ impl Port {
     /// Whether the neighbour in `slot` sleeps in a blocking call, and has not been rung.
     pub fn is_asleep(&self, slot: u32) -> bool {
         self.desks.is_asleep(slot as usize % PARTIES)
+    }
+
+    /// Counts a frame for another node, and says whether nobody waits for it.
+    #[inline]
+    pub fn defers(&mut self, to: MemberId, length: usize) -> bool {
+        self.scatter.defers(to, length, self.desks.is_attended(self.slot))
     }
 
     /// Has `write` fill a frame of `length` bytes in place, unless the ring is full.
@@ -147,10 +162,11 @@ impl Port {
     /// Tells the agent that delay matters to this rank.
     #[inline]
     pub fn note_wait(&self) {
+        self.scatter.note_wait();
         self.desks.note_wait(self.slot);
     }
 
-    /// Says that the background thread will wake within a tick, so that no unhurried parcel wakes it.
+    /// Says that the background thread will wake within a tick, so that no deferred parcel wakes it.
     /// The thread takes that back before it next looks at its rings.
     pub fn set_ticking(&self, ticking: bool) {
         self.desks.set_ticking(self.slot, ticking);

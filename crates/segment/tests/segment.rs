@@ -15,7 +15,7 @@ fn attach(hub: &mut Hub, member: u32) -> (Port, Hop) {
 }
 
 fn address(to: u32, lane: Lane) -> Address {
-    Address { from: MemberId(0), to: MemberId(to), lane, urgent: false }
+    Address { from: MemberId(0), to: MemberId(to), lane, urgent: false, deferred: false }
 }
 
 fn send(port: &mut Port, hop: Hop, address: Address, frame: &[u8]) -> bool {
@@ -145,7 +145,7 @@ fn an_unhurried_parcel_wakes_a_rank_only_if_no_tick_will() {
     for ticking in [true, false] {
         assert!(port.rest(Sleeper::Background, &bell));
         port.set_ticking(ticking);
-        hub.deliver_unhurried(Parcel::first(&bytes).unwrap());
+        hub.deliver_deferred(Parcel::first(&bytes).unwrap());
         hub.flush();
         assert_eq!(rings(bell.as_fd(), 0), !ticking);
         assert_eq!(received(&mut port), [[0]]);

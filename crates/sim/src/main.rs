@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use causeway_sim::load::Load;
 use causeway_sim::{Cost, Errand, Scenario, Script, Summary, sweep};
 use clap::Parser;
 
@@ -22,6 +23,12 @@ struct Arguments {
     /// With no faults, count the cost of a join, a leave, a move and a join on new nodes, of this many ranks
     #[arg(long, value_name = "RANKS", requires = "ranks", value_parser = clap::value_parser!(u32).range(1..=1000))]
     measure: Option<u32>,
+    /// In place of all that, send this many small messages a second from each of 1,000 slow nodes
+    #[arg(long, value_name = "RATE", conflicts_with_all = ["ranks", "count", "trace"])]
+    load: Option<u32>,
+    /// Send them straight, and not by the grid
+    #[arg(long, requires = "load")]
+    straight: bool,
     /// Print faults, versions and outcomes as they happen
     #[arg(long, conflicts_with = "count")]
     trace: bool,
@@ -30,7 +37,13 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, ranks, measure, trace, threads } = Arguments::parse();
+    let Arguments { seed, count, ranks, measure, load, straight, trace, threads } =
+        Arguments::parse();
+    if let Some(rate) = load {
+        let load = Load { seed, rate: rate.into(), has_grid: !straight, ..Load::default() };
+        load.run().iter().for_each(|period| println!("{period:?}"));
+        return ExitCode::SUCCESS;
+    }
     let script = match measure.map(|size| size as usize) {
         Some(size) => Script::Measure(vec![
             Errand::Join(size),

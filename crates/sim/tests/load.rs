@@ -39,32 +39,41 @@ fn is_calm_from(periods: &[Period], second: usize) -> bool {
 fn a_node_keeps_to_its_packet_budget_however_many_it_sends_to() {
     let periods = run(&small(Vec::new(), 2));
     assert!(is_calm_from(&periods, 1));
-    assert!(periods[2].node_writes * 2 <= 4200 * NODES as u64);
+    assert!(periods[2].node_writes * 2 <= 2100 * NODES as u64);
     assert_eq!(periods[2].disruptions + periods[2].resent, 0);
 }
 
 #[test]
 fn a_dead_or_slow_host_delays_the_others_datagrams_by_half_a_second_at_most() {
-    for host in [1, RELAYS[0], RELAYS[1]] {
-        for trouble in [Trouble::Kill(host), Trouble::Slow(host, 0.0), Trouble::Slow(host, 0.05)] {
-            let periods = run(&small(vec![(1000..3000, trouble)], 5));
-            assert!(periods.iter().all(|period| period.worst <= 500), "{trouble:?}");
-            assert!(is_calm_from(&periods, 4), "{trouble:?}");
-        }
+    let stops = |host| [Trouble::Kill(host), Trouble::Slow(host, 0.0)];
+    let slowdowns = [0.02, 0.05, 0.1].map(|share| Trouble::Slow(1, share));
+    for trouble in [1, RELAYS[0], RELAYS[1]].into_iter().flat_map(stops).chain(slowdowns) {
+        let periods = run(&small(vec![(500..2000, trouble)], 4));
+        assert!(periods.iter().all(|period| period.worst <= 500), "{trouble:?}");
+        assert!(is_calm_from(&periods, 3), "{trouble:?}");
     }
 }
 
 #[test]
 fn overload_slows_senders_and_nothing_else() {
-    let surge = |factor| {
-        let load = small(vec![(1000..4000, Trouble::Surge(factor))], 7);
-        let periods = run(&Load { link_bytes: 200e6, ..load });
-        assert!(periods[2..].iter().all(|period| period.disruptions + period.resent == 0));
-        assert!(is_calm_from(&periods, 6));
-        periods[7].delivered
-    };
-    let (full, overfull) = (surge(5.0), surge(12.0));
-    assert!(overfull * 10 >= full * 9, "{overfull} against {full}");
+    let all_crossing =
+        Load { crossing: 1.0, rate: 2000.0, link_bytes: 30e6, ..small(Vec::new(), 6) };
+    let limits = [
+        ("links", all_crossing.clone()),
+        ("relays", Load { link_bytes: 1e9, ..all_crossing.clone() }),
+        ("nodes", Load { crossing: 0.0, rate: 6000.0, busiest: 1.0, ..all_crossing }),
+    ];
+    for (limit, load) in limits {
+        let [full, overfull] = [5.0, 10.0].map(|factor| {
+            let troubles = vec![(1000..3000, Trouble::Surge(factor))];
+            let periods = run(&Load { troubles, ..load.clone() });
+            let mut later = periods[2..].iter();
+            assert!(later.all(|period| period.disruptions + period.resent == 0), "{limit}");
+            assert!(is_calm_from(&periods, 5), "{limit}");
+            periods[5].delivered
+        });
+        assert!(overfull * 10 >= full * 9, "{limit}: {overfull} against {full}");
+    }
 }
 
 /// `CAUSEWAY_SEEDS` asks for more.

@@ -81,6 +81,12 @@ impl Forwarder {
             return;
         };
         let hop = &self.hops[next];
+        if hop.relation == Relation::Uplink {
+            // A middle node that cannot reach the destination spends its own credit at the relay.
+            let is_dropped = self.send_on(next, &header, &[payload], now).is_err();
+            self.counters.overflowed_packets += u64::from(is_dropped);
+            return;
+        }
         // Only wide-area queues push back. If a member's queue did, one stalled member would stop its
         // senders from reaching all the others.
         let receipt = receipt.take_if(|_| hop.relation == Relation::Wide);
@@ -93,7 +99,9 @@ impl Forwarder {
             header.congested |= header.kind == Kind::Segment
                 && self.policy.marks(queued, in_all, hop.queue_delay(now));
         }
-        self.mark_used(next, now);
+        if hop.relation != Relation::Direct {
+            self.mark_used(next, now);
+        }
         self.push(next, &header, &[payload], receipt, now);
     }
 

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 pub use self::inbound::Received;
 use crate::credit::Share;
 use crate::dials::Dial;
+use crate::grid::Grid;
 use crate::hop::{Hop, HopId, Hops, Phase};
 use crate::liveness::Health;
 use crate::packet::Signal;
@@ -78,6 +79,7 @@ pub struct Forwarder {
     hops: Hops,
     routes: Routes,
     dials: FxHashMap<HostId, Dial>,
+    grids: FxHashMap<u64, Grid>,
     turns: Turns,
     shares: FxHashMap<(DomainId, Lane), Share>,
     reach: Reach,
@@ -96,6 +98,7 @@ impl Forwarder {
             hops: Hops::default(),
             routes: Routes::default(),
             dials: FxHashMap::default(),
+            grids: FxHashMap::default(),
             turns: Turns::default(),
             shares: FxHashMap::default(),
             reach: Reach::default(),
@@ -167,6 +170,15 @@ impl Forwarder {
     pub fn set_relays(&mut self, relays: BTreeMap<DomainId, Vec<HostId>>) {
         self.routes.relays = relays;
         self.replan(false);
+    }
+
+    /// Gives the nodes of this domain that deferred datagrams for a port may pass through, in the same
+    /// order on all of them. An empty list forgets the port.
+    pub fn set_grid(&mut self, port: u64, nodes: &[HostId]) {
+        match nodes {
+            [] => self.grids.remove(&port),
+            _ => self.grids.insert(port, Grid::new(self.own, nodes)),
+        };
     }
 
     /// The driver has learnt a neighbour's address, and could dial it.

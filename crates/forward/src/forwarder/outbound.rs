@@ -10,6 +10,7 @@ use crate::hop::{HopId, Phase};
 use crate::liveness::Health;
 use crate::outbox::Receipt;
 use crate::packet::{Header, Kind, Signal, payload_bytes};
+use crate::policy::Policy;
 use crate::relation::Relation;
 
 /// What a host queues of its own on one lane of a hop that has no credit.
@@ -20,7 +21,12 @@ impl Forwarder {
     /// has no route is dropped, and counts as sent.
     #[inline]
     pub fn send(&mut self, mut header: Header, parts: &[&[u8]], now: Duration) -> Result<(), Full> {
-        match self.route(&mut header, payload_bytes(parts), now) {
+        let grid = self.grids.get(&header.port).filter(|_| header.kind == Kind::Deferred);
+        let next = match grid.and_then(|grid| grid.middles(header.destination)) {
+            Some(middles) => self.route_by(middles, &mut header, now),
+            None => self.route(&mut header, payload_bytes(parts), now),
+        };
+        match next {
             Some(hop) => self.send_on(hop, &header, parts, now),
             None => Ok(()),
         }
@@ -51,8 +57,10 @@ impl Forwarder {
         }
         hop.has_sent |= has_room;
         hop.is_wanted |= !has_room;
-        // A neighbour matters only once it holds a sender up, and most are sent very little.
-        if hop.relation != Relation::Direct || !has_room {
+        let leads_on = hop.relation == Relation::Direct && header.destination != hop.peer;
+        hop.leads_on |= leads_on;
+        // There is no other way to a neighbour, so it matters only once it holds a sender up.
+        if hop.relation != Relation::Direct || leads_on || !has_room {
             self.mark_used(id, now);
         }
         if !has_room {
@@ -74,6 +82,23 @@ impl Forwarder {
             .or_else(|| self.routes.next(self.own, &self.hops, header))
     }
 
+    /// The hop to the first middle node that answers; or else to the destination, or a relay.
+    fn route_by(
+        &mut self,
+        middles: [HostId; 2],
+        header: &mut Header,
+        now: Duration,
+    ) -> Option<HopId> {
+        for middle in middles {
+            let hop = self.neighbour(middle, header, 0, now);
+            if hop.is_some_and(|hop| self.hops[hop].health == Health::Good) {
+                return hop;
+            }
+        }
+        let straight = self.hops.to(header.destination).filter(|hop| hop.phase == Phase::Open);
+        straight.map(|hop| hop.id).or_else(|| self.routes.next(self.own, &self.hops, header))
+    }
+
     /// The hop to `peer`, unless a relay must carry the packet. It begins a dial if that pays.
     #[inline]
     fn neighbour(
@@ -90,7 +115,7 @@ impl Forwarder {
         let may_relay = header.kind.is_datagram()
             && header.lane != Lane::Bulk
             && self.routes.is_good(peer.domain());
-        if may_relay && !dial.is_earned(bytes) || !dial.is_allowed(now) {
+        if may_relay && !dial.is_earned(bytes, now) || !dial.is_allowed(now) {
             return None;
         }
         let hop = self.hops.insert(peer, Relation::Direct, true, now);
@@ -153,12 +178,14 @@ impl Forwarder {
                 writes += 1;
             }
         }
-        self.turns.pay(self.policy.write_interval * writes, now);
+        let Policy { write_interval, turn_interval_max, .. } = self.policy;
+        self.turns.pay((write_interval * writes).min(turn_interval_max), now);
     }
 
-    /// Until when the packet budget is spent.
-    pub fn next_turn(&self) -> Duration {
-        self.turns.next_at()
+    /// Whether the packet budget holds this host's turns at least `apart`, so that it may as well
+    /// look for work only that often.
+    pub fn is_busy(&self, apart: Duration, now: Duration) -> bool {
+        self.turns.is_busy(apart, now)
     }
 
     /// The next chunk of a lane that is to be written.

@@ -10,6 +10,10 @@ use crate::liveness::{Health, TICK};
 use crate::packet::Signal;
 use crate::relation::Relation;
 
+/// A late middle node is avoided at once, but what it holds is taken for lost only at this age. With a
+/// tick and the ranks' resending, that keeps its cost under 500 ms.
+const MIDDLE_LOST_AFTER: Duration = Duration::from_millis(360);
+
 impl Hop {
     /// Whether a hop that has been used is due a ping.
     fn is_in_doubt(&self, now: Duration) -> bool {
@@ -43,8 +47,10 @@ impl Forwarder {
     fn ping(&mut self, id: HopId, now: Duration) {
         let hop = &mut self.hops[id];
         hop.is_used = false;
+        // A ping for a middle node travels as its packets do, so it times them and costs no write.
+        let lane = if hop.leads_on { Lane::Small } else { Lane::Control };
         if hop.liveness.ask(now) {
-            self.signal(id, Lane::Control, &Signal::Ping, now);
+            self.signal(id, lane, &Signal::Ping, now);
         }
     }
 
@@ -61,20 +67,7 @@ impl Forwarder {
         let Some(hop) = self.hops.get_mut(id) else { anyhow::bail!("it was replaced or refused") };
         let idle_at = hop.liveness.pinged_at() + hop.relation.idle_ping();
         if hop.liveness.is_waiting() {
-            hop.liveness.look(now);
-            if hop.silence(now) < TICK {
-                // On one TCP connection, bytes keep coming only while acknowledgements go back.
-                match hop.relation {
-                    Relation::Wide => hop.liveness.heard(),
-                    _ => hop.liveness.excuse(),
-                }
-            }
-            let waited = hop.liveness.waited();
-            anyhow::ensure!(
-                waited < hop.relation.close_after(),
-                "it did not answer for {waited:.1?}"
-            );
-            self.judge(id);
+            self.look(id, now)?;
         } else if now >= idle_at || hop.is_used && hop.is_in_doubt(now) {
             self.ping(id, now);
         } else if !hop.is_used {
@@ -83,6 +76,41 @@ impl Forwarder {
         }
         self.hops[id].is_unwatched = false;
         Ok(now + TICK)
+    }
+
+    /// Looks at a hop whose ping is unanswered.
+    fn look(&mut self, id: HopId, now: Duration) -> anyhow::Result<()> {
+        let hop = &self.hops[id];
+        let is_heard = hop.silence(now) < TICK * 2;
+        // On one TCP connection, bytes keep coming only while acknowledgements go back. So a host that
+        // is heard is only slow, which matters if there is a faster way.
+        let has_rival = is_heard
+            && matches!(hop.relation, Relation::Wide | Relation::Direct)
+            && !self.are_most_slow(hop);
+        let hop = &mut self.hops[id];
+        hop.liveness.look(now);
+        match (is_heard, has_rival) {
+            (true, true) => hop.liveness.heard(),
+            (true, false) => hop.liveness.excuse(),
+            (false, _) => {}
+        }
+        let waited = hop.liveness.waited();
+        anyhow::ensure!(waited < hop.relation.close_after(), "it did not answer for {waited:.1?}");
+        let is_old = hop.liveness.health() != Health::Good
+            && hop.liveness.unconfirmed_for() >= MIDDLE_LOST_AFTER;
+        if is_old && std::mem::take(&mut hop.leads_on) {
+            self.note_change(Relation::Direct, true);
+        }
+        self.judge(id);
+        Ok(())
+    }
+
+    /// Whether so many hops like this one are slow that the cause is overload, and no other way is faster.
+    fn are_most_slow(&self, like: &Hop) -> bool {
+        let kind = |hop: &Hop| (hop.relation, hop.peer.domain(), hop.leads_on);
+        let alike = self.hops.iter().filter(|hop| kind(hop) == kind(like));
+        let slow = alike.clone().filter(|hop| hop.liveness.is_slow()).count();
+        slow > 1 && 3 * slow > alike.count()
     }
 
     /// Acts on what the hop's pings now say.

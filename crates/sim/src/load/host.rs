@@ -47,6 +47,7 @@ impl Host {
         if id.role() == Role::Agent {
             let nodes = load.ids(Role::Agent, id.domain().index());
             nodes.iter().filter(|node| **node != id).for_each(|node| forwarder.introduce(*node));
+            forwarder.set_grid(0, if load.has_grid { &nodes } else { &[] });
         }
         let (ends, hop_of_pipe, watches, writable) = Default::default();
         let (time_left, disruptions) = (0.0, 0);
@@ -187,17 +188,17 @@ impl Host {
                 self.forwarder.close(hop, now);
                 continue;
             }
-            let mut bytes = Vec::new();
+            // Links share their path packet by packet, and a chunk is the nearest to that here.
+            let is_wide = self.forwarder.hop(hop).is_some_and(|hop| hop.relation == Relation::Wide);
+            let (mut bytes, most) = (Vec::new(), if is_wide { 1 } else { WRITE_BYTES_MAX });
             for lane in Lane::ALL.into_iter().filter(|_| pipes.has_room(outgoing)) {
-                while bytes.len() < WRITE_BYTES_MAX
+                while bytes.len() < most
                     && let Some(chunk) = self.forwarder.take(hop, lane, now)
                 {
                     bytes.extend(chunk);
                 }
             }
-            if (bytes.len() >= WRITE_BYTES_MAX || !pipes.has_room(outgoing))
-                && !self.writable.contains(&hop)
-            {
+            if (bytes.len() >= most || !pipes.has_room(outgoing)) && !self.writable.contains(&hop) {
                 self.writable.push_back(hop);
             }
             if !bytes.is_empty() {

@@ -214,7 +214,7 @@ impl Ledger {
 
     pub fn into_periods(mut self, end: Duration) -> Vec<Period> {
         for (node, flows) in std::mem::take(&mut self.flows).into_iter().enumerate() {
-            for flow in flows {
+            for flow in flows.into_iter().filter(|flow| flow.rate > 0.0) {
                 for datagram in flow.sent.iter().filter(|datagram| !datagram.has_arrived) {
                     self.time((node, datagram.to), datagram.due, end);
                 }
