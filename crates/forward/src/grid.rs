@@ -19,9 +19,7 @@ impl Grid {
     /// `nodes` are in the same order on every node.
     pub fn new(own: HostId, nodes: &[HostId]) -> Grid {
         let place = nodes.iter().position(|node| *node == own);
-        let Some(place) = place.filter(|_| {
-            nodes.len() > crate::knob("ROW_NODES").map_or(ROW_NODES_MAX, |nodes| nodes as usize)
-        }) else {
+        let Some(place) = place.filter(|_| nodes.len() > ROW_NODES_MAX) else {
             return Grid::default();
         };
         let width = (nodes.len() - 1).isqrt() + 1;

@@ -25,8 +25,3 @@ pub use outbox::CHUNK_BYTES;
 pub use packet::{DATAGRAM_BYTES_MAX, Header, Kind, PACKET_BYTES_MAX, Unpacker, are_segments};
 pub use policy::Policy;
 pub use relation::Relation;
-
-/// An experiment's setting, from the environment.
-pub fn knob(name: &str) -> Option<u64> {
-    std::env::var(format!("CAUSEWAY_{name}")).ok()?.parse().ok()
-}

@@ -81,10 +81,7 @@ impl Host {
             let dozes = dozes.clone();
             move || {
                 if dozes.swap(false, Relaxed) {
-                    static TIME: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-                        causeway_forward::knob("DOZE_US").map_or(DOZE, Duration::from_micros)
-                    });
-                    std::thread::sleep(*TIME);
+                    std::thread::sleep(DOZE);
                 }
             }
         };

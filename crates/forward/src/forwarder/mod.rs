@@ -91,11 +91,7 @@ pub struct Forwarder {
 }
 
 impl Forwarder {
-    pub fn new(own: HostId, mut policy: Policy) -> Forwarder {
-        let role = if own.role() == Role::Relay { "RELAY" } else { "NODE" };
-        let micros = |name| crate::knob(&format!("{role}_{name}")).map(Duration::from_micros);
-        policy.write_interval = micros("WRITE_US").unwrap_or(policy.write_interval);
-        policy.turn_interval_max = micros("TURN_US").unwrap_or(policy.turn_interval_max);
+    pub fn new(own: HostId, policy: Policy) -> Forwarder {
         Forwarder {
             own,
             policy,

@@ -22,12 +22,7 @@ impl Forwarder {
     #[inline]
     pub fn send(&mut self, mut header: Header, parts: &[&[u8]], now: Duration) -> Result<(), Full> {
         let grid = self.grids.get(&header.port).filter(|_| header.kind == Kind::Deferred);
-        static BY_RELAYS: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| crate::knob("BY_RELAYS").is_some());
         let next = match grid.and_then(|grid| grid.middles(header.destination)) {
-            _ if *BY_RELAYS && grid.is_some() => {
-                self.routes.next(self.own, &self.hops, &mut header)
-            }
             Some(middles) => self.route_by(middles, &mut header, now),
             None => self.route(&mut header, payload_bytes(parts), now),
         };
