@@ -23,3 +23,12 @@ def pin_daemons(lab: Lab, role: str, cores_of: Callable[[int], Sequence[int]]) -
         with contextlib.suppress(OSError):
             for thread in (process / "task").iterdir():
                 os.sched_setaffinity(int(thread.name), cores_of(at))
+
+
+def yield_to_relays(lab: Lab) -> None:
+    """Lowers the priority of the agents, and so of their ranks. Else a relay's threads and the links' delay
+    line wait behind hundreds of others, and the lab measures the scheduler."""
+    for process in daemons(lab, "agent"):
+        with contextlib.suppress(OSError):
+            for thread in (process / "task").iterdir():
+                os.setpriority(os.PRIO_PROCESS, int(thread.name), os.getpriority(os.PRIO_PROCESS, 0) + 10)

@@ -139,9 +139,10 @@ impl Switch {
         }
         loop {
             let round = self.drain(&mesh);
-            if !round.is_pressing && mesh.is_busy() {
-                mesh.doze().await;
-            } else if round.parcels == 0 && self.rest() {
+            if !round.is_pressing && mesh.doze().await {
+                continue;
+            }
+            if round.parcels == 0 && self.rest() {
                 tokio::select! {
                     () = self.0.rung.notified() => {}
                     () = mesh.room() => {}

@@ -22,10 +22,10 @@ pub struct Policy {
 }
 
 impl Policy {
-    /// For any host but a relay. A small write and its read take about 25 µs, so 2,000 a second are a
-    /// twentieth of a core. The queues keep an agent under 50 MB.
+    /// For any host but a relay. A small write and its read take 25 to 60 µs, so 1,500 a second are
+    /// under a tenth of a core. The queues keep an agent under 50 MB.
     pub const NODE: Policy = Policy {
-        write_interval: Duration::from_micros(500),
+        write_interval: Duration::from_micros(650),
         turn_interval_max: Duration::from_millis(12),
         lane_bytes_max: 8 << 20,
         host_bytes_max: 24 << 20,

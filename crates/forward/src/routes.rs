@@ -77,6 +77,10 @@ impl Routes {
         (here.len() == there.len()).then(|| there[place])
     }
 
+    pub fn own_relay(&self, own: HostId) -> Option<HostId> {
+        self.relays.get(&own.domain())?.iter().copied().max_by_key(|relay| mix(own.0 ^ relay.0))
+    }
+
     pub fn healths(&self) -> BTreeMap<DomainId, Health> {
         self.paths.iter().map(|(domain, path)| (*domain, path.health)).collect()
     }

@@ -26,9 +26,9 @@ impl Turns {
         (!self.waiting.is_empty()).then_some(self.next_at)
     }
 
-    /// Whether the budget is holding turns at least `apart`.
-    pub fn is_busy(&self, apart: Duration, now: Duration) -> bool {
-        self.last_cost >= apart && now < self.next_at + apart
+    /// The next turn, while the budget is holding turns at least `apart`.
+    pub fn next_if_busy(&self, apart: Duration, now: Duration) -> Option<Duration> {
+        (self.last_cost >= apart && now < self.next_at + apart).then_some(self.next_at)
     }
 
     /// The hops to write now. Those that have been written meanwhile are among them.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use causeway_forward::Relation;
+use causeway_forward::{Forwarder, Relation};
 use causeway_transport::{tcp, thread};
 use causeway_wire::{HostId, Role};
 use tokio::runtime::Handle;
@@ -99,7 +99,14 @@ pub async fn dial_relays(host: Arc<Host>) {
         let cluster = clusters.borrow_and_update().clone();
         for relay in cluster.domains.iter().flat_map(|domain| domain.relay_ids()) {
             if !relay_addresses(host.id, relay, &cluster).is_empty() && known.insert(relay) {
-                let runtime = if host.is_relay() { Handle::current() } else { threads.next(&host) };
+                // An agent's deferred datagrams then wake no second thread.
+                let is_own = host.id.role() == Role::Agent
+                    && host.inspect(Forwarder::own_relay) == Some(relay);
+                let runtime = if host.is_relay() || is_own {
+                    host.forwarding.clone()
+                } else {
+                    threads.next(&host)
+                };
                 host.spawn_on(&runtime, keep_dialling(host.clone(), relay));
             }
         }

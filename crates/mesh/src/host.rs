@@ -1,7 +1,6 @@
 //! One host on the mesh: its forwarder, and the tasks that act on what that decides.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -24,10 +23,6 @@ use crate::roster::Directory;
 use crate::statistics::Gauges;
 use crate::stream::Streams;
 use crate::{Cluster, Reach, Receiver, dial};
-
-/// How long a busy agent's forwarding thread leaves its sockets alone. Like a network card's interrupt
-/// moderation, it lets many packets share one wake-up, which costs more than all else that they need.
-pub const DOZE: Duration = Duration::from_millis(2);
 
 pub struct Host {
     pub id: HostId,
@@ -52,8 +47,8 @@ pub struct Host {
     /// Where connections are taken, neighbours are dialled and turns are timed. An agent has a
     /// thread for that, so that its other work delays no neighbour's packets.
     pub forwarding: Handle,
-    /// That thread is to doze when it is next idle.
-    pub dozes: Arc<AtomicBool>,
+    /// For how long that thread is to sleep when it is next idle.
+    pub doze: Arc<Mutex<Option<Duration>>>,
     runtime: Handle,
     started: Instant,
     state: Mutex<State>,
@@ -76,14 +71,11 @@ impl Host {
         cluster: &Cluster,
     ) -> std::io::Result<Arc<Host>> {
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
-        let dozes = Arc::new(AtomicBool::new(false));
-        let when_idle = {
-            let dozes = dozes.clone();
-            move || {
-                if dozes.swap(false, Relaxed) {
-                    std::thread::sleep(DOZE);
-                }
-            }
+        let doze: Arc<Mutex<Option<Duration>>> = Arc::default();
+        let asked = doze.clone();
+        let when_idle = move || {
+            let time = asked.lock().take();
+            time.into_iter().for_each(std::thread::sleep);
         };
         let forwarding = match id.role() {
             Role::Agent => thread::start_with("forward", stop.clone(), &tasks, when_idle)?,
@@ -110,7 +102,7 @@ impl Host {
             stop,
             tasks,
             forwarding,
-            dozes,
+            doze,
             runtime: Handle::current(),
             started: Instant::now(),
             state: Mutex::new(state),

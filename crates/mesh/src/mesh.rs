@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -17,7 +16,7 @@ use tokio::sync::watch;
 
 use crate::carrier::quic;
 use crate::hop_io::HopIo;
-use crate::host::{DOZE, Host};
+use crate::host::Host;
 use crate::statistics::{self, LinkStatistics, RelayReport};
 use crate::stream::{Listener, Stream};
 use crate::{connect, dial, roster};
@@ -245,17 +244,17 @@ impl Mesh {
         self.host.forward(|forwarder, _| forwarder.set_grid(port, nodes));
     }
 
-    /// Whether deferred datagrams wait so long for their turns that [`Mesh::doze`] would pay.
-    pub fn is_busy(&self) -> bool {
-        self.host.inspect(|forwarder| forwarder.is_busy(DOZE, self.host.now()))
-    }
-
-    /// For a task of the forwarding thread: once that is idle, it sleeps for two milliseconds whatever arrives.
-    pub async fn doze(&self) {
-        self.host.dozes.store(true, Relaxed);
-        // The runtime rounds this up to its next millisecond, which comes during the doze.
-        tokio::time::sleep(DOZE / 4).await;
-        self.host.dozes.store(false, Relaxed);
+    /// For a task of the forwarding thread: once that is idle, it sleeps for some milliseconds whatever
+    /// arrives. Returns `false` at once where that would not pay. See [`Forwarder::doze`].
+    pub async fn doze(&self) -> bool {
+        let time = self.host.inspect(|forwarder| forwarder.doze(self.host.now()));
+        if time.is_some() {
+            *self.host.doze.lock() = time;
+            // The runtime rounds this up to its next millisecond, which comes during the doze.
+            tokio::time::sleep(Duration::from_micros(1)).await;
+            *self.host.doze.lock() = None;
+        }
+        time.is_some()
     }
 
     /// Returns when a path that was [`Full`] may have room, also if that came before this call.

@@ -15,7 +15,7 @@ const THREADS_MAX: usize = 8;
 /// turn. A lane holds what a repair releases on a fast link,
 /// and all queues together keep the daemon under 256 MB.
 pub const POLICY: Policy = Policy {
-    write_interval: Duration::from_micros(150),
+    write_interval: Duration::from_micros(200),
     turn_interval_max: Duration::from_millis(8),
     lane_bytes_max: 32 << 20,
     host_bytes_max: 96 << 20,

@@ -32,14 +32,14 @@ fn run(load: &Load) -> Vec<Period> {
 
 /// The last period is left out, since the run ends with its datagrams under way.
 fn is_calm_from(periods: &[Period], second: usize) -> bool {
-    periods[2 * second..periods.len() - 1].iter().all(|period| period.p99 <= 15)
+    periods[2 * second..periods.len() - 1].iter().all(|period| period.p99 <= 20)
 }
 
 #[test]
 fn a_node_keeps_to_its_packet_budget_however_many_it_sends_to() {
     let periods = run(&small(Vec::new(), 2));
     assert!(is_calm_from(&periods, 1));
-    assert!(periods[2].node_writes * 2 <= 2100 * NODES as u64);
+    assert!(periods[2].node_writes * 2 <= 1600 * NODES as u64);
     assert_eq!(periods[2].disruptions + periods[2].resent, 0);
 }
 

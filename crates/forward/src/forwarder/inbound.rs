@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use causeway_wire::{Lane, codec};
 
+use super::outbound::BULK_GAP;
 use super::{Event, Forwarder};
 use crate::credit;
 use crate::hop::HopId;
@@ -45,6 +46,9 @@ impl Forwarder {
                 return Ok(());
             }
             received.lane_bytes[lane as usize] += (before - bytes.len()) as u64;
+            if lane == Lane::Bulk {
+                self.bulk_until = now + BULK_GAP;
+            }
             if kind == Kind::Signal {
                 self.obey(from, lane, codec::decode(payload)?, now)?;
                 continue;

@@ -81,6 +81,9 @@ pub struct Forwarder {
     dials: FxHashMap<HostId, Dial>,
     grids: FxHashMap<u64, Grid>,
     turns: Turns,
+    /// Until when bulk data counts as flowing, and the host or its domain as overloaded.
+    bulk_until: Duration,
+    overloaded_until: Duration,
     shares: FxHashMap<(DomainId, Lane), Share>,
     reach: Reach,
     /// What this host would advertise, were it a relay; the version that it last spread, and when.
@@ -100,6 +103,8 @@ impl Forwarder {
             dials: FxHashMap::default(),
             grids: FxHashMap::default(),
             turns: Turns::default(),
+            bulk_until: Duration::ZERO,
+            overloaded_until: Duration::ZERO,
             shares: FxHashMap::default(),
             reach: Reach::default(),
             advert: Advert::default(),
@@ -138,6 +143,11 @@ impl Forwarder {
         if self.hops.get(hop).is_some_and(|hop| hop.relation.leads_down(self.own)) {
             self.signal(hop, Lane::Control, &Signal::Advert(self.advert.clone()), now);
         }
+    }
+
+    /// Of its domain's relays, the one by which this host sends and takes deferred datagrams while all work.
+    pub fn own_relay(&self) -> Option<HostId> {
+        self.routes.own_relay(self.own)
     }
 
     pub fn reach(&self) -> &Reach {

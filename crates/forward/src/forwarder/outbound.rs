@@ -16,6 +16,14 @@ use crate::relation::Relation;
 /// What a host queues of its own on one lane of a hop that has no credit.
 const OWN_QUEUE_BYTES_MAX: usize = 1 << 20;
 
+/// Turns that are closer than this come from so few neighbours that their wake-ups are few too.
+const BUSY_TURNS_APART: Duration = Duration::from_millis(3);
+/// The shortest doze is a timer's step. The longest is the most that it may add to a packet that is awaited.
+const DOZE_MIN: Duration = Duration::from_millis(1);
+const DOZE_MAX: Duration = Duration::from_millis(5);
+/// Bulk data flows if a packet of it has passed within this time. A socket's buffer would not last a doze.
+pub(super) const BULK_GAP: Duration = Duration::from_millis(10);
+
 impl Forwarder {
     /// Queues a packet of this host's own, whose payload is the concatenation of `parts`. One that
     /// has no route is dropped, and counts as sent.
@@ -115,7 +123,9 @@ impl Forwarder {
         let may_relay = header.kind.is_datagram()
             && header.lane != Lane::Bulk
             && self.routes.is_good(peer.domain());
-        if may_relay && !dial.is_earned(bytes, now) || !dial.is_allowed(now) {
+        // Neighbours in a grid begin at the same moment. The one that waits finds itself dialled.
+        let gives_way = header.kind == Kind::Deferred && self.own > peer;
+        if may_relay && !dial.is_earned(bytes, gives_way, now) || !dial.is_allowed(now) {
             return None;
         }
         let hop = self.hops.insert(peer, Relation::Direct, true, now);
@@ -182,10 +192,15 @@ impl Forwarder {
         self.turns.pay((write_interval * writes).min(turn_interval_max), now);
     }
 
-    /// Whether the packet budget holds this host's turns at least `apart`, so that it may as well
-    /// look for work only that often.
-    pub fn is_busy(&self, apart: Duration, now: Duration) -> bool {
-        self.turns.is_busy(apart, now)
+    /// How long the host may leave its sockets alone, if that pays: while its packet budget holds its
+    /// turns apart, and no bulk data flows. Like a network card's interrupt moderation, this lets many
+    /// packets share one wake-up, which costs more than all else that they need.
+    pub fn doze(&self, now: Duration) -> Option<Duration> {
+        let turn = self.turns.next_if_busy(BUSY_TURNS_APART, now)?;
+        let left = turn.saturating_sub(now);
+        // Equal parts, so that the last ends with the turn.
+        let parts = left.div_duration_f64(DOZE_MAX).ceil().max(1.0);
+        (now >= self.bulk_until).then(|| left.div_f64(parts).max(DOZE_MIN))
     }
 
     /// The next chunk of a lane that is to be written.
@@ -194,6 +209,9 @@ impl Forwarder {
         let outbox = &mut hop.outboxes[lane as usize];
         let chunk = outbox.is_released.then(|| outbox.pop())??;
         let left = outbox.bytes();
+        if lane == Lane::Bulk {
+            self.bulk_until = now + BULK_GAP;
+        }
         self.counters.queued_bytes -= chunk.bytes.len();
         let is_relieved = (left..left + chunk.bytes.len()).contains(&(OWN_QUEUE_BYTES_MAX / 2));
         if is_relieved && hop.relation != Relation::Uplink && hop.is_wanted {

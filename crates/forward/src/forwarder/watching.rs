@@ -14,6 +14,9 @@ use crate::relation::Relation;
 /// tick and the ranks' resending, that keeps its cost under 500 ms.
 const MIDDLE_LOST_AFTER: Duration = Duration::from_millis(360);
 
+/// Queues do not all drain at once after an overload, and the last is no worse a way for that.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
+
 impl Hop {
     /// Whether a hop that has been used is due a ping.
     fn is_in_doubt(&self, now: Duration) -> bool {
@@ -84,9 +87,11 @@ impl Forwarder {
         let is_heard = hop.silence(now) < TICK * 2;
         // On one TCP connection, bytes keep coming only while acknowledgements go back. So a host that
         // is heard is only slow, which matters if there is a faster way.
-        let has_rival = is_heard
-            && matches!(hop.relation, Relation::Wide | Relation::Direct)
-            && !self.are_most_slow(hop);
+        let may_have_rival = is_heard && matches!(hop.relation, Relation::Wide | Relation::Direct);
+        if may_have_rival && self.are_most_slow(hop) {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
+        let has_rival = may_have_rival && now >= self.overloaded_until;
         let hop = &mut self.hops[id];
         hop.liveness.look(now);
         match (is_heard, has_rival) {
