@@ -7,6 +7,8 @@ from pathlib import Path
 
 from causeway_lab import Lab
 
+FAVOURED = -12
+
 
 def daemons(lab: Lab, role: str) -> Iterator[Path]:
     """The folders in /proc of the lab's daemons of a role, such as "relay"."""
@@ -25,10 +27,14 @@ def pin_daemons(lab: Lab, role: str, cores_of: Callable[[int], Sequence[int]]) -
                 os.sched_setaffinity(int(thread.name), cores_of(at))
 
 
-def yield_to_relays(lab: Lab) -> None:
-    """Lowers the priority of the agents, and so of their ranks. Else a relay's threads and the links' delay
-    line wait behind hundreds of others, and the lab measures the scheduler."""
-    for process in daemons(lab, "agent"):
+def favour_relays(lab: Lab) -> None:
+    """Raises the priority of the relays and of the links' delay line, where that is allowed. Else their
+    threads wait behind hundreds of others, and the lab measures the scheduler."""
+    agents = set(daemons(lab, "agent"))
+    for process in set(Path("/proc").glob("[0-9]*")) - agents:
         with contextlib.suppress(OSError):
-            for thread in (process / "task").iterdir():
-                os.setpriority(os.PRIO_PROCESS, int(thread.name), os.getpriority(os.PRIO_PROCESS, 0) + 10)
+            if str(lab.directory) in (process / "cmdline").read_text(errors="replace"):
+                for thread in (process / "task").iterdir():
+                    os.setpriority(os.PRIO_PROCESS, int(thread.name), FAVOURED)
+                # Linux may share processors among sessions first, and each rank has its own.
+                (process / "autogroup").write_text(str(FAVOURED))

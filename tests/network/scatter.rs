@@ -1,8 +1,10 @@
-//! Ranks that send a little to each of many nodes, whose frames go by way of the relays.
+//! Ranks that send a little to each of many nodes, whose frames go by the grid.
+
+use std::collections::BTreeSet;
 
 use causeway_harness::{Lab, example};
 
-const NODES: usize = 20;
+const NODES: usize = 36;
 
 #[test]
 fn scattered_traffic_opens_few_connections_and_outlives_relays_and_a_move() {
@@ -15,8 +17,11 @@ fn scattered_traffic_opens_few_connections_and_outlives_relays_and_a_move() {
     ));
     // By now each pair of nodes has passed several times the frames that would earn it a connection.
     job.wait_for("second 8 ");
-    let connections = lab.exec("home-7", "ss -Htn state established").stdout.lines().count();
-    assert!(connections < NODES / 2, "a node has {connections} connections");
+    let sockets = lab.exec("home-7", "ss -Htn state established").stdout;
+    let address = |line: &str| line.split_whitespace().last()?.split(':').next().map(str::to_owned);
+    let peers = sockets.lines().filter_map(address).collect::<BTreeSet<_>>().len();
+    // Ten share its row or column. The others are relays, and those that its halos and reductions need.
+    assert!(peers <= NODES / 2 + 3, "a node is connected to {peers} hosts");
 
     lab.kill("home-relay-0");
     job.wait_for_more("second ", 2);

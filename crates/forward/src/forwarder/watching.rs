@@ -12,10 +12,13 @@ use crate::relation::Relation;
 
 /// A late middle node is avoided at once, but what it holds is taken for lost only at this age. With a
 /// tick and the ranks' resending, that keeps its cost under 500 ms.
-const MIDDLE_LOST_AFTER: Duration = Duration::from_millis(360);
+const MIDDLE_LOST_AFTER: Duration = Duration::from_millis(320);
 
 /// Queues do not all drain at once after an overload, and the last is no worse a way for that.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
+
+/// An overloaded host's writes are large, and it comes round to each neighbour only this often.
+const OVERLOAD_SILENCE: Duration = Duration::from_millis(300);
 
 impl Hop {
     /// Whether a hop that has been used is due a ping.
@@ -84,17 +87,16 @@ impl Forwarder {
     /// Looks at a hop whose ping is unanswered.
     fn look(&mut self, id: HopId, now: Duration) -> anyhow::Result<()> {
         let hop = &self.hops[id];
-        let is_heard = hop.silence(now) < TICK * 2;
-        // On one TCP connection, bytes keep coming only while acknowledgements go back. So a host that
-        // is heard is only slow, which matters if there is a faster way.
-        let may_have_rival = is_heard && matches!(hop.relation, Relation::Wide | Relation::Direct);
-        if may_have_rival && self.are_most_slow(hop) {
+        let has_rivals = matches!(hop.relation, Relation::Wide | Relation::Direct);
+        if has_rivals && hop.silence(now) < OVERLOAD_SILENCE && self.are_most_slow(hop) {
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
-        let has_rival = may_have_rival && now >= self.overloaded_until;
-        let hop = &mut self.hops[id];
+        let (hop, is_overloaded) = (&mut self.hops[id], now < self.overloaded_until);
         hop.liveness.look(now);
-        match (is_heard, has_rival) {
+        // On one TCP connection, bytes keep coming only while acknowledgements go back. So a host that
+        // is heard is only slow, which matters if there is a faster way.
+        let silence_max = if is_overloaded { OVERLOAD_SILENCE } else { TICK * 2 };
+        match (hop.silence(now) < silence_max, has_rivals && !is_overloaded) {
             (true, true) => hop.liveness.heard(),
             (true, false) => hop.liveness.excuse(),
             (false, _) => {}
