@@ -139,7 +139,7 @@ class Scenarios:
     def traffic(self) -> None:
         """Raises the rate until the latency shows that it is not held."""
         for rate in self.rates:
-            job = self.run(thirds(self.ranks), *self.traffic_words(rate), "--seconds", WARM_UP_SECONDS + self.traffic_seconds)
+            job = self.run(thirds(self.ranks), "--snapshots", "off", *self.traffic_words(rate), "--seconds", WARM_UP_SECONDS + self.traffic_seconds)
             if not report_traffic(rate, job, self.finish(job)):
                 break
 
