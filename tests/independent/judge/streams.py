@@ -81,11 +81,12 @@ def input_goes_on_at_the_same_byte(facts: Facts) -> Iterator[str]:
 
 
 def a_signal_reaches_each_rank_once(facts: Facts) -> Iterator[str]:
+    founders = {seat["member"] for seats in facts.seats[:1] for seat in seats}
     for entry in facts.of["exit"]:
         is_in_the_last_world = entry.client in facts.finalised and entry.client in facts.members
-        if is_in_the_last_world and entry.values[0] != (
-            facts.logs[entry.client][0].time < facts.account["signalled"] < inf
-        ):
+        # A rollback can take back even a founder's first record.
+        began = 0 if facts.members.get(entry.client) in founders else facts.logs[entry.client][0].time
+        if is_in_the_last_world and entry.values[0] != (began < facts.account["signalled"] < inf):
             yield f"{entry}, and one signal was sent at {facts.account['signalled']}"
 
 
