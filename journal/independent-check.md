@@ -69,7 +69,8 @@ That turned out to be the stricter check. The surviving logs must satisfy every 
 appends. But a replay was first the same as the original, so a frame or write from before the rollback would have passed. Payloads, terms and line lengths
 now depend on the wall clock. The follower can miss a timeline's last records, so no rule needs all of them.
 
-The rule that a safe snapshot is kept was wrong twice. It expected images in a cloud where the job has one node to outlive that node. And it dated a
+The rule that a safe snapshot is kept was wrong three times. It took each resize that was done for a new snapshot, where the manual promises only that some snapshot is safe.
+It expected images in a cloud where the job has one node to outlive that node. And it dated a
 rollback by when the follower noticed, which on a loaded machine was after the next move had been done.
 
 ## Instants that chance does not hit
@@ -93,3 +94,7 @@ From 0917a6d to 87b2cef the long runs covered 205 jobs, 2,643 faults, 1,530 resi
 
 The judge was itself wrong four times, each time by reporting a breach that was none. It knew one of the three wordings with which the job's report returns
 a message, then two. It took the end of a spawned world for an epoch that nobody had asked for. And it did not expect the first world to finish before a spawned one. And once any node of an elastic job's last ranks had ever been struck, it required the status of a lost node, even after a later crash or `cancel`.
+
+The recovering jobs found faults in their first minutes. More than half ended because a rollback took the job's own appends for another writer's, once a rank had been
+on a node that knew the file by another identity. And two lost nodes ended a job whose copy at home had not been made whole again after an earlier loss. Trying the manual's limits by hand found that a
+file's maker and another rank could both remove it, since the maker's node answered for the name itself. The race that the clients now run showed that within three short jobs.

@@ -244,6 +244,8 @@ OF_A_DRAWN_JOB: Forgeries = [
     (streams.a_write_comes_before_a_later_message, change("saw", 3, "0")),
     (streams.a_write_comes_before_a_later_message, change("saw", 4, "0")),
     (streams.a_write_comes_before_a_later_message, change("saw", 5, "0")),
+    (streams.one_rank_takes_a_file, invent("claimed -1 0", "claimed -1 0")),
+    (streams.one_rank_takes_a_file, invent("claimed -1 2")),
     (streams.a_file_is_read_on_at_the_same_byte, repeat("read")),
     (streams.a_file_is_read_on_at_the_same_byte, invent("read 1000 0 0")),
     (streams.input_goes_on_at_the_same_byte, repeat("input")),

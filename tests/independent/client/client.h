@@ -76,6 +76,8 @@ void read_archives(void);
 /* notes.c */
 void leave_a_note(const char *occasion);
 void read_a_note(const char *occasion, int writer);
+void post_a_task(void);
+void claim_the_task(int is_its_maker);
 
 /* process.c */
 void read_clocks(void);

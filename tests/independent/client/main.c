@@ -126,6 +126,7 @@ static void step(void) {
     MPI_Request request;
     int passes_baton = has("baton") && world.step % 5 == 0, code;
     int passes_notes = has("notes") && world.step % 3 == 1, noter = mix(world.step + 13) % world.size;
+    int races = has("notes") && world.step % 3 == 2;
     if (world.scene) play_scene();
     if (has("thread") && world.step == 1) start_second_thread();
     write_streams();
@@ -140,9 +141,11 @@ static void step(void) {
     linger("linger", exchange_once);
     linger("murmur", murmur_once);
     if (passes_notes && world.rank == noter) leave_a_note("barrier");
+    if (races && world.rank == noter) post_a_task();
     if (!succeeded("Ibarrier", MPI_Ibarrier(MPI_COMM_WORLD, &request))) return;
     exchange_until(&request, &code);
     if (!succeeded("Ibarrier", code)) return;
+    if (races) claim_the_task(world.rank == noter);
     if (passes_notes) read_a_note("barrier", world.clients[noter]);
     if (passes_baton) read_baton();
     if (!call_collectives()) return;

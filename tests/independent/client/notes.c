@@ -1,6 +1,7 @@
 /* Writes that are neither closed nor synced, and that another client looks for once a message has come from their writer.
  *
  * A note is one number, told in three ways: as the first bytes of a file, as that file's length, and as a new name. */
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <sys/stat.h>
@@ -43,4 +44,20 @@ void read_a_note(const char *occasion, int writer) {
     }
     record("saw %s %d %d %d %ld %d", occasion, world.step, writer, number, (long)status.st_size - (long)sizeof number,
            flags[writer]);
+}
+
+void post_a_task(void) {
+    char name[32];
+    sprintf(name, "task-%d", world.step);
+    int file = open(name, O_WRONLY | O_CREAT | O_EXCL, 0644);
+    require(file >= 0 && !close(file), "task");
+}
+
+/* All race for it, by its name. Its maker knows best that it is there, and so tries when the others' calls are arriving. */
+void claim_the_task(int is_its_maker) {
+    char name[32], taken[32];
+    sprintf(name, "task-%d", world.step);
+    sprintf(taken, "taken-%d-%d", world.step, me);
+    if (is_its_maker) usleep(draw(1000 << draw(8)));
+    record("claimed %d %d", world.step, (draw(2) ? rename(name, taken) : unlink(name)) ? errno : 0);
 }

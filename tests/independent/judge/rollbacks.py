@@ -60,8 +60,8 @@ def needs_homes_copy(facts: Facts, began: float, ended: float) -> bool:
 
 
 def a_safe_snapshot_is_kept(facts: Facts) -> Iterator[str]:
-    """What was done before `snapshot` or a resize that succeeded stays done, unless home's copy is needed."""
-    safe = [command for command in facts.account["snapshots"] + facts.resizes if command["status"] == DONE]
+    """What was done before a `snapshot` that succeeded stays done, unless home's copy is needed."""
+    safe = [command for command in facts.account["snapshots"] if command["status"] == DONE]
     for noticed, entries in facts.record.abandoned:
         # The first record may have had its time before the freeze, and been written after it.
         oldest = entries[1].time if entries[1:] else inf

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from errno import ENOENT
 from math import inf
 
 from record import Facts, archives
@@ -62,6 +63,17 @@ def a_write_comes_before_a_later_message(facts: Facts) -> Iterator[str]:
             yield f"{entry}, but the note was {number}"
 
 
+def one_rank_takes_a_file(facts: Facts) -> Iterator[str]:
+    """Of all that rename or remove it at once. The others find it gone."""
+    errors = defaultdict(list)
+    for entry in facts.of["claimed"]:
+        if entry.client in facts.intact:
+            errors[entry.values[0]].append(entry.values[1])
+    for step, found in errors.items():
+        if found.count(0) > 1 or set(found) - {0, ENOENT} or not (0 in found or facts.has_deaths):
+            yield f"the claims of step {step} ended with {found}"
+
+
 def a_file_is_read_on_at_the_same_byte(facts: Facts) -> Iterator[str]:
     offsets: Counter[tuple[int, int]] = Counter()
     for entry in facts.of["read"]:
@@ -95,6 +107,7 @@ RULES = [
     files_hold_every_write_once,
     files_hold_the_last_timeline,
     a_write_comes_before_a_later_message,
+    one_rank_takes_a_file,
     a_file_is_read_on_at_the_same_byte,
     input_goes_on_at_the_same_byte,
     a_signal_reaches_each_rank_once,
