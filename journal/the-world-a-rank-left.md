@@ -31,6 +31,9 @@ A rank kept its pid and took its target's host name, and on like nodes pids are 
 namespace for every rank, also in jobs that never move. A new name only on a clash needs the job's whole history, and leaves a name that is worked out twice
 different the second time. So the rank keeps both. A sibling: each namespace counted its pids from 2, so the commands of two moved ranks had the same `$$`.
 
+That left `/tmp/work.PID`, which two ranks with one pid shared silently once they were on one node. Refusing such a pair would refuse most large bursts. So each node starts
+a job's ranks in blocks of pids of its own, by running its counter on: at once with privileges, and otherwise through up to 32 pids for each rank of the job.
+
 `MPI_Get_processor_name` stays true, because a group that is made from it after a move must be right. A name of its own for each rank, to match
 `MPI_Comm_split_type`, would break every program that uses it as a host name. Refusing to part any communicator that happens to fill a node would stop
 most models, since they print the name and a component often fills a node. So the tie begins when a communicator really shares memory.
@@ -51,6 +54,9 @@ The list is a memfd and not a table in memory, so that a wrapper before its `exe
 Contents go into the image, so a snapshot has them too. Files are put in place before the verdict, since open ones must be opened again by then. That is
 harmless because only the rank's own old versions, known by size and time, are replaced. Removing them from the source was left out: a job that ends in a cloud
 would then have lost output that it wrote at home.
+
+The first version forgot two cases. An input that the job script had staged was absent after a move, so small files that were read now follow too. And a file made after a
+snapshot outlived the rollback, so that an append was doubled: only the abandoned copy knew its name. The agent now keeps that copy's list for the new one.
 
 Two ranks that share such a file move only together. Copying it would serve a table that is written once, and silently go stale for any other.
 

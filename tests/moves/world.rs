@@ -20,6 +20,7 @@ impl World {
         let lab = Lab::up(&format!(
             "--domain home:2 --domain east:2 --rtt-ms 10 --private-files . --private-files {folder}"
         ));
+        fs::write(temporary.path().join("staged"), "by the job script").unwrap();
         fs::copy(&*program("world"), lab.path("model")).unwrap();
         lab.write("table", &format!("{}old", "\0".repeat(4096)));
         let job = lab.run(&format!(
@@ -79,6 +80,20 @@ fn temporary_files_follow_their_rank() {
         world.move_and_look(&format!("0-1:{place}"));
     }
     world.finish();
+}
+
+#[test]
+fn a_rollback_removes_the_temporary_files_that_came_after_its_snapshot() {
+    let world = World::start("home-0", 2, "late");
+    world.lab.causeway("set j --snapshots 3600").succeeded();
+    world.lab.resize("move j 1:east-0").done();
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    world.lab.kill("east-0");
+    world.lab.resize("shrink j east --abandon").done();
+    world.job.close_input();
+    world.job.wait().succeeded().said("ok");
+    assert_eq!(fs::read_to_string(world.temporary.path().join("late/total")).unwrap(), ".");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What moves and snapshots share: stopping a rank for its image, and starting a copy from one.
 
+mod abandoned;
 mod ties;
 
 use std::collections::HashMap;
@@ -153,13 +154,14 @@ impl LocalJob {
         if self.is_disowned() || self.processes.borrow().contains_key(&copy) {
             return Err(io::Error::other("it has arrived already, or is no longer wanted"));
         }
+        let is_rollback = taken_in != copy.made_by;
+        let ledgers = is_rollback.then(|| self.kept_ledger(copy.member));
         let secret = rand::random();
         let tag = Tag { secret, stopped_for: Some(taken_in), restored: true, ..Tag::default() };
         self.processes.borrow_mut().insert(copy, Process::new(tag));
         let mut launch = self.bare_launch(setting, copy.member, secret);
         (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
-        let is_rollback = taken_in != copy.made_by;
-        launch.environment.extend(is_rollback.then(|| (ROLLBACK_VARIABLE.into(), "1".into())));
+        launch.environment.extend(ledgers.map(|path| (ROLLBACK_VARIABLE.into(), path.into())));
         self.start_keeper(copy, launch, Some(restorer.image), None);
         Ok(())
     }

@@ -162,6 +162,7 @@ impl LocalJob {
 
     /// As [`Self::disown`], for a timeline that was rolled back. Its ranks will print their output again.
     pub fn abandon(&self) {
+        self.keep_ledgers();
         self.disown();
         self.processes.borrow().values().for_each(|process| process.send(ToKeeper::Quit));
     }

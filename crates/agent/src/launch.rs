@@ -1,5 +1,6 @@
 //! Starting a rank: its command line and environment.
 
+mod pids;
 mod temporary;
 
 use std::collections::BTreeMap;
@@ -123,6 +124,7 @@ impl LocalJob {
             environment: variables.into_iter().collect(),
             directory: program.directory.clone(),
             watches_pmi,
+            pids: Some(pids::pid_blocks(job, seat.node)),
             ..bare
         })
     }

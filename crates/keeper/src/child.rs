@@ -27,6 +27,7 @@ impl Child {
         passed: Vec<(OwnedFd, i32)>,
         witness: &Witness,
     ) -> Result<Self, String> {
+        launch.pids.into_iter().for_each(crate::PidBlocks::advance);
         if let Some(pid) = launch.namespaces_of {
             enter_namespaces(pid)
                 .map_err(|error| format!("cannot reach the job's files: {error}"))?;

@@ -7,6 +7,7 @@
 mod address;
 mod child;
 mod handle;
+mod pids;
 mod pipes;
 mod pmi;
 mod process;
@@ -18,6 +19,7 @@ pub use address::running_keepers;
 pub use causeway_undo::Places;
 pub use causeway_watch::Watched;
 pub use handle::{Keeper, Report, living_tag};
+pub use pids::PidBlocks;
 pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,

@@ -24,6 +24,7 @@ pub struct Launch {
     pub reads_input: bool,
     /// Whether to end it if it loads stock MPICH.
     pub watches_pmi: bool,
+    pub pids: Option<crate::PidBlocks>,
     pub watch: Option<Box<WatchPlan>>,
     pub tag: Vec<u8>,
 }

@@ -31,7 +31,7 @@ use std::sync::Arc;
 pub use arrivals::Arrivals;
 pub use baggage::Baggage;
 use causeway_snapshot::carrier;
-pub use causeway_snapshot::carrier::{ABANDONED, ROLLBACK_VARIABLE, children};
+pub use causeway_snapshot::carrier::{ABANDONED, LEDGER_NAME, ROLLBACK_VARIABLE, children};
 pub use causeway_snapshot::{Cpu, DIRECTORIES_VARIABLE, Survey, Usage, temporary_environment};
 use causeway_store::Store;
 use causeway_wire::AttemptId;

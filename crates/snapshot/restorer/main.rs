@@ -54,7 +54,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     let mut handoff = Handoff {
         keeps_ids,
         borrowed_capabilities: false,
-        is_rollback: arguments.variable(ROLLBACK_VARIABLE.as_bytes()).is_some(),
+        rollback: Text::from_bytes(arguments.variable(ROLLBACK_VARIABLE.as_bytes()).unwrap_or(b"")),
         clock_step_nanoseconds: 0,
         executable: -1,
         opened: [-1; OPENINGS_MAX],

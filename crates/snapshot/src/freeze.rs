@@ -84,7 +84,7 @@ impl Carried {
     }
 
     fn restore_files(&self, handoff: &Handoff) -> Result<(), Failure> {
-        self.temporary.restore(handoff.is_rollback)?;
+        self.temporary.restore(handoff.rollback.as_c_str())?;
         if let Some(path) = self.late_directory() {
             rustix::process::chdir(path.as_c_str()).or_cannot(format_args!("enter {path}"))?;
         }

@@ -29,7 +29,7 @@ static void signals(void) {
     CHECK(caught == 0);
 }
 
-/* No two ranks, and no two of their commands, have the same host name and pid. */
+/* No two ranks have the same pid, and no two of their commands the same host name and pid. */
 static void names(void) {
     static char first[128];
     char own[2][128] = {0}, all[size][2][128];
@@ -40,10 +40,10 @@ static void names(void) {
     CHECK(!strcmp(own[0], looks ? first : strcpy(first, own[0])));
     MPI_Allgather(own, 256, MPI_CHAR, all, 256, MPI_CHAR, MPI_COMM_WORLD);
     for (int other = 0; other < rank; other++)
-        CHECK(strcmp(all[other][0], own[0]) && strcmp(all[other][1], own[1]));
+        CHECK(strcmp(strchr(all[other][0], ' '), strchr(own[0], ' ')) && strcmp(all[other][1], own[1]));
 }
 
-/* Files that are closed, open, deleted, renamed with their folder, and written by a command. */
+/* Files that are closed, open, deleted, renamed with their folder, written by a command, and only read. */
 static void temporary(void) {
     static int open_log;
     static char folder[4096];
@@ -56,6 +56,9 @@ static void temporary(void) {
         CHECK(rename("draft", "final") == 0 && symlink("final/table", "latest") == 0);
         CHECK((open_log = open("log", O_WRONLY | O_CREAT, 0640)) >= 0);
     }
+    char staged[4096];
+    sprintf(staged, "%s/staged", getenv("TMPDIR"));
+    CHECK(!strcmp(content(staged), "by the job script"));
     memset(dots, '.', looks);
     CHECK(!strcmp(content("total"), dots) && !strcmp(content("log"), dots));
     CHECK(!strcmp(content("by-command"), dots) && !strcmp(content("latest"), "fixed"));
@@ -70,6 +73,16 @@ static void temporary(void) {
         char name[] = "short-livedXXXXXX";
         CHECK(close(mkstemp(name)) == 0 && unlink(name) == 0);
     }
+}
+
+/* Makes a folder and a file at its second look, and goes on adding to the file. */
+static void late(void) {
+    char dots[64] = {0};
+    if (!looks) return;
+    if (rank > 0) return;
+    CHECK(chdir(getenv("TMPDIR")) == 0 && (looks > 1 || mkdir("late", 0700) == 0));
+    put("late/total", "a", ".");
+    CHECK(!strcmp(content("late/total"), memset(dots, '.', looks)));
 }
 
 /* Rank 0 rewrites a temporary file, and the others read it. */
@@ -118,6 +131,7 @@ int main(int count, char **arguments) {
         PART(signals);
         PART(names);
         PART(temporary);
+        PART(late);
         PART(common);
         PART(mapped);
         PART(windows);

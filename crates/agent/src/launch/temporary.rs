@@ -7,7 +7,7 @@ use crate::job::LocalJob;
 use crate::setting::Setting;
 
 /// Besides those that the job names.
-const TEMPORARY_DIRECTORIES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+const TEMPORARY_DIRECTORIES: [&str; 2] = ["/tmp", "/dev/shm"];
 
 impl LocalJob {
     pub fn temporary_environment(&self, setting: &Setting) -> [(OsString, OsString); 2] {

@@ -29,7 +29,8 @@ pub const READY: u8 = 0;
 pub const STREAM_DESCRIPTOR: i32 = 3;
 
 /// Set in a restorer's environment if the process ran on after its image was made. Its temporary
-/// files then replace whatever has their names.
+/// files then replace whatever has their names. The value names a file with the ledgers of the copies
+/// that ran on here, if there were any.
 pub const ROLLBACK_VARIABLE: &str = "CAUSEWAY_ROLLBACK";
 /// The exit status of a restorer or new copy that has given up, and has written its reason.
 pub const ABANDONED: i32 = 125;
@@ -296,8 +297,8 @@ pub struct Handoff {
     pub keeps_ids: bool,
     /// It has a user namespace of its own too, and must drop the capabilities that came with that.
     pub borrowed_capabilities: bool,
-    /// The process has run on since the image was made, and that is being undone.
-    pub is_rollback: bool,
+    /// The value of [`ROLLBACK_VARIABLE`], which is empty in a move.
+    pub rollback: Text<512>,
     /// What to add to the monotonic clock here, to continue from the source's.
     pub clock_step_nanoseconds: i64,
     /// An open descriptor of the main program, or -1.

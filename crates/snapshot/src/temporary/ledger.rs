@@ -19,6 +19,8 @@ use crate::shared::text::{Failure, PathText, Text, failure};
 /// The pid of the process that made the ledger, and its descriptor there.
 pub const VARIABLE: &str = "CAUSEWAY_LEDGER";
 
+pub const LEDGER_NAME: &str = "causeway-ledger";
+
 /// Above the numbers that shells and programs choose for themselves, and below the usual limit.
 const DESCRIPTOR_MIN: i32 = 300;
 
@@ -40,6 +42,8 @@ pub enum Entry {
     /// A file as the rank once had it, which it may find again on a node that it comes back to. The
     /// path comes after the version's stamp.
     Version,
+    /// The same for a file that it had only read, and so never removes.
+    Input,
 }
 
 pub fn find_or_make() {
@@ -53,7 +57,7 @@ pub fn find_or_make() {
 }
 
 fn make() -> Option<(u32, i32)> {
-    let file = fs::memfd_create(c"causeway-ledger", MemfdFlags::empty()).ok()?;
+    let file = fs::memfd_create(LEDGER_NAME, MemfdFlags::empty()).ok()?;
     let file = rustix::io::fcntl_dupfd_cloexec(&file, DESCRIPTOR_MIN).unwrap_or(file);
     rustix::io::fcntl_setfd(&file, rustix::io::FdFlags::empty()).ok()?;
     let (pid, number) = (std::process::id(), file.into_raw_fd());
@@ -69,7 +73,7 @@ fn open_at((pid, number): (u32, i32)) -> Option<OwnedFd> {
         let mut name = [0; 48];
         let length = fs::readlinkat_raw(fs::CWD, path.as_c_str(), &mut name[..]).ok()?;
         let inner = name[..length].strip_prefix(procfs::MEMFD)?;
-        inner.starts_with(b"causeway-ledger ").then_some(())?;
+        (inner.strip_suffix(procfs::DELETED)? == LEDGER_NAME.as_bytes()).then_some(())?;
         let how = OFlags::RDWR | OFlags::APPEND | OFlags::CLOEXEC;
         fs::open(path.as_c_str(), how, Mode::empty()).ok()
     })
@@ -120,7 +124,7 @@ fn compact(file: &OwnedFd) -> Result<(), Failure> {
     let newest = old.0.as_ptr_range().end.wrapping_sub(NEWEST_BYTES);
     let mut kept = List::new();
     for record in old.distinct()?.iter() {
-        let is_needed = record[0] == Entry::Version as u8 || record.as_ptr() >= newest;
+        let is_needed = record[0] >= Entry::Version as u8 || record.as_ptr() >= newest;
         if is_needed || fs::lstat(PathText::from_bytes(&record[1..]).as_c_str()).is_ok() {
             kept.extend(record)?;
             kept.push(0)?;
@@ -146,9 +150,10 @@ impl Records {
         records
     }
 
-    fn of(file: &OwnedFd) -> Result<Records, Failure> {
+    pub fn of(file: &OwnedFd) -> Result<Records, Failure> {
         let mut bytes = List::new();
         bytes.grow(fs::fstat(file).or_cannot("list temporary files")?.st_size as usize)?;
+        let _ = fs::seek(file, fs::SeekFrom::Start(0));
         sys::fill(file.as_raw_fd(), &mut bytes).or_cannot("list temporary files")?;
         Ok(Records(bytes))
     }

@@ -1,7 +1,8 @@
 //! Lets the files that a process writes in its node's temporary directories follow it.
 //!
 //! `causeway-interpose` reports each file that the process, or a command that it runs, opens or makes.
-//! Those in a temporary directory go into the [`ledger`]. An image holds the ones that were written.
+//! Those in a temporary directory go into the [`ledger`]. An image holds the ones that were written,
+//! and small inputs.
 
 mod ledger;
 mod placing;
@@ -14,6 +15,7 @@ use std::os::fd::{BorrowedFd, RawFd};
 use rustix::fs::{FileType, OFlags};
 
 use self::ledger::Entry;
+pub use self::ledger::LEDGER_NAME;
 pub use self::roots::temporary_environment;
 pub(crate) use self::saved::TemporaryFiles;
 use crate::procfs::{self, DELETED};

@@ -47,6 +47,29 @@ pub fn remove(path: &[u8], stamp: &[u8]) {
     }
 }
 
+/// Files are stamped by a clock that lags by up to a tick.
+const TICK: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
+
+/// Removes a file or an empty directory, if its file system says that it was made between these times.
+pub fn remove_if_born(path: &[u8], after: Timespec, before: Timespec) {
+    let (path, birth) = (PathText::from_bytes(path), fs::StatxFlags::BTIME);
+    let Ok(found) = fs::statx(fs::CWD, path.as_c_str(), AtFlags::SYMLINK_NOFOLLOW, birth) else {
+        return;
+    };
+    let born = Timespec { tv_sec: found.stx_btime.tv_sec, tv_nsec: found.stx_btime.tv_nsec.into() };
+    if found.stx_mask & birth.bits() != 0 && (after - TICK..=before).contains(&born) {
+        let _ = fs::unlink(path.as_c_str()).or_else(|_| fs::rmdir(path.as_c_str()));
+    }
+}
+
+/// Whether the file at `path` has this content and no more, whenever it was written.
+pub fn holds_just(path: &[u8], content: &[u8]) -> bool {
+    let path = PathText::from_bytes(path);
+    let is_as_long =
+        |found: Stat| kind(&found).is_file() && found.st_size as usize == content.len();
+    fs::lstat(path.as_c_str()).is_ok_and(is_as_long) && holds(&path, content)
+}
+
 /// `may_replace` is asked about any other version that has the name.
 pub fn place(
     path: &[u8],
