@@ -39,6 +39,19 @@ fn any_two_nodes_may_go_at_once() {
 }
 
 #[test]
+fn a_clouds_only_node_and_one_at_home_cost_no_more_than_the_last_snapshot() {
+    let lab = lab();
+    let chain = Chain::start(&lab, "--snapshots 1000 --on home:1,east:1", 2);
+    chain.is_protected();
+    lab.causeway("snapshot job").succeeded();
+    let last = chain.status()["snapshots"]["safe"].clone();
+    let nodes = Vec::from_iter(lab.seats("job").into_iter().map(|seat| seat.node));
+    nodes.iter().for_each(|node| lab.kill(node));
+    chain.goes_on_without(&[&nodes[0], &nodes[1]]);
+    chain.finish().said(&format!("rolls back to snapshot {last}"));
+}
+
+#[test]
 fn a_node_that_restarts_with_an_empty_disk_gets_its_rank_back() {
     let lab = lab();
     let chain = protected(&lab);

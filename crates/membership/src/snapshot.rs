@@ -49,9 +49,9 @@ pub struct ImageSet {
     pub owner: NodeId,
     /// A later life of the owner's agent cannot tell whether the ranks have stood still all along.
     pub incarnation: Incarnation,
-    /// Nodes of the owner's domain. The owner is first, for as long as it lives.
+    /// Nodes of the owner's domain, and of home if that has too few. The owner is first, while it lives.
     pub holders: Vec<NodeId>,
-    /// For an owner outside home. The first takes the images across the link, and passes them on.
+    /// For a set with no holder at home. The first takes the images across the link, and passes them on.
     pub home_holders: Vec<NodeId>,
 }
 
@@ -76,7 +76,7 @@ impl ImageSet {
     }
 
     pub(crate) fn is_at_home(&self) -> bool {
-        self.owner.domain() == DomainId::HOME
+        self.holders.iter().any(|node| node.domain() == DomainId::HOME)
     }
 }
 
@@ -112,7 +112,12 @@ impl Snapshot {
             return Vec::new();
         };
         let awaited = match set.home_holders.split_first() {
-            _ if !self.is_safe() => Some(set.owner),
+            // Images cross a link once: the first holder of each domain passes them on.
+            _ if !self.is_safe() => {
+                let first =
+                    set.holders.iter().copied().find(|other| other.domain() == node.domain());
+                Some(first.filter(|&first| first != node).unwrap_or(set.owner))
+            }
             Some((&first, rest)) if self.home == HomeCopy::Sending && rest.contains(&node) => {
                 Some(first)
             }

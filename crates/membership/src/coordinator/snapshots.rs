@@ -182,10 +182,21 @@ impl Coordinator {
         } else if job.takes_snapshots() && schedule.is_due(job, now) {
             return self.freeze(job, ballot, None).filter(|_| schedule.has_console);
         }
-        let has_none = job.snapshots().iter().all(|snapshot| snapshot.home == HomeCopy::Absent);
-        let is_due = now >= schedule.next_sending || (has_none && job.snapshot_trouble().is_none());
-        let newest = job.safe_snapshot().filter(|snapshot| snapshot.home == HomeCopy::Absent);
-        self.send_home(job, newest.filter(|_| is_due && sending(job).is_none())?)
+        let newest = job.safe_snapshot().filter(|snapshot| snapshot.home == HomeCopy::Absent)?;
+        let is_urgent = || job.snapshot_trouble().is_none() && !self.is_home_covered(job);
+        let is_due = sending(job).is_none() && (now >= schedule.next_sending || is_urgent());
+        self.send_home(job, is_due.then_some(newest)?)
+    }
+
+    /// Whether home has a copy, on as many of its nodes as it can.
+    fn is_home_covered(&self, job: &Job) -> bool {
+        let copy = job.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held);
+        let count =
+            |set: &ImageSet| set.nodes().filter(|node| node.domain() == DomainId::HOME).count();
+        let fewest = copy.and_then(|snapshot| snapshot.sets.iter().map(count).min());
+        fewest.is_some_and(|fewest| {
+            fewest >= HOME_HOLDERS || self.usable(job, DomainId::HOME).count() <= fewest
+        })
     }
 
     /// Begins a snapshot, if every rank runs in the current epoch and every node answers.
@@ -208,18 +219,20 @@ impl Coordinator {
         }
         let (mut sets, mut spares) = (Vec::new(), Vec::new());
         for (domain, owners) in owners {
-            let mut ring: Vec<_> = owners.keys().copied().collect();
-            // In a cloud with fewer nodes, home's copy makes up for them.
-            if ring.len() < HOLDERS && domain == DomainId::HOME {
-                let others = self.usable(job, domain).filter(|node| !owners.contains_key(&node.id));
-                for node in others.take(HOLDERS - ring.len()) {
-                    ring.push(node.id);
-                    spares.push(NodeEntry::from(node));
-                }
-            }
+            let ring: Vec<_> = owners.keys().copied().collect();
+            // Home makes up for a domain with too few nodes. A cloud's is never rented for images alone.
+            let lacking = HOLDERS.saturating_sub(ring.len());
+            let lacking =
+                if lacking > 0 && domain != DomainId::HOME { HOME_HOLDERS } else { lacking };
+            let others =
+                (lacking > 0).then(|| self.usable(job, DomainId::HOME)).into_iter().flatten();
+            let others: Vec<_> =
+                others.filter(|node| !owners.contains_key(&node.id)).take(lacking).collect();
+            spares.extend(others.iter().copied().map(NodeEntry::from));
             for (at, (owner, members)) in owners.into_iter().enumerate() {
                 let incarnation = self.domains.node(owner, self.vigil.now())?.incarnation;
-                let holders = following(&ring, at, HOLDERS);
+                let mut holders = following(&ring, at, HOLDERS);
+                holders.extend(others.iter().map(|node| node.id));
                 sets.push(ImageSet {
                     members,
                     owner,

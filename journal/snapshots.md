@@ -1,0 +1,80 @@
+# Snapshots and rollbacks
+
+A burst of 1,500 nodes for four hours loses a node more often than not, and that ended the job. The manual is
+[recovery.md](../docs/recovery.md); [undoing-files.md](undoing-files.md) has the files' side.
+
+## The cut
+
+A move already freezes a rank so that it confirms nothing, and its senders keep what is unconfirmed. Freezing every rank, and letting
+none go until all are frozen, is therefore a consistent cut with no channel state to record. The other known way, Chandy and Lamport's
+markers, needs FIFO channels, and ours reorder below the ranks.
+
+| Who waits for whom | |
+|---|---|
+| Each rank runs again once it is copied, muted until all are frozen | Not built. It would cut a rank's own pause to the copy, but frames, file calls, output and the keeper's watch would all need a gate, and a coupled rank blocks at its next halo anyway |
+| All stand still until the console has marked | Built. It costs about two round trips beyond the copy |
+
+A snapshot is not a kind of resize. That was the first plan, since attempts have deadlines, votes and verdicts. But a resize needs snapshots
+*inside* it: one before the first ranks leave, and one before a node is released. So a snapshot only shares the attempts' numbers, and
+`keeps_stopped` replaced "every attempt up to this one is decided" as the rule for letting a rank go.
+
+The snapshot before the move out is home's first copy. Keeping the move's own images was the other way. It would have missed the ranks that
+stay, and left a loss during the first move uncovered.
+
+## Frozen ranks must not depend on the registrars
+
+Without registrars a job runs on, by promise. With a snapshot every minute, a cut or a dead leader would now find the job frozen about one
+time in a hundred, and keep it so. A node therefore lets its ranks go after 15 s. That is safe because such a node then never reports its
+images as good, and a restarted agent, which cannot know, never does either. The leader may have logged `Marked` meanwhile; it cannot log `Saved`.
+
+## Where the pause went
+
+The first version froze a rank and read its image into fresh memory. On the lab, with 500 MB a rank and the machine loaded, the job stood still for
+1.63, 1.08 and 1.44 s. The guess was the socket's two copies. A small program said otherwise (500 MB, two runs, seconds):
+
+| Way | Wall | Rank's CPU | Agent's CPU |
+|---|---|---|---|
+| Socket, into untouched huge pages | 1.69, 0.18 | 0.14, 0.13 | 1.65, 0.14 |
+| Socket, into pages touched beforehand | 0.18, 0.16 | 0.17, 0.16 | 0.12, 0.10 |
+| `vmsplice` and `splice` into the socket, touched | 0.12, 0.12 | 0.07, 0.06 | 0.11, 0.12 |
+| `process_vm_readv` by the agent, touched | 0.19, 0.15 | 0 | 0.19, 0.15 |
+
+On a virtual machine the first touch of a page can go to the hypervisor, and then costs ten times the copy. So a snapshot got a staging step, in
+which the agent touches its buffer while the rank runs. Splicing would save 0.05 s more. It is not built: `splice` raises `SIGPIPE` in the
+program if the agent dies, and the keeper's watch traps each call. The buffer is not kept between snapshots, since it would double each rank's
+memory for good.
+
+## Where images are kept
+
+| Store | |
+|---|---|
+| The agent's memory | Lost when the agent restarts, and a rank that grows would be killed for it |
+| Files that are never synced | Chosen. The page cache is spare memory, and the kernel writes it out under pressure. A power loss can tear them, so each has a hash that is checked when the agent starts and when a copy arrives |
+
+Holders fetch, and nobody pushes. One service then serves the neighbours, home's copy, a wiped disk and the rollback, and "I should have this and do
+not" is all the state there is. Each holder also keeps the rank's mapped files by content, since the originals may go with the node.
+
+Only replicas are built. Parity groups of k ranks and two checks would store 1 + 2/k packed images for each rank, and not 3. They would send as much, since
+each image still feeds two checks, and a recovery would read k images in place of one. That is arithmetic, not a measurement.
+
+## Timelines on a node
+
+The first sketch reset a job's mount, hub, terminal and setting in place. Each was a chance to leave something of the old timeline. A node now drops the
+job's whole state and makes a new one, as if the job had left and come back; only the images belong to the node. A rollback's epoch is an ordinary move,
+so ranks needed no new message. A job keeps every epoch since its oldest snapshot, and a restored rank catches up as one does after a slow move.
+
+## What the checks found
+
+| Finding | Found by |
+|---|---|
+| Home's only node was lost, and its ranks were not offered to the cloud | The model check |
+| A node lost after every rank had reached `MPI_Finalize` failed the job. Snapshots now last until it is closed | The model check |
+| A rank that had forked could not return from a freeze: its child kept the old socket to the agent open | The file tests, once snapshots were the default |
+| A planner took a frozen rank for one of no size, and sent it to a full node | The resize tests |
+| A cloud stayed rented, and had to vote, because it held images after its last rank had left | The resize tests |
+| `epochs` lost the names of nodes while old epochs were kept | The resize tests |
+| A cloud of one node fell back to home's old copy, and home's copy did not regain a lost holder. Two losses then ended a job | The independent check |
+| A replay that ended early, on a stop file, lost its last line among those that it skips | A rehearsal on 13 machines |
+
+A spot instance that shuts down sends `SIGTERM` to the rank first, which looks like a rank that was killed alone. That was seen by reading. A protected job
+now waits up to 20 s after such a signal, and a `SIGKILL` still ends it at once.
