@@ -95,3 +95,36 @@ fn grow_names_the_nodes_that_it_has_no_use_for() {
     job.wait_for_more("step", 2);
     assert_same_bits(&lab, &job, &ensemble);
 }
+
+#[test]
+fn set_switches_a_running_jobs_sends_both_ways() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 400");
+    let program = compile("tests/resize/programs/batches.c");
+    let job = lab.run(&format!("--name j --snapshots off --on home:1,east:1 -n 2 {program}"));
+    job.wait_for("started");
+    // One round trip each would take longer than a test waits.
+    lab.causeway("set j --sends buffered").succeeded();
+    job.write_input("500\n");
+    job.wait_for("sent 500");
+
+    lab.causeway("set j --sends confirmed").succeeded();
+    // Every rank has heard of the switch by the time that it is in a snapshot.
+    lab.causeway("snapshot j").succeeded();
+    let began = std::time::Instant::now();
+    job.write_input("3\n");
+    job.wait_for("sent 3");
+    assert!(began.elapsed().as_millis() >= 1200);
+    job.write_input("0\n");
+    job.wait().succeeded();
+}
+
+#[test]
+fn grow_refuses_a_burst_that_is_too_short_for_its_stalls() {
+    let lab = Lab::up(TWO_NODES);
+    let model = format!("-n 6 {} --interleave --work 15 --memory 10", example("coupled"));
+    let job = lab.run(&format!("--name model {model} --stop-file stop"));
+    job.wait_for("step 2");
+    lab.resize("grow model east --for 1m --link-mbit 5").refused().said("give a longer --for");
+    lab.causeway("grow model east --for soon").exited(2).said("such as 90m");
+    assert_same_bits(&lab, &job, &model);
+}

@@ -96,6 +96,9 @@ pub struct Grow {
     /// those that it starts itself, as the cluster file says]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     wait: Option<Duration>,
+    /// How long the burst will last, in seconds or as 90m or 2h. The plan gives the most steps in that time [default: 4h]
+    #[arg(long = "for", value_name = "DURATION", value_parser = duration)]
+    burst: Option<Duration>,
 }
 
 #[derive(Clone, Default, clap::Args)]
@@ -158,6 +161,13 @@ impl Command {
 fn hide_if_for_moves(option: clap::Arg) -> clap::Arg {
     let for_moves = ["watch", "link_mbit"].contains(&option.get_id().as_str());
     option.hide(for_moves)
+}
+
+fn duration(text: &str) -> Result<Duration, String> {
+    let spelt = humantime::parse_duration(text).ok().filter(|time| !time.is_zero());
+    spelt
+        .map_or_else(|| seconds(text), Ok)
+        .map_err(|cause| format!("{cause}, or a time such as 90m"))
 }
 
 pub fn seconds(text: &str) -> Result<Duration, String> {

@@ -6,9 +6,10 @@ use std::time::Duration;
 use causeway_control::Client;
 use causeway_membership::messages::ProtectionRequest;
 use causeway_mesh::Cluster;
-use causeway_wire::SnapshotPolicy;
+use causeway_wire::{SendMode, SnapshotPolicy};
 
 use crate::Globals;
+use crate::run::Sends;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -20,6 +21,9 @@ pub struct Options {
 #[derive(clap::Args)]
 #[group(required = true)]
 struct Changes {
+    /// When a send to another domain completes
+    #[arg(long, value_enum)]
+    sends: Option<Sends>,
     /// When to take snapshots, as for `run`
     #[arg(long, value_name = "auto|off|SECONDS", value_parser = policy)]
     snapshots: Option<SnapshotPolicy>,
@@ -54,7 +58,16 @@ pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> 
 
 /// Returns the job's id.
 async fn change(client: &Client, Options { job, changes }: Options) -> anyhow::Result<String> {
-    let job = client.job(&job).await?.id();
+    let job = client.job(&job).await?;
+    let (settings, job) = (&job.spec().settings, job.id());
+    if let Some(mode) = changes.sends.map(SendMode::from) {
+        let is_judged = settings.history.is_some() && mode != settings.sends;
+        anyhow::ensure!(
+            !is_judged,
+            "a job with --history keeps its --sends, by which `causeway check` judges it"
+        );
+        client.set_sends(job, mode).await?;
+    }
     if let Some(policy) = changes.snapshots {
         client.protect(job, ProtectionRequest::SetPolicy(policy)).await?;
     }

@@ -11,7 +11,7 @@ use causeway_membership::{
     Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
-use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat};
+use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{COMMAND_SERVICE, Clock, Links};
@@ -149,6 +149,11 @@ impl Client {
     /// ranks whenever they return.
     pub async fn abandon(&self, job: JobId) -> anyhow::Result<()> {
         self.ask(Request::Abandon(job)).await.map(drop)
+    }
+
+    /// Returns once the mode is logged. Each rank switches as it hears.
+    pub async fn set_sends(&self, job: JobId, mode: SendMode) -> anyhow::Result<()> {
+        self.ask(Request::SetSends(job, mode)).await.map(drop)
     }
 
     /// Sends a signal to every rank, once.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use causeway_wire::local::CallSite;
 use causeway_wire::{
-    Change, ChangeError, Digest, Epoch, HostId, MemberId, NodeId, RankMap, WorldId, codec,
+    Change, ChangeError, Digest, Epoch, HostId, MemberId, NodeId, RankMap, SendMode, WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,7 @@ pub enum Event {
     Abandon(Token, Vec<NodeId>),
     /// Names the job's console.
     Console(HostId, ConsoleSite),
+    SetSends(SendMode),
 }
 
 /// Why an event cannot follow a job's log.
@@ -139,6 +140,7 @@ impl Job {
                 self.record(*token, Verdict::Done { epoch: self.epoch(), stall: None });
             }
             (Event::Console(id, site), _) => self.console = Some(Arc::new((*id, site.clone()))),
+            (Event::SetSends(mode), _) => Arc::make_mut(&mut self.spec).settings.sends = *mode,
             (Event::Protect(event), _) => self.protect(event)?,
             (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),
             (Event::End(ending), _) if !self.is_doomed() => self.end(*ending),

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_wire::{
-    Digest, DomainId, Epoch, HostId, JobId, JobSpec, NodeId, Seat, SnapshotId, SnapshotPolicy,
-    Timeline,
+    Digest, DomainId, Epoch, HostId, JobId, JobSpec, NodeId, Seat, SendMode, SnapshotId,
+    SnapshotPolicy, Timeline,
 };
 use serde::{Deserialize, Serialize};
 
@@ -167,6 +167,7 @@ pub enum Request {
     Measure(JobId, Epoch, Measure),
     Protect(JobId, ProtectionRequest),
     Console(JobId, ConsoleRequest),
+    SetSends(JobId, SendMode),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

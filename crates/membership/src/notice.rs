@@ -28,6 +28,7 @@ impl Job {
         });
         let dismissed = self.is_dismissed(member) && self.seat(member).is_some();
         Notice {
+            sends: Some(self.spec.settings.sends),
             offer,
             moving: self.move_warning(),
             decided: self.decided(),

@@ -59,7 +59,7 @@ pub(crate) struct Pace {
 
 impl Workload {
     /// The slowest rank sets the pace. It waits for its peers all at once, as in a halo exchange, and
-    /// for its communicators one after another.
+    /// for its communicators and its blocking sends one after another.
     pub(crate) fn pace(&self, pool: &Pool, links: &Links, nodes: &[NodeId]) -> Pace {
         let mut loads: FxHashMap<NodeId, f64> = FxHashMap::default();
         for (node, work) in nodes.iter().zip(&self.work) {
@@ -96,7 +96,16 @@ impl Workload {
                     .for_each(|&b| *traffic.entry((a, b)).or_default() += bond.bytes);
             }
         }
-        let ranks = (0..nodes.len()).map(|rank| compute[rank] + for_peers[rank] + for_groups[rank]);
+        let mut for_sends = vec![0.0; nodes.len()];
+        for sends in &self.confirmations {
+            let (from, to) = (nodes[sends.rank].domain(), nodes[sends.peer].domain());
+            if from != to {
+                let round_trip = links.between(from, to).round_trip.as_secs_f64();
+                for_sends[sends.rank] += sends.stall(round_trip, compute[sends.rank]);
+            }
+        }
+        let waited = |rank: usize| f64::max(for_peers[rank], for_sends[rank]) + for_groups[rank];
+        let ranks = (0..nodes.len()).map(|rank| compute[rank] + waited(rank));
         let wires =
             traffic.iter().map(|(&(a, b), bytes)| bytes / links.between(a, b).bytes_per_second);
         Pace {
@@ -150,6 +159,12 @@ pub struct Forecast {
 }
 
 impl Forecast {
+    /// The steps of a burst of this length, with a `stall` on the way out and another on the way back,
+    /// as a multiple of the steps without it.
+    pub fn net_gain(&self, stall: Duration, burst: Duration) -> f64 {
+        self.gain * burst.saturating_sub(2 * stall).div_duration_f64(burst)
+    }
+
     /// How long after a stall the job is back where it would have been without the resize.
     pub fn break_even(&self, stall: Duration) -> Option<Duration> {
         (self.gain > 1.01).then(|| stall.div_f64(self.gain - 1.0))

@@ -20,7 +20,7 @@ mod workload;
 
 pub use forecast::{Forecast, Link, Links, Transfer};
 pub use names::Place;
-pub use planner::{Cargo, GAIN_MIN, Situation};
+pub use planner::{BURST_USUAL, Cargo, GAIN_MIN, Situation};
 pub use pool::{Node, Pool, Standing};
 pub use profile::{Group, Peer, Profile, Profiler, READING_GAP_MAX, Tally};
 pub use request::{Leaver, Ranks, Relocation, Share};

@@ -1,6 +1,9 @@
 //! Chooses who moves where: packs the ranks at each degree of clustering, and keeps the fastest.
 
-use causeway_wire::{MemberId, NodeId, RankMap};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use causeway_wire::{DomainId, MemberId, NodeId, RankMap};
 
 use crate::clusters::partitions;
 use crate::packing::Packer;
@@ -9,8 +12,12 @@ use crate::{Forecast, Links, Node, Pool, Transfer, Workload};
 /// The least gain for which a job is worth disturbing. Smaller ones are within the forecast's error.
 pub const GAIN_MIN: f64 = 1.1;
 
-/// Placements this close in speed are told apart by the bytes that they move.
-const SAME_SPEED: f64 = 1.03;
+/// How long a burst is taken to last, unless the user says.
+pub const BURST_USUAL: Duration = Duration::from_secs(4 * 3600);
+
+/// A forecast cannot tell placements this close apart, so their bytes and rented nodes decide. Nodes of
+/// one kind differ in speed by as much.
+const SAME_SPEED: f64 = 1.05;
 
 /// What it takes to move one rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,10 +36,12 @@ pub struct Situation<'a> {
     pub runs_on: &'a dyn Fn(usize, NodeId) -> bool,
     /// The memory that a node has free now, whoever uses the rest.
     pub free_bytes: &'a dyn Fn(NodeId) -> u64,
+    /// How long the job will keep its new placement.
+    pub burst: Duration,
 }
 
 impl Situation<'_> {
-    /// The moves to the fastest placement found on `usable`, which is in the pool's order. `None` means
+    /// The moves to the placement with the most steps over the burst, of those found on `usable`, which is in the pool's order. `None` means
     /// that memory, processors or ranks that cannot move allow no placement at all.
     pub fn plan(&self, workload: &Workload, usable: &[&Node]) -> Option<Vec<(MemberId, NodeId)>> {
         let cores: f64 = usable.iter().map(|node| f64::from(node.cores.max(1))).sum();
@@ -49,21 +58,36 @@ impl Situation<'_> {
             .iter()
             .filter_map(|clusters| packer.tightest(clusters, seconds_min))
             .map(|nodes| self.moves_to(&nodes))
-            .map(|moves| (self.forecast(workload, &moves).gain, moves))
+            .map(|moves| (self.net_gain(workload, &moves), moves))
             .collect();
         let best = candidates.iter().map(|&(gain, _)| gain).fold(0.0, f64::max);
         let fast = candidates.into_iter().filter(|&(gain, _)| gain * SAME_SPEED >= best);
         fast.map(|(_, moves)| moves).min_by_key(|moves| {
             let transfer = self.transfer(moves);
-            (transfer.wide_area_bytes, transfer.bytes)
+            let mut rented = BTreeSet::from_iter(self.nodes_after(moves));
+            rented.retain(|node| node.domain() != DomainId::HOME);
+            (transfer.wide_area_bytes, rented.len(), transfer.bytes)
         })
     }
 
+    /// The steps that the moves give over the burst, as a multiple of the steps without them.
+    pub fn net_gain(&self, workload: &Workload, moves: &[(MemberId, NodeId)]) -> f64 {
+        self.forecast(workload, moves).net_gain(self.transfer(moves).stall, self.burst)
+    }
+
     pub fn forecast(&self, workload: &Workload, moves: &[(MemberId, NodeId)]) -> Forecast {
-        let mut nodes = self.nodes();
-        let now = workload.pace(self.pool, self.links, &nodes).seconds;
-        moves.iter().for_each(|&(member, node)| nodes[self.position(member)] = node);
-        let then = workload.pace(self.pool, self.links, &nodes);
+        self.compare(workload, workload, moves)
+    }
+
+    /// The forecast for a job that also changes how it waits, from `before` to `after`.
+    pub fn compare(
+        &self,
+        before: &Workload,
+        after: &Workload,
+        moves: &[(MemberId, NodeId)],
+    ) -> Forecast {
+        let now = before.pace(self.pool, self.links, &self.nodes()).seconds;
+        let then = after.pace(self.pool, self.links, &self.nodes_after(moves));
         let unexplained = (1.0 - now).max(0.0);
         let gain = (now + unexplained) / (then.seconds + unexplained).max(1e-6);
         Forecast { gain, wide_area_bytes_per_hour: then.wide_area_bytes * gain * 3600.0 }
@@ -85,6 +109,12 @@ impl Situation<'_> {
 
     fn nodes(&self) -> Vec<NodeId> {
         self.map.seats().iter().map(|seat| seat.node).collect()
+    }
+
+    fn nodes_after(&self, moves: &[(MemberId, NodeId)]) -> Vec<NodeId> {
+        let mut nodes = self.nodes();
+        moves.iter().for_each(|&(member, node)| nodes[self.position(member)] = node);
+        nodes
     }
 
     pub(crate) fn position(&self, member: MemberId) -> usize {

@@ -79,6 +79,8 @@ pub struct Profile {
     pub cores: u32,
     /// Its collective calls and turns of receiving and accessing, since it started.
     pub meetings: u64,
+    /// Runs of completed sends to any peers with no send posted between them: its waits for sends.
+    pub send_turns: u64,
     pub peers: Vec<(MemberId, Peer)>,
     /// By a key that is the same on all members of the communicator, and on no other.
     pub groups: Vec<(u64, Group)>,
@@ -97,6 +99,9 @@ pub struct Profiler {
     collectives: u64,
     settlings: u64,
     meetings: u64,
+    send_turns: u64,
+    /// How many sends it had posted when the latest of those turns began.
+    send_turn: Option<u64>,
     peers: FxHashMap<MemberId, (Peer, Turns)>,
     groups: FxHashMap<u64, Group>,
 }
@@ -156,6 +161,7 @@ impl Profiler {
         let (peer, turns) = self.peers.entry(to).or_default();
         peer.collected.add(stamp);
         peer.send_turns += u64::from(turns.send.replace(self.sends) != Some(self.sends));
+        self.send_turns += u64::from(self.send_turn.replace(self.sends) != Some(self.sends));
     }
 
     /// The program learns that a receive is complete. An earlier moment, such as the match, only makes
@@ -221,6 +227,7 @@ impl Profiler {
             queued,
             cores: 1,
             meetings: self.meetings,
+            send_turns: self.send_turns,
             peers: busiest(peers, PEERS_MAX, |peer| {
                 peer.sent.count + peer.received.count + peer.access_turns
             }),

@@ -89,6 +89,7 @@ mod tests {
         let name = |node| pool.node(node).unwrap().name.as_str();
         let refit = |roomy_bytes: u64| {
             let situation = Situation {
+                burst: crate::BURST_USUAL,
                 pool: &pool,
                 map: &map,
                 links: &Links::new(Link { round_trip: Duration::ZERO, bytes_per_second: 1.0 }),

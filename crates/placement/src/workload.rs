@@ -27,6 +27,7 @@ pub struct Observation {
 pub struct Workload {
     pub(crate) work: Vec<Work>,
     pub(crate) bonds: Vec<Bond>,
+    pub(crate) confirmations: Vec<Confirmations>,
     events_min: Option<u64>,
     silent_ranks: usize,
 }
@@ -46,6 +47,25 @@ pub(crate) struct Bond {
     /// What would cross a link that parted the ranks.
     pub bytes: f64,
     waits: Vec<Waits>,
+    /// These are waits too, unless sends are buffered.
+    confirmations: Vec<Waits>,
+}
+
+/// A rank's waits for one peer to confirm its sends, as they add to its waits for other peers. A coupler
+/// that makes one blocking send after another waits for each in turn, and a halo exchange for all at once.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Confirmations {
+    pub rank: usize,
+    pub peer: usize,
+    waits: Waits,
+    /// For how many peers the rank waits at a time.
+    concurrency: f64,
+}
+
+impl Confirmations {
+    pub fn stall(&self, round_trip: f64, compute: f64) -> f64 {
+        self.waits.stall(round_trip, compute).max(0.0) / self.concurrency
+    }
 }
 
 /// Repeated waits for the network, and the work that overlaps them.
@@ -65,7 +85,8 @@ impl Waits {
 impl Bond {
     /// The time that the ranks would lose with a link between them, if they compute for `compute`.
     pub fn stall(&self, round_trip: f64, compute: f64) -> f64 {
-        self.waits.iter().map(|waits| waits.stall(round_trip, compute)).fold(0.0, f64::max)
+        let waits = self.waits.iter().chain(&self.confirmations);
+        waits.map(|waits| waits.stall(round_trip, compute)).fold(0.0, f64::max)
     }
 }
 
@@ -107,16 +128,29 @@ impl Observation {
             && usual > MEETINGS_A_SECOND_HARMLESS
     }
 
-    fn work(&self, contention: f64) -> Work {
+    /// With `is_crowded`, its node has fewer cores than its ranks have threads.
+    fn work(&self, contention: f64, is_crowded: bool) -> Work {
         let worked = self.share(|profile| profile.worked);
         let processor = self.share(|profile| profile.processor);
-        if processor > 1.2 {
+        let (core_seconds, seconds) = if processor > 1.2 {
             // Several threads compute, and at most one spun while the rank waited.
-            return Work { core_seconds: processor - (1.0 - worked), seconds_min: worked };
-        }
-        // On a crowded core the work clock also runs for others; on a free one, waits spin.
-        let core_seconds = (processor * contention).min(worked);
-        Work { core_seconds, seconds_min: core_seconds }
+            (processor - (1.0 - worked), worked)
+        } else {
+            // On a crowded core the work clock also runs for others; on a free one, waits spin.
+            let core_seconds = (processor * contention).min(worked);
+            (core_seconds, core_seconds)
+        };
+        // A team that has its cores shows how well it uses them. One that has not is given the benefit.
+        let team = f64::from(if is_crowded { self.after.cores.max(1) } else { 1 });
+        let seconds_min = if team > 1.0 { seconds.min(core_seconds / team) } else { seconds };
+        Work { core_seconds, seconds_min }
+    }
+
+    /// For how many peers' confirmations the rank waits at a time.
+    fn send_concurrency(&self) -> f64 {
+        let sides = self.after.peers.iter().filter_map(|(member, peer)| self.side(*member, peer));
+        let turns = self.after.send_turns.saturating_sub(self.before.send_turns).max(1);
+        (sides.map(|side| side.send_turns).sum::<f64>() / turns as f64).max(1.0)
     }
 
     fn flow(&self, before: Tally, after: Tally) -> Flow {
@@ -129,14 +163,16 @@ impl Observation {
     }
 
     /// The share of its time for which the rank waits for its own sends to be confirmed, given the round
-    /// trip to each peer that is in another domain. Waits for different peers are taken to overlap.
+    /// trip to each peer that is in another domain.
     pub fn confirmation_share(&self, round_trip: impl Fn(MemberId) -> Option<Duration>) -> f64 {
         let worked = self.share(|profile| profile.worked);
         let stall = |(member, peer): &(MemberId, Peer)| {
             let waits = confirmation_waits(&self.side(*member, peer)?)?;
             Some(waits.stall(round_trip(*member)?.as_secs_f64(), worked))
         };
-        self.after.peers.iter().filter_map(stall).fold(0.0, f64::max).min(1.0 - worked)
+        let stalls = || self.after.peers.iter().filter_map(stall).map(|stall| stall.max(0.0));
+        let in_turn = stalls().sum::<f64>() / self.send_concurrency();
+        stalls().fold(in_turn, f64::max).min(1.0 - worked)
     }
 
     /// The share of its time for which the rank sleeps outside MPI, as it does for a file.
@@ -190,15 +226,28 @@ impl Workload {
     /// takes a round trip to complete.
     pub fn new(pool: &Pool, map: &RankMap, observations: &[Observation], confirmed: bool) -> Self {
         let contention = contention(pool, map, observations);
+        let ranks = || map.seats().iter().map(|seat| seat.node).zip(observations);
+        let mut threads: BTreeMap<_, u32> = BTreeMap::new();
+        ranks()
+            .for_each(|(node, seen)| *threads.entry(node).or_default() += seen.after.cores.max(1));
+        let is_crowded = |node| pool.node(node).is_none_or(|at| threads[&node] > at.cores);
         let mut workload = Self {
-            work: observations.iter().map(|observation| observation.work(contention)).collect(),
+            work: ranks().map(|(node, seen)| seen.work(contention, is_crowded(node))).collect(),
             bonds: Vec::new(),
+            confirmations: Vec::new(),
             events_min: None,
             silent_ranks: observations.iter().filter(|observation| observation.is_silent()).count(),
         };
-        workload.add_pairs(map, observations, confirmed);
+        workload.add_pairs(map, observations);
         workload.add_groups(observations);
-        workload
+        if confirmed { workload } else { workload.buffered() }
+    }
+
+    /// The same program with `--sends buffered`.
+    pub fn buffered(mut self) -> Self {
+        self.confirmations.clear();
+        self.bonds.iter_mut().for_each(|bond| bond.confirmations.clear());
+        self
     }
 
     /// Whether the ranks were watched for several repeats of everything that they were seen to do.
@@ -215,15 +264,23 @@ impl Workload {
         self.events_min = Some(self.events_min.unwrap_or(u64::MAX).min(events as u64));
     }
 
-    fn add_pairs(&mut self, map: &RankMap, observations: &[Observation], confirmed: bool) {
+    fn add_pairs(&mut self, map: &RankMap, observations: &[Observation]) {
         let mut sides = Vec::new();
         for (rank, observation) in observations.iter().enumerate() {
+            let concurrency = observation.send_concurrency();
             for (member, peer) in &observation.after.peers {
                 let other = map.seats().binary_search_by_key(member, |seat| seat.member);
                 if let (Ok(other), Some(side)) = (other, observation.side(*member, peer))
                     && other != rank
                     && side.sent.count + side.received.count + side.access_turns > 0.0
                 {
+                    let waits = confirmation_waits(&side);
+                    self.confirmations.extend(waits.map(|waits| Confirmations {
+                        rank,
+                        peer: other,
+                        waits,
+                        concurrency,
+                    }));
                     sides.push(((rank.min(other), rank.max(other)), side));
                 }
             }
@@ -233,9 +290,8 @@ impl Workload {
             let ((low, high), a) = sides[0];
             let b = sides.get(1).map(|&(_, side)| side);
             let mut waits: Vec<Waits> = data_waits(&a, b.as_ref()).into_iter().collect();
-            if confirmed {
-                waits.extend(sides.iter().filter_map(|(_, side)| confirmation_waits(side)));
-            }
+            let confirmations =
+                sides.iter().filter_map(|(_, side)| confirmation_waits(side)).collect();
             let accessing =
                 sides.iter().map(|(_, side)| side).filter(|side| side.access_turns > 0.0);
             waits.extend(
@@ -246,7 +302,13 @@ impl Workload {
             );
             let bytes = sides.iter().map(|(_, side)| side.bytes / side.seconds).sum();
             self.saw(a.sent.count.max(a.received.count).max(a.access_turns));
-            self.bonds.push(Bond { ranks: vec![low, high], collective: false, bytes, waits });
+            self.bonds.push(Bond {
+                ranks: vec![low, high],
+                collective: false,
+                bytes,
+                waits,
+                confirmations,
+            });
         }
     }
 
@@ -270,7 +332,13 @@ impl Workload {
                 self.saw(calls);
                 // A call crosses once, in both directions at the same time.
                 let waits = vec![Waits { round_trips: rate / size / 2.0, overlap: 0.0 }];
-                self.bonds.push(Bond { ranks, collective: true, bytes: 2.0 * bytes / size, waits });
+                self.bonds.push(Bond {
+                    ranks,
+                    collective: true,
+                    bytes: 2.0 * bytes / size,
+                    waits,
+                    confirmations: Vec::new(),
+                });
             }
         }
     }

@@ -12,7 +12,7 @@ use crate::{HostId, NodeId, stored};
 /// The most ranks of one job on one node, whose shared memory has a place for each.
 pub const NODE_RANKS_MAX: usize = 2047;
 
-/// The part of a job that never changes.
+/// The part of a job that never changes, but for its mode of sending.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobSpec {
     pub name: String,

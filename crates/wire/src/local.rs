@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::direct::{KeyRequest, KeyScope, Secret};
 use crate::{
-    AttemptId, Change, DomainId, Epoch, JobId, MemberId, Program, RankMap, RankSettings, Timeline,
-    WorldId,
+    AttemptId, Change, DomainId, Epoch, JobId, MemberId, Program, RankMap, RankSettings, SendMode,
+    Timeline, WorldId,
 };
 
 /// The environment variable that holds a process's [`Ticket`], as [`Ticket::to_text`] writes it.
@@ -209,6 +209,8 @@ pub struct Notice {
     pub drained: Epoch,
     /// Nobody needs this rank any more: `MPI_Finalize` may return, and a leaver may exit.
     pub dismissed: bool,
+    /// Replaces the mode that the rank was welcomed with.
+    pub sends: Option<SendMode>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -58,7 +58,7 @@ pub async fn watch(mesh: Mesh, job: watch::Receiver<Arc<Job>>, files: Server) {
             told_of_sends = true;
             eprintln!(
                 "causeway: note: {rank} waiting for another domain to confirm its sends. \
-                 Post more sends before waiting for them, or run with --sends buffered"
+                 Post more sends before waiting for them, or use `causeway set JOB --sends buffered`"
             );
         }
         if !told_of_files && let Some(rank) = worst(|waits| waits.files, FILES_SHARE) {

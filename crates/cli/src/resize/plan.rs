@@ -8,12 +8,15 @@ use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap};
 
 use super::ranks::Ranks;
 use super::scene::Scene;
-use super::{Command, refuse};
+use super::{Command, Grow, refuse};
 
 /// The default deadline is this, plus a multiple of the forecast stall that suits a link far slower
 /// than the one assumed.
 pub const DEADLINE_BASE: Duration = Duration::from_secs(30);
 const DEADLINE_STALLS: u32 = 20;
+
+/// Buffered sends give up a promise, so they are suggested only if they open a plan this much faster.
+const BUFFERED_GAIN_MIN: f64 = 1.25;
 
 pub type Moves = Vec<(MemberId, NodeId)>;
 
@@ -38,7 +41,7 @@ impl Plan {
             return refuse(scene.silence(node));
         }
         match command {
-            Command::Grow(grow) => Self::grow(scene, &grow.nodes, grow.spread).await,
+            Command::Grow(grow) => Self::grow(scene, &grow.nodes, grow).await,
             Command::Shrink { nodes, .. } => shrink(scene, nodes).await,
             Command::Move { moves, .. } => ordered(scene, moves).await,
             Command::Join { ranks, .. } => {
@@ -52,9 +55,13 @@ impl Plan {
         }
     }
 
-    pub async fn grow(scene: &Scene<'_>, shares: &[Share], spreads: bool) -> anyhow::Result<Self> {
+    pub async fn grow(scene: &Scene<'_>, shares: &[Share], request: &Grow) -> anyhow::Result<Self> {
         let offered = fits(scene.pool.offered(scene.job.map(), shares))?;
-        if spreads { spread(scene, offered).await } else { grow(scene, offered).await }
+        if request.spread {
+            spread(scene, offered).await
+        } else {
+            grow(scene, offered, request.burst).await
+        }
     }
 
     pub fn of(scene: &Scene, change: Change) -> anyhow::Result<Self> {
@@ -179,9 +186,14 @@ async fn spread(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan>
     Ok(ranks.plan(moves)?.offering(&offered))
 }
 
-async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
+async fn grow(
+    scene: &Scene<'_>,
+    offered: Vec<NodeId>,
+    burst: Option<Duration>,
+) -> anyhow::Result<Plan> {
     let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
-    let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, true).await?;
+    let mut ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, true).await?;
+    ranks.burst = burst.unwrap_or(ranks.burst);
     let Some(workload) = &ranks.workload else {
         return refuse(
             "a rank gave no profile: it is stopped, or has not called MPI_Init; try again, or pass --spread",
@@ -196,7 +208,23 @@ async fn grow(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
     });
     let plan = ranks.plan(moves)?;
     let gain = plan.forecast.map_or(1.0, |forecast| forecast.gain);
-    if gain < GAIN_MIN {
+    if let Some(buffered) =
+        ranks.gain_if_buffered(&usable).filter(|&other| other > gain.max(1.0) * BUFFERED_GAIN_MIN)
+    {
+        eprintln!(
+            "causeway: note: after `causeway set {} --sends buffered` a plan would run {buffered:.2} times as fast, not {gain:.2}. \
+             A small send then completes before it has arrived, so it can succeed at the start of a cut",
+            scene.options.job
+        );
+    }
+    let net_gain = plan.forecast.map_or(1.0, |at| at.net_gain(plan.transfer.stall, ranks.burst));
+    if gain >= GAIN_MIN && net_gain < GAIN_MIN {
+        return refuse(format!(
+            "the job would run {gain:.2} times as fast, but stand still for {:.1} s each way, so over {} it would make {net_gain:.2} times the steps; give a longer --for",
+            plan.transfer.stall.as_secs_f64(),
+            humantime::format_duration(ranks.burst)
+        ));
+    } else if gain < GAIN_MIN {
         let cause = match ranks.obstacle(|_| true) {
             Some(obstacle) if spread_gain >= GAIN_MIN => obstacle,
             _ if spread_gain >= GAIN_MIN => {

@@ -1,8 +1,9 @@
 //! What a job's ranks and their possible targets said of themselves, and the plan for given moves.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use causeway_placement::{Cargo, Links, Node, Situation, Workload};
+use causeway_placement::{BURST_USUAL, Cargo, Links, Node, Situation, Workload};
 use causeway_snapshot::Survey;
 use causeway_wire::{Change, MemberId, NodeId};
 use futures::FutureExt;
@@ -17,6 +18,7 @@ pub struct Ranks<'a> {
     links_hoped: Links,
     pub surveys: Vec<Survey>,
     pub workload: Option<Workload>,
+    pub burst: Duration,
     free_bytes: BTreeMap<NodeId, u64>,
 }
 
@@ -38,7 +40,7 @@ impl<'a> Ranks<'a> {
         let workload = if watch { scene.watch().await? } else { None };
         let (links, links_hoped) =
             (scene.link_model(LINK_ASSUMED).await, scene.link_model(LINK_HOPED).await);
-        Ok(Self { scene, links, links_hoped, surveys, workload, free_bytes })
+        Ok(Self { scene, links, links_hoped, surveys, workload, burst: BURST_USUAL, free_bytes })
     }
 
     pub fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
@@ -48,10 +50,20 @@ impl<'a> Ranks<'a> {
             pool: &self.scene.pool,
             map: self.scene.job.map(),
             links: &self.links,
+            burst: self.burst,
             cargo: &self.surveys.iter().map(cargo).collect::<Vec<_>>(),
             runs_on: &|rank, node| self.scene.can_run(node, &self.surveys[rank]),
             // A node that did not say is left to judge for itself, before any rank stops.
             free_bytes: &|node| self.free_bytes.get(&node).copied().unwrap_or(u64::MAX),
+        })
+    }
+
+    /// The gain of the best plan on `usable`, if the job were switched to `--sends buffered`.
+    pub fn gain_if_buffered(&self, usable: &[&Node]) -> Option<f64> {
+        let workload = self.workload.as_ref()?;
+        let buffered = workload.clone().buffered();
+        self.consider(|situation| {
+            Some(situation.compare(workload, &buffered, &situation.plan(&buffered, usable)?).gain)
         })
     }
 

@@ -56,7 +56,7 @@ pub async fn gather(
         Scene::look(client, client.job(&job.id().to_string()).await?, &grow.options, &named)
             .await?;
     scene.pool = scene.pool.with(stopped_nodes(&scene.domains, fleets));
-    let plan = Plan::grow(&scene, &shares, grow.spread).await?;
+    let plan = Plan::grow(&scene, &shares, grow).await?;
     let needed = plan.offer.iter().filter(|&&node| is_stopped(&scene.pool, node));
     let needed = NodeList::new(needed.map(|&node| (node, scene.node_name(node).to_owned())));
     if grow.options.dry_run {

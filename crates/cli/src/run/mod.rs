@@ -36,11 +36,12 @@ use causeway_mesh::Cluster;
 use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode, codec};
 use clap::Parser;
 pub use hydra::as_mpiexec;
+pub use options::Sends;
 
 use crate::{Arguments, Globals};
 use console::Console;
 use daemon::{Daemon, Duty};
-use options::{Options, Part, Sends};
+use options::{Options, Part};
 use protection::Protector;
 use supervise::Signals;
 use tenure::Tenure;
@@ -207,10 +208,7 @@ async fn run(
     };
     let console = Console::start(client.mesh(), context, files.clone(), tenure);
 
-    let sends = match options.sends {
-        Sends::Confirmed => SendMode::Confirmed,
-        Sends::Buffered => SendMode::Buffered,
-    };
+    let sends = SendMode::from(options.sends);
     let spec = JobSpec {
         snapshots: options.snapshots,
         allocation,

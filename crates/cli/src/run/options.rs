@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use causeway_mover::Cpu;
 use causeway_placement::{RANKS_MAX, Share};
-use causeway_wire::SnapshotPolicy;
+use causeway_wire::{SendMode, SnapshotPolicy};
 use clap::Parser;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
@@ -82,6 +82,15 @@ pub enum Sends {
     Confirmed,
     /// A small one at once, until the link is seen to be down
     Buffered,
+}
+
+impl From<Sends> for SendMode {
+    fn from(sends: Sends) -> Self {
+        match sends {
+            Sends::Confirmed => Self::Confirmed,
+            Sends::Buffered => Self::Buffered,
+        }
+    }
 }
 
 /// One program of the job.

@@ -30,6 +30,7 @@ impl<B: Buffer> Delivery<B> {
 
     /// Takes a notice, after the epochs that it speaks of.
     pub fn on_notice(&mut self, now: Duration, notice: &Notice) {
+        self.common.settings.sends = notice.sends.unwrap_or(self.common.settings.sends);
         if self.placement.on_notice(notice) {
             self.locate_pairs(now);
         }

@@ -108,6 +108,12 @@ impl Coordinator {
             Request::Console(id, request) => {
                 self.with_job(*id, |this, job| this.serve_console(held, job, request))
             }
+            Request::SetSends(id, mode) => self.with_job(*id, |this, job| {
+                if job.ending().is_some() {
+                    return Some(Reply::Error(Misfit::Ending.to_string()));
+                }
+                this.log_unless(job.spec().settings.sends == *mode, job, Event::SetSends(*mode))
+            }),
             Request::Protect(id, request) => {
                 self.with_job(*id, |this, job| this.protect(held, job, request))
             }

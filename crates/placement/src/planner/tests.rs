@@ -1,8 +1,6 @@
 //! Programs are played through real profilers, in virtual time, and then planned.
 
-use std::time::Duration;
-
-use causeway_wire::{Change, DomainId};
+use causeway_wire::Change;
 
 use super::*;
 use crate::testing::{layout, pool, start, words};
@@ -79,17 +77,18 @@ struct Case {
     pool: Pool,
     map: RankMap,
     cargo: Vec<Cargo>,
+    burst: Duration,
 }
 
 impl Case {
     fn new(nodes: &[u32], on: &str, size: u32) -> Self {
         let pool = pool(nodes, 1);
         let cargo = vec![Cargo { bytes: 20_000_000, movable: true }; size as usize];
-        Self { map: start(&pool, on, size), pool, cargo }
+        Self { map: start(&pool, on, size), pool, cargo, burst: BURST_USUAL }
     }
 
     fn resize(&self, workload: &Workload, offer: &str, release: &str) -> Option<(RankMap, f64)> {
-        let Self { pool, map, cargo } = self;
+        let Self { pool, map, cargo, burst } = self;
         let links =
             Links::new(Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 });
         let situation = Situation {
@@ -97,6 +96,7 @@ impl Case {
             map,
             links: &links,
             cargo,
+            burst: *burst,
             runs_on: &|_, _| true,
             free_bytes: &|_| u64::MAX,
         };
@@ -290,4 +290,60 @@ fn ten_thousand_ranks_with_halos_are_planned() {
         (0..10_000).all(|rank| domain(rank) == domain(rank % 2) && domain(rank) != DomainId::HOME)
     );
     assert!(gain > 4.5, "{gain}");
+}
+
+#[test]
+fn a_coupler_waits_for_its_blocking_sends_in_turn_and_a_halo_for_all_at_once() {
+    let case = Case::new(&[9, 8], "home", 9);
+    let sender = |is_blocking: bool| {
+        watch(&case, 1, |rank, actor| {
+            actor.compute(60);
+            for peer in (1..9).filter(|_| rank == 0) {
+                actor.send(peer);
+                if is_blocking {
+                    actor.profiler.send_collected(MemberId(peer as u32), || actor.now);
+                }
+            }
+            for peer in (1..9).filter(|_| rank == 0 && !is_blocking) {
+                actor.profiler.send_collected(MemberId(peer), || actor.now);
+            }
+        })
+    };
+    let links = Links::new(Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 });
+    let east = case.pool.nodes().iter().filter(|node| node.id.domain() != DomainId::HOME);
+    let apart: Vec<_> =
+        [case.map.seats()[0].node].into_iter().chain(east.map(|at| at.id)).collect();
+    let slowdown = |workload: Workload| workload.pace(&case.pool, &links, &apart).seconds.round();
+
+    assert_eq!(slowdown(sender(true)), 9.0);
+    assert_eq!(slowdown(sender(false)), 2.0);
+    assert_eq!(slowdown(sender(true).buffered()), 1.0);
+}
+
+#[test]
+fn teams_that_share_cores_gain_from_nodes_with_cores_for_every_thread() {
+    let pool = pool(&[1, 2], 4);
+    let case = Case { map: start(&pool, "home", 2), pool, ..Case::new(&[1, 2], "home", 2) };
+    // Each of two ranks is always at work, and gets two of the node's four cores.
+    let team_of = |cores| {
+        let second = Duration::from_secs(1);
+        let after = crate::Profile {
+            now: second,
+            worked: second,
+            processor: 2 * second,
+            cores,
+            ..Default::default()
+        };
+        let seen = Observation { before: Default::default(), after };
+        Workload::new(&case.pool, &case.map, &[seen.clone(), seen], true)
+    };
+    assert_eq!(case.resize(&team_of(4), "east", "").unwrap().1, 2.0);
+    assert_eq!(case.resize(&team_of(2), "east", "").unwrap().1, 1.0);
+}
+
+#[test]
+fn a_stall_counts_twice_against_a_short_burst() {
+    let forecast = Forecast { gain: 2.0, wide_area_bytes_per_hour: 0.0 };
+    let net = |burst| forecast.net_gain(Duration::from_secs(100), Duration::from_secs(burst));
+    assert_eq!([net(100), net(400), net(2000)], [0.0, 1.0, 1.8]);
 }
