@@ -2,11 +2,12 @@
 
 import json
 import random
-from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache
+from itertools import pairwise
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -30,6 +31,10 @@ class Entry(NamedTuple):
     @property
     def values(self) -> list[int]:
         return [int(word) for word in self.words]
+
+    @property
+    def domain(self) -> str:
+        return self.node.split("-")[0]
 
     def __str__(self) -> str:
         return f"client {self.client} on {self.node} at {self.time:.3f}: {self.kind} {' '.join(self.words)[:200]}"
@@ -71,6 +76,14 @@ class Record:
         )
 
 
+def stays(log: list[Entry]) -> list[tuple[str, float, float]]:
+    """Each domain that a client was in, from its last record before that to its first one after."""
+    moves = [(before, after) for before, after in pairwise(log) if before.domain != after.domain]
+    domains = [log[0].domain] + [after.domain for _, after in moves]
+    earliest, latest = [before.time for before, _ in moves], [after.time for _, after in moves]
+    return list(zip(domains, [-inf, *earliest], [*latest, inf], strict=True))
+
+
 class Facts:
     """A record, with the look-ups that several rules need."""
 
@@ -99,7 +112,7 @@ class Facts:
             for call, step, first, size in (entry.values for entry in self.of["call"])
             if step in self.worlds
         }
-        self.times = {client: [entry.time for entry in log] for client, log in self.logs.items()}
+        self.stays = {client: stays(log) for client, log in self.logs.items()}
         self.cuts = [fault for fault in self.faults if "certain_until" in fault]
         self.members: dict[int, str] = {}
         for entry in self.of["barrier"]:
@@ -132,8 +145,7 @@ class Facts:
 
     def domains(self, client: int, began: float, ended: float) -> set[str]:
         """Where a client may have been between these times."""
-        first, last = bisect_right(self.times[client], began) - 1, bisect_left(self.times[client], ended)
-        return {entry.node.split("-")[0] for entry in self.logs[client][max(first, 0) : last + 1]}
+        return {domain for domain, earliest, latest in self.stays[client] if earliest < ended and began < latest}
 
     def cut_between(self, one: int, other: int, began: float, ended: float) -> dict[str, Any] | None:
         """A cut that certainly parted two clients from the first time to the second, or else to its own end."""
