@@ -7,8 +7,11 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
-use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
+
+use super::tree::Tree;
 
 const PAGE_BYTES: u64 = 4096;
 
@@ -44,6 +47,17 @@ impl NfsCache {
         self.streak = start..write.end;
         start <= write.start - write.start % PAGE_BYTES
             && (write.end.is_multiple_of(PAGE_BYTES) || write.end >= cached_size)
+    }
+}
+
+/// An NFS client believes its cached names, and the lack of one, for up to a minute unless it sees the directory's
+/// times change. So this asks the server about a served directory, and each on the way to it.
+pub fn refresh_names(tree: &Tree, directory: &Path) {
+    let served: Vec<_> = directory.ancestors().take_while(|&above| tree.holds(above)).collect();
+    let open = |path: &&Path| tree.open(path.as_os_str(), OFlags::PATH, Mode::empty()).ok();
+    for directory in served.iter().rev().map_while(open) {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+        let _ = rustix::fs::statx(directory, "", flags, StatxFlags::CTIME | StatxFlags::MTIME);
     }
 }
 

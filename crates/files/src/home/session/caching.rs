@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use super::Session;
 use crate::descriptors::{path_of, reopen};
 use crate::home::undoing::Admission;
-use crate::home::{Home, calls};
+use crate::home::{Home, calls, nfs};
 use crate::protocol::{
     Absence, Answer, Call, Digest, POSTPONED, Request, Stat, Target, VERIFIED_BYTES_MAX,
     inode_number,
@@ -29,6 +29,14 @@ impl Session {
         admission: &Admission,
         request: Request,
     ) -> io::Result<Answer> {
+        let looked_in = match &request {
+            Request::Inside { directory, .. } => Some(Path::new(directory)),
+            Request::LookUp { path, .. } | Request::Verify { target: Target::Path(path), .. } => {
+                Path::new(path).parent()
+            }
+            _ => None,
+        };
+        looked_in.inspect(|directory| nfs::refresh_names(&home.tree, directory));
         let request = match request {
             Request::Inside { directory, number, request } => {
                 home.directories.check(&home.tree, &directory, number)?;
