@@ -1,5 +1,7 @@
 # Served files, held against POSIX
 
+Damaged files, mappings and `fstat` have since been dealt with otherwise: see [the order of writes](order-of-writes.md).
+
 ## The problem
 
 The mount passed its tests, which wrote, read and renamed one call after another. Reading it against the kernel's

@@ -1,5 +1,7 @@
 # Files from afar
 
+Later work changed when a call waits: see [the order of writes](order-of-writes.md) and [leases](file-leases.md).
+
 ## The problem
 
 A moved rank holds logs and output files open, and opens thousands more. Its new node has no such
