@@ -53,6 +53,11 @@ fn what_was_written_before_finalize_is_there_after_it() {
 }
 
 #[test]
+fn only_one_rank_gets_a_name_for_which_all_race() {
+    holds("claims");
+}
+
+#[test]
 fn names_that_were_made_moved_or_removed_before_a_barrier_are_so_after_it() {
     holds("names");
 }

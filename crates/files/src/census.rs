@@ -19,13 +19,19 @@ pub struct Census {
 pub struct Family(u32);
 
 impl Family {
-    /// A tile has two short numbers, which count as one.
+    /// What stands for these names, in the directory of this inode, among the inodes that have leases.
+    pub fn key(self, directory: u64) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one((directory, self))
+    }
+
+    /// A tile has two short numbers of one width, which count as one.
     pub fn of(name: &OsStr) -> Self {
         const TILE_DIGITS_MAX: usize = 3;
         let runs = name.as_encoded_bytes().rsplit(|byte| !byte.is_ascii_digit());
         let mut numbers = runs.filter(|run| !run.is_empty());
         let last = numbers.next();
-        Self(hash((last, numbers.next().filter(|run| run.len() <= TILE_DIGITS_MAX))))
+        let width = last.map(<[u8]>::len).filter(|&width| width <= TILE_DIGITS_MAX);
+        Self(hash((last, numbers.next().filter(|run| Some(run.len()) == width))))
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use causeway_wire::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::census::Census;
+use crate::census::{Census, Family};
 use crate::programs::Cargo;
 use crate::sight::{Finding, Query};
 use crate::watchlist::Touch;
@@ -225,6 +225,14 @@ pub enum Request {
     Lease {
         handle: Handle,
         kind: LeaseKind,
+    },
+    /// As an exclusive `Lease`, on adding these names. The handle only names the lease.
+    LeaseFamily {
+        handle: Handle,
+        directory: OsString,
+        /// As in `Inside`, unless it is a root.
+        number: Option<u64>,
+        family: Family,
     },
     /// Gives a lease back. Closing its handle does so too.
     Return(Handle),

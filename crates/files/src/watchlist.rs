@@ -16,6 +16,7 @@ use causeway_watch::{Call, Found};
 use causeway_wire::{JobId, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::census::Family;
 use crate::protocol::{LeaseKind, MountRequest};
 use crate::remote::caller;
 
@@ -41,6 +42,16 @@ pub struct Touch {
 }
 
 impl Touch {
+    pub(crate) fn of_new_name(
+        path: &Path,
+        inode_of: impl FnOnce(&Path) -> Option<u64>,
+    ) -> Option<Self> {
+        Some(Self {
+            inode: Family::of(path.file_name()?).key(inode_of(path.parent()?)?),
+            changes: true,
+        })
+    }
+
     pub(crate) fn clashes_with(self, lease: LeaseKind) -> bool {
         self.changes || lease == LeaseKind::Exclusive
     }
@@ -134,7 +145,15 @@ impl LeaseGuard {
             Call::Execute(_) => Vec::new(),
             Call::Hidden(_) => list.change_of_all(),
         };
-        for touch in touches.into_iter().filter(|&touch| list.bars(touch)) {
+        let added = match call {
+            Call::Create(path) | Call::Rename { to: path, .. } | Call::Link { to: path, .. } => {
+                Touch::of_new_name(path, |directory| {
+                    Some(Found::at(directory.into()).ok()?.stat.stx_ino)
+                })
+            }
+            _ => None,
+        };
+        for touch in touches.into_iter().chain(added).filter(|&touch| list.bars(touch)) {
             // The agent may be restarting.
             while self.recall(touch).is_err() {
                 std::thread::sleep(RETRY_DELAY);

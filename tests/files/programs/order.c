@@ -123,6 +123,24 @@ static void shared_log(void) {
     }
 }
 
+/* Each rank in turn has long been the only one to make such names, when all race for the next. */
+static void claims(void) {
+    for (int turn = 0; turn < size; turn++) {
+        char name[32];
+        for (int count = 0; rank == turn && count < 60; count++, usleep(10000))
+            sprintf(name, "own-%04d.%d", count, turn), REQUIRE(close(open(name, O_WRONLY | O_CREAT | O_EXCL, 0644)) == 0);
+        meet();
+        sprintf(name, "raced-0000.%d", turn);
+        REQUIRE(access(name, F_OK) == -1);
+        meet();
+        /* The holder asks last, but from what it knew before. */
+        if (rank == turn) REQUIRE(access("absent", F_OK) == -1), access("absent-too", F_OK), usleep(turn % 2 * 100000);
+        int winners = close(open(name, O_WRONLY | O_CREAT | O_EXCL, 0644)) == 0;
+        MPI_Allreduce(MPI_IN_PLACE, &winners, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+        REQUIRE(winners == 1);
+    }
+}
+
 /* No message tells of the new contents, only a file that is made after them. */
 static void flag_file(void) {
     for (int turn = 0; turn < size; turn++) {
@@ -259,7 +277,7 @@ int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
-        CASE(long_read), CASE(shared_log), CASE(flag_file),
+        CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims),
         CASE(renamed_directory), CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);

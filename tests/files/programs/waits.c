@@ -18,15 +18,16 @@ static double began;
 
 static void meet(void) { MPI_Barrier(MPI_COMM_WORLD); }
 
-/* Each file is looked for, written under another name and renamed. After a message all are read, and half removed. */
+/* Each file is looked for, written under another name (most with `O_EXCL`) and renamed.
+ * After a message all are read, and half removed. */
 static void small_files(void) {
     static int field[3000];
     char name[32], draft[32];
     struct stat status;
     for (int number = 0; number < COUNT; number++) {
-        sprintf(name, "field.%d.%d", number, rank), sprintf(draft, "draft.%d.%d", number, rank);
+        sprintf(name, "field.%d.%d", number, rank), sprintf(draft, "draft.%04d.%d", number, rank);
         REQUIRE(stat(name, &status) == -1);
-        FILE *file = fopen(draft, "w");
+        FILE *file = fopen(draft, number < COUNT / 10 ? "w" : "wx");
         field[2999] = number;
         REQUIRE(fwrite(field, sizeof field, 1, file) == 1 && fclose(file) == 0 && rename(draft, name) == 0);
     }

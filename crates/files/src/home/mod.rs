@@ -273,6 +273,7 @@ fn is_awaited(request: &Request) -> bool {
             | Request::Look(_)
             | Request::Verify { .. }
             | Request::Lease { .. }
+            | Request::LeaseFamily { .. }
             | Request::Return(_)
     );
     !is_beside && !request.is_deferred()

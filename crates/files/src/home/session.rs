@@ -181,6 +181,7 @@ impl Session {
             | Request::LookUp { .. }
             | Request::Verify { .. }
             | Request::Lease { .. }
+            | Request::LeaseFamily { .. }
             | Request::Postponed => return Err(Errno::INVAL.into()),
         }
         Ok(Answer::Done)

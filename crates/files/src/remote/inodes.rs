@@ -9,10 +9,13 @@ use causeway_fence::{Fence, Horizon, Stamp};
 use fuser::INodeNo;
 
 use super::extents::Extents;
+use super::families::Standing;
 use super::knowledge::{Knowledge, TRUST_TIME};
 use super::leases::Leasing;
 use super::mappings::Twin;
 use super::names::Names;
+use super::opening::Reopening;
+use crate::census::Family;
 use crate::protocol::{Handle, Stat, Target};
 
 /// For the contents of all files of a volume. Most of it is shared with writes that are on their way.
@@ -61,6 +64,8 @@ pub struct Inode {
     pub leasing: Leasing,
     pub twin: Option<Twin>,
     pub names: Names,
+    pub families: HashMap<Family, Standing>,
+    pub reopening: Reopening,
     /// For a symbolic link, with the time of the last change that they belong to.
     pub link_contents: Option<(std::time::Duration, Bytes)>,
 }

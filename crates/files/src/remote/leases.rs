@@ -13,7 +13,7 @@ use fuser::INodeNo;
 use super::inodes::Inode;
 use super::knowledge::TRUST_TIME;
 use super::volume::{State, Volume};
-use crate::protocol::{Answer, Handle, LeaseKind, Request};
+use crate::protocol::{Handle, LeaseKind, Request};
 
 /// Between two requests that home has to check with its own nodes, and after a refusal.
 const PENDING_DELAY: Duration = Duration::from_millis(100);
@@ -68,7 +68,11 @@ impl Volume {
         leasing.is_seeking = true;
         let (volume, handle) = (self.clone(), leasing.held.map_or(handle, |lease| lease.handle));
         self.runtime.spawn(async move {
-            let lease = volume.negotiate(number, handle, kind).await;
+            let (holder, lease) = (volume.clone(), move |since| Lease { handle, kind, since });
+            let take = move |since| holder.take_lease(number, lease(since));
+            let is_open = || volume.state().files.contains_key(&handle);
+            let lease =
+                volume.negotiate(Request::Lease { handle, kind }, is_open, take).await.map(lease);
             if let Some(inode) = volume.state().inodes.find(number) {
                 inode.leasing.is_seeking = false;
             }
@@ -78,29 +82,25 @@ impl Volume {
         });
     }
 
-    /// Gives the lease once it is held, or nothing when it is time to try again.
-    async fn negotiate(
-        self: &Arc<Self>,
-        number: INodeNo,
-        handle: Handle,
-        kind: LeaseKind,
-    ) -> Option<Lease> {
+    /// Asks for a lease while it `is_wanted`. Gives the time from which it is held, or nothing when it is time
+    /// to try again. `take` runs before the next reply, which may recall the lease.
+    pub async fn negotiate(
+        &self,
+        request: Request,
+        is_wanted: impl Fn() -> bool,
+        take: impl FnOnce(Stamp) + Clone + Send + 'static,
+    ) -> Option<Stamp> {
         loop {
             // A file that is closed again soon is not worth home's trouble.
             tokio::time::sleep(PENDING_DELAY).await;
-            self.state().files.get(&handle)?;
-            let (volume, lease) =
-                (self.clone(), Lease { handle, kind, since: self.asking().stamp });
+            is_wanted().then_some(())?;
+            let (take, since) = (take.clone(), self.asking().stamp);
             let (answered, answer) = tokio::sync::oneshot::channel();
-            // The lease must be in place before the next reply, which may recall it.
-            self.session.call(Request::Lease { handle, kind }, move |outcome| {
-                if let Ok(Answer::Done) = outcome {
-                    volume.take_lease(number, lease);
-                }
-                let _ = answered.send(outcome);
+            self.session.call(request.clone(), move |outcome| {
+                let _ = answered.send(outcome.map(|_| take(since)));
             });
             match answer.await.ok()? {
-                Ok(_) => return Some(lease),
+                Ok(()) => return Some(since),
                 Err(libc::EINPROGRESS) => {}
                 Err(_) => break,
             }

@@ -76,6 +76,11 @@ impl Volume {
         let (before, wants_census) = (names.last_known(&name), names.wants_census(&name));
         if let Some(number) = before {
             self.verify_from(&mut state, number, asked);
+            state
+                .inodes
+                .find(number)
+                .into_iter()
+                .for_each(|inode| self.open_ahead(inode, number, asked));
         }
         drop(state);
         let request = Request::LookUp { path: path.into(), wants_census };

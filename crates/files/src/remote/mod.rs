@@ -3,6 +3,7 @@
 mod agent;
 pub(crate) mod caller;
 mod extents;
+mod families;
 mod filesystem;
 mod following;
 mod inodes;

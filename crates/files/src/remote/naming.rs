@@ -3,13 +3,14 @@
 use std::ffi::OsStr;
 use std::sync::Arc;
 
-use causeway_fence::Horizon;
+use causeway_fence::{Horizon, Stamp};
 use fuser::{Generation, INodeNo, ReplyIoctl};
 
 use super::knowledge::Knowledge;
 use super::names::Finding;
 use super::replies::errno;
 use super::volume::{State, Volume};
+use crate::census::Family;
 use crate::protocol::{
     Answer, Handle, NewMode, Outcome, Request, Stat, inode_number, now_since_1970,
 };
@@ -82,7 +83,11 @@ impl Volume {
         let mut state = self.state();
         let finding = state.inodes.get(parent).names.find(name, horizon);
         let device = self.device_for(&mut state, (parent, name));
-        let may_race = flags as i32 & libc::O_EXCL != 0;
+        let is_exclusive = flags as i32 & libc::O_EXCL != 0;
+        let found =
+            if let Finding::Absent(asked) = finding { asked.stamp } else { Stamp::default() };
+        let may_race =
+            is_exclusive && !self.has_family(&mut state, parent, Family::of(name), found);
         let (Finding::Absent(absent), Some(device), false) = (finding, device, may_race) else {
             let (request, name) = (request(None), name.to_owned());
             drop(state);
@@ -97,7 +102,7 @@ impl Volume {
                         &volume.session.fence,
                     );
                     let inode = state.inodes.found(path, &opened.stat);
-                    (inode.parent, inode.is_own) = (Some(parent), may_race);
+                    (inode.parent, inode.is_own) = (Some(parent), is_exclusive);
                     let generation = Generation(inode.generation);
                     volume.opened(&mut state, (handle, flags), opened, asked);
                     then(Ok((opened.stat, generation, handle)));

@@ -11,7 +11,7 @@ use causeway_fence::Horizon;
 use fuser::INodeNo;
 
 use super::inodes::Inode;
-use super::knowledge::{Asked, Knowledge};
+use super::knowledge::{Asked, Knowledge, TRUST_TIME};
 use super::volume::{State, Volume};
 use crate::protocol::{Answer, Handle, NewMode, Opened, Request, Stat, Target};
 
@@ -24,6 +24,15 @@ pub struct Successor {
     flags: u32,
     handle: Handle,
     stat: Stat,
+}
+
+/// For a file that a program opens again and again, such as its forcing.
+#[derive(Default)]
+pub struct Reopening {
+    /// Those of its last open that waited for home, unless that has been repeated in vain.
+    flags: Option<u32>,
+    /// A handle that was opened beside the lookup.
+    ready: Option<(Handle, u32, Opened, Asked)>,
 }
 
 /// The bits of `access` that an open with these flags needs.
@@ -61,6 +70,14 @@ impl Volume {
         let (inode, handle) = (state.inodes.get(number), self.session.new_handle());
         if self.open_at_once(self.horizon(thread), inode, number, (handle, flags)) {
             state.add_file(number, handle, flags);
+            return then(Ok(handle));
+        }
+        inode.reopening.flags = (!truncates(flags)).then_some(flags);
+        let fits = |&mut (_, ready, _, asked): &mut (Handle, u32, Opened, Asked)| {
+            ready == flags && asked.is_current(self.horizon(thread))
+        };
+        if let Some((handle, _, opened, asked)) = inode.reopening.ready.take_if(fits) {
+            self.opened(&mut state, (handle, flags), opened, asked);
             return then(Ok(handle));
         }
         if truncates(flags) {
@@ -132,6 +149,36 @@ impl Volume {
             }
         });
         true
+    }
+
+    /// Goes beside a lookup of a file, so that the open which is likely to follow needs no round trip.
+    pub fn open_ahead(self: &Arc<Self>, inode: &mut Inode, number: INodeNo, asked: Asked) {
+        let Some(flags) = inode.reopening.flags.take() else { return };
+        let (volume, handle) = (self.clone(), self.session.new_handle());
+        let target = Target::Path(inode.path.clone().into());
+        self.session.call(Request::Open { target, handle, flags }, move |outcome| {
+            let Ok(Answer::Opened(opened)) = outcome else { return };
+            let mut state = volume.state();
+            let inode = state.inodes.find(number).filter(|_| opened.stat.number() == number.0);
+            let place =
+                inode.map(|inode| &mut inode.reopening.ready).filter(|ready| ready.is_none());
+            match place {
+                Some(place) => *place = Some((handle, flags, opened, asked)),
+                None => return volume.session.call(Request::Close(handle), drop),
+            }
+            drop(state);
+            volume.runtime.clone().spawn(async move {
+                tokio::time::sleep(TRUST_TIME).await;
+                let mut state = volume.state();
+                if let Some(inode) = state.inodes.find(number) {
+                    inode.reopening.ready.take_if(|ready| ready.0 == handle);
+                }
+                // Home refuses to close a handle twice, which does no harm.
+                if !state.files.contains_key(&handle) {
+                    volume.session.call(Request::Close(handle), drop);
+                }
+            });
+        });
     }
 
     /// The file at `path` that this thread is about to open.

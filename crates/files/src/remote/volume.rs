@@ -57,8 +57,8 @@ pub struct OpenFile {
     pub has_private_mapping: bool,
     /// The fence's mark after its last write.
     pub last_write: Option<Mark>,
-    /// It was written under a lease, which held no message back.
-    pub has_unfenced_writes: bool,
+    /// It has deferred writes that no `close` has followed.
+    pub has_written: bool,
     /// Whether a lock was ever asked for through it.
     pub has_locked: bool,
     pub read_ahead: ReadAhead,

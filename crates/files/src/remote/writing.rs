@@ -60,7 +60,7 @@ impl Volume {
         }
         self.session.call(request, move |outcome| _ = note(outcome));
         let Some(file) = state.files.get_mut(&handle) else { return then(Err(libc::EBADF)) };
-        file.has_unfenced_writes |= is_leased;
+        file.has_written = true;
         if !is_leased {
             let has_held_up = file.last_write.is_some_and(|mark| fence.wanted() >= mark);
             file.last_write = Some(self.session.raise_fence());
@@ -98,9 +98,8 @@ impl Volume {
         let mut state = self.state();
         let unlocks = state.inodes.get(number).has_record_locks;
         let Some(file) = state.files.get_mut(&handle) else { return then() };
-        if std::mem::take(&mut file.has_unfenced_writes) {
-            self.session.raise_fence();
-        }
+        // On NFS only this makes the writes visible before a name that the rank makes next.
+        let has_written = std::mem::take(&mut file.has_written);
         let (volume, owner) = (self.clone(), closer.lock_owner);
         let unlock = move |last| volume.session.defer(Request::Flush { handle, owner, last }, drop);
         if file.has_locked {
@@ -111,7 +110,7 @@ impl Volume {
                 then();
             });
             return;
-        } else if unlocks {
+        } else if unlocks || has_written {
             unlock(false);
         }
         then();

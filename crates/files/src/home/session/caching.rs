@@ -14,7 +14,7 @@ use crate::descriptors::{path_of, reopen};
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
 use crate::protocol::{
-    Absence, Answer, Call, Digest, POSTPONED, Request, Stat, Target, VERIFIED_BYTES_MAX,
+    Absence, Answer, Call, Digest, LeaseKind, POSTPONED, Request, Stat, Target, VERIFIED_BYTES_MAX,
     inode_number,
 };
 use crate::watchlist::Touch;
@@ -89,6 +89,20 @@ impl Session {
                 home.leases.seek(self.id.ok_or(Errno::INVAL)?, handle, inode, kind)?;
                 Ok(Answer::Done)
             }
+            Request::LeaseFamily { handle, directory, number, family } => {
+                number.map_or(Ok(()), |number| {
+                    home.directories.check(&home.tree, &directory, number)
+                })?;
+                let key =
+                    family.key(self.open.find(home, &Target::Path(directory))?.metadata()?.ino());
+                home.leases.seek(
+                    self.id.ok_or(Errno::INVAL)?,
+                    handle,
+                    key,
+                    LeaseKind::Exclusive,
+                )?;
+                Ok(Answer::Done)
+            }
             Request::Return(handle) | Request::Close(handle) => {
                 if let Some(id) = self.id.filter(|&id| home.leases.is_claimed(id, handle)) {
                     // The lease covered writes through all of the mount's handles.
@@ -159,13 +173,35 @@ impl Session {
             Request::Link { from, to } | Request::Rename { from, to, .. } => {
                 (vec![named(from), named(to)], true)
             }
-            _ => return Vec::new(),
+            _ => (Vec::new(), false),
+        };
+        let added = match request {
+            Request::Create { path, .. }
+            | Request::MakeDirectory { path, .. }
+            | Request::Symlink { path, .. }
+            | Request::Link { to: path, .. }
+            | Request::Rename { to: path, .. } => Touch::of_new_name(path.as_ref(), |directory| {
+                Some(
+                    self.open
+                        .find(home, &named(directory.as_os_str()))
+                        .ok()?
+                        .metadata()
+                        .ok()?
+                        .ino(),
+                )
+            }),
+            _ => None,
         };
         let inode_of = |target| match target {
             Target::Open(handle) => self.open.get(handle).ok().map(|file| file.inode),
             target => Some(self.open.find(home, &target).ok()?.metadata().ok()?.ino()),
         };
-        targets.into_iter().filter_map(inode_of).map(|inode| Touch { inode, changes }).collect()
+        targets
+            .into_iter()
+            .filter_map(inode_of)
+            .map(|inode| Touch { inode, changes })
+            .chain(added)
+            .collect()
     }
 }
 

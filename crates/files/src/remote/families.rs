@@ -1,0 +1,84 @@
+//! Leases on a family of names, under which a node makes files with `O_EXCL` and does not wait.
+//!
+//! Fortran's `status='new'` asks for that flag, but so does a lock file, which only one of two racing nodes may
+//! get. Home recalls this lease before it lets another process of the job add a name of the family.
+
+use std::sync::Arc;
+
+use causeway_fence::Stamp;
+use fuser::INodeNo;
+
+use super::volume::{State, Volume};
+use crate::census::Family;
+use crate::protocol::Request;
+
+/// In one directory. A node's ranks use one or two each, and names that end in a count use each only briefly.
+const FAMILIES_MAX: usize = 256;
+
+#[derive(Clone, Copy)]
+pub enum Standing {
+    /// One file does not make a habit.
+    UsedOnce,
+    Sought,
+    /// A name that was found free since then can have been taken only by this node.
+    Leased(Stamp),
+}
+
+impl Volume {
+    /// Whether no other node can have taken a name of this family that was free at the time `found`.
+    pub fn has_family(
+        self: &Arc<Self>,
+        state: &mut State,
+        parent: INodeNo,
+        family: Family,
+        found: Stamp,
+    ) -> bool {
+        let directory = state.inodes.get(parent);
+        let families = &mut directory.families;
+        match families.get(&family) {
+            Some(Standing::Leased(since)) => return found >= *since,
+            Some(Standing::Sought) => {}
+            Some(Standing::UsedOnce) => {
+                families.insert(family, Standing::Sought);
+                let path = directory.path.clone().into();
+                self.runtime.spawn(self.clone().seek_family(parent, path, family));
+            }
+            None if families.len() < FAMILIES_MAX => {
+                _ = families.insert(family, Standing::UsedOnce)
+            }
+            None => families.retain(|_, standing| !matches!(standing, Standing::UsedOnce)),
+        }
+        false
+    }
+
+    async fn seek_family(
+        self: Arc<Self>,
+        parent: INodeNo,
+        directory: std::ffi::OsString,
+        family: Family,
+    ) {
+        let handle = self.session.new_handle();
+        let number = (parent != INodeNo::ROOT).then_some(parent.0);
+        let request = Request::LeaseFamily { handle, directory, number, family };
+        let volume = self.clone();
+        let take = move |since| {
+            volume.set_standing(parent, family, Standing::Leased(since));
+            let holder = volume.clone();
+            volume.session.on_recall(handle, move || {
+                holder.set_standing(parent, family, Standing::UsedOnce);
+                holder.session.call(Request::Return(handle), drop);
+            });
+        };
+        if self.negotiate(request, || true, take).await.is_none() {
+            self.session.call(Request::Return(handle), drop);
+            self.set_standing(parent, family, Standing::UsedOnce);
+        }
+    }
+
+    fn set_standing(&self, parent: INodeNo, family: Family, standing: Standing) {
+        self.state()
+            .inodes
+            .find(parent)
+            .map(|directory| directory.families.insert(family, standing));
+    }
+}
