@@ -58,6 +58,11 @@ fn only_one_rank_gets_a_name_for_which_all_race() {
 }
 
 #[test]
+fn only_one_rank_takes_a_file_for_which_all_race() {
+    holds("taken");
+}
+
+#[test]
 fn names_that_were_made_moved_or_removed_before_a_barrier_are_so_after_it() {
     holds("names");
 }

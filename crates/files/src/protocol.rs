@@ -226,7 +226,7 @@ pub enum Request {
         handle: Handle,
         kind: LeaseKind,
     },
-    /// As an exclusive `Lease`, on adding these names. The handle only names the lease.
+    /// As an exclusive `Lease`, on adding and removing these names. The handle only names the lease.
     LeaseFamily {
         handle: Handle,
         directory: OsString,

@@ -42,7 +42,7 @@ pub struct Touch {
 }
 
 impl Touch {
-    pub(crate) fn of_new_name(
+    pub(crate) fn of_name(
         path: &Path,
         inode_of: impl FnOnce(&Path) -> Option<u64>,
     ) -> Option<Self> {
@@ -145,15 +145,14 @@ impl LeaseGuard {
             Call::Execute(_) => Vec::new(),
             Call::Hidden(_) => list.change_of_all(),
         };
-        let added = match call {
-            Call::Create(path) | Call::Rename { to: path, .. } | Call::Link { to: path, .. } => {
-                Touch::of_new_name(path, |directory| {
-                    Some(Found::at(directory.into()).ok()?.stat.stx_ino)
-                })
-            }
-            _ => None,
+        let names = match call {
+            Call::Create(path) | Call::Remove(path) | Call::Link { to: path, .. } => vec![path],
+            Call::Rename { from, to } => vec![from, to],
+            _ => Vec::new(),
         };
-        for touch in touches.into_iter().chain(added).filter(|&touch| list.bars(touch)) {
+        let inode_of = |directory: &Path| Some(Found::at(directory.into()).ok()?.stat.stx_ino);
+        let families = names.into_iter().filter_map(|path| Touch::of_name(path, inode_of));
+        for touch in touches.into_iter().chain(families).filter(|&touch| list.bars(touch)) {
             // The agent may be restarting.
             while self.recall(touch).is_err() {
                 std::thread::sleep(RETRY_DELAY);

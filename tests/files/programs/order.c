@@ -141,6 +141,20 @@ static void claims(void) {
     }
 }
 
+/* A queue of work: all race to take a file that one of them has just made. Its maker comes a little later each time. */
+static void taken(void) {
+    for (int task = 0; task < 24; task++) {
+        char name[32], mine[32];
+        sprintf(name, "task-%04d.%d", task, task / 12), sprintf(mine, "taken-%04d.%d", task, rank);
+        if (rank == 0) put(name, "", 0);
+        meet();
+        if (rank == 0) REQUIRE(access(name, F_OK) == 0 || errno == ENOENT), usleep(task % 6 * 8000);
+        int winners = (task % 2 ? unlink(name) : rename(name, mine)) == 0;
+        MPI_Allreduce(MPI_IN_PLACE, &winners, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+        REQUIRE(winners == 1);
+    }
+}
+
 /* No message tells of the new contents, only a file that is made after them. */
 static void flag_file(void) {
     for (int turn = 0; turn < size; turn++) {
@@ -277,7 +291,7 @@ int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
-        CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims),
+        CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims), CASE(taken),
         CASE(renamed_directory), CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -1,7 +1,7 @@
-//! Leases on a family of names, under which a node makes files with `O_EXCL` and does not wait.
+//! Leases on a family of names, under which a node does not wait to make a file with `O_EXCL`, or to rename or remove one.
 //!
-//! Fortran's `status='new'` asks for that flag, but so does a lock file, which only one of two racing nodes may
-//! get. Home recalls this lease before it lets another process of the job add a name of the family.
+//! Programs use all three to pick one winner among racing ranks. Home recalls this lease before it lets another
+//! process of the job add or remove a name of the family, so the holder cannot lose a race unawares.
 
 use std::sync::Arc;
 
@@ -20,12 +20,12 @@ pub enum Standing {
     /// One file does not make a habit.
     UsedOnce,
     Sought,
-    /// A name that was found free since then can have been taken only by this node.
+    /// Since then, only this node can have added or removed a name.
     Leased(Stamp),
 }
 
 impl Volume {
-    /// Whether no other node can have taken a name of this family that was free at the time `found`.
+    /// Whether no other node can have changed a name of this family since it was `found`, free or taken.
     pub fn has_family(
         self: &Arc<Self>,
         state: &mut State,

@@ -43,8 +43,6 @@ pub struct Inode {
     pub is_directory: bool,
     /// It is a directory that another node has removed.
     pub is_gone: bool,
-    /// This node made it, so no other is likely to race for its name.
-    pub is_own: bool,
     /// For a file whose number here is provisional, once home has made it.
     pub number_at_home: Option<u64>,
     pub handles: Vec<Handle>,

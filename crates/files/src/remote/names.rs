@@ -59,6 +59,11 @@ impl Names {
         self.entries.get(name)?.0
     }
 
+    /// As [`Self::last_known`], with the time.
+    pub fn last_found(&self, name: &OsStr) -> Option<(INodeNo, Stamp)> {
+        self.entries.get(name).and_then(|(file, asked)| Some(((*file)?, asked.stamp)))
+    }
+
     /// A program that looks for one name again and again, such as a stop file's, needs no census.
     pub fn wants_census(&self, name: &OsStr) -> bool {
         self.has_missed && !self.entries.contains_key(name)

@@ -45,10 +45,11 @@ impl Volume {
         (has_room && !name.as_encoded_bytes().starts_with(b".")).then_some(device)
     }
 
-    /// The regular file of this name, if this node made it.
-    fn own_file(&self, state: &mut State, (parent, name): Name) -> Option<INodeNo> {
-        let number = state.inodes.get(parent).names.last_known(name)?;
-        state.inodes.find(number)?.is_own.then_some(number)
+    /// The regular file of this name, if no other node can be taking it away. Programs race for that too.
+    fn own_file(self: &Arc<Self>, state: &mut State, (parent, name): Name) -> Option<INodeNo> {
+        let (number, found) = state.inodes.get(parent).names.last_found(name)?;
+        state.inodes.find(number)?.knowledge.as_ref().filter(|known| known.stat.is_regular())?;
+        self.has_family(state, parent, Family::of(name), found).then_some(number)
     }
 
     /// Records a change that this node makes now.
@@ -102,7 +103,7 @@ impl Volume {
                         &volume.session.fence,
                     );
                     let inode = state.inodes.found(path, &opened.stat);
-                    (inode.parent, inode.is_own) = (Some(parent), is_exclusive);
+                    inode.parent = Some(parent);
                     let generation = Generation(inode.generation);
                     volume.opened(&mut state, (handle, flags), opened, asked);
                     then(Ok((opened.stat, generation, handle)));
@@ -124,7 +125,7 @@ impl Volume {
         });
         let inode = state.inodes.found(path, &stat);
         inode.knowledge = Some(Knowledge::new(Stat { links: 0, ..stat }, None, asked));
-        (inode.parent, inode.is_own) = (Some(parent), true);
+        inode.parent = Some(parent);
         inode.permitted = (stat.mode >> 6 & (libc::R_OK | libc::W_OK) as u32, stat.mode);
         self.set_name(&mut state, (parent, name), Some(INodeNo(number)));
         state.inodes.count_kept(INodeNo(number));

@@ -1,6 +1,6 @@
 //! The requests by which a mount answers calls itself: what it may assume, and what it has already promised.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -175,33 +175,26 @@ impl Session {
             }
             _ => (Vec::new(), false),
         };
-        let added = match request {
+        let names = match request {
             Request::Create { path, .. }
             | Request::MakeDirectory { path, .. }
             | Request::Symlink { path, .. }
-            | Request::Link { to: path, .. }
-            | Request::Rename { to: path, .. } => Touch::of_new_name(path.as_ref(), |directory| {
-                Some(
-                    self.open
-                        .find(home, &named(directory.as_os_str()))
-                        .ok()?
-                        .metadata()
-                        .ok()?
-                        .ino(),
-                )
-            }),
-            _ => None,
+            | Request::Remove { path, .. }
+            | Request::Link { to: path, .. } => vec![path],
+            Request::Rename { from, to, .. } => vec![from, to],
+            _ => Vec::new(),
         };
-        let inode_of = |target| match target {
+        let mut inode_of = |target| match target {
             Target::Open(handle) => self.open.get(handle).ok().map(|file| file.inode),
             target => Some(self.open.find(home, &target).ok()?.metadata().ok()?.ino()),
         };
-        targets
-            .into_iter()
-            .filter_map(inode_of)
-            .map(|inode| Touch { inode, changes })
-            .chain(added)
-            .collect()
+        let files = targets.into_iter().filter_map(&mut inode_of);
+        let mut touches: Vec<_> = files.map(|inode| Touch { inode, changes }).collect();
+        let family_of = |path: &OsString| {
+            Touch::of_name(path.as_ref(), |directory| inode_of(named(directory.as_ref())))
+        };
+        touches.extend(names.into_iter().filter_map(family_of));
+        touches
     }
 }
 
