@@ -1,5 +1,7 @@
 # What a stream of small messages costs
 
+[One forwarder](one-forwarder.md) has since replaced the pause.
+
 ## The problem
 
 The aim is 10,000 messages a second from each of 2,000 ranks. On one idle 32-core machine, where all nodes share the cores,

@@ -1,5 +1,7 @@
 # A little to each of many nodes
 
+[One forwarder](one-forwarder.md) has since replaced this design.
+
 ## The problem
 
 With 2,000 ranks on 500 lab nodes, 100 messages a second from each had a p99 of 7 s. We had put that down to the machine's cores without a profile. In fact 30 a second opened 30,000 connections

@@ -111,6 +111,11 @@ impl Liveness {
         latest.saturating_sub(self.round_trip_min) >= SUSPECT_AFTER / 2
     }
 
+    /// Whether its ping has been out for half of what makes a hop suspect.
+    pub fn is_behind(&self, now: Duration) -> bool {
+        self.asked_at.is_some_and(|at| now >= at + SUSPECT_AFTER / 2)
+    }
+
     /// The age of the oldest packet that no answer vouches for: one sent just after the ping before.
     pub fn unconfirmed_for(&self) -> Duration {
         self.waited + self.sample.max(TICK * 2)

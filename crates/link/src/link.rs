@@ -92,6 +92,11 @@ impl Link {
         }
     }
 
+    /// The bulk lane has just given bytes for which a round trip more would matter.
+    pub fn hurry_bulk(&mut self, now: Duration) {
+        self.senders[Channel::Bulk as usize].transfer_from = now;
+    }
+
     /// The next datagram to send now. Call it until it gives `None`, after every arrival, whenever
     /// `source` has more, and at [`Self::deadline`]. A datagram is at most `datagram_bytes` long,
     /// unless it repairs or protects one that was made when that limit was higher.

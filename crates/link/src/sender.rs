@@ -30,6 +30,12 @@ const BACKLOG_AGE: Duration = Duration::from_millis(100);
 /// A backlog of bulk data is in no such hurry, and on a slow link short blocks would be a tenth parity.
 const BULK_BLOCK_AGE_MAX: Duration = Duration::from_millis(80);
 
+/// Bulk data that has flowed for this long, and that nobody awaits piece by piece, is a transfer. It goes
+/// without parity, since a repair costs a thousandth where parity costs a fiftieth.
+const TRANSFER_AGE: Duration = Duration::from_millis(500);
+/// With more loss than this, repairs would themselves be lost in most round trips.
+const TRANSFER_LOSS_MAX: f64 = 0.003;
+
 struct Piece {
     shard: Bytes,
     /// When the last datagram that could supply it left. `None` while one has yet to.
@@ -53,6 +59,8 @@ pub struct Sender {
     next_partial_at: Duration,
     /// When the source last had nothing.
     idle_at: Duration,
+    /// When it last rested, or took bytes that somebody awaits.
+    pub transfer_from: Duration,
     /// Pieces from `first` on, until the other end has delivered them.
     pieces: VecDeque<Piece>,
     first: u64,
@@ -83,6 +91,7 @@ impl Sender {
             packed: Vec::new(),
             next_partial_at: Duration::ZERO,
             idle_at: Duration::ZERO,
+            transfer_from: Duration::ZERO,
             pieces: VecDeque::new(),
             first: 0,
             block: Vec::new(),
@@ -105,6 +114,13 @@ impl Sender {
 
     pub fn is_backlogged(&self, now: Duration) -> bool {
         (self.idle_at + BACKLOG_AGE..=self.block_due_at + BACKLOG_AGE).contains(&now)
+    }
+
+    fn is_transfer(&self, loss: f64, now: Duration) -> bool {
+        // The window must hold what is sent while a repair is on its way.
+        let has_room = (self.pieces.len() as u64) < WINDOW_PIECES / 2;
+        let has_lasted = self.channel == Channel::Bulk && now > self.transfer_from + TRANSFER_AGE;
+        has_lasted && has_room && loss < TRANSFER_LOSS_MAX
     }
 
     fn risk(&self, now: Duration) -> f64 {
@@ -130,7 +146,7 @@ impl Sender {
     ) -> Option<Ready> {
         // Nobody asks while there is nothing to send, so a rest shows only as a long silence.
         if self.block.is_empty() && now > self.block_due_at + BACKLOG_AGE {
-            self.idle_at = now;
+            (self.idle_at, self.transfer_from) = (now, now);
         }
         // A gap that the pacer or a late wake-up made is not the end of a burst.
         let is_over = now >= self.block_due_at && self.unpacked_bytes() == 0;
@@ -138,7 +154,8 @@ impl Sender {
         if self.closed.is_none() && !self.block.is_empty() && is_due {
             let shards = std::mem::take(&mut self.block);
             let first = self.next_number() - shards.len() as u64;
-            let rows = parity::rows_needed(shards.len(), loss, self.risk(now)) as u8;
+            let risk = if self.is_transfer(loss, now) { 1.0 } else { self.risk(now) };
+            let rows = parity::rows_needed(shards.len(), loss, risk) as u8;
             self.closed = Some(Closed { first, shards, rows, next_row: 0 });
             self.finish_block(now);
         }

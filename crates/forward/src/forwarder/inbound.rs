@@ -124,6 +124,9 @@ impl Forwarder {
                 if hop.liveness.answered(now) {
                     self.events.push_back(Event::Lengthened(id));
                 }
+                if self.hops[id].is_wanted {
+                    self.events.push_back(Event::Room);
+                }
                 self.judge(id);
             }
             Signal::Credit { domain, lane, released, window }

@@ -15,6 +15,9 @@ use crate::relation::Relation;
 
 /// What a host queues of its own on one lane of a hop that has no credit.
 const OWN_QUEUE_BYTES_MAX: usize = 1 << 20;
+/// For deferred datagrams, which share their queues with those that the host passes on. It must stop
+/// adding its own well before those have to wait long.
+const OWN_DEFERRED_BYTES_MAX: usize = 128 << 10;
 
 /// Turns that are closer than this come from so few neighbours that their wake-ups are few too.
 const BUSY_TURNS_APART: Duration = Duration::from_millis(3);
@@ -54,6 +57,9 @@ impl Forwarder {
             let has_room = allowance.room() > 0;
             allowance.spend(if has_room { credit::cost(payload_bytes(parts)) } else { 0 });
             has_room
+        } else if header.kind == Kind::Deferred && hop.health == Health::Good {
+            // What the kernels hold shows only in the ping's wait, so that is the window.
+            !hop.liveness.is_behind(now) && hop.queued_bytes(header.lane) < OWN_DEFERRED_BYTES_MAX
         } else {
             hop.queued_bytes(header.lane) < OWN_QUEUE_BYTES_MAX
         };
@@ -213,7 +219,8 @@ impl Forwarder {
             self.bulk_until = now + BULK_GAP;
         }
         self.counters.queued_bytes -= chunk.bytes.len();
-        let is_relieved = (left..left + chunk.bytes.len()).contains(&(OWN_QUEUE_BYTES_MAX / 2));
+        let has_passed = |limit: usize| (left..left + chunk.bytes.len()).contains(&(limit / 2));
+        let is_relieved = has_passed(OWN_QUEUE_BYTES_MAX) || has_passed(OWN_DEFERRED_BYTES_MAX);
         if is_relieved && hop.relation != Relation::Uplink && hop.is_wanted {
             self.events.push_back(Event::Room);
         }

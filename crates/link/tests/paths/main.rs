@@ -183,3 +183,12 @@ fn a_link_returns_to_its_former_rate_after_any_bad_spell() {
     }
     check(settings, |_, outcome| outcome.goodput > 0.65);
 }
+
+#[test]
+fn a_long_transfer_spends_no_parity_where_a_repair_is_cheaper() {
+    let rest = Setting { bulk: true, loss: 0.001, messages_a_second: 20.0, ..QUIET };
+    let paths = [(500.0, 1), (1000.0, 3), (2000.0, 9)];
+    check(paths.map(|(mbit, links)| Setting { mbit, links, ..rest }), |_, outcome| {
+        outcome.cost <= 1.06 && outcome.goodput > 0.85
+    });
+}

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::BytesMut;
-use causeway_forward::{Health, Relation};
+use causeway_forward::{Health, Relation, are_segments};
 use causeway_link::{Channel, Link, Statistics};
 use causeway_transport::quic::{Connection, Timer, session_of};
 use causeway_wire::Lane;
@@ -184,13 +184,21 @@ async fn forward(
         }
         outlets.iter().try_for_each(|outlet| outlet.fill(&mut link))?;
         let (now, datagram_bytes) = (host.now(), connection.datagram_bytes()?);
-        let mut source = |lane| hop.take(host, lane, Bearer::Quic);
+        let mut has_frames = false;
+        let mut source = |lane| {
+            let chunk = hop.take(host, lane, Bearer::Quic)?;
+            has_frames |= lane == Lane::Bulk && !are_segments(&chunk);
+            Some(chunk)
+        };
         let mut sent = 0;
         while sent < SEND_BATCH
             && let Some(datagram) = link.poll_transmit(&mut source, datagram_bytes, now)
         {
             connection.send(datagram);
             sent += 1;
+        }
+        if has_frames {
+            link.hurry_bulk(now);
         }
         connection.flush().await?;
         *hop.carriers.quic.statistics.lock() = Some(link.statistics(now));
