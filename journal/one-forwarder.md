@@ -1,0 +1,61 @@
+# One forwarder
+
+## The problem
+
+Six mechanisms answered one question, when to write and to whom: the agent's pace, its scatter mode, the release of an uplink's batches, a relay's rounds, its gap, and the dial threshold. Each had been added for
+one benchmark. Any wait on a node turned scattering off, scattered frames loaded the relays fourfold, and none of it ran in the simulator. [The roofline](the-roofline-of-small-messages.md) says that a host's
+writes and wake-ups must be bounded whatever it sends.
+
+## The design
+
+| Question | Answer | Where |
+|---|---|---|
+| May this frame wait? | The rank says, from how often it changes receiver between waits | `segment/scatter.rs` |
+| When is a queue written? | For a frame that may not wait, a full chunk, or the host's turn | `forward/turns.rs` |
+| To whom? | By a grid inside a domain; to the receiver's own relay across | `forward/{grid,routes}.rs` |
+
+The dial threshold stays, since it answers another question: when a handshake pays. So do the turns in which nodes send their images, and the marks on streams, because credit still stops at the wide area.
+All of a host's queues are now behind one lock, which removed the staging buffers, the atomics and the credit that returned itself when dropped.
+
+## The route inside a domain
+
+256 ranks on 128 lab nodes at 6,000 messages a second each, one run of 8 s each on an idle machine of 32 cores. The commit is "Try other routes and budgets for deferred frames". The machine was full in every
+run, and relays had no more priority than ranks, so latency is that of overload and only compares the rows.
+
+| Route | µs a message: agents, relays | An agent's packets a second | A relay's MB a second | p50 within, ms |
+|---|---|---|---|---|
+| Straight | 11.6, 2.1 | 2,600 | 24 | 287 |
+| **Grid** | 10.9, 2.1 | 2,270 | 22 | 19 |
+| By the relays | 7.1, 3.9 | 600 | 45 | 541 |
+| Grid, no doze | 11.0, 2.1 | 2,280 | 24 | 21 |
+| **Grid, turns 60% further apart, doze of 4 ms** | 8.9, 3.1 | 1,970 | 22 | 19; p99 238 where the others had 900 to 2,900 |
+| By the relays, likewise | 6.0, 5.0 | 490 | 48 | 19 |
+
+By the relays is cheapest for a node, and twice the bytes for a relay here, where relays fell behind; at a steady rate it is four times. The user's 2,000 ranks would put 30 Gbit/s through them. With 48 nodes a domain,
+straight costs about what the grid does. With 375 it needs ten times the writes for the same delay.
+
+UDP between agents was not built. The profile gives TCP's own code about a tenth of an agent's time, and the rest of a packet's path through the kernel is the same for both. One datagram a neighbour would also hold
+at most 1,500 bytes, where a turn has 4 to 10 KB. That is reasoning, not a measurement.
+
+## What we got wrong
+
+- **The first runs did not use the grid at all.** Every `MPI_Recv` counts as a turn for the direct path, so ranks that probe and then receive sent each message as a UDP packet of its own. The agent had been
+  judging who scatters. The rank now does, and its system time a message fell from 17 to 4 µs.
+- **We expected 25 µs a packet, and paid 60.** With 128 nodes on one machine every wake-up finds cold caches, and the profile is flat. Halving the budget and dozing were the only levers.
+- **Crossing took 50 ms too long, and we suspected the links.** Linux shares processors among sessions first, and each rank has one, so a relay's dozen threads got the share of one rank. `bench/traffic` now favours them.
+
+## What the simulator found
+
+| State | Cause | Change |
+|---|---|---|
+| A middle node at 5% of its speed delayed frames by 557 ms | A frame sent just after a slow ping is covered only by the next | Its age counts from the ping before |
+| Narrow links and full nodes made every rank send again | A late hop counted as loss | Not while over a third of like hops are late, nor for 2 s after |
+| With nodes at twice their limit, frames were 2.5 s late, half of all traffic was repeats, and 2.5 s after the surge it had not recovered | The first leg always had room, so nothing slowed senders | A node stops adding its own at 128 KiB in a queue, or when its ping has been out for 90 ms |
+
+One remains. A single overloaded node cannot be told from a slow one, which must not hold up the others, so its queues at the middle nodes fill and then drop. Only the ranks' credit bounds that. A word from
+the middle nodes to stop their rows was rejected for the same reason: every middle node is also a destination.
+
+## Parity for transfers
+
+A move's bytes on the wire were 1.08 to 1.17 of its coded bytes. Headers alone are 1.045, and two rows of parity in 128 already pass 1.06. Streams that have flowed for half a second now get none at under 0.3% loss,
+and the model gives 1.05 on one, three and nine links. Ranks' payloads keep theirs, since a step waits for the last packet.
