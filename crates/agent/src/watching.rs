@@ -12,7 +12,7 @@ use crate::job::LocalJob;
 use crate::setting::Setting;
 
 /// What ranks write there is their own node's, and travels in their images if it matters.
-const NODES_OWN: [&str; 6] = ["/dev", "/proc", "/sys", "/run", "/tmp", "/var/tmp"];
+const NODES_OWN: [&str; 5] = ["/dev", "/proc", "/sys", "/run", "/tmp"];
 
 /// Any user can list the names of sockets, so this must not give the ticket's secret away.
 fn watcher_name(secret: u64) -> u64 {

@@ -181,6 +181,7 @@ impl<L: Layer> Background<L> {
         if let Some(ticket) = ticket {
             conversation.ticket = ticket;
             conversation.team.note_move();
+            locked.endpoint.paths.has_moved = true;
         }
         match fenced::Fenced::find_again(&conversation.ticket, kept_fence) {
             Ok(fenced) => locked.endpoint.paths.fenced = fenced,

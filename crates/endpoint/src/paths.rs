@@ -11,6 +11,8 @@ use self::fenced::Fenced;
 use crate::direct::{Direct, Handshake};
 use crate::loan::{self, Mark};
 
+/// What a sender pushes to a neighbour before its receive is posted.
+const UNASKED_BYTES_MAX: usize = 64 << 10;
 const LOOPBACK_BYTES_MAX: usize = 128 << 10;
 
 pub struct Paths {
@@ -24,6 +26,8 @@ pub struct Paths {
     pub direct: Direct,
     pub fenced: Option<Fenced>,
     mark: Option<Mark>,
+    /// Its memory can then be read by no other rank that has moved, since each has pids of its own.
+    pub has_moved: bool,
     /// The process number of each neighbour that has lent a payload, while its memory can be read.
     lenders: FxHashMap<MemberId, Option<i32>>,
     /// Parcels from this rank to itself.
@@ -41,6 +45,7 @@ impl Paths {
             direct: Direct::new(member, None),
             fenced: None,
             mark: Mark::new(),
+            has_moved: false,
             lenders: FxHashMap::default(),
             loopback: Vec::new(),
         }
@@ -210,6 +215,10 @@ impl Network for Paths {
     }
 
     fn lend(&self, to: MemberId, payload: &[u8]) -> Option<Loan> {
+        // A loan that fails costs two more turns, where such a payload could have gone at once.
+        if self.has_moved && payload.len() <= UNASKED_BYTES_MAX {
+            return None;
+        }
         let mark = self.mark.as_ref().filter(|_| self.neighbours.contains_key(&to))?;
         Some(mark.lend(payload))
     }
