@@ -9,15 +9,21 @@ use causeway_keeper::{Channel, Chunk};
 use causeway_membership::CopyId;
 use causeway_wire::{MemberId, SnapshotId};
 
-use self::text::{Position, Text};
+use self::text::{Cursor, Text};
 
-/// So many ranks show a last line that may be no more than the same with another time in it.
-const DOUBTFUL_RANKS_MAX: usize = 3;
+/// The ranks share so many hashes of a stream's lines, which take 64 MB. A replayed line that has none
+/// is shown as if it differed.
+const LINES_COMPARED_MAX: usize = 16 << 20;
+
+const DIFFERING_NOTE: &str = "note: ranks wrote some lines differently after the rollback; \
+    the first versions stand, and the new ones follow here, on standard error:";
 
 pub struct Printer<W> {
     sinks: [Sink<W>; 2],
     /// The next chunk of each copy.
     next: HashMap<CopyId, u64>,
+    /// Whether [`DIFFERING_NOTE`] has been said since the last rollback.
+    has_noted: bool,
 }
 
 struct Sink<W> {
@@ -25,7 +31,7 @@ struct Sink<W> {
     label: bool,
     /// They belong to members, so a line may be finished by a rank's next copy.
     texts: BTreeMap<MemberId, Text>,
-    marks: BTreeMap<SnapshotId, BTreeMap<MemberId, Position>>,
+    marks: BTreeMap<SnapshotId, BTreeMap<MemberId, Cursor>>,
     /// The member whose unfinished line was printed last.
     in_line: Option<MemberId>,
 }
@@ -39,7 +45,7 @@ impl<W: Write> Printer<W> {
             marks: BTreeMap::new(),
             in_line: None,
         };
-        Self { sinks: [output, error].map(sink), next: HashMap::new() }
+        Self { sinks: [output, error].map(sink), next: HashMap::new(), has_noted: false }
     }
 
     pub fn label(&mut self) {
@@ -62,9 +68,30 @@ impl<W: Write> Printer<W> {
             Channel::Error => &mut self.sinks[1],
             Channel::Command | Channel::Irreversible => return Ok(()),
         };
-        let ready =
-            sink.texts.entry(copy.member).or_default().add(&chunk.bytes, !sink.marks.is_empty());
-        sink.write(copy.member, &ready)
+        let first_line = sink
+            .marks
+            .values()
+            .next()
+            .map_or(u64::MAX, |oldest| oldest.get(&copy.member).map_or(0, Cursor::line));
+        let share = LINES_COMPARED_MAX / sink.texts.len().max(1);
+        let text = sink.texts.entry(copy.member).or_default();
+        let ready = text.add(&chunk.bytes, !sink.marks.is_empty());
+        text.forget_lines(first_line, share);
+        let stream = usize::from(chunk.channel == Channel::Error);
+        let shown = self.show_differing(copy.member, &ready.differing);
+        self.sinks[stream].write(copy.member, &ready.new).and(shown)
+    }
+
+    /// Such lines go to standard error. Most only have another time in them, and standard output is to
+    /// have the lines of one run.
+    fn show_differing(&mut self, member: MemberId, lines: &[u8]) -> io::Result<()> {
+        if lines.is_empty() {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut self.has_noted, true) {
+            self.say(DIFFERING_NOTE)?;
+        }
+        self.sinks[1].write(member, lines)
     }
 
     /// Prints a line of Causeway's own.
@@ -88,39 +115,30 @@ impl<W: Write> Printer<W> {
     /// For the job's end. A rank that failed, or took another course after a rollback, may have written
     /// new lines in the places of old ones.
     pub fn show_skipped(&mut self, culprits: &[MemberId]) -> io::Result<()> {
-        let (mut sure, mut doubtful) = (Vec::new(), Vec::new());
+        let mut last_words = Vec::new();
+        let mut others = Vec::new();
         for (stream, sink) in self.sinks.iter_mut().enumerate() {
             for (&member, text) in &mut sink.texts {
-                if text.is_behind() || culprits.contains(&member) {
-                    sure.push((stream, member, text.take_differing()));
-                } else {
-                    doubtful.push((1, member, text.take_differing_end()));
+                let has_stopped = text.is_behind() || culprits.contains(&member);
+                match text.take_differing() {
+                    lines if lines.is_empty() => {}
+                    lines if has_stopped => last_words.push((stream, member, lines)),
+                    lines => others.push((member, lines)),
                 }
             }
         }
-        [&mut sure, &mut doubtful]
-            .into_iter()
-            .for_each(|list| list.retain(|(.., lines)| !lines.is_empty()));
-        doubtful.truncate(DOUBTFUL_RANKS_MAX);
-        let notes = [
-            (
-                sure,
-                "ranks ended before they had caught up with their output from before the rollback; these lines of theirs were new",
-            ),
-            (doubtful, "note: the last line of some ranks was different after the rollback"),
-        ];
-        for (list, note) in notes.into_iter().filter(|(list, _)| !list.is_empty()) {
-            self.say(&format!("{note}:"))?;
-            list.iter().try_for_each(|(stream, member, lines)| {
-                self.sinks[*stream].write(*member, lines)
-            })?;
+        others.iter().try_for_each(|(member, lines)| self.show_differing(*member, lines))?;
+        if !last_words.is_empty() {
+            self.say("ranks ended before they had caught up with their output from before the rollback; these lines of theirs were new:")?;
         }
-        Ok(())
+        last_words
+            .iter()
+            .try_for_each(|(stream, member, lines)| self.sinks[*stream].write(*member, lines))
     }
 
     pub fn mark(&mut self, snapshot: SnapshotId) {
         for Sink { texts, marks, .. } in &mut self.sinks {
-            let positions = texts.iter().map(|(&member, text)| (member, text.written));
+            let positions = texts.iter().map(|(&member, text)| (member, text.written.clone()));
             marks.entry(snapshot).or_insert_with(|| positions.collect());
         }
     }
@@ -135,13 +153,19 @@ impl<W: Write> Printer<W> {
         self.sinks[0].marks.contains_key(&snapshot)
     }
 
-    pub fn roll_back(&mut self, snapshot: SnapshotId) {
+    pub fn roll_back(&mut self, snapshot: SnapshotId) -> io::Result<()> {
+        let mut waiting = Vec::new();
         for Sink { texts, marks, .. } in &mut self.sinks {
             let Some(mark) = marks.get(&snapshot) else { continue };
             for (member, text) in texts {
-                text.go_back(mark.get(member).copied().unwrap_or_default());
+                waiting
+                    .push((*member, text.go_back(mark.get(member).cloned().unwrap_or_default())));
             }
         }
+        let shown =
+            waiting.iter().try_for_each(|(member, lines)| self.show_differing(*member, lines));
+        self.has_noted = false;
+        shown
     }
 }
 
@@ -207,7 +231,7 @@ mod tests {
                 for (attempt, end) in [(1, first), (2, second)] {
                     print(&mut printer, 0, attempt, 0, &text[mark..end]);
                     prompts.then(|| printer.release().unwrap());
-                    printer.roll_back(SnapshotId(1));
+                    printer.roll_back(SnapshotId(1)).unwrap();
                 }
                 print(&mut printer, 0, 3, 0, &text[mark..]);
                 printer.release().unwrap();
@@ -216,6 +240,8 @@ mod tests {
                     text.as_bytes(),
                     "{mark} {first} {second} {prompts}"
                 );
+                printer.show_skipped(&[]).unwrap();
+                assert_eq!(printer.sinks[1].writer, b"", "{mark} {first} {second} {prompts}");
             }
         }
     }
@@ -225,7 +251,7 @@ mod tests {
         let mut printer = Printer::new(Vec::new(), Vec::new(), false);
         printer.mark(SnapshotId(1));
         print(&mut printer, 0, 0, 0, before);
-        printer.roll_back(SnapshotId(1));
+        printer.roll_back(SnapshotId(1)).unwrap();
         for (number, letter) in (0..).zip(after.chars()) {
             print(&mut printer, 0, 1, number, &letter.to_string());
         }
@@ -236,8 +262,36 @@ mod tests {
 
     #[test]
     fn lines_are_skipped_whatever_their_length() {
-        assert_eq!(replay("took 9 s\n", "took 10 s\nnext\n", &[]), ["took 9 s\nnext\n", ""]);
-        assert_eq!(replay("took 9 s\nend\n", "took 10 s\nend\n", &[]), ["took 9 s\nend\n", ""]);
+        let noted = format!("causeway: {DIFFERING_NOTE}\ntook 10 s\n");
+        assert_eq!(replay("took 9 s\n", "took 10 s\nnext\n", &[]), ["took 9 s\nnext\n", &noted]);
+        assert_eq!(replay("took 9 s\nend\n", "took 10 s\nend\n", &[]), ["took 9 s\nend\n", &noted]);
+    }
+
+    #[test]
+    fn a_rank_that_takes_another_course_and_runs_on_shows_each_new_line_and_no_old_one() {
+        let lines = |word, numbers: std::ops::Range<u32>| -> String {
+            numbers.map(|number| format!("{word} {number}\n")).collect()
+        };
+        let (before, other) = (lines("step", 0..9000), lines("other", 3000..9000));
+        let after = format!("{}{other}end\n", lines("step", 0..3000));
+        let [output, error] = replay(&before, &after, &[]);
+        assert!(output == before + "end\n");
+        assert!(error == format!("causeway: {DIFFERING_NOTE}\n{other}"));
+    }
+
+    #[test]
+    fn new_text_is_shown_in_the_place_of_a_prompt_and_before_a_second_rollback() {
+        let mut printer = Printer::new(Vec::new(), Vec::new(), false);
+        printer.mark(SnapshotId(1));
+        print(&mut printer, 0, 0, 0, "1\n2\nyour name? ");
+        printer.release().unwrap();
+        printer.roll_back(SnapshotId(1)).unwrap();
+        print(&mut printer, 0, 1, 0, "one\n");
+        printer.mark(SnapshotId(2));
+        printer.roll_back(SnapshotId(2)).unwrap();
+        print(&mut printer, 0, 2, 0, "2\nbye\n");
+        let note = format!("causeway: {DIFFERING_NOTE}\n");
+        assert_eq!(printer.sinks[1].writer, format!("{note}one\n{note}bye\n").as_bytes());
     }
 
     #[test]

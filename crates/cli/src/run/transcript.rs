@@ -106,10 +106,10 @@ impl Transcript {
                     .retain(|effect| needed.iter().any(|&snapshot| snapshot <= effect.after));
             }
             &Entry::RollBack(timeline, snapshot) => {
-                self.printer.roll_back(snapshot);
                 self.served.clear();
                 self.effects.retain(|effect| effect.after < snapshot);
                 (self.timeline, self.latest_mark) = (timeline, Some(snapshot));
+                self.printer.roll_back(snapshot)?;
             }
             &Entry::Serving(node) => _ = self.served.insert(node),
             Entry::FilesFailed => self.have_files_failed = true,
