@@ -40,6 +40,11 @@ impl Journal {
         Self { stores: roots.map(|root| Store { directory: root.join(&places.store) }).collect() }
     }
 
+    /// The stores, which exist from the first mark.
+    pub fn directories(&self) -> impl Iterator<Item = &Path> {
+        self.stores.iter().map(|store| store.directory.as_path())
+    }
+
     fn existing(&self) -> impl Iterator<Item = &Store> {
         self.stores.iter().filter(|store| store.notice_path().exists())
     }

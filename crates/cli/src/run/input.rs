@@ -1,14 +1,19 @@
 //! Standard input for rank 0, read only as it is asked for, and kept until no move or rollback can ask for it again.
 
-use std::collections::{BTreeMap, VecDeque};
+mod backlog;
+
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::mpsc;
 
 use causeway_keeper::{INPUT_BYTES_IN_FLIGHT_MAX, Input};
 use causeway_wire::SnapshotId;
 use tokio::sync::watch;
+
+use self::backlog::Backlog;
 
 const PIECE_BYTES_MAX: usize = 256 << 10;
 
@@ -21,9 +26,7 @@ pub struct Feeder {
 
 #[derive(Default)]
 struct Kept {
-    /// The offset just past `bytes`.
-    end: u64,
-    bytes: VecDeque<u8>,
+    backlog: Backlog,
     finished: bool,
     /// The rank has read at least this far.
     consumed_min: u64,
@@ -33,24 +36,27 @@ struct Kept {
 
 impl Feeder {
     /// After a failure the input never ends, so that a rank cannot take a part of it for the whole.
+    /// `on_loss` hears that input which a rollback could need was not saved.
     pub fn start(
         mut source: impl Read + Send + 'static,
         on_failure: impl FnOnce(io::Error) + Send + 'static,
+        on_loss: impl Fn(io::Error) + Send + 'static,
     ) -> Self {
         let (kept, (wanted, requests)) = (watch::Sender::new(Kept::default()), mpsc::channel());
         let sender = kept.clone();
         std::thread::spawn(move || {
             let mut piece = vec![0; PIECE_BYTES_MAX];
             for offset in requests {
-                while offset >= sender.borrow().end && !sender.borrow().finished {
-                    match source.read(&mut piece) {
-                        Ok(length) => sender.send_modify(|kept| kept.add(&piece[..length])),
+                while offset >= sender.borrow().backlog.end() && !sender.borrow().finished {
+                    let length = match source.read(&mut piece) {
+                        Ok(length) => length,
                         // `nohup` leaves standard input open for writing only.
-                        Err(error) if error.raw_os_error() == Some(libc::EBADF) => {
-                            sender.send_modify(|kept| kept.add(&[]))
-                        }
+                        Err(error) if error.raw_os_error() == Some(libc::EBADF) => 0,
                         Err(error) => return on_failure(error),
-                    }
+                    };
+                    let mut saved = Ok(());
+                    sender.send_modify(|kept| saved = kept.add(&piece[..length]));
+                    saved.unwrap_or_else(&on_loss);
                 }
             }
         });
@@ -72,21 +78,35 @@ impl Feeder {
         let consumed_min = offset.saturating_sub(INPUT_BYTES_IN_FLIGHT_MAX as u64);
         self.kept.send_modify(|kept| kept.consumed_min = kept.consumed_min.max(consumed_min));
         let mut kept = self.kept.subscribe();
-        self.wanted.send(Some(offset).filter(|&offset| offset <= kept.borrow().end)?).ok()?;
-        let kept = kept.wait_for(|kept| offset < kept.end || kept.finished).await.ok()?;
-        let start = kept.bytes.len().checked_sub((kept.end - offset) as usize)?;
-        Some(Input {
-            offset,
-            bytes: kept.bytes.range(start..).take(PIECE_BYTES_MAX).copied().collect(),
-        })
+        self.wanted
+            .send(Some(offset).filter(|&offset| offset <= kept.borrow().backlog.end())?)
+            .ok()?;
+        let kept = kept.wait_for(|kept| offset < kept.backlog.end() || kept.finished).await.ok()?;
+        let bytes = tokio::task::block_in_place(|| kept.backlog.read(offset, PIECE_BYTES_MAX));
+        Some(Input { offset, bytes: bytes.ok()? })
     }
 
-    pub fn mark(&self, snapshot: SnapshotId) {
-        self.kept.send_modify(|kept| _ = kept.marks.insert(snapshot, kept.consumed_min));
+    /// From now on, input that is too much for memory goes to `directory`.
+    pub fn mark(&self, snapshot: SnapshotId, directory: PathBuf) {
+        self.kept.send_modify(|kept| {
+            kept.marks.insert(snapshot, kept.consumed_min);
+            kept.backlog.directory = directory;
+        });
     }
 
     pub fn retain_marks(&self, needed: &[SnapshotId]) {
-        self.kept.send_modify(|kept| kept.marks.retain(|snapshot, _| needed.contains(snapshot)));
+        self.kept.send_modify(|kept| {
+            kept.marks.retain(|snapshot, _| needed.contains(snapshot));
+            kept.trim();
+        });
+    }
+
+    /// Closes the files, which on NFS would keep their directory from being removed.
+    pub fn close(&self) {
+        self.kept.send_modify(|kept| {
+            kept.marks.clear();
+            kept.backlog.forget_before(u64::MAX);
+        });
     }
 
     pub fn roll_back(&self, snapshot: SnapshotId) {
@@ -97,13 +117,54 @@ impl Feeder {
 }
 
 impl Kept {
-    fn add(&mut self, piece: &[u8]) {
+    fn trim(&mut self) {
         let needed_from =
             self.marks.values().fold(self.consumed_min, |least, &mark| least.min(mark));
-        let needed = self.end.saturating_sub(needed_from) as usize;
-        self.bytes.drain(..self.bytes.len().saturating_sub(needed));
-        self.bytes.extend(piece);
-        self.end += piece.len() as u64;
+        self.backlog.forget_before(needed_from);
+    }
+
+    fn add(&mut self, piece: &[u8]) -> io::Result<()> {
+        self.trim();
         self.finished = piece.is_empty();
+        self.backlog.push(piece)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::backlog::MEMORY_BYTES_MAX;
+    use super::*;
+
+    async fn read_all(feeder: &Feeder) -> Vec<u8> {
+        let mut all = Vec::new();
+        loop {
+            let piece = feeder.read(all.len() as u64).await.unwrap().bytes;
+            assert!(feeder.kept.borrow().backlog.memory_bytes() <= MEMORY_BYTES_MAX);
+            if piece.is_empty() {
+                return all;
+            }
+            all.extend(piece);
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn input_since_a_snapshot_takes_bounded_memory_and_comes_again_unless_its_loss_was_told()
+    {
+        let input: Vec<_> = (0..MEMORY_BYTES_MAX as u32 / 2).flat_map(u32::to_le_bytes).collect();
+        let directory = tempfile::tempdir().unwrap();
+        for (place, is_usable) in [("", true), ("absent", false)] {
+            let (told, losses) = mpsc::channel();
+            let on_loss = move |error| told.send(error).unwrap();
+            let feeder = Feeder::start(io::Cursor::new(input.clone()), drop, on_loss);
+            feeder.mark(SnapshotId(1), directory.path().join(place));
+            assert!(read_all(&feeder).await == input);
+            assert_eq!(losses.try_recv().is_err(), is_usable);
+            if is_usable {
+                feeder.roll_back(SnapshotId(1));
+                assert!(read_all(&feeder).await == input);
+                feeder.retain_marks(&[]);
+            }
+            assert!(feeder.read(0).await.is_none());
+        }
     }
 }

@@ -161,7 +161,8 @@ impl Protector {
         self.book.confirm_tenure();
         self.journal.mark(timeline, snapshot).map_err(|error| error.to_string())?;
         self.files.pause_recording();
-        self.feeder.mark(snapshot);
+        let store = self.journal.directories().next();
+        self.feeder.mark(snapshot, store.map_or_else(std::env::temp_dir, Into::into));
         self.book.enter(Entry::Mark(snapshot));
         Ok(())
     }
@@ -236,6 +237,7 @@ impl Protector {
         *self.is_closed.lock().unwrap() = true;
         // The file server's own records hold files of the store open.
         self.files.fence();
+        self.feeder.close();
         match self.journal.close(has_succeeded) {
             Ok(staying) => staying.iter().for_each(|aside| {
                 self.book.say(format!(

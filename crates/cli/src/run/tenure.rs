@@ -14,7 +14,7 @@ use super::daemon::Daemon;
 use super::input::Feeder;
 use super::output::Printer;
 use super::patient::Patient;
-use super::transcript::Transcript;
+use super::transcript::{Entry, Transcript};
 
 /// How often unfinished lines, such as prompts, are shown on a terminal.
 const PROMPT_DELAY: Duration = Duration::from_millis(500);
@@ -49,7 +49,7 @@ pub fn printing_transcript(label: bool) -> io::Result<Transcript> {
 impl Tenure {
     pub fn foreground(label: bool) -> io::Result<Self> {
         let book = Arc::new(Book::new(printing_transcript(label)?, None));
-        let (prompted, broken) = (book.clone(), book.clone());
+        let (prompted, broken, forgetful) = (book.clone(), book.clone(), book.clone());
         if io::stdout().is_terminal() {
             std::thread::spawn(move || {
                 while prompted.open().printer.release().is_ok() {
@@ -57,7 +57,13 @@ impl Tenure {
                 }
             });
         }
-        let feeder = Arc::new(Feeder::start(own(io::stdin())?, move |error| broken.fail(error)));
+        let on_loss = move |error| {
+            forgetful.enter(Entry::Irreversible(format!(
+                "its standard input could not be saved: {error}"
+            )))
+        };
+        let feeder =
+            Arc::new(Feeder::start(own(io::stdin())?, move |error| broken.fail(error), on_loss));
         Ok(Self { book, feeder, store: new_store_name(), daemon: None, inherited: None })
     }
 
