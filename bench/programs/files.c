@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 enum { MEGABYTE = 1 << 20, WORDS = MEGABYTE / 8, LINES = 10000, OPENS = 20 };
@@ -41,7 +42,8 @@ static void write_field(uint64_t megabytes) {
         for (int at = 0; at < WORDS; at++) block[at] = word(megabyte * WORDS + at);
         require(write(file, block, MEGABYTE) == MEGABYTE, "write");
     }
-    require(close(file) == 0, "close");
+    /* `close` does not wait for home, and this call does. */
+    require(close(file) == 0 && statvfs(".", &(struct statvfs){0}) == 0, "close");
 }
 
 static void read_field(uint64_t megabytes) {

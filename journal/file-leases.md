@@ -1,0 +1,46 @@
+# Files at nearly home's speed
+
+## The problem
+
+From a cloud at 60 ms, 50 small files took 13 s: a lookup, a second lookup, a create and a close each waited for home. One of MITgcm's dumps took 20 s, and the burst ran at 0.23
+of home's speed. [Ordering writes with messages](order-of-writes.md) then made it worse: a line of a log cost the next message a round trip, and so did each read after one.
+
+## What needs a lease, and what does not (reasoned)
+
+| Option | Verdict |
+|---|---|
+| A lease on the directory | Every node of a model writes its tiles into one directory, so nobody would keep it |
+| One lease holder for each domain | Needs a server in the domain that survives its relays, and still clashes with home and the other cloud |
+| **Keep everything until the rank hears from another node** | A rank can learn of a change only through a message, so until then an old answer is a race that it could have won anyway. A dump needs one look at its start and one flush at its end, with no state at home |
+| **A lease on an open file** | For what must outlast messages: logs and inputs |
+
+Both were built. The second is asked for only after it would have saved a wait, and is never waited for, so a file that is opened, written and closed costs home nothing more.
+A lease does not cover `close`: after a message "checkpoint done", another rank may delete the old one without ever touching the new.
+
+Three things follow from answering locally.
+
+- **Free names.** Home sends four bytes for each name in the directory. With 1,500 nodes that is quadratic, so past a budget it sends only the *family* of the name asked for.
+- **Inode numbers.** A file that home has not yet made needs one at once, and gfortran remembers it. The mount invents one, and home uses it for that mount. A pool of `O_TMPFILE` files
+  would give real numbers, but NFS has none, and two nodes that make one name need the translation anyway.
+- **Rereading.** Times cannot vouch for what a node wrote, since another's write in the same tick of the clock leaves them equal. So the node sends a hash, and home reads the file.
+
+## What the measurements changed
+
+| Step | Seen | Change |
+|---|---|---|
+| News was counted for the whole node | MITgcm's trace showed three round trips a file. Frames for the atmosphere's ranks kept putting the ocean rank's answers in doubt | A rank's horizon moves only when it returns from the library. Its dump of 24 files then took 0.07 to 0.14 s |
+| `status='new'` | `examples/coupled --tile-files`: 1.8 s for a rank's 10 files, since `O_EXCL` waited | A lease on the family. 0.7 to 0.8 s for the first dump, and 0.04 s after |
+| A forcing file that is reopened at each step | A lookup and an open, in turn | The open goes beside the lookup. Not timed by itself |
+
+## Wrong guesses
+
+- **"A node may rename or remove a file that it made."** A queue of work is just that: one rank makes a task, and all race to rename it. Two won. Every call that can pick a winner now needs
+  the family's lease.
+- **"Only messages carry news."** A rank also polls for a flag file and then reads the data. Any answer that shows a fresh change now puts all older ones in doubt.
+- **"A version that has a blob vouches for what was read of it."** Only for what was read as its blocks, which is when home makes a later store through a mapping visible.
+- **Blocking a session for a recall.** Two ranks that look at each other's logs would deadlock, since each return is queued behind a blocked call. A call that a rank waits for is handed back to be made again.
+
+## Left undone
+
+A message between two nodes of one cloud waits for home after a `close`, although neither may ever talk to home. Closed files have no lease, so a model that reopens an input after
+each message still pays a round trip for it.
