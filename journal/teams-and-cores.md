@@ -39,3 +39,9 @@ Showing the rank a set of virtual cores, by standing in for `sched_getaffinity`,
 topology from `/proc`, so the variables are taken away and the library binds.
 
 Binding crowded ranks saved about 5% above. It is not the default, since a coupler that idles would then idle a core, as would two components that take turns.
+
+## Sharing a core after a move
+
+Two ranks on one core passed 64 KiB there and back for 25 µs of each one's time at home, and for 42 to 46 after a move. The receiver reads a large payload straight from its sender, and two moved ranks
+cannot name each other's processes, so each such loan failed and was then pulled. A moved rank now pushes payloads of up to 64 KiB at once: 21 µs. Longer ones still take two copies, at 1.6 to 1.9 times
+the cost. Mending that needs one pid namespace for a node's moved ranks, in which their pids may clash.
