@@ -49,7 +49,7 @@ impl Default for Limits {
             copies_a_pair: 1024,
             unasked_near_bytes: 64 << 10,
             // Two of them fit the longest burst of datagrams that a kernel takes in one call.
-            chunk_bytes: 31_600,
+            chunk_bytes: 31_200,
             window_records: 1 << 16,
             window_near_bytes: 4 << 20,
             window_far_bytes: 128 << 20,

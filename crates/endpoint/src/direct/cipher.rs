@@ -46,24 +46,32 @@ pub fn wipe_stack() {
     zeroize::zeroize_stack::<CIPHER_STACK_BYTES>();
 }
 
+/// A datagram's header holds its number, so it is unique, and a nonce is authenticated as associated data
+/// would be, at no cost.
+fn nonce_of(header: &[u8]) -> [u8; 16] {
+    let mut nonce = [0; 16];
+    nonce[..header.len()].copy_from_slice(header);
+    nonce
+}
+
 impl Key {
     /// Encrypts `body`, and authenticates `header` with it.
     #[inline(never)]
-    pub fn seal(&self, number: u64, header: &[u8], body: &mut [u8]) -> Tag {
-        let (key, nonce) = (&*self.secret.0, &u128::from(number).to_le_bytes());
+    pub fn seal(&self, header: &[u8], body: &mut [u8]) -> Tag {
+        let (key, nonce) = (&*self.secret.0, &nonce_of(header));
         match self.cipher {
-            Cipher::Narrow => Aegis128L::new(key, nonce).encrypt_in_place(body, header),
-            Cipher::Wide => Aegis128X4::new(key, nonce).encrypt_in_place(body, header),
+            Cipher::Narrow => Aegis128L::new(key, nonce).encrypt_in_place(body, &[]),
+            Cipher::Wide => Aegis128X4::new(key, nonce).encrypt_in_place(body, &[]),
         }
     }
 
     /// Says whether the header and the body were authentic.
     #[inline(never)]
-    pub fn open(&self, number: u64, header: &[u8], body: &mut [u8], tag: &Tag) -> bool {
-        let (key, nonce) = (&*self.secret.0, &u128::from(number).to_le_bytes());
+    pub fn open(&self, header: &[u8], body: &mut [u8], tag: &Tag) -> bool {
+        let (key, nonce) = (&*self.secret.0, &nonce_of(header));
         let opened = match self.cipher {
-            Cipher::Narrow => Aegis128L::new(key, nonce).decrypt_in_place(body, tag, header),
-            Cipher::Wide => Aegis128X4::new(key, nonce).decrypt_in_place(body, tag, header),
+            Cipher::Narrow => Aegis128L::new(key, nonce).decrypt_in_place(body, tag, &[]),
+            Cipher::Wide => Aegis128X4::new(key, nonce).decrypt_in_place(body, tag, &[]),
         };
         opened.is_ok()
     }

@@ -1,6 +1,6 @@
 //! Frames as datagrams. A *bundle* is frames for one peer, each after its length. It is cut into pieces
-//! that the kernel sends in one call. Each piece is sealed by itself, with its header as associated
-//! data and its number as the nonce, so nothing is kept or joined that is not authentic.
+//! that the kernel sends in one call. Each piece is sealed by itself, with its header as the
+//! nonce, so nothing is kept or joined that is not authentic.
 //!
 //! Each piece's header and tag take the place of the bundle's bytes, which move to its end. So a bundle
 //! is cut and joined where it lies, with no copy.
@@ -20,11 +20,11 @@ use super::replay::ReplayWindow;
 const HEADER_BYTES: usize = 14;
 /// The tag follows the header.
 const PREFIX_BYTES: usize = HEADER_BYTES + TAG_BYTES;
-/// This fits an MTU of 1,400 with IPv6.
-const PIECE_BYTES: usize = 1352;
+/// The body is ten whole blocks of the wide cipher, and the piece fits an MTU of 1,400 with IPv6.
+const PIECE_BYTES: usize = PREFIX_BYTES + 1280;
 const LENGTH_BYTES: usize = 2;
 /// The kernel takes less than 64 KiB in one call.
-const PIECES_MAX: usize = 48;
+const PIECES_MAX: usize = 49;
 const BUNDLE_BYTES_MAX: usize = PIECES_MAX * (PIECE_BYTES - PREFIX_BYTES);
 const _: () = assert!(LENGTH_BYTES + FRAME_BYTES_MAX <= BUNDLE_BYTES_MAX);
 /// The most that the kernel joins into one read.
@@ -81,7 +81,7 @@ impl Sealer {
             let (prefix, body) = piece.split_at_mut(PREFIX_BYTES);
             let (header, tag) = prefix.split_at_mut(HEADER_BYTES);
             Header { from, number: *sent, index, last: pieces as u8 - 1 }.write(header);
-            tag.copy_from_slice(&key.seal(*sent, header, body));
+            tag.copy_from_slice(&key.seal(header, body));
             *sent += 1;
         }
         wipe_stack();
@@ -196,9 +196,9 @@ impl Opener {
         let (mut due, mut last) = (Some(first), None);
         for piece in pieces.chunks_mut(PIECE_BYTES) {
             let header = Header::read(piece).filter(|&header| Some(header) == due)?;
-            let (associated, rest) = piece.split_at_mut(HEADER_BYTES);
+            let (nonce, rest) = piece.split_at_mut(HEADER_BYTES);
             let (tag, body) = rest.split_first_chunk_mut()?;
-            let is_authentic = self.key.open(header.number, associated, body, tag);
+            let is_authentic = self.key.open(nonce, body, tag);
             if !(is_authentic && self.window.accept(header.number)) {
                 return None;
             }
