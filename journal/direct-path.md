@@ -114,6 +114,14 @@ with no bitmap, headers were not authenticated, and pieces were joined before th
 A frozen rank has no session, so no key or nonce is in use in an image. Dead copies are wiped too: the socket's buffer, the key's one allocation, and the stack under
 each use of the cipher. A test searches the process's memory for the key. Vector registers are not wiped.
 
-Sealing each datagram by itself costs more. On one core of an AMD EPYC with VAES, AEGIS-128X4 took 129 ns for a piece of 1,322 bytes, against 36 ns for as many bytes of a
-whole bundle. That is 0.3 ms for 4 MB at each end. The first version made that round trip take 5.3 to 5.8 ms against 2.9 to 3.2. Part of the cause was
-that the extra tags left no room for two chunks in one system call, so chunks are now 31,600 bytes.
+Sealing each datagram by itself costs more. On one core of an AMD EPYC with VAES, on a shared machine, AEGIS-128X4 took:
+
+| | ns for 1,280 bytes |
+|---|---|
+| As part of a bundle of 64,000, as before | 35 |
+| A piece of 1,322 bytes, with its header as associated data (first try) | 125 |
+| A piece of whole blocks, with associated data | 105 |
+| A piece of whole blocks, with its header as the nonce (kept) | 96 |
+
+That adds 3 µs to 64 KB at each end, or about 9% to a halo of that size by arithmetic. The first try made a 4 MB round trip take 5.3 to 5.8 ms against 2.9 to 3.2. Its
+tags also left no room for two chunks in one system call, so chunks are now 31,200 bytes.
