@@ -31,6 +31,12 @@ could send ranks to a node that is about to be warned. The console waits for 1.5
 
 `bench/spot` warns 50 of 60 cloud nodes. Each run has made one resize; [Nodes](../docs/nodes.md#spot-machines) has the times.
 
+With snapshots on, one machine cannot hold that case, so it was tried with 100 MB a rank, once, on a busy machine. The ranks had moved after 4.3 s,
+and the nodes were called empty after 16.3 s, when the next snapshot was safe. At 500 MB that would probably pass a notice of 30 s.
+
+That run had the lab's disks in memory. With them on one real disk it never got as far as the warnings: 26 GB of images nearly filled the
+disk, and no registrar answered for 6 s. The likely cause, not proved, is that the registrars' `fsync` waited behind the images.
+
 ## Starting and stopping
 
 `grow` plans twice: with stand-ins of the declared size, to learn how many nodes to start, and again with those that came. Starting all and
