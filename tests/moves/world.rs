@@ -97,6 +97,18 @@ fn a_rollback_removes_the_temporary_files_that_came_after_its_snapshot() {
 }
 
 #[test]
+fn a_lost_nodes_later_temporary_file_is_not_appended_to_again() {
+    let world = World::start("home-0,home-1", 2, "appends");
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    world.lab.kill("home-1");
+    world.lab.control("start home-1 --wipe").succeeded();
+    world.job.wait_for("runs again");
+    world.finish();
+    assert_eq!(fs::read_to_string(world.temporary.path().join("part-1")).unwrap(), ".");
+}
+
+#[test]
 fn ranks_that_share_a_temporary_file_move_together_and_overwrite_no_other() {
     let world = World::start("home-0", 2, "common");
     world.refuses("0:east", "common with rank 1");

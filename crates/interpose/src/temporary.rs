@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::atomic::AtomicPtr;
 
-use causeway_snapshot::{note_named, note_opened, note_renamed};
+use causeway_snapshot::{clear_way, note_named, note_opened, note_renamed};
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
 
 type Path = *const c_char;
@@ -49,14 +49,15 @@ macro_rules! wrap {
 }
 
 wrap! {
-    [open open64 shm_open] (path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
-    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
+    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { opening(AT_FDCWD, path, flags); note_opened }
+    [shm_open] (path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
+    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { opening(at, path, flags); note_opened }
     [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { {}; note_opened }
     [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { {}; note_opened }
     [mkstemp mkstemp64] (template: Path) -> c_int { {}; note_opened }
     [mkostemp mkostemp64 mkstemps mkstemps64] (template: Path, how: c_int) -> c_int { {}; note_opened }
     [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; note_opened }
-    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { {}; opened_stream }
+    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { opening_stream(path, mode); opened_stream }
     [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { {}; opened_stream }
     [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
     [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
@@ -71,6 +72,27 @@ wrap! {
 }
 
 fn ignore(_: c_int) {}
+
+/// # Safety
+/// `path` must be null or a C string.
+unsafe fn opening(directory: c_int, path: Path, flags: c_int) {
+    let keeps_content = flags & libc::O_TRUNC == 0 || flags & libc::O_EXCL != 0;
+    if flags & libc::O_CREAT != 0 && keeps_content && !path.is_null() {
+        // SAFETY: it is a C string.
+        clear_way(directory, unsafe { CStr::from_ptr(path) });
+    }
+}
+
+/// # Safety
+/// `path` must be null or a C string, and `mode` a C string.
+unsafe fn opening_stream(path: Path, mode: Path) {
+    // SAFETY: the caller vouches for both.
+    unsafe {
+        if CStr::from_ptr(mode).to_bytes().iter().any(|letter| b"ax".contains(letter)) {
+            opening(AT_FDCWD, path, libc::O_CREAT);
+        }
+    }
+}
 
 /// # Safety
 /// `stream` must be null or open.

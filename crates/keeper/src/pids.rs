@@ -67,3 +67,21 @@ fn use_one_pid() -> Option<u64> {
             .then_some(pid as u64)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_keeper_without_privileges_reaches_its_nodes_block() {
+        let reach_each_block = || {
+            // Where the test has root, this thread gives it up.
+            let _ = rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534));
+            for position in [1, 3, 2, 0] {
+                PidBlocks { position, nodes: 4, ranks: 32 }.advance();
+                assert_eq!(use_one_pid().unwrap() / 1024 % 4, u64::from(position));
+            }
+        };
+        std::thread::spawn(reach_each_block).join().unwrap();
+    }
+}

@@ -44,5 +44,5 @@ pub use freeze::{Outcome, freeze};
 pub use identity::{DIRECTORIES_VARIABLE, shown_identity};
 pub use stacks::signal_bytes;
 pub use survey::{MappedFile, OpenFile, Survey, Usage, survey};
-pub use temporary::{note_named, note_opened, note_renamed, temporary_environment};
+pub use temporary::{clear_way, note_named, note_opened, note_renamed, temporary_environment};
 pub use usage::{Account, Spent, start_thread_at_zero};

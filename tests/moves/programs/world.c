@@ -85,6 +85,14 @@ static void late(void) {
     CHECK(!strcmp(content("late/total"), memset(dots, '.', looks)));
 }
 
+/* Each rank adds to a file of its own, from its second look on. */
+static void appends(void) {
+    char path[4096], dots[64] = {0};
+    sprintf(path, "%s/part-%d", getenv("TMPDIR"), rank);
+    if (looks) put(path, "a", ".");
+    CHECK(!strcmp(content(path), memset(dots, '.', looks)));
+}
+
 /* Rank 0 rewrites a temporary file, and the others read it. */
 static void common(void) {
     char path[4096], words[] = {'a' + looks, 0};
@@ -132,6 +140,7 @@ int main(int count, char **arguments) {
         PART(names);
         PART(temporary);
         PART(late);
+        PART(appends);
         PART(common);
         PART(mapped);
         PART(windows);

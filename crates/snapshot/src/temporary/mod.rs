@@ -5,6 +5,7 @@
 //! and small inputs.
 
 mod ledger;
+mod leftovers;
 mod placing;
 mod roots;
 mod saved;
@@ -16,6 +17,7 @@ use rustix::fs::{FileType, OFlags};
 
 use self::ledger::Entry;
 pub use self::ledger::LEDGER_NAME;
+pub use self::leftovers::clear_way;
 pub use self::roots::temporary_environment;
 pub(crate) use self::saved::TemporaryFiles;
 use crate::procfs::{self, DELETED};

@@ -185,6 +185,9 @@ impl TemporaryFiles {
     /// from this image, and left any version.
     pub fn restore(&self, rollback: &CStr) -> Result<(), Failure> {
         let is_rollback = !rollback.is_empty();
+        if is_rollback {
+            super::leftovers::note_rollback(self.listed_at);
+        }
         if let Ok(file) = fs::open(rollback, OFlags::CLOEXEC, Mode::empty()) {
             self.remove_newer(&file)?;
             let _ = fs::unlink(rollback);
