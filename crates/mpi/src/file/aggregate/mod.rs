@@ -168,6 +168,9 @@ fn join(lists: &[Vec<u8>], stripe_bytes: u64) -> impl Iterator<Item = (Vec<Run>,
                 is_given[into].fill(true);
             }
         }
+        if is_given == vec![true; length] {
+            return (vec![(span.start, length)], buffer);
+        }
         let (mut runs, mut at, mut kept) = (Vec::new(), 0, 0);
         for alike in is_given.chunk_by(PartialEq::eq) {
             if alike[0] {

@@ -16,7 +16,7 @@ struct Threshold {
 }
 
 /// On a disk or a file system nearby, a run costs a system call.
-const NEAR: Threshold = Threshold { run_bytes: 4 << 10, runs: 256 };
+const NEAR_WRITE: Threshold = Threshold { run_bytes: 4 << 10, runs: 256 };
 /// A run that is written to a served file is also a call at home, of about 50 µs.
 const SERVED_WRITE: Threshold = Threshold { run_bytes: 64 << 10, runs: 64 };
 /// A run that is read from one fetches a block of 1 MiB, and nothing ahead of it.
@@ -72,11 +72,12 @@ impl Plan {
         let run_bytes = data.len().min(SAMPLE_BYTES) / runs.max(1);
         let is_served = access.descriptor.is_served();
         let threshold = match direction {
-            _ if !is_served => NEAR,
-            Direction::Write => SERVED_WRITE,
-            Direction::Read => SERVED_READ,
+            Direction::Write => Some(if is_served { SERVED_WRITE } else { NEAR_WRITE }),
+            // From a page cache, even runs of 8 bytes are read as quickly as they are exchanged.
+            Direction::Read => is_served.then_some(SERVED_READ),
         };
-        let wanted = runs > threshold.runs && run_bytes < threshold.run_bytes;
+        let wanted =
+            threshold.is_some_and(|least| runs > least.runs && run_bytes < least.run_bytes);
         let start = sample.first().map_or(u64::MAX, |first| first.offset);
         let last = visible + data.len().saturating_sub(1)..visible + data.len();
         let end = view.strides(last).last().map_or(0, |last| last.end());
@@ -124,10 +125,14 @@ impl Plan {
         let own = groups.into_iter().find(|group| group.clients.contains(&communicator.rank));
         let Group { clients, candidates } = own.expect("every rank is in a group");
 
-        // Each owner gets one stripe a round, if the data is evenly spread.
+        // A reader gets one stripe a round, to read ahead in. A writer joins short ones in the processor's cache.
         let even = (survey.extent / rounds as u64).div_ceil(candidates.len() as u64);
-        let stripe_bytes =
-            even.next_multiple_of(STRIPE_BYTES_MIN).clamp(STRIPE_BYTES_MIN, ROUND_BYTES as u64);
+        let stripe_bytes = match direction {
+            Direction::Read => {
+                even.next_multiple_of(STRIPE_BYTES_MIN).clamp(STRIPE_BYTES_MIN, ROUND_BYTES as u64)
+            }
+            Direction::Write => STRIPE_BYTES_MIN,
+        };
         let count = candidates.len().min(survey.extent.div_ceil(stripe_bytes).max(1) as usize);
         let owners: Vec<_> =
             (0..count).map(|owner| candidates[owner * candidates.len() / count]).collect();
