@@ -57,3 +57,33 @@ The test is on the open descriptor, after the path has been resolved, so a secon
 
 One test in about a hundred job starts hung for good, with a process that `SIGKILL` could not end. The mount's thread had connected to its agent through `/proc/self/fd` in the instant after the view became `/`
 and before `/proc` was mounted on it, and so waited for its own answer. Now only the first thread enters the ranks' mount namespace, and it gives up the FUSE devices first. No server thread can reach a path that it serves.
+
+## Round trips
+
+The first view asked home at every miss. With Cargo's long `LD_LIBRARY_PATH` a job of `sh -c true` took about 10 s on a link of 10 ms. Times below are single runs at 60 ms, on a busy machine.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A directory comes with 3-byte hashes of its names; a node asks once for all that the job starts with | `run true` | 0.98 s | 0.44 s (0.46 with no view) |
+| A system directory comes with its small files | `cat /dev/null`, in a rank | 1.7 s | 0.10 s |
+| That, its listing and `__pycache__`; a library comes with those that it needs | `python3 -c 'import json, ssl'` | 9 s | 2.3 s |
+
+I took `cat`'s 1.7 s for the search of `PATH`, and it vanished under `strace`, which had warmed the cache. It was `setlocale`, which opens a dozen files.
+
+An absent name may be believed for a second, unless the node has since heard from another, which may have made the file. Libraries and commands are exempt from that, or a busy node would never have a current answer.
+Trusting a node's own system file by size and time would save Python's remaining trips. It was left, since it is a guess about content.
+
+## Mapped libraries
+
+A move of a rank with 100 libraries in the job's directory stalled for 26 s: the restorer opened each through the mount. They are now code like any other, fetched by hash into the node's store while the rank still runs, and the stall is 0.4 s.
+Their pages then never wait for home, also in a cut. The program itself stays on the mount, for `/proc/self/exe`, and is read into its cache beforehand.
+
+A rank that starts in a cloud must open them by their names. Reading them all at once first took that from 22 s to 7 s. The mount trusts a file for one second, which the loader outlasts.
+
+## MITgcm
+
+`verification/cpl_aim+ocn` with a coupler, three ocean and three atmosphere ranks, laid out by its own `run_cpl_test`, for 1,200 ocean steps and with no flag. The clouds saw none of home's disk, at 60 ms and 0.1% loss.
+`grow` took it to east at step 120, and a relay there was killed at 312. It was split over both clouds at 432, gathered in west, and brought home by `shrink` at 816, after which the clouds' nodes were killed.
+It was in a cloud at steps 360 and 720, near which it reads new forcing through its links. The stalls were 0.6 to 1.2 s.
+
+Of 2,201 files, 2,194 equal stock MPICH's. The seven logs differ in timings, the processor's name and the values of communicator handles.
