@@ -93,3 +93,20 @@ against our 8.2. That lead was the machine's load.
 
 Timed in turn over a cycle of half the length (`bench/burst --burst-only --home-seconds 5 --burst-seconds 20`), `baseline` made 17,040, 16,320 and 18,000 steps
 an hour, and `fcfe81f` 24,360, 24,480 and 21,000. In the last run the machine's host withheld about 5% of its cores' time.
+
+## What real models showed
+
+On MITgcm and CloverLeaf the forecast was up to six times off, and `grow` refused a threaded code four times the cores. Each change below has a unit test
+that fails without it. None was timed by itself on a real model.
+
+| Wrong assumption | Now |
+|---|---|
+| A rank uses one core | It uses up to its team's size, and a node's cores are shared among teams |
+| A rank's sends to another domain overlap | Blocking sends wait one after another, so a coupler pays a round trip for each |
+| The fastest plan is the best | The most steps over `--for`, less a stall each way. A short burst may be refused |
+| Plans that the forecast cannot tell apart are equal | Within 5%, the fewest bytes across, and then the fewest rented nodes |
+
+`--sends buffered` often opens a far better plan, but gives up promise 5, so `grow` only says by how much. `causeway set --sends` is an event in the job's
+log, and reaches ranks with their next notice. A history is judged by one mode, so the switch is refused with `--history`.
+
+Not built: waits for files, other jobs' load and unequal nodes in the forecast, and going back unasked when a burst turns out slower.

@@ -78,3 +78,9 @@ so ranks needed no new message. A job keeps every epoch since its oldest snapsho
 
 A spot instance that shuts down sends `SIGTERM` to the rank first, which looks like a rank that was killed alone. That was seen by reading. A protected job
 now waits up to 20 s after such a signal, and a `SIGKILL` still ends it at once.
+
+## On 130 machines
+
+[The run](../docs/performance/recovery.md) was rehearsed on 13, where a rollback took 1.2 s and an abandoned cloud 3.7 s. On 130 the move out took 15.0 s with its first snapshot,
+of which the job stood still for 10.1 s, and 2.1 GB crossed. Each step with output took 4.5 s in place of 0.2. That looked like the file server's
+fault, and was the model's 110 MB of output through a 0.7 Gbit/s port.

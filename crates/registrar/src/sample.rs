@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{
-    Cause, Ending, Event, Exit, Incarnation, Job, Life, NodeEntry, Record, Registry, Resize, Spawn,
-    Token, WallTime,
+    Cause, ConsoleSite, Ending, Event, Exit, ImageSet, Incarnation, Job, Life, Measure, NodeEntry,
+    Protect, Record, Registry, Resize, RollbackPlan, Spawn, Token, WallTime,
 };
 use causeway_wire::local::CallSite;
 use causeway_wire::{
     Change, DomainId, Epoch, HostId, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
-    RankSettings, Role, Seat, SendMode, WorldId, codec,
+    RankSettings, Role, Seat, SendMode, SnapshotId, SnapshotPolicy, WorldId, codec,
 };
 
 use crate::format;
@@ -24,7 +24,7 @@ fn path(version: u32) -> PathBuf {
 
 #[test]
 fn a_log_of_each_version_opens() {
-    (1..=3).for_each(open);
+    (1..=format::VERSION).for_each(open);
 }
 
 fn open(version: u32) {
@@ -47,6 +47,17 @@ fn open(version: u32) {
         let job = registry.find("tidy").unwrap();
         assert_eq!((job.program(ProgramId(1)), job.exit_code()), (None, 139));
     }
+    if version >= 4 {
+        // The log's snapshot has this job in the middle of its rollback.
+        let job = registry.find("protected").unwrap();
+        assert_eq!(job.recoveries()[0].cause, "east-0 stopped answering");
+        assert_eq!((job.rollback(), job.safe_snapshot().unwrap().id), (None, SnapshotId(1)));
+        assert_eq!(job.snapshot_policy(), SnapshotPolicy::Every(Duration::from_secs(60)));
+        assert_eq!(job.spec().settings.sends, SendMode::Confirmed);
+        assert_eq!(job.console(), standby());
+        assert!(registry.account(job, WallTime(60_000)).is_some());
+        assert_eq!(Vec::from_iter(registry.drained().values()), ["east-0"]);
+    }
 }
 
 /// Run once for each new version.
@@ -57,10 +68,13 @@ fn write_the_sample() {
     records.extend(
         ["tidy", "first", "second", "third"]
             .into_iter()
-            .zip(1..)
+            .zip([1, 2, 3, 5])
             .flat_map(|(name, id)| life(name, JobId(id))),
     );
     let (early, late) = records.split_at(records.len() * 5 / 8);
+    let protected = protected_life(JobId(4));
+    let (rolling_back, resuming) = protected.split_at(protected.len() - 6);
+    let (early, late) = ([early, rolling_back].concat(), [late, resuming].concat());
     let mut registry = Registry::default();
     early.iter().for_each(|record| drop(registry.apply(record)));
     let entry = |record: &Record| Entry { term: 2, record: codec::encode(record) };
@@ -81,26 +95,35 @@ fn settings() -> RankSettings {
     RankSettings { elastic: true, sends: SendMode::Buffered, send_timeout, history }
 }
 
-/// The records of a job to which every kind of event happens.
-fn life(name: &str, id: JobId) -> Vec<Record> {
-    let nodes = [(0, "home-0"), (1, "east-0")].map(|(domain, name)| NodeEntry {
+fn nodes() -> [NodeEntry; 2] {
+    [(0, "home-0"), (1, "east-0")].map(|(domain, name)| NodeEntry {
         id: NodeId::new(DomainId(domain), name),
         name: name.into(),
         incarnation: Incarnation(5),
-    });
-    let [home, east] = [nodes[0].id, nodes[1].id];
-    let seat = |member, node, world| Seat {
-        member: MemberId(member),
-        node,
-        world: WorldId(world),
-        program: ProgramId(world),
-    };
-    let program = Program {
+    })
+}
+
+fn seat(member: u32, node: NodeId, world: u32) -> Seat {
+    Seat { member: MemberId(member), node, world: WorldId(world), program: ProgramId(world) }
+}
+
+fn program() -> Program {
+    Program {
         path: "/bin/model".into(),
         arguments: vec!["--fast".into()],
         directory: "/work".into(),
         number: 0,
-    };
+    }
+}
+
+fn standby() -> HostId {
+    HostId::new(DomainId::HOME, Role::Operator, "standby")
+}
+
+/// The records of an elastic job that is resized in every way.
+fn life(name: &str, id: JobId) -> Vec<Record> {
+    let (nodes, program) = (nodes(), program());
+    let [home, east] = [nodes[0].id, nodes[1].id];
     let begin = |token, base, change, spawn: Option<Spawn>| {
         let resize = Resize {
             base: Epoch(base),
@@ -161,19 +184,82 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
         vec![Event::Lost(vec![east]), Event::End(Ending::Finished)],
         vec![Event::Died(vec![(MemberId(1), Cause::Exited(Exit::Signal(11)))]), Event::Close],
     ];
+    records(name, id, settings(), home, steps.concat())
+}
+
+/// The records of a fixed-size job that loses its only node, and rolls back.
+fn protected_life(id: JobId) -> Vec<Record> {
+    let nodes = nodes();
+    let [home, east] = [nodes[0].id, nodes[1].id];
+    let members = Vec::from_iter((0..3).map(MemberId));
+    let set = ImageSet {
+        members: members.clone(),
+        owner: east,
+        incarnation: Incarnation(5),
+        holders: vec![east],
+        home_holders: vec![],
+    };
+    let plan = RollbackPlan {
+        snapshot: SnapshotId(1),
+        lost: vec![east],
+        failed: None,
+        moves: members.into_iter().map(|member| (member, home)).collect(),
+        targets: vec![nodes[0].clone()],
+        cause: "east-0 stopped answering".into(),
+        token: None,
+    };
+    let protection = [
+        Protect::SetPolicy(SnapshotPolicy::Every(Duration::from_secs(60))),
+        Protect::Begin { token: Some(Token(1)), sets: Arc::new(vec![set]), spares: vec![] },
+        Protect::Staged,
+        Protect::Frozen,
+        Protect::Marked,
+        Protect::Saved { is_tied: true },
+        Protect::SendHome { holders: vec![vec![home]], spares: vec![nodes[0].clone()] },
+        Protect::SentHome,
+        Protect::RollBack(plan),
+        Protect::Stopped,
+        Protect::Undone,
+        Protect::Resume,
+    ];
+    let site =
+        ConsoleSite { host_name: "login".into(), node: Some(home), spool: Some("/work/.x".into()) };
+    let changes = [Event::SetSends(SendMode::Confirmed), Event::Console(standby(), site)];
+    let events = protection.map(Event::Protect).into_iter().chain(changes).collect();
+    let settings = RankSettings { elastic: false, ..settings() };
+    let measure = Measure {
+        sent_bytes: [(DomainId(1), 9)].into(),
+        calls: 8,
+        watched: Duration::from_secs(2),
+    };
+    let mut records = records("protected", id, settings, east, events);
+    records.push(Record::Measure(id, Epoch(1), measure));
+    records.push(Record::Drain(vec![(east, "east-0".into())]));
+    records
+}
+
+/// The records of a job that starts with three ranks on `node`.
+fn records(
+    name: &str,
+    id: JobId,
+    settings: RankSettings,
+    node: NodeId,
+    events: Vec<Event>,
+) -> Vec<Record> {
+    let nodes = nodes();
     let console = HostId::new(DomainId::HOME, Role::Operator, "run");
     let spec = JobSpec {
         name: name.into(),
         console,
-        programs: vec![program],
-        settings: settings(),
+        programs: vec![program()],
+        settings,
         snapshots: Default::default(),
         allocation: Default::default(),
     };
     let (token, seats) =
-        (Token(id.0.into()), Vec::from_iter((0..3).map(|member| seat(member, home, 0))));
+        (Token(id.0.into()), Vec::from_iter((0..3).map(|member| seat(member, node, 0))));
     let mut job = Job::new(id, token, spec.clone(), seats.clone(), &nodes).unwrap();
-    let appends = steps.concat().into_iter().map(|event| {
+    let appends = events.into_iter().map(|event| {
         let version = job.version();
         job.apply(&event).unwrap();
         Record::Append { job: id, version, event: Arc::new(event), time: WallTime(1000 * version) }
