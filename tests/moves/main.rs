@@ -125,7 +125,11 @@ fn more_nodes_than_send_at_once_all_get_their_turn() {
 #[test]
 fn pages_that_ranks_have_in_common_cross_once() {
     let lab = Lab::up("--domain home:2 --domain east:1 --domain west:1 --rtt-ms 10");
-    let job = lab.run(&format!("--name j -n 6 {} {}", program("holder"), "table ".repeat(6)));
+    let job = lab.run(&format!(
+        "--name j --snapshots off -n 6 {} {}",
+        program("holder"),
+        "table ".repeat(6)
+    ));
     job.wait_for("ready");
     for domain in ["east", "west"] {
         let before = lab.wide_area_bytes();

@@ -59,7 +59,9 @@ async fn threads_keep_their_registers_and_locks() {
 async fn a_node_without_namespaces_takes_no_rank_and_lets_none_leave_home() {
     let mut subject = Subject::running("threads.c", &[]);
     subject.forbid_namespaces();
-    for (leaves_home, cause) in [(false, "the target forbids"), (true, "it could not return")] {
+    for (leaves_home, cause) in
+        [(false, "the target lacks or forbids"), (true, "it could not return")]
+    {
         subject.conditions.leaves_home = leaves_home;
         let refusal = subject.stage().await.unwrap_err().0;
         assert!(refusal.contains(cause), "{refusal}");

@@ -137,7 +137,8 @@ impl Descriptor {
             Err(failure!("descriptor {number} is the directory {path}"))
         } else if deleted && !hidden && has_name(number, name) {
             // A private copy would hide later writes from whoever opens it by the other name.
-            Err(failure!("descriptor {number} is {path}, which still has another name"))
+            let cause = "it has been renamed or replaced, or was linked twice";
+            Err(failure!("descriptor {number} is {path}, which still has another name: {cause}"))
         } else if deleted {
             Ok(Kind::Deleted)
         } else {
