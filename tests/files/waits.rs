@@ -51,6 +51,20 @@ fn a_log_and_an_input_that_stay_open_hold_up_no_message() {
 }
 
 #[test]
+fn a_lease_holds_against_a_rank_at_home_for_as_long_as_a_cut_lasts() {
+    let lab = lab_with_program();
+    lab.write("table", "t");
+    let job = lab.run("--snapshots off --on home:1,east:2 -n 3 ./waits onlooker");
+    job.wait_for("ready");
+    lab.cut("east");
+    job.write_input("\n");
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(job.stdout(), "ready\n");
+    lab.heal();
+    job.wait().succeeded().said("looked");
+}
+
+#[test]
 fn changes_from_outside_the_job_reach_a_rank_that_hears_nothing() {
     let lab = lab_with_program();
     let job = lab.run("--on east:1 -n 1 ./waits outsider");

@@ -15,8 +15,9 @@ enum { COUNT = 200 };
 
 static int rank, size;
 static double began;
+static MPI_Comm team = MPI_COMM_WORLD;
 
-static void meet(void) { MPI_Barrier(MPI_COMM_WORLD); }
+static void meet(void) { MPI_Barrier(team); }
 
 /* Each file is looked for, written under another name (most with `O_EXCL`) and renamed.
  * After a message all are read, and half removed. */
@@ -70,11 +71,25 @@ static void steps(void) {
         int is_slow = MPI_Wtime() - before > 0.1;
         meet();
         is_slow |= MPI_Wtime() - before > 0.1;
-        MPI_Allreduce(MPI_IN_PLACE, &is_slow, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+        MPI_Allreduce(MPI_IN_PLACE, &is_slow, 1, MPI_INT, MPI_MAX, team);
         if (is_slow && quick < COUNT / 2) quick = 0, began = MPI_Wtime();
         else quick++;
         REQUIRE(!is_slow || step < 60 || quick > 0);
     }
+}
+
+/* The others take steps until their logs are leased. Rank 0 then looks at one, when the test gives it a line. */
+static void onlooker(void) {
+    struct stat status;
+    MPI_Comm_split(MPI_COMM_WORLD, rank > 0, 0, &team);
+    if (rank > 0) steps();
+    team = MPI_COMM_WORLD, meet();
+    if (rank == 0) {
+        puts("ready"), fflush(stdout), getchar();
+        REQUIRE(stat("log.1", &status) == 0 && status.st_size >= 5 * COUNT);
+        puts("looked"), fflush(stdout);
+    }
+    meet();
 }
 
 /* The test changes the forcing and makes a stop file, from outside the job. Prints when each is seen. */
@@ -91,7 +106,8 @@ static void outsider(void) {
 
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
-    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(outsider)};
+    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(onlooker),
+        CASE(outsider)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
