@@ -32,6 +32,11 @@ Three things follow from answering locally.
 | `status='new'` | `examples/coupled --tile-files`: 1.8 s for a rank's 10 files, since `O_EXCL` waited | A lease on the family. 0.7 to 0.8 s for the first dump, and 0.04 s after |
 | A forcing file that is reopened at each step | A lookup and an open, in turn | The open goes beside the lookup. Not timed by itself |
 
+MITgcm's coupled case with daily diagnostics, 7 ranks on 4 cloud nodes, ran beside a copy with no delay and a shared disk. Each of three pairs wrote 4,902 files, with equal
+checksums of the data. A dump of 24 files took 0.09 to 0.30 s, against 0.01. The machine was three to eight times overloaded, so the days' lengths say little: their means were
+17.0, 14.4 and 7.9 s, against 3.6, 14.3 and 7.5 s, and in the first pair the far run alone met a load of 250. A trace showed no wait for home between dumps. By arithmetic a dump and its two round trips
+are 7% of an undisturbed day of 3.3 s.
+
 ## Wrong guesses
 
 - **"A node may rename or remove a file that it made."** A queue of work is just that: one rank makes a task, and all race to rename it. Two won. Every call that can pick a winner now needs

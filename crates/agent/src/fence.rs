@@ -1,5 +1,6 @@
 //! The agent's part in the order of files: what it carries for a node's ranks obeys their fence too.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -41,8 +42,15 @@ impl LocalJob {
     /// Tells the fence of a new version of the job, and of the ranks here.
     pub fn doubt_files(&self) {
         let Some(fence) = self.fence() else { return };
-        self.replica.borrow().iter().for_each(|job| fence.doubt_at_version(job.version()));
         let processes = self.processes.borrow();
+        if let Some(job) = &*self.replica.borrow() {
+            // Snapshots also make new versions, and tell a program nothing.
+            let ranks: Vec<_> =
+                processes.keys().map(|copy| (copy, job.notice(copy.member).dismissed)).collect();
+            let moving = self.moving.borrow().is_some().then(|| job.version());
+            let news = (job.epoch(), job.signals().len(), ranks, moving);
+            fence.doubt_at_version(BuildHasherDefault::<DefaultHasher>::default().hash_one(news));
+        }
         let session_of = |(copy, process): (&CopyId, &Process)| {
             let holder =
                 process.tag().holder.filter(|_| !process.has_ended()).and_then(Pid::from_raw)?;

@@ -88,7 +88,7 @@ impl Fence {
         self.share(Horizon(stamp.0.saturating_sub(1)));
     }
 
-    /// For each new version of the job's log, which may start a process, admit one or bring a signal.
+    /// The version changes when the job's log starts a process, admits or dismisses one, or brings a signal.
     pub fn doubt_at_version(&self, version: u64) {
         if self.horizons().job_version.swap(version, SeqCst) != version {
             self.doubt();

@@ -25,7 +25,6 @@ pub struct Names {
     /// A census from before this time may lack a name that is no longer among the entries.
     cleared: Stamp,
     is_renewing: bool,
-    has_missed: bool,
     /// Home's device, if home expects that files can be made and removed here.
     pub writable_device: Option<u64>,
 }
@@ -66,7 +65,7 @@ impl Names {
 
     /// A program that looks for one name again and again, such as a stop file's, needs no census.
     pub fn wants_census(&self, name: &OsStr) -> bool {
-        self.has_missed && !self.entries.contains_key(name)
+        !self.entries.contains_key(name)
     }
 
     /// Says once that an answer which is still being used is about to be too old.
@@ -87,7 +86,6 @@ impl Names {
 
     pub fn note_absence(&mut self, name: &OsStr, absence: Absence, asked: Asked, fence: &Fence) {
         self.set(name, None, asked, fence);
-        self.has_missed = true;
         self.writable_device = absence.writable_device;
         if let Some(Census { family, names }) =
             absence.census.filter(|_| asked.stamp > self.cleared)
