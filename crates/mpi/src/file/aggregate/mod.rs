@@ -50,15 +50,7 @@ impl Access<'_> {
         let mut outcome = Ok(());
         for round in 0..plan.rounds {
             let (chunk, pieces) = self.deal(plan, round);
-            let (mut lists, bytes) = (vec![Vec::new(); plan.owners.len()], chunk.bytes());
-            let mut rest = &bytes[..];
-            for piece in pieces {
-                let list = &mut lists[plan.owner_of(piece.offset)];
-                piece.encode(list);
-                list.extend(
-                    rest.split_off(..piece.bytes()).expect("the pieces add up to the chunk"),
-                );
-            }
+            let lists = pack(plan, &pieces, &chunk.bytes());
             let received = exchange(self.communicator, &plan.owners, lists, &plan.clients)?;
             for (runs, bytes) in join(&received, plan.stripe_bytes) {
                 outcome = outcome.and(self.descriptor.write(&runs, &bytes));
@@ -147,6 +139,17 @@ impl<T> Stripes<T> {
     }
 }
 
+/// For each owner, its pieces, each followed by its bytes.
+fn pack(plan: &Plan, pieces: &[Stride], mut bytes: &[u8]) -> Vec<Vec<u8>> {
+    let mut lists = vec![Vec::new(); plan.owners.len()];
+    for piece in pieces {
+        let list = &mut lists[plan.owner_of(piece.offset)];
+        piece.encode(list);
+        list.extend(bytes.split_off(..piece.bytes()).expect("the pieces add up to the data"));
+    }
+    lists
+}
+
 /// For each stripe, the longest runs that the pieces make, and their bytes.
 fn join(lists: &[Vec<u8>], stripe_bytes: u64) -> impl Iterator<Item = (Vec<Run>, Vec<u8>)> {
     let mut stripes = Stripes::default();
@@ -217,6 +220,25 @@ fn collect(plan: &Plan, pieces: &[Stride], answers: &[Vec<u8>], into: &mut [u8])
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn interleaved_runs_become_one_run_a_stripe() {
+        let (stripe_bytes, owners) = (1 << 20, vec![0, 1]);
+        let plan = Plan { chunk_bytes: 4, rounds: 1, owners, stripe_bytes, clients: vec![0, 1] };
+        let deal = |offset, bytes: &[u8]| {
+            let mut pieces = Vec::new();
+            Stride { offset, length: 2, count: 2, step: 4 }
+                .split(stripe_bytes, |piece| pieces.push(piece));
+            pack(&plan, &pieces, bytes)
+        };
+        let start = stripe_bytes - 3;
+        let (even, odd) = (deal(start, b"abef"), deal(start + 2, b"cdgh"));
+        let stripe = |owner: usize| -> Vec<_> {
+            join(&[even[owner].clone(), odd[owner].clone()], stripe_bytes).collect()
+        };
+        assert_eq!(stripe(0), [(vec![(start, 3)], b"abc".to_vec())]);
+        assert_eq!(stripe(1), [(vec![(stripe_bytes, 5)], b"defgh".to_vec())]);
+    }
 
     #[test]
     fn interleaved_pieces_become_long_runs_and_holes_stay() {
