@@ -48,4 +48,6 @@ for each entry, so every hop would still handle each.
 | Four threads in blocking calls | Every change of turn parked one thread and woke another | They spin for the lock and for news first, if each has a core |
 | Starting many ranks, cubic | Each arrival and exit sent every rank the whole list of neighbours | A list is sent when it has doubled or is whole |
 
-[performance/messaging.md](../docs/performance/messaging.md) has the figures.
+[performance/messaging.md](../docs/performance/messaging.md) has the figures. The probe's change did not show in them, and the threads' closed
+less than half of the gap. Small messages on a node became 10 to 20% slower over the same commits. The cause was not found: varints written a byte at a time
+into a line that the reader polls are a guess.

@@ -123,5 +123,5 @@ Sealing each datagram by itself costs more. On one core of an AMD EPYC with VAES
 | A piece of whole blocks, with associated data | 105 |
 | A piece of whole blocks, with its header as the nonce (kept) | 96 |
 
-That adds 3 µs to 64 KB at each end, or about 9% to a halo of that size by arithmetic. The first try made a 4 MB round trip take 5.3 to 5.8 ms against 2.9 to 3.2. Its
+That adds 3 µs to 64 KB at each end, or about 9% to a halo of that size by arithmetic; timed against 0.3.0, that halo took 20% longer. The first try made a 4 MB round trip take 5.3 to 5.8 ms against 2.9 to 3.2. Its
 tags also left no room for two chunks in one system call, so chunks are now 31,200 bytes.
