@@ -341,3 +341,32 @@ async fn deferred_datagrams_outlive_relays() {
         }
     }
 }
+
+#[tokio::test]
+async fn deferred_datagrams_connect_a_node_only_to_its_row_and_column() {
+    let cluster = Loopback::new(&["home"], 1, 1);
+    let relay = cluster.start_relays().await.remove(0);
+    let (sender, mut arrivals) = mpsc::unbounded_channel();
+    let mut hosts = Vec::new();
+    for at in 0..25 {
+        hosts.push(agent(&cluster, "home", &format!("node-{at}")).await);
+        hosts[at].set_receiver(Collector(sender.clone()));
+    }
+    eventually(|| relay.neighbours().len() == 25).await;
+    // The last to join is told where the others listen before anything else reaches it.
+    let (near, others) = hosts.split_last().unwrap();
+    serve_echo(&relay);
+    check_echo(near, relay.id(), 10, async {}).await;
+    near.set_grid(0, &hosts.iter().map(Mesh::id).collect::<Vec<_>>());
+    for round in 0..200 {
+        for far in others {
+            let header = Header::new(Kind::Deferred, Lane::Small, near.id(), far.id());
+            near.send_batch(|sender| sender.try_send(header, &[b"frame"])).unwrap();
+        }
+        for _ in others {
+            assert_eq!(soon(arrivals.recv()).await.unwrap(), (near.id(), b"frame".to_vec()));
+        }
+        assert!(round > 2 || near.counters().connections == 1);
+    }
+    eventually(|| near.counters().connections == 1 + 4 + 4).await;
+}

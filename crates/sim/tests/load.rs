@@ -36,10 +36,11 @@ fn is_calm_from(periods: &[Period], second: usize) -> bool {
 }
 
 #[test]
-fn a_node_keeps_to_its_packet_budget_however_many_it_sends_to() {
+fn a_node_and_a_relay_keep_to_their_packet_budgets_however_many_they_send_to() {
     let periods = run(&small(Vec::new(), 2));
     assert!(is_calm_from(&periods, 1));
     assert!(periods[2].node_writes * 2 <= 1600 * NODES as u64);
+    assert!(periods[2].relay_writes * 2 <= 5100 * 6);
     assert_eq!(periods[2].disruptions + periods[2].resent, 0);
 }
 
