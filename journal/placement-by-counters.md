@@ -109,4 +109,9 @@ that fails without it. None was timed by itself on a real model.
 `--sends buffered` often opens a far better plan, but gives up promise 5, so `grow` only says by how much. `causeway set --sends` is an event in the job's
 log, and reaches ranks with their next notice. A history is judged by one mode, so the switch is refused with `--history`.
 
+After all that, `grow` still parted MITgcm's atmosphere from its coupler on a busy machine. It forecast 1.18 times and got about 0.03. The plan gave it away: it expected
+no bytes to cross. We infer that the watch ended between two couplings, once the coupler had been seen with the ocean alone. The counters cover a rank's whole life, so a pair with
+over 16 turns behind it and none in the watch now counts at its usual share of the rank's meetings. Watching until every such pair had been seen was the other way, and would
+cost any job with a finished input phase the longest watch. With `--watch 0.05`, 3 of 12 dry runs parted the components before, and 0 of 30 after.
+
 Not built: waits for files, other jobs' load and unequal nodes in the forecast, and going back unasked when a burst turns out slower.

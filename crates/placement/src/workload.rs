@@ -108,6 +108,8 @@ struct Side {
     access_turns: f64,
     bytes: f64,
     seconds: f64,
+    /// It comes from the rank's whole life, since the watch fell between two of the pair's exchanges.
+    is_estimate: bool,
 }
 
 impl Observation {
@@ -198,6 +200,30 @@ impl Observation {
             access_turns: after.access_turns.saturating_sub(before.access_turns) as f64,
             bytes: after.bytes_sent.saturating_sub(before.bytes_sent) as f64,
             seconds: self.seconds(),
+            is_estimate: false,
+        })
+    }
+
+    /// For a regular peer that was quiet during the watch: its usual share of what the rank did meanwhile.
+    fn usual_side(&self, peer: MemberId, life: &Peer) -> Option<Side> {
+        let turns = life.receive_turns.max(life.send_turns).max(life.access_turns);
+        let meetings = self.after.meetings.saturating_sub(self.before.meetings);
+        let was_quiet = meetings > 0 && self.before.peers.contains(&(peer, *life));
+        if turns <= MEETINGS_AT_START || !was_quiet {
+            return None;
+        }
+        let share = meetings as f64 / self.after.meetings.max(1) as f64;
+        let flow = |Tally { count, .. }| Flow { count: count as f64 * share, mean: count as f64 };
+        Some(Side {
+            sent: flow(life.sent),
+            collected: flow(life.collected),
+            received: flow(life.received),
+            receive_turns: life.receive_turns as f64 * share,
+            send_turns: life.send_turns as f64 * share,
+            access_turns: life.access_turns as f64 * share,
+            bytes: life.bytes_sent as f64 * share,
+            seconds: self.seconds(),
+            is_estimate: true,
         })
     }
 }
@@ -270,7 +296,9 @@ impl Workload {
             let concurrency = observation.send_concurrency();
             for (member, peer) in &observation.after.peers {
                 let other = map.seats().binary_search_by_key(member, |seat| seat.member);
-                if let (Ok(other), Some(side)) = (other, observation.side(*member, peer))
+                let side = observation.usual_side(*member, peer);
+                let side = side.or_else(|| observation.side(*member, peer));
+                if let (Ok(other), Some(side)) = (other, side)
                     && other != rank
                     && side.sent.count + side.received.count + side.access_turns > 0.0
                 {
@@ -301,7 +329,9 @@ impl Workload {
                 }),
             );
             let bytes = sides.iter().map(|(_, side)| side.bytes / side.seconds).sum();
-            self.saw(a.sent.count.max(a.received.count).max(a.access_turns));
+            if !a.is_estimate {
+                self.saw(a.sent.count.max(a.received.count).max(a.access_turns));
+            }
             self.bonds.push(Bond {
                 ranks: vec![low, high],
                 collective: false,

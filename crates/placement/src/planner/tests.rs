@@ -347,3 +347,20 @@ fn a_stall_counts_twice_against_a_short_burst() {
     let net = |burst| forecast.net_gain(Duration::from_secs(100), Duration::from_secs(burst));
     assert_eq!([net(100), net(400), net(2000)], [0.0, 1.0, 1.8]);
 }
+
+#[test]
+fn a_pair_that_was_quiet_during_the_watch_is_still_tied() {
+    let case = Case::new(&[1, 1], "home", 2);
+    let gain = |exchanges: usize| {
+        let step = |rank: usize, actor: &mut Actor| {
+            for _ in 0..if actor.now.is_zero() { exchanges } else { 0 } {
+                actor.send(rank ^ 1);
+                actor.finish(rank ^ 1, rank ^ 1);
+            }
+            actor.compute(10);
+            actor.reduce(rank, 40);
+        };
+        case.resize(&watch(&case, 2, step), "east", "").unwrap().1
+    };
+    assert_eq!((gain(40), gain(3)), (1.0, 2.0));
+}
