@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use causeway_snapshot::carrier::{SHIPPED_DIRECTORY, is_on_overlay};
 use causeway_snapshot::{Needs, Survey, Usage};
 use causeway_store::{Content, Shown, Store};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
@@ -48,6 +49,8 @@ pub struct Entry {
     /// For a file that is only read, so that a copy will do.
     pub content: Option<Content>,
     usage: Usage,
+    /// Of a directory, its [`ancestors`].
+    ancestors: Vec<Identity>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +92,23 @@ impl Identity {
     }
 }
 
+/// The directories above a directory, nearest first, as far as they are in its mount.
+fn ancestors(directory: &Path) -> impl Iterator<Item = (PathBuf, Identity)> {
+    let parent = |path: &PathBuf| {
+        let found = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::empty()).ok()?;
+        (!found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)).then(|| path.join(".."))
+    };
+    let paths = std::iter::successors(Some(directory.into()), parent).skip(1);
+    paths.map_while(|path| Identity::of(&path).ok().map(|(identity, _)| (path, identity)))
+}
+
+fn holds_store(directory: &Path) -> bool {
+    let is_store = |entry: fs::DirEntry| {
+        entry.file_name().as_encoded_bytes().starts_with(causeway_watch::STORE_PREFIX.as_bytes())
+    };
+    directory.read_dir().is_ok_and(|entries| entries.flatten().any(is_store))
+}
+
 /// Where a mapped file is on the target.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Found {
@@ -110,7 +130,15 @@ impl Manifest {
             let hashed =
                 usage == Usage::Reads && metadata.is_file() && metadata.len() <= hashed_bytes_max;
             let content = hashed.then(|| store.content(local, &metadata)).transpose()?;
-            io::Result::Ok(Entry { path: path.clone(), identity, is_shipped, content, usage })
+            let ancestors = ancestors(local).map(|(_, identity)| identity).collect();
+            io::Result::Ok(Entry {
+                path: path.clone(),
+                identity,
+                is_shipped,
+                content,
+                usage,
+                ancestors,
+            })
         };
         let needed = |path: &OsString, local| {
             let entry = entry(path, local, Usage::Reads, u64::MAX);
@@ -198,6 +226,14 @@ impl Manifest {
 impl Entry {
     fn is_shared(&self) -> bool {
         Identity::of(Path::new(&self.path)).is_ok_and(|(here, _)| here.is_same_file(&self.identity))
+            || self.is_remade()
+    }
+
+    /// A rollback makes a removed directory anew, with another inode. The job's directory above it, which
+    /// holds the undo journal and so is never removed, then shows that this is the same storage.
+    fn is_remade(&self) -> bool {
+        let mut pairs = ancestors(Path::new(&self.path)).zip(&self.ancestors);
+        pairs.any(|((path, here), there)| here.is_same_file(there) && holds_store(&path))
     }
 
     fn has_copy(&self, store: &Store) -> bool {

@@ -88,7 +88,7 @@ impl Carried {
         if let Some(path) = self.late_directory() {
             rustix::process::chdir(path.as_c_str()).or_cannot(format_args!("enter {path}"))?;
         }
-        self.descriptors.restore(handoff.opened)?;
+        self.descriptors.restore(handoff.opened, !handoff.rollback.as_c_str().is_empty())?;
         self.identities.restore()
     }
 }

@@ -77,6 +77,7 @@ struct Saved {
     inode: Inode,
     /// What another node will find.
     lasting_inode: u64,
+    is_directory: bool,
     flags: OFlags,
     on_exec: FdFlags,
     position: Position,
@@ -124,6 +125,7 @@ impl Descriptors {
                 number,
                 inode: descriptor.inode,
                 lasting_inode: lasting_inode(number, descriptor.inode.1),
+                is_directory: descriptor.file_type == FileType::Directory,
                 flags: descriptor.flags,
                 on_exec: io::fcntl_getfd(borrow(number)).or_cannot("read a descriptor's flags")?,
                 position: Position::of(descriptor, &path)?,
@@ -245,7 +247,11 @@ impl Descriptors {
     }
 
     /// `opened` is what the restorer made of [`Descriptors::openings`].
-    pub fn restore(&self, mut opened: [RawFd; OPENINGS_MAX]) -> Result<(), Failure> {
+    pub fn restore(
+        &self,
+        mut opened: [RawFd; OPENINGS_MAX],
+        is_rollback: bool,
+    ) -> Result<(), Failure> {
         birth::note_launcher();
         let streams = [self.set_aside(0)?, self.set_aside(1)?, self.set_aside(2)?];
         for batch in self.saved.chunks(OPENINGS_MAX) {
@@ -262,17 +268,21 @@ impl Descriptors {
             });
             for (saved, named) in batch.iter().zip(named) {
                 saved.install(named.unwrap_or_else(|| self.rebuild(saved, &streams))?)?;
-                self.check_identity(saved)?;
+                self.check_identity(saved, is_rollback)?;
             }
         }
         self.locks.claim()
     }
 
     /// The name may have gone to another file since the stop. Devices differ between nodes, and the
-    /// file service keeps only the low half of an inode's number.
-    fn check_identity(&self, saved: &Saved) -> Result<(), Failure> {
+    /// file service keeps only the low half of an inode's number. A rollback has put every name back, but
+    /// makes a removed directory anew.
+    fn check_identity(&self, saved: &Saved, is_rollback: bool) -> Result<(), Failure> {
         let Recipe::Named { path, is_unique, .. } = saved.recipe else { return Ok(()) };
         let found = birth::identify(borrow(saved.number));
+        if is_rollback && saved.is_directory && matches!(found, Some((_, FileType::Directory))) {
+            return Ok(());
+        }
         let found = found.map(|((_, inode), _)| lasting_inode(saved.number, inode));
         let is_same = found.is_some_and(|inode| inode as u32 == saved.lasting_inode as u32);
         if !is_same && (is_unique || is_served(saved.number)) {
