@@ -51,6 +51,38 @@ It is kept until the job succeeds.
 A command's changes to files are undone like the rank's own. Nothing can tell whether it did more, such as submit a job. Stopping the rollback would end every model that
 calls `gzip` or `mkdir`, so the rollback goes on and names the command. The first command after a snapshot waits until the console knows of it, since its node may die next.
 
+## Hiding the journal from the job
+
+The kept link made a renamed file show two links, which is enough for `gzip` to refuse it. The store showed in home ranks' listings, so `find . -type f -delete` wiped the journal.
+
+| Option | Why not |
+|---|---|
+| No link for a rename, only a record of the new name | A rename over another file, or the removal of one of two names, still needs the link |
+| The store outside the job's directory | A hard link needs the same file system, and no other place there is sure to be writable |
+| Correct `stat` and `readdir` in the preloaded library | Misses static programs, and the C library's own calls, as in `glob` |
+| **The keeper answers those calls itself** | Chosen |
+
+The keeper answers only if the file has a name in a store, or the directory holds one; the kernel runs every other call. It lists through a copy of the caller's descriptor, so positions
+stay the kernel's. Before Linux 5.19 a signal can take a caller out of its call while the keeper writes to its buffer, so there the keeper answers nothing.
+The file server subtracts the same links. The cost for each `stat` was not measured.
+
+A second cause of wrong counts outlived the rollback: a renamed file was set aside under its new name by one more link. A file that stays or comes back is no longer set aside.
+
+## Removed directories
+
+A directory cannot be kept by a link, so it comes back with another inode number, and two checks then refused the rank: the target's, which takes an equal number as proof of shared
+storage, and the restored rank's, of its open descriptors. The first now also accepts an equal ancestor in the same mount that holds a store. Any ancestor would not do, since the roots of two file servers
+often have one number. The second passes over directories in a rollback. Moving the directory into the store in the place of `rmdir` would keep its number, but a process could then go on creating files in it.
+A test must hold the old directory open, or ext4 may give its number to the new one and hide the fault.
+
+Owners and extended attributes have records of their own, made only by a call that changes attributes or a directory's name. Putting them into every file's shape would cost each first write a round trip more.
+
+## Lines that differ in a replay
+
+A replay skips by count, and at first showed differing lines only if the rank ended among them. One that took another course and ran on lost them. Nothing tells a new time from a new result, so all are shown now.
+They go to standard error, because most are times, and a second copy on standard output would break whatever parses it. That needed an exact comparison: hashes back to the oldest needed
+snapshot in place of the last 1,024 lines, and the hash of an unfinished line in each mark. Without those, equal lines would be shown again.
+
 ## On real programs
 
 MITgcm's coupled case, 720 steps on seven ranks at home and in a cloud, with a snapshot every 3 s, lost six nodes: five killed and one paused. Of its 2,453 files, all but the seven

@@ -219,3 +219,23 @@ fn fortran_units_and_netcdf_4_files_go_back_while_they_are_open() {
     reference.wait().succeeded();
     assert_same_files(&lab);
 }
+
+#[test]
+fn ranks_see_nothing_of_the_journal_and_get_their_removed_working_directories_back() {
+    let lab = Lab::up(LAB);
+    std::fs::create_dir(lab.path("job")).unwrap();
+    let program = compile("tests/undo/programs/tidy.c");
+    let options = "--name job --wdir job --on home:2,east:2 --snapshots 3600 -n 4";
+    let run = lab.run(&format!("{options} {program}"));
+    run.wait_for_lines("step 0 ", 4);
+    // While these are open, no new directory can have their inode numbers.
+    let _held = ["work.0", "work.0/inner", "work.3/inner"]
+        .map(|name| std::fs::File::open(lab.path(format!("job/{name}"))).unwrap());
+    lab.causeway("snapshot job").succeeded();
+    run.write_input("\n");
+    run.wait_for_lines("step 1 ", 4);
+    lab.kill("home-1");
+    run.wait_for("the job runs again");
+    run.write_input("\n");
+    assert_eq!(run.wait().succeeded().stdout.lines().count(), 8);
+}

@@ -70,7 +70,8 @@ impl Witness {
 
     /// Starts a thread, which must come after the keeper has entered namespaces and blocked signals.
     pub fn start(&self, plan: WatchPlan) -> io::Result<()> {
-        let (watcher, watched) = (Watcher::bind(plan.name)?, plan.watched);
+        let (watcher, watched) =
+            (Watcher::bind(plan.name)?.hiding(plan.places.stores()), plan.watched);
         let guard = plan.leases.clone().map(LeaseGuard::new);
         let mut observer = Observer { shared: self.shared.clone(), plan, guard };
         let serve = move || watcher.serve(watched, move |call| observer.before(call));

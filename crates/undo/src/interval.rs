@@ -9,6 +9,7 @@ use causeway_wire::{SnapshotId, Timeline, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::attributes::Attributes;
 use crate::disk::{self, tolerate};
 use crate::record::Key;
 use crate::store::{Notice, Store};
@@ -85,6 +86,17 @@ impl Interval {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(self.read(key)?.0),
             made => made.map(|()| record),
         }
+    }
+
+    /// Saves the attributes of a file, unless somebody has.
+    pub fn save_attributes(&self, key: Key, file: &Path) -> io::Result<()> {
+        if self.has(key)? {
+            return Ok(());
+        }
+        let attributes = Attributes::of(file)?;
+        self.confirm_open()?;
+        // The record of its name or shape says which path it is about.
+        self.offer(key, attributes, Path::new("/")).map(drop)
     }
 
     /// A record, and the path that it is about.

@@ -9,6 +9,7 @@
 //! The console's [`Journal`] opens intervals, merges those that no snapshot needs, and rolls back.
 //! See `journal/undoing-files.md`.
 
+mod attributes;
 mod clash;
 mod disk;
 mod interval;

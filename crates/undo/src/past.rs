@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::attributes::Attributes;
 use crate::disk::{self, Entry, in_parallel};
 use crate::interval::Interval;
 use crate::ledger::Account;
@@ -17,6 +18,8 @@ pub struct Past {
     /// The store's names for the files of `names`.
     pub kept: HashMap<FileId, PathBuf>,
     pub files: BTreeMap<FileId, OldFile>,
+    /// The records of attributes, by their keys.
+    attributes: HashMap<Key, Attributes>,
     pub account: Account,
     pub is_disturbed: bool,
 }
@@ -69,6 +72,12 @@ impl Past {
         };
         let files = in_parallel(&Vec::from_iter(shaped), old_file)?;
         self.files.extend(files);
+        let is_wanted = |key: &&Key| {
+            matches!(key, Key::Attributes(_) | Key::DirectoryAttributes(_))
+                && !self.attributes.contains_key(key)
+        };
+        let wanted = Vec::from_iter(keys.iter().filter(is_wanted));
+        self.attributes.extend(in_parallel(&wanted, |&&key| Ok((key, interval.read(key)?.0)))?);
         let named = Vec::from_iter(keys.iter().copied().filter(|key| matches!(key, Key::Name(_))));
         for (was, name) in in_parallel(&named, |&key| interval.read(key))? {
             if let (false, Was::File(id)) = (self.names.contains_key(&name), was) {
@@ -90,6 +99,11 @@ impl Past {
             }
         }
         Ok(())
+    }
+
+    /// Gives `file` the attributes that were saved under a key, if any were.
+    pub fn restore_attributes(&self, key: Key, file: &Path) -> io::Result<()> {
+        self.attributes.get(&key).map_or(Ok(()), |attributes| attributes.restore(file))
     }
 
     pub fn locate(&self, id: FileId) -> io::Result<Whereabouts<'_>> {
@@ -125,6 +139,7 @@ pub fn merge(earlier: &Interval, later: &Interval) -> io::Result<()> {
         match key {
             Key::Block(id, _) if known.contains(&Key::Whole(id)) => {}
             Key::Block(..) | Key::Whole(_) | Key::Shape(_) => take(key)?,
+            Key::Attributes(_) | Key::DirectoryAttributes(_) => take(key)?,
             Key::Name(_) => {
                 if let (Was::File(id), _) = later.read(key)? {
                     take(Key::Kept(id))?;

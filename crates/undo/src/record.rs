@@ -56,6 +56,10 @@ pub enum Key {
     Shape(FileId),
     /// Another name for a file that may lose its own.
     Kept(FileId),
+    /// A file's [`Attributes`](crate::attributes::Attributes).
+    Attributes(FileId),
+    /// Those of a directory, which go with its name.
+    DirectoryAttributes(u128),
     /// A [`Was`], by the hash of its path.
     Name(u128),
     /// One writer's [`Ledger`](crate::ledger::Ledger).
@@ -67,6 +71,10 @@ impl Key {
         Self::Name(hash(path))
     }
 
+    pub fn of_directory_attributes(path: &Path) -> Self {
+        Self::DirectoryAttributes(hash(path))
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let (kind, numbers) = text.split_once('-')?;
         let numbers = numbers.split('-').map(|number| u128::from_str_radix(number, 16).ok());
@@ -76,6 +84,8 @@ impl Key {
             ("whole", &[volume, inode]) => Self::Whole(id(volume, inode)),
             ("shape", &[volume, inode]) => Self::Shape(id(volume, inode)),
             ("kept", &[volume, inode]) => Self::Kept(id(volume, inode)),
+            ("attributes", &[volume, inode]) => Self::Attributes(id(volume, inode)),
+            ("attributes", &[hash]) => Self::DirectoryAttributes(hash),
             ("name", &[hash]) => Self::Name(hash),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
             _ => return None,
@@ -96,6 +106,8 @@ impl fmt::Display for Key {
             Self::Whole(file) => write!(f, "whole-{file}"),
             Self::Shape(file) => write!(f, "shape-{file}"),
             Self::Kept(file) => write!(f, "{KEPT_PREFIX}{file}"),
+            Self::Attributes(file) => write!(f, "attributes-{file}"),
+            Self::DirectoryAttributes(hash) => write!(f, "attributes-{hash:x}"),
             Self::Name(hash) => write!(f, "name-{hash:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
         }

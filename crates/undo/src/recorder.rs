@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use causeway_watch::{Call, Edit, Found};
+use causeway_watch::{Call, Edit, Found, Stores};
 use causeway_wire::Timeline;
 use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,10 @@ pub struct Places {
 }
 
 impl Places {
+    pub fn stores(&self) -> Stores {
+        Stores(self.roots.iter().map(|root| Path::new(root).join(&self.store)).collect())
+    }
+
     pub fn own_boot_id() -> String {
         std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
     }
@@ -342,6 +346,13 @@ impl Page {
             Some(found) => Was::File(self.volumes.identify(found, name)),
         };
         let key = Key::of_name(name);
+        if let (Was::Directory { .. }, Some(entry)) = (was, &entry)
+            && let Err(error) =
+                self.interval.save_attributes(Key::of_directory_attributes(name), &entry.path)
+            && !self.interval.has(key)?
+        {
+            return Err(error);
+        }
         if let (Was::File(id), Some(entry)) = (was, entry)
             && !self.interval.has(key)?
             && let Err(error) = disk::link_or_copy(&entry.path, &self.interval.path(Key::Kept(id)))
@@ -385,6 +396,9 @@ impl Page {
             // It lands below the old size only after a cut, which has saved those bytes.
             Edit::Append { .. } | Edit::Attributes => 0..0,
         };
+        if edit == Edit::Attributes {
+            interval.save_attributes(Key::Attributes(touched.id), &file.path)?;
+        }
         touched.save(interval, &file.path, lost, *is_local)?;
         touched.tally.count(edit, Shape::of(file).modified);
         ledger.write(touched.slot, touched.id, touched.tally)

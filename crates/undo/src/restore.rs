@@ -13,7 +13,7 @@ use rustix::fs::FileType;
 
 use crate::disk::{self, Draft, Entry, explain, in_parallel, tolerate};
 use crate::past::{OldFile, Past, Whereabouts};
-use crate::record::{BLOCK_BYTES, FileId, Shape, Was};
+use crate::record::{BLOCK_BYTES, FileId, Key, Shape, Was};
 
 /// A file is set aside whole if that takes at most this many times the bytes that are undone in it.
 /// Otherwise a rollback would take time for all that the job has ever written.
@@ -123,6 +123,7 @@ fn restore_file(past: &Past, id: FileId, old: &OldFile, aside: &Aside) -> io::Re
         set_bytes_aside(path, now.size, old, aside)?;
         put_bytes_back(path, old)?;
     }
+    past.restore_attributes(Key::Attributes(id), path)?;
     // Only a file's owner can set these, and only its owner can have changed its mode.
     let modified = SystemTime::UNIX_EPOCH + old.shape.modified;
     let _ = File::open(path).and_then(|file| file.set_modified(modified));
@@ -169,9 +170,19 @@ fn clear_file(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<b
     let is_it = |kept: &PathBuf| {
         Found::named(kept.clone()).is_ok_and(|kept| identity(&kept) == identity(&found))
     };
+    // Only a file on the store's own file system, which is volume zero, would be set aside by a link.
+    let id = FileId { volume: 0, inode: found.stat.stx_ino };
+    let is_in_place = || {
+        past.files.contains_key(&id)
+            && matches!(past.locate(id), Ok(Whereabouts::InPlace(old)) if is_it(&old.path))
+    };
     match (found.kind(), was) {
         (FileType::Directory, _) => Ok(!matches!(was, Was::Directory { .. })),
         (_, Was::File(id)) if is_it(&past.kept[&id]) => Ok(false),
+        // An older file stays or comes back under its old name, and must not gain a link.
+        _ if past.kept.get(&id).is_some_and(is_it) || is_in_place() => {
+            std::fs::remove_file(&entry.path).map(|()| false)
+        }
         _ => aside.take(&entry, name).map(|()| false),
     }
 }
@@ -200,6 +211,7 @@ fn fill(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<()> {
                 let _ = std::fs::rename(aside.parked(id.inode), &entry.path);
             }
             tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&entry.path))?;
+            past.restore_attributes(Key::of_directory_attributes(name), &entry.path)?;
             let mode = std::fs::set_permissions(&entry.path, Permissions::from_mode(mode));
             tolerate(io::ErrorKind::PermissionDenied, mode)
         }

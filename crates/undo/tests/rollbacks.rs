@@ -55,7 +55,8 @@ impl Job {
     fn run(&self, script: &str) -> Vec<Refusal> {
         let (name, refusals) = (rand::random(), Arc::new(Mutex::new(Vec::new())));
         let mut recorder = Recorder::new(self.places.clone(), Some(self.timeline));
-        let (watcher, noted) = (Watcher::bind(name).unwrap(), refusals.clone());
+        let (watcher, noted) =
+            (Watcher::bind(name).unwrap().hiding(self.places.stores()), refusals.clone());
         std::thread::spawn(move || {
             watcher.serve(Watched::Lookups, move |call| {
                 noted.lock().unwrap().extend(recorder.before(call).err())
@@ -281,4 +282,55 @@ fn a_link_in_the_place_of_a_directory_is_not_followed() {
     job.run(&format!("echo new > d/new; rm -r d; ln -s {} d", elsewhere.at("").display()));
     job.roll_back(1).unwrap();
     assert_eq!([job.tree(), elsewhere.tree()], before);
+}
+
+#[test]
+fn link_counts_leave_the_journal_out() {
+    let script = "mv b moved; mv a again; mv l link; exec 3< d/a; rm d/a; \
+        stat -c %h moved again link - <&3 > counts; python3 -c \"import os; \
+        print(os.stat('moved').st_nlink, os.lstat('link').st_nlink, os.fstat(3).st_nlink)\" >> counts; \
+        ln d/e/a second; mv moved last";
+    let mut job = Job::new(SETUP);
+    for _ in 0..2 {
+        job.run(script);
+        assert_eq!(fs::read_to_string(job.at("counts")).unwrap(), "1\n2\n1\n0\n1 1 0\n");
+        job.mark(2);
+        job.run("mv last final; stat -c %h final > counts");
+        assert_eq!(fs::read_to_string(job.at("counts")).unwrap(), "1\n");
+        job.roll_back(1).unwrap();
+    }
+    job.journal.keep_only(&[SnapshotId(1)].into()).unwrap();
+    assert_eq!(["a", "b", "d/e/a"].map(|name| job.at(name).metadata().unwrap().nlink()), [2, 1, 1]);
+}
+
+#[test]
+fn a_listing_leaves_the_store_out_so_a_job_that_empties_its_directory_can_roll_back() {
+    let mut job = Job::new(&format!("{SETUP}; touch $(seq -f a-rather-long-name-%g 1200)"));
+    let before = job.tree();
+    job.run("names=$(ls -A | wc -l); find . -mindepth 1 -delete; echo $names $(ls -A) > seen");
+    assert_eq!(fs::read_to_string(job.at("seen")).unwrap(), "1205\n");
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+}
+
+#[test]
+fn owners_and_extended_attributes_go_back() {
+    let python = |code: &str| format!("python3 -c \"from os import *; {code}\"");
+    let marks = "[setxattr(name, 'user.old', b'x' * 900) for name in ['a', 'b', 'd', 'd/e']]";
+    let mut job = Job::new(&format!("{SETUP}; {}", python(marks)));
+    let describe = |job: &Job| {
+        let code = "[print(stat(name)[4:6], [(key, getxattr(name, key)) for key in listxattr(name)]) \
+            for name in ['a', 'b', 'd', 'd/a', 'd/e']]";
+        String::from_utf8(job.shell(&python(code)).output().unwrap().stdout).unwrap()
+    };
+    let before = (describe(&job), job.tree());
+    job.run(&python("setxattr('a', 'user.old', b'y'); removexattr('b', 'user.old'); setxattr('d', 'user.new', b'z')"));
+    assert_ne!(describe(&job), before.0);
+    job.mark(2);
+    // Only root can give a file away.
+    job.run("chown 12:34 a d d/a; rm -r d/e");
+    job.run(&python("setxattr(open('a', O_RDONLY), 'user.new', b'z')"));
+    job.mark(3);
+    job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
+    job.roll_back(1).unwrap();
+    assert_eq!((describe(&job), job.tree()), before);
 }

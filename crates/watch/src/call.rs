@@ -46,7 +46,7 @@ pub enum Edit {
         offset: u64,
         length: u64,
     },
-    /// Changes its mode or times.
+    /// Changes its mode, times, owner or extended attributes.
     Attributes,
 }
 

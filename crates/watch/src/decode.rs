@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use rustix::fs::{FileType, OFlags};
 
 use crate::call::{Call, Edit, Found};
-use crate::filter::{ARCHITECTURE, FOREIGN_CALLS};
+use crate::filter::{ARCHITECTURE, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT};
 use crate::thread::{Thread, Unread, name, name_to_create};
 
 /// Linux moves no more in one call.
@@ -84,12 +84,23 @@ impl Decoder {
             }
             libc::SYS_truncate => edit(thread.path(HERE, first)?, Edit::Resize(second)),
             libc::SYS_ftruncate => edit(thread.descriptor(first), Edit::Resize(second)),
-            libc::SYS_fchmod => edit(thread.descriptor(first), Edit::Attributes),
-            libc::SYS_chmod | libc::SYS_utime | libc::SYS_utimes => {
-                edit(thread.path(HERE, first)?, Edit::Attributes)
+            libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr | libc::SYS_fremovexattr => {
+                edit(thread.descriptor(first), Edit::Attributes)
             }
+            libc::SYS_chmod
+            | libc::SYS_chown
+            | libc::SYS_lchown
+            | libc::SYS_setxattr
+            | libc::SYS_lsetxattr
+            | libc::SYS_removexattr
+            | libc::SYS_lremovexattr
+            | libc::SYS_utime
+            | libc::SYS_utimes => edit(thread.path(HERE, first)?, Edit::Attributes),
             libc::SYS_fchmodat
             | libc::SYS_fchmodat2
+            | libc::SYS_fchownat
+            | SYS_SETXATTRAT
+            | SYS_REMOVEXATTRAT
             | libc::SYS_futimesat
             | libc::SYS_utimensat => edit(thread.path(first, second)?, Edit::Attributes),
             libc::SYS_creat => {
@@ -116,6 +127,8 @@ impl Decoder {
             | libc::SYS_access
             | libc::SYS_readlink
             | libc::SYS_chdir => Ok(vec![Call::Look(thread.path(HERE, first)?)]),
+            // These are shown only so that the watcher can answer them.
+            libc::SYS_fstat | libc::SYS_getdents64 => Ok(Vec::new()),
             // The other lookups all take a directory and a path.
             _ => Ok(vec![Call::Look(thread.path(first, second)?)]),
         }

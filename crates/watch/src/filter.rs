@@ -30,7 +30,11 @@ const ARGUMENTS_AT: u32 = 16;
 
 const COMMANDS: [c_long; 2] = [libc::SYS_execve, libc::SYS_execveat];
 
-const CHANGES: [c_long; 35] = [
+// These came with Linux 6.13, and the `libc` crate has no names for them.
+pub const SYS_SETXATTRAT: c_long = 463;
+pub const SYS_REMOVEXATTRAT: c_long = 466;
+
+const CHANGES: [c_long; 47] = [
     libc::SYS_write,
     libc::SYS_writev,
     libc::SYS_pwrite64,
@@ -62,13 +66,27 @@ const CHANGES: [c_long; 35] = [
     libc::SYS_fchmod,
     libc::SYS_fchmodat,
     libc::SYS_fchmodat2,
+    libc::SYS_chown,
+    libc::SYS_fchown,
+    libc::SYS_lchown,
+    libc::SYS_fchownat,
+    libc::SYS_setxattr,
+    libc::SYS_lsetxattr,
+    libc::SYS_fsetxattr,
+    libc::SYS_removexattr,
+    libc::SYS_lremovexattr,
+    libc::SYS_fremovexattr,
+    SYS_SETXATTRAT,
+    SYS_REMOVEXATTRAT,
     libc::SYS_utime,
     libc::SYS_utimes,
     libc::SYS_futimesat,
     libc::SYS_utimensat,
 ];
 
-const LOOKUPS: [c_long; 12] = [
+const LOOKUPS: [c_long; 14] = [
+    libc::SYS_fstat,
+    libc::SYS_getdents64,
     libc::SYS_open,
     libc::SYS_openat,
     libc::SYS_stat,
@@ -129,6 +147,16 @@ fn program(watched: Watched) -> Vec<sock_filter> {
     }
     program.push(allow);
     program
+}
+
+/// Whether this kernel keeps signals from a call that the watcher is looking at.
+#[allow(unsafe_code)]
+pub fn can_hold_callers() -> bool {
+    let flags =
+        libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+    // SAFETY: with no program this fails. The kernel checks the flags first.
+    unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, 0usize) };
+    io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
 }
 
 /// Puts the filter on every thread of this process, for good, and returns its listener.

@@ -16,6 +16,7 @@ use rustix::net::{
 
 use crate::call::Call;
 use crate::filter::{self, Watched};
+use crate::kept::Stores;
 use crate::listener;
 
 fn address(name: u64) -> io::Result<SocketAddr> {
@@ -53,17 +54,25 @@ pub fn submit(name: u64, installed: impl FnOnce()) -> io::Result<()> {
 }
 
 /// Watches the descendants of this process, once one of them has called [`submit`].
-pub struct Watcher(UnixListener);
+pub struct Watcher {
+    socket: UnixListener,
+    hidden: Stores,
+}
 
 impl Watcher {
     pub fn bind(name: u64) -> io::Result<Self> {
-        UnixListener::bind_addr(&address(name)?).map(Self)
+        Ok(Self { socket: UnixListener::bind_addr(&address(name)?)?, hidden: Stores::default() })
+    }
+
+    /// Keeps these stores out of listings and link counts.
+    pub fn hiding(self, hidden: Stores) -> Self {
+        Self { hidden, ..self }
     }
 
     /// Never returns. `before` runs on a thread of its own, and each call waits for it.
     pub fn serve(self, watched: Watched, before: impl FnMut(&Call) + Send + 'static) {
         let mut before = Some(before);
-        for mut caller in self.0.incoming().flatten() {
+        for mut caller in self.socket.incoming().flatten() {
             let mut answer = || {
                 let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
                 let pid = credentials.pid.as_raw_pid() as u32;
@@ -78,9 +87,10 @@ impl Watcher {
                 }
                 if is_wanted {
                     let (listener, before) = (receive(&caller)?, before.take().expect("wanted"));
+                    let hidden = self.hidden.clone();
                     // If this fails, the listener closes and the calls fail, so none goes unseen.
                     std::thread::Builder::new()
-                        .spawn(move || listener::listen(&listener, before))?;
+                        .spawn(move || listener::listen(&listener, &hidden, before))?;
                 }
                 unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))
             };

@@ -2,10 +2,12 @@
 //!
 //! The rank puts a seccomp filter on itself ([`submit`]) and hands the filter's listener to its keeper
 //! ([`Watcher`]). The kernel then holds each chosen system call until the keeper has looked at it. The
-//! call itself runs in the rank, so no data passes through the keeper. This is no sandbox: a program
+//! call itself runs in the rank, so no data passes through the keeper, which answers only those calls
+//! that would show the undo journal. This is no sandbox: a program
 //! that changes a path while the call waits is not caught. See `journal/seeing-file-calls.md`.
 
 mod call;
+mod conceal;
 mod decode;
 mod filter;
 mod handover;
@@ -17,5 +19,5 @@ mod thread;
 pub use call::{Call, Edit, Found};
 pub use filter::Watched;
 pub use handover::{Watcher, is_watched, submit};
-pub use kept::{KEPT_PREFIX, STORE_PREFIX, kept_names};
+pub use kept::{KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
 pub use shield::{is_shielded, shield_from_signals};

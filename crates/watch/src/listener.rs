@@ -7,7 +7,11 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::call::Call;
+use crate::conceal;
 use crate::decode::Decoder;
+use crate::filter;
+use crate::kept::Stores;
+use crate::thread::Thread;
 
 /// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
 const ON_CALLERS_CORE: usize = 1;
@@ -18,8 +22,14 @@ const VERDICT_AGE_MAX: Duration = Duration::from_secs(2);
 
 /// Shows `before` each call, and then lets it run, until no process has the filter.
 #[allow(unsafe_code)]
-pub fn listen(listener: &OwnedFd, mut before: impl FnMut(&Call)) -> io::Result<()> {
+pub fn listen(
+    listener: &OwnedFd,
+    stores: &Stores,
+    mut before: impl FnMut(&Call),
+) -> io::Result<()> {
     let (number, mut decoder) = (listener.as_raw_fd(), Decoder::default());
+    // A caller that a signal has taken out of its call may be using its buffer for something else.
+    let may_answer = filter::can_hold_callers();
     // SAFETY: this request takes a plain number.
     unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, ON_CALLERS_CORE) };
     loop {
@@ -47,8 +57,19 @@ pub fn listen(listener: &OwnedFd, mut before: impl FnMut(&Call)) -> io::Result<(
                 break;
             }
         }
-        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-        let answer = libc::seccomp_notif_resp { id: notice.id, val: 0, error: 0, flags };
+        let thread = Thread(notice.pid);
+        // SAFETY: the kernel only reads the id. It fails if the caller has been killed.
+        let is_waiting =
+            || unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &notice.id) } == 0;
+        let own = may_answer.then(|| conceal::answer(stores, thread, &notice.data)).flatten();
+        let (val, error, flags) = match own {
+            None => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+            Some(own) if is_waiting() && thread.write(own.address, &own.bytes) => {
+                (own.result, 0, 0)
+            }
+            Some(_) => (0, -libc::EFAULT, 0),
+        };
+        let answer = libc::seccomp_notif_resp { id: notice.id, val, error, flags };
         // SAFETY: the kernel only reads the answer. It fails if the caller has given up, which is harmless.
         unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
     }

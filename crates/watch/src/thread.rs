@@ -2,11 +2,12 @@
 
 use std::ffi::OsString;
 use std::io::{self, Read};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 const PAGE_BYTES: u64 = 4096;
 
@@ -64,6 +65,27 @@ impl Thread {
             read if read as usize == length => Ok(bytes),
             _ => Err(Unread::Futile),
         }
+    }
+
+    /// Says whether all the bytes went there.
+    #[allow(unsafe_code)]
+    pub fn write(self, address: u64, bytes: &[u8]) -> bool {
+        let ours = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        let theirs = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+        // SAFETY: of this process, the kernel only reads `bytes`.
+        let written = unsafe { libc::process_vm_writev(self.0 as i32, &ours, 1, &theirs, 1, 0) };
+        written == bytes.len() as isize
+    }
+
+    /// A descriptor that shares its position with the thread's.
+    pub fn duplicate(self, number: u64) -> io::Result<OwnedFd> {
+        let status = std::fs::read(format!("/proc/{}/status", self.0))?;
+        let status = String::from_utf8_lossy(&status);
+        let leader =
+            status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
+        let leader = leader.and_then(Pid::from_raw).ok_or(io::ErrorKind::NotFound)?;
+        let process = pidfd_open(leader, PidfdFlags::empty())?;
+        Ok(pidfd_getfd(process, number as i32, PidfdGetfdFlags::empty())?)
     }
 
     pub fn words(self, address: u64, count: usize) -> Result<Vec<u64>, Unread> {

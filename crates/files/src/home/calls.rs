@@ -21,11 +21,7 @@ pub fn stat(file: &File) -> io::Result<Stat> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
     rustix::fs::statx(file, "", flags, StatxFlags::BASIC_STATS).ok();
     let mut stat = Stat::from(&file.metadata()?);
-    let name = std::fs::read_link(path_of(file)).unwrap_or_default().into_os_string();
-    if stat.links > 0 && name.as_bytes().ends_with(b" (deleted)") {
-        let kept = causeway_watch::kept_names(name.as_bytes(), stat.inode);
-        stat.links = stat.links.saturating_sub(kept as u32);
-    }
+    stat.links = super::undoing::own_links(file).unwrap_or(stat.links);
     Ok(stat)
 }
 

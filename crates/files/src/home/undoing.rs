@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
 use causeway_undo::{Places, Recorder, Refusal};
-use causeway_watch::{Call, Edit, Found};
+use causeway_watch::{Call, Edit, Found, Stores};
 use causeway_wire::Timeline;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -17,6 +17,14 @@ use super::session::Session;
 use super::{Home, Server, Trouble};
 use crate::descriptors::path_of;
 use crate::protocol::{Place, Reply, Request, Target};
+
+/// Those of every job that this process has served. Their names are unique.
+static STORES: RwLock<Stores> = RwLock::new(Stores(Vec::new()));
+
+/// The link count that a file would have with no journal, if the journal keeps it.
+pub fn own_links(file: &File) -> Option<u32> {
+    STORES.read().unwrap().own_links(&Found::at(path_of(file)).ok()?)
+}
 
 /// What lets one call of a session run.
 pub struct Admission<'a> {
@@ -82,6 +90,11 @@ impl Undo {
 impl Server {
     /// Serves a timeline whose files are in place, and records its changes.
     pub fn open_timeline(&self, timeline: Timeline, places: &Places) {
+        let mut known = STORES.write().unwrap();
+        known.0.extend(places.stores().0);
+        known.0.sort();
+        known.0.dedup();
+        drop(known);
         let recorder = |_| Mutex::new(Recorder::new(places.clone(), Some(timeline)));
         let each = (0..RECORDERS).map(recorder).collect();
         *self.home.undo.recorders.write().unwrap() = Recorders { timeline: Some(timeline), each };

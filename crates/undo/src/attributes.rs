@@ -1,0 +1,68 @@
+//! The owner and extended attributes of a file or directory.
+
+use std::collections::BTreeMap;
+use std::fs::Permissions;
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use rustix::fs::XattrFlags;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::tolerate;
+
+/// Linux allows no longer value, and no longer list of names.
+const XATTR_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    user: u32,
+    group: u32,
+    /// One that the user may not read has no value, and is left as it is.
+    extended: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl Attributes {
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let (file, mut buffer) = (path.metadata()?, vec![0; XATTR_BYTES_MAX]);
+        let names = match rustix::fs::listxattr(path, &mut buffer[..]) {
+            Err(Errno::NOTSUP) => Vec::new(),
+            length => buffer[..length?].to_vec(),
+        };
+        let with_value = |name: &[u8]| {
+            let length = rustix::fs::getxattr(path, name, &mut buffer[..]).ok();
+            (name.to_vec(), length.map(|length| buffer[..length].to_vec()))
+        };
+        let names = names.split(|&byte| byte == 0).filter(|name| !name.is_empty());
+        Ok(Self { user: file.uid(), group: file.gid(), extended: names.map(with_value).collect() })
+    }
+
+    /// This may change the mode, which must be set afterwards.
+    pub fn restore(&self, path: &Path) -> io::Result<()> {
+        let now = Self::of(path)?;
+        if now == *self {
+            return Ok(());
+        }
+        // What the user may not set, the job cannot have changed, except by leaving a foreign group.
+        let denied = io::ErrorKind::PermissionDenied;
+        let user = (now.user != self.user).then_some(self.user);
+        let group = (now.group != self.group).then_some(self.group);
+        tolerate(denied, std::os::unix::fs::chown(path, user, group))?;
+        // Attributes of the `user` class follow the file's permissions.
+        let writable = Permissions::from_mode(path.metadata()?.mode() | 0o600);
+        tolerate(denied, std::fs::set_permissions(path, writable))?;
+        let now = Self::of(path)?.extended;
+        let added = now.keys().filter(|name| !self.extended.contains_key(*name));
+        let removals = added.map(|name| rustix::fs::removexattr(path, &name[..]));
+        let changed = self.extended.iter().filter(|&(name, old)| now.get(name) != Some(old));
+        let settings = changed.filter_map(|(name, old)| {
+            Some(rustix::fs::setxattr(path, &name[..], old.as_ref()?, XattrFlags::empty()))
+        });
+        removals.chain(settings).try_for_each(|outcome| match outcome {
+            // A file system lists attributes of its own too, which nobody can set.
+            Ok(()) | Err(Errno::PERM | Errno::ACCESS | Errno::NOTSUP | Errno::INVAL) => Ok(()),
+            Err(error) => Err(error.into()),
+        })
+    }
+}

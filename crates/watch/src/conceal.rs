@@ -1,0 +1,124 @@
+//! Answers the calls through which a program would notice the undo journal: a listing that holds a
+//! store, and the link count of a file that a store keeps.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::mem::{MaybeUninit, offset_of};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, FileType, RawDir, StatxFlags};
+use rustix::io::Errno;
+
+use crate::call::Found;
+use crate::filter::ARCHITECTURE;
+use crate::kept::{STORE_PREFIX, Stores};
+use crate::thread::Thread;
+
+const HERE: u64 = libc::AT_FDCWD as u64;
+
+/// A listing may always be shorter than its buffer. The C library asks for 32 KiB.
+const LISTING_BYTES_MAX: usize = 1 << 20;
+
+/// What the watcher does in the place of the kernel.
+pub struct Answer {
+    /// These go to `address` in the caller.
+    pub bytes: Vec<u8>,
+    pub address: u64,
+    pub result: i64,
+}
+
+/// Nothing, if the kernel's own answer is right.
+pub fn answer(stores: &Stores, thread: Thread, data: &libc::seccomp_data) -> Option<Answer> {
+    if stores.0.is_empty() || data.arch != ARCHITECTURE {
+        return None;
+    }
+    let [first, second, third, fourth, fifth, _] = data.args;
+    let flags = |bits: u64| AtFlags::from_bits_retain(bits as u32);
+    let path = |directory, address| thread.path(directory, address).ok();
+    // An empty path stands for a descriptor, which is reached through a link in `/proc`.
+    let at = |bits| match thread.text(second).ok().filter(|_| second != 0) {
+        Some(text) if text.as_encoded_bytes().ends_with(b"/") => None,
+        Some(text) if !text.is_empty() => Some((path(first, second)?, flags(bits))),
+        _ => flags(bits)
+            .contains(AtFlags::EMPTY_PATH)
+            .then(|| (thread.descriptor(first), flags(bits) - AtFlags::SYMLINK_NOFOLLOW)),
+    };
+    match data.nr.into() {
+        libc::SYS_stat => stat(stores, (path(HERE, first)?, AtFlags::empty()), second),
+        libc::SYS_lstat => stat(stores, (path(HERE, first)?, AtFlags::SYMLINK_NOFOLLOW), second),
+        libc::SYS_fstat => stat(stores, (thread.descriptor(first), AtFlags::empty()), second),
+        libc::SYS_newfstatat => stat(stores, at(fourth)?, third),
+        libc::SYS_statx => {
+            let (path, flags) = at(third)?;
+            let links = own_links(stores, &path, flags)?;
+            let wanted = StatxFlags::from_bits_retain(fourth as u32);
+            let mut found = rustix::fs::statx(CWD, &path, flags, wanted).ok()?;
+            found.stx_nlink = links;
+            Some(Answer { bytes: bytes_of(&found), address: fifth, result: 0 })
+        }
+        libc::SYS_getdents64 => list(stores, thread, first, second, third as u32 as usize),
+        _ => None,
+    }
+}
+
+fn stat(stores: &Stores, (path, flags): (PathBuf, AtFlags), address: u64) -> Option<Answer> {
+    let links = own_links(stores, &path, flags)?;
+    let mut found = rustix::fs::statat(CWD, &path, flags).ok()?;
+    found.st_nlink = links.into();
+    Some(Answer { bytes: bytes_of(&found), address, result: 0 })
+}
+
+/// A file's link count without the stores' names, if it has any there.
+fn own_links(stores: &Stores, path: &Path, flags: AtFlags) -> Option<u32> {
+    let flags = (flags & AtFlags::SYMLINK_NOFOLLOW) | AtFlags::STATX_DONT_SYNC;
+    let stat = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS).ok()?;
+    stores.own_links(&Found { path: path.into(), stat })
+}
+
+/// Only for the kernel's structures, whose padding is in named fields.
+#[allow(unsafe_code)]
+fn bytes_of<T: Copy>(value: &T) -> Vec<u8> {
+    // SAFETY: the kernel has filled every byte of the value.
+    unsafe { std::slice::from_raw_parts((&raw const *value).cast(), size_of::<T>()) }.to_vec()
+}
+
+fn list(
+    stores: &Stores,
+    thread: Thread,
+    descriptor: u64,
+    address: u64,
+    length: usize,
+) -> Option<Answer> {
+    Some(stores).filter(|stores| stores.are_in(&thread.descriptor(descriptor)))?;
+    let mut directory = File::from(thread.duplicate(descriptor).ok()?);
+    let start = directory.stream_position().ok()?;
+    let listed = visible_entries(&directory, length.min(LISTING_BYTES_MAX));
+    // The kernel will then meet the same error.
+    let bytes = listed.inspect_err(|_| _ = directory.seek(SeekFrom::Start(start))).ok()?;
+    Some(Answer { result: bytes.len() as i64, bytes, address })
+}
+
+/// The next entries that are not stores, as `struct linux_dirent64`. There are none only at the end.
+fn visible_entries(directory: &File, length: usize) -> io::Result<Vec<u8>> {
+    const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
+    let mut buffer = vec![MaybeUninit::uninit(); length];
+    let (mut entries, mut bytes) = (RawDir::new(directory, &mut buffer), Vec::new());
+    while bytes.is_empty() || !entries.is_buffer_empty() {
+        let Some(entry) = entries.next().transpose()? else { break };
+        let name = entry.file_name().to_bytes_with_nul();
+        if name.starts_with(STORE_PREFIX.as_bytes()) {
+            continue;
+        }
+        let (start, size) = (bytes.len(), (NAME_AT + name.len()).next_multiple_of(8));
+        bytes.extend(entry.ino().to_ne_bytes());
+        bytes.extend(entry.next_entry_cookie().to_ne_bytes());
+        bytes.extend((size as u16).to_ne_bytes());
+        bytes.push(match entry.file_type() {
+            FileType::Unknown => libc::DT_UNKNOWN,
+            kind => (kind.as_raw_mode() >> 12) as u8,
+        });
+        bytes.extend(name);
+        bytes.resize(start + size, 0);
+    }
+    if bytes.len() > length { Err(Errno::INVAL.into()) } else { Ok(bytes) }
+}
