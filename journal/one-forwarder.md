@@ -55,6 +55,17 @@ at most 1,500 bytes, where a turn has 4 to 10 KB. That is reasoning, not a measu
 One remains. A single overloaded node cannot be told from a slow one, which must not hold up the others, so its queues at the middle nodes fill and then drop. Only the ranks' credit bounds that. A word from
 the middle nodes to stop their rows was rejected for the same reason: every middle node is also a destination.
 
+## On separate machines
+
+[The manual](../docs/performance/machines.md#traffic) has the figures. At 256 ranks, where 0.3.0 collapsed at 2,000 a second, 10,000 were held for a minute. At 1,024 ranks 5,000 were, for half a minute, and 10,000 were not.
+
+- Latency hardly depends on the rate: a p50 of 16 to 22 ms within a domain is two turns and a doze. The budget was chosen for a lab that is short of processors, and costs the aim for p99.
+- With 192 nodes a domain an agent has 27 neighbours, so the cap of 12 ms makes it pass its budget by half. A grid of three dimensions is the next thing to try there.
+- Overload recovered in the simulator and not on the machines. The simulator's ranks take whatever arrives, while real ones queue seconds of messages within their credit, and a busy rank on half a core drains that slowly.
+  That is our reading; it was not traced. The real delivery belongs in this simulator.
+
+The path did not get shorter: its crates, tests included, went from 8,300 lines to 9,050.
+
 ## Parity for transfers
 
 A move's bytes on the wire were 1.08 to 1.17 of its coded bytes. Headers alone are 1.045, and two rows of parity in 128 already pass 1.06. Streams that have flowed for half a second now get none at under 0.3% loss,
