@@ -64,7 +64,7 @@ The kept link made a renamed file show two links, which is enough for `gzip` to 
 
 The keeper answers only if the file has a name in a store, or the directory holds one; the kernel runs every other call. It lists through a copy of the caller's descriptor, so positions
 stay the kernel's. Before Linux 5.19 a signal can take a caller out of its call while the keeper writes to its buffer, so there the keeper answers nothing.
-The file server subtracts the same links. The cost for each `stat` was not measured.
+The file server subtracts the same links. The price is one more look at the file for each `stat`, which had taken 13 µs and now takes 25 to 30 on a busy machine, and that `fstat` is shown at all.
 
 A second cause of wrong counts outlived the rollback: a renamed file was set aside under its new name by one more link. A file that stays or comes back is no longer set aside.
 
@@ -82,6 +82,11 @@ Owners and extended attributes have records of their own, made only by a call th
 A replay skips by count, and at first showed differing lines only if the rank ended among them. One that took another course and ran on lost them. Nothing tells a new time from a new result, so all are shown now.
 They go to standard error, because most are times, and a second copy on standard output would break whatever parses it. That needed an exact comparison: hashes back to the oldest needed
 snapshot in place of the last 1,024 lines, and the hash of an unfinished line in each mark. Without those, equal lines would be shown again.
+
+## Input
+
+Input since home's copy was all in memory. Refusing a rollback past some size would have bounded it at the cost of protection, so it is spilled to the store, in nameless files that go with the process.
+With 124 MB of input since the snapshot, `run` peaked at 56 MB, and the rank's sum was right after a rollback.
 
 ## On real programs
 

@@ -17,7 +17,8 @@ fn main() -> std::io::Result<()> {
     if arguments[0] == "recording" {
         journal.mark(Timeline(0), SnapshotId(1))?;
     }
-    let (watcher, mut recorder) = (Watcher::bind(name)?, Recorder::new(places, None));
+    let (watcher, mut recorder) =
+        (Watcher::bind(name)?.hiding(places.stores()), Recorder::new(places, None));
     std::thread::spawn(move || {
         watcher.serve(Watched::Lookups, move |call| drop(recorder.before(call)))
     });
