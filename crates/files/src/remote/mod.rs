@@ -135,6 +135,9 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     namespace.part_from_servers()?;
     let _ = begin.send(());
     namespace.arrange()?;
+    // Until the kernel has asked about a root, it takes root for its owner. For any other user that id is
+    // unmapped, and the kernel then refuses every new name there.
+    plan.roots.iter().for_each(|root| drop(root.metadata()));
     let _ = arranged.send(());
     server.join().map_err(|_| io::Error::other("the mount's server has crashed"))?
 }
