@@ -84,3 +84,11 @@ now waits up to 20 s after such a signal, and a `SIGKILL` still ends it at once.
 [The run](../docs/performance/recovery.md) was rehearsed on 13, where a rollback took 1.2 s and an abandoned cloud 3.7 s. On 130 the move out took 15.0 s with its first snapshot,
 of which the job stood still for 10.1 s, and 2.1 GB crossed. Each step with output took 4.5 s in place of 0.2. That looked like the file server's
 fault, and was the model's 110 MB of output through a 0.7 Gbit/s port.
+
+## A spawn leaves a gap
+
+The soak, once it lost nodes under fixed-size jobs, fails with seed 1. Its medley spawns every few steps, each spawn drops the snapshots, and a node went before the next was safe.
+The job ended with the right message and no wrong answer, but it should have lived. The test is unchanged, and still fails.
+
+Keeping the older snapshot needs an epoch that takes back spawned worlds, and one that seats a finished world's members again. Restored ranks would also have to pass over the
+epochs between, where today they adopt each one. Neither is built.
