@@ -22,7 +22,7 @@ The difficulty is that news travels through third parties. East-0 writes and tel
 
 The last is release consistency, with a message as the release. The acquire is its mirror: a frame from another node puts in doubt what the
 mount has cached, and the next use asks home. Ranks of one node share a mount, so their messages need neither. Both are a few loads
-from one shared page (`crates/fence`), and nothing at all on a node without a mount.
+from one shared page (`crates/library/fence`), and nothing at all on a node without a mount.
 
 Frames wait in a queue in the rank, each with the count of changes at its making. Pushing back on delivery would have been less code, but a frame
 that is retried looks new, so a rank that writes every 10 ms would never send. Blocking in the send would hold the library's lock through a cut.

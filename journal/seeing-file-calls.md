@@ -7,7 +7,7 @@ bursts nothing, leave ranks movable, and keep 512 nodes' data out of any one pro
 ## Options
 
 Microseconds a call, on ext4, three runs each, on a shared 32-core virtual machine at a load of 20 to 30. The watched rows come from
-`crates/undo/examples/watched.rs`. The mount is Causeway's own, on a lab with no delay: a local pass-through mount would save its
+`crates/state/undo/examples/watched.rs`. The mount is Causeway's own, on a lab with no delay: a local pass-through mount would save its
 network hops but not its two copies or its lookups, so that row is an upper bound.
 
 | | A call that is not watched | 4 KiB write | 1 MiB write | Create, write, close | `stat` |

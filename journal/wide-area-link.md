@@ -28,7 +28,7 @@ open beside QUIC because the kernel resets it when a relay is killed, which no t
 
 ## Congestion control, in the order in which it went wrong
 
-Most of this was found in `crates/link/tests/paths`, which runs the real link against a modelled queue and a modelled Cubic flow.
+Most of this was found in `crates/net/link/tests/paths`, which runs the real link against a modelled queue and a modelled Cubic flow.
 
 | Tried | What happened | Now |
 |---|---|---|

@@ -1,4 +1,4 @@
-//! Moves of live MPI ranks on a real lab. What one process carries is tested in `crates/mover`.
+//! Moves of live MPI ranks on a real lab. What one process carries is tested in `crates/state/mover`.
 
 mod refusals;
 mod teams;

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use causeway_bundle::install;
+use causeway_embedded_library::install;
 use causeway_harness::{Lab, Process, eventually};
 
 use crate::{program, three_domains};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 
-use causeway_bundle::{ProgramError, check, install};
+use causeway_embedded_library::{ProgramError, check, install};
 use causeway_harness::{Process, compile_with, example};
 
 use crate::program;

@@ -1,0 +1,220 @@
+//! What moves and snapshots share: stopping a rank for its image, and starting a copy from one.
+
+mod abandoned;
+mod ties;
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::rc::Rc;
+
+use causeway_keeper::ToKeeper;
+use causeway_membership::CopyId;
+use causeway_mesh::Stream;
+use causeway_mover::{Baggage, ROLLBACK_VARIABLE, Restorer, Source, Survey};
+use causeway_program_store::Shown;
+use causeway_wire::local::{Question, ToRank};
+use causeway_wire::{AttemptId, DomainId, MemberId, NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+pub use self::ties::tie;
+use crate::job::LocalJob;
+use crate::process::{Process, Tag};
+
+/// A running rank, as the source of an image.
+pub struct Original<'a> {
+    pub job: &'a LocalJob,
+    pub copy: CopyId,
+    pub attempt: AttemptId,
+    /// For a move: its target, and all of the attempt's moves.
+    pub departure: Option<(NodeId, &'a [(MemberId, NodeId)])>,
+}
+
+/// What the target's agent needs to go on where the source's stopped.
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    input_offset: u64,
+    signals: usize,
+}
+
+impl Note {
+    /// The error is the source's reason for having none.
+    pub fn decode(bytes: &[u8]) -> Result<Self, String> {
+        codec::decode(bytes).map_err(|error| error.to_string())?
+    }
+}
+
+pub fn ended() -> io::Error {
+    io::Error::other("it has ended")
+}
+
+impl Source for Original<'_> {
+    fn pid(&self) -> u32 {
+        self.job
+            .processes
+            .borrow()
+            .get(&self.copy)
+            .and_then(|process| process.pid)
+            .unwrap_or_default()
+    }
+
+    fn has_company(&self) -> bool {
+        self.departure.is_some_and(|(target, moves)| {
+            moves.iter().any(|&(member, node)| node == target && member != self.copy.member)
+        })
+    }
+
+    fn baggage(&self) -> Option<Baggage> {
+        self.job.processes.borrow().get(&self.copy)?.baggage.clone()
+    }
+
+    fn is_at_home(&self) -> bool {
+        self.job.node.follower.node().0.domain() == DomainId::HOME
+    }
+
+    async fn survey(&self) -> io::Result<Vec<u8>> {
+        let answer = self.job.with_process(self.copy, |process| process.ask(Question::Survey));
+        let answer = answer.ok_or_else(ended)?.await.map_err(|_| ended())?;
+        // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
+        let Some((target, moves)) = self.departure else { return Ok(answer) };
+        let mut survey: Survey = codec::decode(&answer)?;
+        let is_parted = |member| !moves.contains(&(member, target));
+        survey.obstacles.extend(self.job.broken_tie(self.copy, &survey, is_parted).await);
+        if survey.obstacles.is_empty() {
+            survey.obstacles.extend(self.job.outwait_commands(self.copy).await);
+        }
+        Ok(codec::encode(&survey))
+    }
+
+    async fn freeze(&self, image: OwnedFd) -> io::Result<()> {
+        let is_between_connections =
+            |process: &Process| process.link.is_none() && !process.has_ended();
+        let is_settled =
+            || !self.job.processes.borrow().get(&self.copy).is_some_and(is_between_connections);
+        self.job.until(|| is_settled().then_some(())).await;
+        let sent = self.job.with_process(self.copy, |process| {
+            process.retag(|tag| tag.stopped_for = Some(self.attempt));
+            let link = process.link.as_mut()?;
+            link.frozen = true;
+            link.send(ToRank::Freeze(self.attempt), Some(image));
+            Some(())
+        });
+        sent.flatten().ok_or_else(ended)
+    }
+
+    /// The new copy cannot be released before this has arrived. By then the console has the old
+    /// copy's output and home has its writes, so both stay in order.
+    async fn note(&self) -> Vec<u8> {
+        let note = async {
+            self.job.running_command(self.copy).map_or(Ok(()), Err)?;
+            let stopped = self
+                .job
+                .with_process(self.copy, |process| (process.flush(), process.tag().signals));
+            let (flushed, signals) = stopped.ok_or("it has ended")?;
+            self.job.sync_files().await?;
+            Ok::<_, String>(Note {
+                input_offset: flushed.await.map_err(|_| "it has ended")?,
+                signals,
+            })
+        };
+        codec::encode(&note.await)
+    }
+
+    fn serves(&self, path: &Path) -> bool {
+        self.job.serves(path)
+    }
+
+    async fn look_in_view(&self, paths: Vec<OsString>) -> io::Result<HashMap<OsString, Shown>> {
+        self.job.look_in_view(paths).await
+    }
+}
+
+impl LocalJob {
+    /// Gets this node ready to run a copy of a member.
+    pub async fn ready_for(self: &Rc<Self>, member: MemberId) -> Result<(), String> {
+        let setting = self.setting().await.map_err(|error| format!("{error:#}"))?;
+        self.check_mount().map_err(|error| error.to_string())?;
+        // From the domain's cache. Whatever is still missing then comes with the image.
+        if let Some(seat) = self.replica().await.seat(member) {
+            let _ = self.fetch_program(setting, seat.program.index()).await;
+        }
+        Ok(())
+    }
+
+    /// Starts a new copy, which stays stopped for the attempt in which its image was taken.
+    pub async fn start_restorer(
+        self: &Rc<Self>,
+        copy: CopyId,
+        taken_in: AttemptId,
+        restorer: Restorer,
+    ) -> io::Result<()> {
+        let setting = self.setting().await.map_err(io::Error::other)?;
+        if self.is_disowned() || self.processes.borrow().contains_key(&copy) {
+            return Err(io::Error::other("it has arrived already, or is no longer wanted"));
+        }
+        let is_rollback = taken_in != copy.made_by;
+        let ledgers = is_rollback.then(|| self.kept_ledger(copy.member));
+        let secret = rand::random();
+        let tag = Tag { secret, stopped_for: Some(taken_in), restored: true, ..Tag::default() };
+        self.processes.borrow_mut().insert(copy, Process::new(tag));
+        let mut launch = self.bare_launch(setting, copy.member, secret);
+        (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
+        launch.environment.extend(ledgers.map(|path| (ROLLBACK_VARIABLE.into(), path.into())));
+        self.start_keeper(copy, launch, Some(restorer.image), None);
+        Ok(())
+    }
+
+    pub fn take_note(&self, copy: CopyId, note: &[u8]) -> Result<(), String> {
+        let Note { input_offset, signals } = Note::decode(note)?;
+        let taken = self.with_process(copy, |process| {
+            process.retag(|tag| tag.signals = signals);
+            process.send(ToKeeper::InputFrom(input_offset));
+        });
+        taken.ok_or_else(|| "its new copy has ended".into())
+    }
+
+    /// Lets a stopped copy run. Says whether to do this again, because it has not called back yet.
+    pub fn release(&self, copy: CopyId) -> bool {
+        let mut processes = self.processes.borrow_mut();
+        let process = processes.get_mut(&copy).expect("the review names only listed processes");
+        if process.link.as_ref().is_some_and(|link| !link.frozen) {
+            process.retag(|tag| tag.stopped_for = None);
+            process.baggage.iter_mut().for_each(Baggage::note_release);
+            self.touch();
+            return false;
+        }
+        if let Some((pid, attempt)) = process.pid.zip(process.tag().stopped_for)
+            && let Err(error) = causeway_mover::release(pid, attempt)
+        {
+            tracing::debug!("cannot release {} of job {}: {error}", copy.member, self.id);
+        }
+        true
+    }
+
+    pub fn serves(&self, path: &Path) -> bool {
+        self.setting
+            .get()
+            .is_some_and(|setting| setting.served.iter().any(|root| path.starts_with(root)))
+    }
+}
+
+/// Drops what an abandoned transfer has queued, which would otherwise still cross the link.
+pub struct Unfinished(Option<Stream>);
+
+impl Unfinished {
+    pub fn new(stream: &Stream) -> Self {
+        Self(Some(stream.clone()))
+    }
+
+    pub fn finish(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Stream::abort);
+    }
+}

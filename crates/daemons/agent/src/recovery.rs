@@ -1,0 +1,228 @@
+//! This node's ranks in a snapshot and in a rollback: capturing them, and restoring them.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsString;
+use std::io;
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use causeway_membership::timing::FREEZE_TIME_MAX;
+use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
+use causeway_mover::{Arrivals, Passage, Restorer, Survey, Target};
+use causeway_program_store::Shown;
+use causeway_wire::{JobId, MemberId, SnapshotId};
+
+use crate::copying::{Note, Original, tie};
+use crate::images::passage;
+use crate::job::LocalJob;
+
+/// What one timeline of a job has done here toward snapshots and rollbacks.
+#[derive(Default)]
+pub struct Recovery {
+    capture: RefCell<Option<Capture>>,
+    restores: RefCell<BTreeMap<MemberId, Progress>>,
+    arrivals: RefCell<Option<Arc<Arrivals>>>,
+    /// The job's earlier timelines here, until nothing of them runs.
+    predecessors: RefCell<Vec<Rc<LocalJob>>>,
+}
+
+struct Capture {
+    snapshot: SnapshotId,
+    step: CaptureStep,
+    ranks: usize,
+    /// The ranks that have completed each step.
+    staged: usize,
+    frozen: Vec<(MemberId, Survey)>,
+    is_tied: bool,
+}
+
+impl Capture {
+    fn count_staged(&mut self) {
+        self.staged += 1;
+        if self.staged == self.ranks {
+            self.step = CaptureStep::Staged;
+        }
+    }
+
+    fn count_frozen(&mut self, member: MemberId, survey: &Survey) {
+        self.frozen.push((member, survey.clone()));
+        if self.frozen.len() == self.ranks {
+            let mut surveys = std::mem::take(&mut self.frozen);
+            tie(&mut surveys);
+            self.is_tied = surveys.iter().any(|(_, survey)| !survey.companions.is_empty());
+            self.step = CaptureStep::Frozen;
+        }
+    }
+}
+
+impl LocalJob {
+    pub fn image_facts(&self) -> ImageFacts {
+        let Recovery { capture, restores, predecessors, .. } = &self.recovery;
+        let is_tied = capture.borrow().as_ref().is_some_and(|capture| capture.is_tied);
+        let capture = capture.borrow().as_ref().map(|it| (it.snapshot, it.step.clone()));
+        predecessors.borrow_mut().retain(|older| !older.is_empty());
+        ImageFacts {
+            capture,
+            is_tied,
+            images: self.node.images.of(self.id),
+            restores: restores.borrow().clone(),
+            has_older_timeline: !predecessors.borrow().is_empty(),
+        }
+    }
+
+    /// Whether what it has here, perhaps from an earlier life of the agent, was rolled back.
+    pub fn is_superseded_by(&self, job: &Job) -> bool {
+        match &*self.replica.borrow() {
+            Some(known) => known.timeline() != job.timeline(),
+            None => {
+                let is_current = |copy: &CopyId| job.is_of_timeline(copy.made_by);
+                job.timeline().0 > 0 && !self.processes.borrow().keys().any(is_current)
+            }
+        }
+    }
+
+    /// Takes the place of the job's earlier timeline, which is ended.
+    pub fn succeed(self: &Rc<Self>, older: Rc<LocalJob>) {
+        older.abandon();
+        self.node.images.forget_failures(self.id);
+        let mut predecessors = older.recovery.predecessors.take();
+        predecessors.push(older);
+        for older in predecessors.clone() {
+            let job = self.clone();
+            self.spawn(async move {
+                older.until(|| older.is_empty().then_some(())).await;
+                job.touch();
+            });
+        }
+        self.recovery.predecessors.replace(predecessors);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.processes.borrow().values().all(|process| process.finished)
+    }
+
+    pub fn capture(self: &Rc<Self>, snapshot: SnapshotId, copies: Vec<CopyId>) {
+        let ranks = copies.len();
+        let (step, frozen) = (CaptureStep::Staging, Vec::new());
+        self.recovery.capture.replace(Some(Capture {
+            snapshot,
+            step,
+            ranks,
+            staged: 0,
+            frozen,
+            is_tied: false,
+        }));
+        for copy in copies {
+            let (job, image) = (self.clone(), ImageId { snapshot, member: copy.member });
+            self.node.acquire_image(self.id, image, async move {
+                let Err(cause) = job.capture_rank(copy, image, ranks).await else { return Ok(()) };
+                let rank = job.replica().await.map().rank(copy.member).unwrap_or_default();
+                let cause = format!("rank {rank} cannot be copied: {cause}");
+                job.with_capture(snapshot, |capture| {
+                    capture.step = CaptureStep::Failed(cause.clone())
+                });
+                Err(cause)
+            });
+        }
+        // Without this, a cut or the loss of the registrars would stop ranks that have no need of either.
+        let job = self.clone();
+        self.spawn(async move {
+            let thawed =
+                job.replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));
+            if tokio::time::timeout(FREEZE_TIME_MAX, thawed).await.is_err() {
+                let cause = format!("its ranks were let go after {FREEZE_TIME_MAX:?}");
+                job.with_capture(snapshot, |capture| capture.step = CaptureStep::Failed(cause));
+            }
+        });
+    }
+
+    pub fn freeze_staged(&self) {
+        self.recovery
+            .capture
+            .borrow_mut()
+            .iter_mut()
+            .for_each(|it| it.step = CaptureStep::Freezing);
+        self.touch();
+    }
+
+    async fn capture_rank(
+        self: &Rc<Self>,
+        copy: CopyId,
+        image: ImageId,
+        ranks: usize,
+    ) -> Result<(), String> {
+        let (mover, snapshot) = (&self.node.mover, image.snapshot);
+        // After a restart of the agent, it says which files the job's own service supplies.
+        self.setting().await.map_err(|error| format!("{error:#}"))?;
+        self.watch_ranks(&[copy]).await?;
+        let source = Original { job: self, copy, attempt: snapshot.attempt(), departure: None };
+        let room = mover.make_room(&source, ranks).await.map_err(|cause| cause.0)?;
+        self.with_capture(snapshot, Capture::count_staged);
+
+        let is_due = |it: &Capture| it.snapshot == snapshot && it.step == CaptureStep::Freezing;
+        self.until(|| self.recovery.capture.borrow().as_ref().is_some_and(is_due).then_some(()))
+            .await;
+        let captured = mover.capture(&source, room).await.map_err(|cause| cause.0)?;
+        Note::decode(&captured.note)?;
+        self.with_capture(snapshot, |capture| capture.count_frozen(copy.member, &captured.survey));
+        mover.keep_image(passage(self.id, image), captured).await.map_err(|cause| cause.0)
+    }
+
+    /// A capture that has failed stays so.
+    fn with_capture(&self, snapshot: SnapshotId, change: impl FnOnce(&mut Capture)) {
+        let is_open = |it: &&mut Capture| {
+            it.snapshot == snapshot && !matches!(it.step, CaptureStep::Failed(_))
+        };
+        self.recovery.capture.borrow_mut().as_mut().filter(is_open).map(change);
+        self.touch();
+    }
+
+    pub fn restore(self: &Rc<Self>, copy: CopyId, image: ImageId) {
+        self.recovery.restores.borrow_mut().insert(copy.member, Progress::Working);
+        let target = Restoring { job: self.clone(), copy };
+        self.spawn(async move {
+            let job = &target.job;
+            let restored = job.node.mover.restore_image(&target, passage(job.id, image)).await;
+            let progress =
+                restored.map_or_else(|cause| Progress::Failed(cause.0), |()| Progress::Done);
+            job.recovery.restores.borrow_mut().insert(copy.member, progress);
+            job.touch();
+        });
+    }
+}
+
+/// This node, as the place in which one rank is rebuilt.
+struct Restoring {
+    job: Rc<LocalJob>,
+    copy: CopyId,
+}
+
+impl Target for Restoring {
+    async fn admit(&self, _: Passage) -> Result<Arc<Arrivals>, String> {
+        self.job.ready_for(self.copy.member).await?;
+        let mut arrivals = self.job.recovery.arrivals.borrow_mut();
+        Ok(arrivals.get_or_insert_with(|| Arc::new(Arrivals::new(0))).clone())
+    }
+
+    async fn start(&self, image: Passage, restorer: Restorer) -> io::Result<()> {
+        self.job.start_restorer(self.copy, image.attempt, restorer).await
+    }
+
+    async fn take_note(&self, _: Passage, note: Vec<u8>) -> Result<(), String> {
+        self.job.take_note(self.copy, &note)
+    }
+
+    fn serves(&self, _: JobId, path: &Path) -> bool {
+        self.job.serves(path)
+    }
+
+    async fn look_in_view(
+        &self,
+        _: JobId,
+        paths: Vec<OsString>,
+    ) -> io::Result<HashMap<OsString, Shown>> {
+        self.job.look_in_view(paths).await
+    }
+}

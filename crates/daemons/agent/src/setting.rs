@@ -1,0 +1,148 @@
+//! Getting a node ready for a job's ranks: their environment, the MPI library, directories and programs.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use anyhow::Context as _;
+use causeway_embedded_library::Installed;
+use causeway_files::{Cargo, Landed, MountTable};
+use causeway_wire::{DomainId, HostId, Lane};
+
+use crate::console::{CONTEXT_SERVICE, Context, ProgramContext};
+use crate::job::LocalJob;
+use crate::state::private_directory;
+use crate::view::View;
+
+/// How a job's ranks start on this node.
+pub struct Setting {
+    pub context: Context,
+    pub library: Installed,
+    /// The job's directories that this node does not see, and so takes from home.
+    pub served: Vec<PathBuf>,
+    /// The process in whose namespaces they are mounted.
+    pub mounted_by: Option<u32>,
+    /// Present if ranks here see the rest of home's paths through that process too.
+    pub view: Option<View>,
+    /// Where each program's files are on this node, by their position in the context.
+    landed: tokio::sync::Mutex<BTreeMap<usize, Shipment>>,
+}
+
+/// The files of one program that are not at home's paths here.
+#[derive(Clone, Default)]
+pub struct Shipment {
+    pub program: Option<PathBuf>,
+    pub library_directories: Vec<PathBuf>,
+    /// Home's path of each library, and the one here.
+    libraries: Vec<(PathBuf, PathBuf)>,
+}
+
+impl Shipment {
+    /// The list in `LD_PRELOAD`, for a rank that starts in `directory`.
+    pub fn preloads(&self, list: &OsStr, directory: &Path) -> OsString {
+        let names = list.as_bytes().split(|byte| b": ".contains(byte)).map(OsStr::from_bytes);
+        let here = |name| {
+            let shipped = self.libraries.iter().find(|(homes, _)| *homes == directory.join(name));
+            shipped.map_or(name, |(_, here)| here.as_os_str())
+        };
+        names.map(here).collect::<Vec<_>>().join(OsStr::new(":"))
+    }
+}
+
+impl LocalJob {
+    pub async fn setting(self: &Rc<Self>) -> anyhow::Result<&Setting> {
+        self.setting
+            .get_or_try_init(|| self.with_console(async |console| self.make_setting(console).await))
+            .await
+    }
+
+    async fn make_setting(self: &Rc<Self>, console: HostId) -> anyhow::Result<Setting> {
+        let (mut reader, mut writer) =
+            self.node.mesh.connect(console, CONTEXT_SERVICE, Lane::Control).messages();
+        writer.send(&()).await?;
+        // A cleaner of /var/tmp may have removed it since the last job, and another user made it anew.
+        let library =
+            causeway_embedded_library::install(&private_directory(&self.node.library_directory)?)?;
+        let context: Context =
+            reader.expect().await.context("the job's `run` command does not answer")?;
+        let in_home_domain = self.node.follower.node().domain() == DomainId::HOME;
+        let (shared, absent): (Vec<_>, Vec<_>) =
+            context.shares.iter().partition(|share| share.is_here(in_home_domain));
+        let served: Vec<PathBuf> = absent.iter().map(|share| share.path().to_owned()).collect();
+        drop((reader, writer));
+        // Home's nodes stay, and have file systems in common that the job need not name.
+        let scratch = context.scratch.iter().map(Path::new);
+        let writable: Vec<_> = (shared.iter().map(|share| share.path()).chain(scratch))
+            .chain(in_home_domain.then_some(Path::new("/")))
+            .collect();
+        let sees_all = in_home_domain || context.mount_table == MountTable::of_this_host()?;
+        let is_own_world = writable.contains(&Path::new("/")) || sees_all && served.is_empty();
+        let view = (!is_own_world).then(|| View::new(self, &served, &writable));
+        let mut mounted_by = None;
+        if view.is_some() || !served.is_empty() {
+            let mounted = self.mount(&served, &writable, view.is_some()).await;
+            mounted_by = Some(mounted.with_context(|| {
+                match served.first() {
+                    Some(first) => format!(
+                        "it does not see the job's directory {}, and cannot mount it from home",
+                        first.display()
+                    ),
+                    None => {
+                        "it cannot mount home's programs and libraries; `--scratch /` uses its own"
+                            .into()
+                    }
+                }
+            })?);
+        }
+        if in_home_domain || !shared.is_empty() {
+            self.await_watchlist().await;
+        }
+        Ok(Setting { context, library, served, mounted_by, view, landed: Default::default() })
+    }
+
+    /// Gets one of the command line's programs ready to start.
+    pub async fn land_program(&self, setting: &Setting, index: usize) -> anyhow::Result<Shipment> {
+        let shipment = self.fetch_program(setting, index).await?;
+        setting.warm_program(index).await;
+        Ok(shipment)
+    }
+
+    /// Fetches what this node lacks of a program, outside the job's directories.
+    pub async fn fetch_program(&self, setting: &Setting, index: usize) -> anyhow::Result<Shipment> {
+        let Some(ProgramContext { program, libraries, .. }) = setting.context.programs.get(index)
+        else {
+            return Ok(Shipment::default());
+        };
+        let mut landed = setting.landed.lock().await;
+        if let Some(shipment) = landed.get(&index) {
+            return Ok(shipment.clone());
+        }
+        let land = async |cargo: &Cargo| match self
+            .with_console(async |console| {
+                self.node.warehouse.land(&self.node.fetcher, console, cargo).await
+            })
+            .await
+        {
+            Ok(Landed::InPlace) => Ok(None),
+            _ if setting.view.as_ref().is_some_and(|view| view.shows(cargo)) => Ok(None),
+            Ok(Landed::Stored(path)) => Ok(Some(PathBuf::from(path))),
+            Err(error) => {
+                Err(error).with_context(|| format!("cannot fetch {}", cargo.path().display()))
+            }
+        };
+        let mut stored =
+            futures::future::try_join_all(libraries.iter().chain(program).map(land)).await?;
+        let program = stored.split_off(libraries.len()).pop().flatten();
+        let library_directories =
+            stored.iter().flatten().filter_map(|path| Some(path.parent()?.to_owned())).collect();
+        let libraries = libraries.iter().zip(stored);
+        let libraries =
+            libraries.filter_map(|(cargo, here)| Some((cargo.path().into(), here?))).collect();
+        Ok(landed
+            .entry(index)
+            .or_insert(Shipment { program, library_directories, libraries })
+            .clone())
+    }
+}

@@ -1,0 +1,236 @@
+//! The data path: frames between the jobs' segments and the mesh.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use causeway_membership::Job;
+use causeway_mesh::{Header, Kind, Mesh, Receiver, Sender};
+use causeway_shared_memory::{Address, Hub, Parcel};
+use causeway_wire::{JobId, Lane, MemberId, NodeId};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+/// A round of this size may have left more behind.
+const FULL_ROUND_BYTES: usize = 48 << 10;
+
+/// Clones share it. A datagram holds one parcel.
+#[derive(Clone, Default)]
+pub struct Switch(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    ports: Mutex<BTreeMap<JobId, Port>>,
+    rung: Notify,
+    mesh: OnceLock<Mesh>,
+    address: OnceLock<IpAddr>,
+}
+
+struct Port {
+    hub: Hub,
+    job: Arc<Job>,
+    _doorbell: AbortOnDropHandle<()>,
+}
+
+/// What one visit to every segment found.
+#[derive(Default)]
+struct Round {
+    parcels: usize,
+    /// A rank waits, or has written more than one round could take.
+    is_pressing: bool,
+}
+
+impl Switch {
+    /// Gives a rank its slot in the job's segment, and the segment's descriptor.
+    pub fn attach(&self, job: &Arc<Job>, member: MemberId) -> io::Result<(u32, OwnedFd)> {
+        let mut ports = self.0.ports.lock().unwrap();
+        let port = match ports.entry(job.id()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.open(job.clone())?),
+        };
+        self.0.rung.notify_one();
+        Ok((port.hub.attach(member)?, port.hub.descriptor().try_clone_to_owned()?))
+    }
+
+    #[allow(unsafe_code)]
+    fn open(&self, job: Arc<Job>) -> io::Result<Port> {
+        let hub = Hub::create()?;
+        let doorbell = hub.doorbell().try_clone_to_owned()?;
+        let mesh = self.0.mesh.get().ok_or_else(|| io::Error::other("the agent is starting"))?;
+        let _inside = mesh.forwarding_runtime().enter();
+        // SAFETY: the descriptor is owned, so it stays open and the same while it is registered.
+        let doorbell = unsafe { AsyncFd::register_with_interest(doorbell, Interest::READABLE) }?;
+        let shared = self.0.clone();
+        let listen = tokio::spawn(async move {
+            while let Ok(mut ready) = doorbell.readable().await {
+                ready.clear_ready();
+                shared.rung.notify_one();
+            }
+        });
+        self.lay_grid(None, Some(&job));
+        Ok(Port { hub, job, _doorbell: AbortOnDropHandle::new(listen) })
+    }
+
+    fn with_port<T>(&self, job: JobId, change: impl FnOnce(&mut Port) -> T) -> Option<T> {
+        self.0.ports.lock().unwrap().get_mut(&job).map(change)
+    }
+
+    pub fn detach(&self, job: JobId, member: MemberId) {
+        self.with_port(job, |port| port.hub.detach(member));
+    }
+
+    pub fn neighbours(&self, job: JobId) -> Vec<(MemberId, u32)> {
+        self.with_port(job, |port| port.hub.neighbours()).unwrap_or_default()
+    }
+
+    /// Routes by this version of the job from now on.
+    pub fn route(&self, job: &Arc<Job>) {
+        let hosted = self.0.mesh.get().is_some_and(|mesh| job.hosts().contains(&NodeId(mesh.id())));
+        match self.0.ports.lock().unwrap().entry(job.id()) {
+            Entry::Occupied(entry) => {
+                let old = std::mem::replace(&mut entry.into_mut().job, job.clone());
+                self.lay_grid(Some(&old), Some(job));
+            }
+            // Faster nodes' first messages then wait here for their ranks. `attach` reports a failure.
+            Entry::Vacant(entry) if hosted => {
+                _ = self.open(job.clone()).map(|port| entry.insert(port))
+            }
+            Entry::Vacant(_) => {}
+        }
+    }
+
+    pub fn close(&self, job: JobId) {
+        let port = self.0.ports.lock().unwrap().remove(&job);
+        self.lay_grid(port.as_ref().map(|port| &*port.job), None);
+    }
+
+    /// Deferred frames pass only through nodes that the job holds, since others may be switched off.
+    fn lay_grid(&self, old: Option<&Job>, new: Option<&Job>) {
+        let Some(mesh) = self.0.mesh.get() else { return };
+        if let Some(old) = old {
+            mesh.set_grid(port_number(old), &[]);
+        }
+        if let Some(job) = new {
+            let here = job.hosts().iter().filter(|node| node.domain() == mesh.id().domain());
+            mesh.set_grid(port_number(job), &here.map(|node| node.0).collect::<Vec<_>>());
+        }
+    }
+
+    /// Where the other nodes of the domain reach this one, if that is known.
+    pub fn address(&self) -> Option<IpAddr> {
+        self.0.address.get().copied()
+    }
+
+    /// Starts to pass frames on, on the mesh's forwarding thread. The task ends only if it fails.
+    pub fn pump(self, mesh: Mesh) -> AbortOnDropHandle<()> {
+        mesh.set_receiver(self.clone());
+        self.0.mesh.get_or_init(|| mesh.clone());
+        AbortOnDropHandle::new(mesh.forwarding_runtime().spawn(self.go_round(mesh.clone())))
+    }
+
+    async fn go_round(self, mesh: Mesh) {
+        if let Some(address) = own_address(&mesh).await {
+            self.0.address.get_or_init(|| address);
+        }
+        loop {
+            let round = self.drain(&mesh);
+            if !round.is_pressing && mesh.doze().await {
+                continue;
+            }
+            if round.parcels == 0 && self.rest() {
+                tokio::select! {
+                    () = self.0.rung.notified() => {}
+                    () = mesh.room() => {}
+                }
+            } else {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Asks the ranks to ring, and says whether there is still nothing to do.
+    fn rest(&self) -> bool {
+        self.0.ports.lock().unwrap().values_mut().all(|port| port.hub.rest())
+    }
+
+    /// Sends a share of what the ranks have written.
+    fn drain(&self, mesh: &Mesh) -> Round {
+        let mut round = Round::default();
+        for Port { hub, job, .. } in self.0.ports.lock().unwrap().values_mut() {
+            // What a rank wrote just before a wait is probably what it waits for.
+            let waited: BTreeSet<_> = hub.take_waits().collect();
+            round.is_pressing |= hub.is_anyone_waiting();
+            let (port, mut sent_bytes) = (port_number(job), 0);
+            let mut send = |sender: &mut Sender, parcel: Parcel| {
+                let (Address { from, to, lane, deferred, .. }, bytes) =
+                    (parcel.address, parcel.bytes());
+                // For a rank of this node that has not attached yet, the mesh loops back to the hub.
+                let Some(node) = job.seat(to).map(|seat| seat.node.0) else { return true };
+                let (kind, lane) = match deferred && !waited.contains(&from) {
+                    true => (Kind::Deferred, Lane::Small),
+                    false => (Kind::Datagram, lane),
+                };
+                let header = Header { port, ..Header::new(kind, lane, mesh.id(), node) };
+                let is_sent = sender.try_send(header, &[bytes]).is_ok();
+                sent_bytes += if is_sent { bytes.len() } else { 0 };
+                is_sent
+            };
+            round.parcels += mesh.send_batch(|sender| hub.drain(|parcel| send(sender, parcel)));
+            round.is_pressing |= sent_bytes >= FULL_ROUND_BYTES;
+            hub.flush();
+        }
+        round
+    }
+}
+
+/// A job's datagrams carry its number and its timeline, and those of another timeline are dropped.
+fn port_number(job: &Job) -> u64 {
+    u64::from(job.timeline().0) << 32 | u64::from(job.id().0)
+}
+
+/// The address from which this node reaches its relays, which is the one that they give other agents.
+/// Connecting a datagram socket sends nothing.
+async fn own_address(mesh: &Mesh) -> Option<IpAddr> {
+    for relay in &mesh.cluster().domain(mesh.id().domain())?.relays {
+        if let Some(address) = address_toward(&relay.address).await {
+            return Some(address);
+        }
+    }
+    None
+}
+
+async fn address_toward(relay: &str) -> Option<IpAddr> {
+    let relay = tokio::net::lookup_host(relay).await.ok()?.next()?;
+    let any: IpAddr =
+        if relay.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    socket.connect(relay).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}
+
+impl Receiver for Switch {
+    fn receive(&self, datagrams: &[(Header, &[u8])]) {
+        let mut ports = self.0.ports.lock().unwrap();
+        for (header, payload) in datagrams {
+            let port = ports.get_mut(&JobId(header.port as u32));
+            // This also fences a node that the job has given up.
+            if let Some(port) = port.filter(|port| {
+                port_number(&port.job) == header.port
+                    && port.job.hosts().contains(&NodeId(header.source))
+            }) {
+                let deliver = if header.kind == Kind::Deferred {
+                    Hub::deliver_deferred
+                } else {
+                    Hub::deliver
+                };
+                Parcel::split(payload).for_each(|parcel| deliver(&mut port.hub, parcel));
+            }
+        }
+        ports.values_mut().for_each(|port| port.hub.flush());
+    }
+}

@@ -1,0 +1,125 @@
+//! A registrar on the mesh.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use causeway_membership::messages::{Link, Post};
+use causeway_membership::{Settings, WallTime};
+use causeway_membership_driver::{COMMAND_SERVICE, Clock, HERALD_SERVICE, Links};
+use causeway_mesh::Mesh;
+use causeway_wire::{DomainId, HostId, Role};
+use tokio::sync::watch;
+
+use crate::{Config, Directory, Gauges, PeerMessage, RAFT_TICK, Registrar};
+
+const PEER_SERVICE: &str = "registrar/peer";
+const ENTRIES_MAX: usize = 1024;
+
+/// How often a registrar that cannot catch up says why.
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(10);
+
+/// How often the nodes are counted for the metrics.
+const COUNT_PERIOD: Duration = Duration::from_secs(1);
+
+/// The leading registrar's values hold for the whole cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    pub node: Duration,
+    pub console: Duration,
+}
+
+/// Runs a registrar that keeps its log under `state`. It waits for its disk, so give it a thread
+/// that the mesh's tasks do not need.
+pub async fn serve(
+    mesh: Mesh,
+    state: &Path,
+    timeouts: Timeouts,
+    gauges: watch::Sender<Gauges>,
+) -> anyhow::Result<Infallible> {
+    let mut clock = Clock::new(RAFT_TICK);
+    let config = Config {
+        own: mesh.id(),
+        registrars: mesh.cluster().registrar_ids(),
+        settings: Settings {
+            domain_names: domain_names(&mesh),
+            node_timeout: timeouts.node,
+            console_timeout: timeouts.console,
+            clock_origin: WallTime(std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64),
+        },
+        entries_max: ENTRIES_MAX,
+        seed: rand::random(),
+    };
+    let mut outbound = Links::<(), PeerMessage>::new(&mesh, PEER_SERVICE);
+    outbound.dial(config.registrars.iter().copied().filter(|&id| id != mesh.id()));
+    let mut registrar = Registrar::new(config, Directory::open(state)?, clock.now())
+        .with_context(|| format!("{} cannot use the log in {}", mesh.name(), state.display()))?;
+    let mut inbound =
+        Links::<_, ()>::listen(&mesh, PEER_SERVICE, |_, peer| is_at_home(peer, Role::Registrar));
+    let mut heralds = Links::listen(&mesh, HERALD_SERVICE, |_, peer| peer.role() == Role::Relay);
+    let mut commands =
+        Links::listen(&mesh, COMMAND_SERVICE, |_, peer| is_at_home(peer, Role::Operator));
+    let (mut next_complaint, mut next_count) = (COMPLAINT_PERIOD, Duration::ZERO);
+    loop {
+        tokio::select! {
+            _ = outbound.next() => {}
+            (peer, link) = inbound.next() => {
+                if let Link::Message(message) = link {
+                    registrar.handle_peer(peer, message, clock.now());
+                }
+            }
+            (herald, link) = heralds.next() => registrar.handle_herald(herald, link, clock.now()),
+            (command, link) = commands.next() => registrar.handle_command(command, link, clock.now()),
+            now = clock.tick() => {
+                registrar.set_domain_names(domain_names(&mesh));
+                registrar.tick(now);
+                let jobs = registrar.registry().map(|registry| registry.live().clone());
+                gauges.send_modify(|gauges| {
+                    (gauges.leads, gauges.jobs) = (registrar.leads(), jobs);
+                    if now >= next_count {
+                        (gauges.nodes, next_count) = (registrar.node_counts(), now + COUNT_PERIOD);
+                    }
+                });
+                if let Some((age, missing)) = registrar.awaited(now).filter(|_| now >= next_complaint)
+                    && age >= COMPLAINT_PERIOD
+                {
+                    next_complaint = now + COMPLAINT_PERIOD;
+                    complain(&mesh, &missing);
+                }
+            }
+        }
+        let output = registrar.poll(clock.now());
+        for job in output.changed.iter().filter(|_| registrar.leads()) {
+            let attempt = job.attempt().map(|attempt| (attempt.kind(), attempt.phase));
+            let (id, epoch, life) = (job.id(), job.epoch(), job.life());
+            let snapshots =
+                Vec::from_iter(job.snapshots().iter().map(|at| (at.id.0, at.step, at.home)));
+            let rollback = job.rollback().map(|rollback| rollback.step);
+            tracing::info!(%id, name = ?job.spec().name, %epoch, ?life, ?attempt, ?snapshots, ?rollback, "logged");
+        }
+        outbound.post(output.to_peers.into_iter().map(|(peer, message)| Post::Send(peer, message)));
+        heralds.post(output.to_heralds);
+        commands.post(output.to_commands);
+    }
+}
+
+fn is_at_home(host: HostId, role: Role) -> bool {
+    host.role() == role && host.domain() == DomainId::HOME
+}
+
+fn domain_names(mesh: &Mesh) -> BTreeMap<DomainId, String> {
+    mesh.cluster().domains.iter().map(|domain| (domain.id, domain.name.clone())).collect()
+}
+
+fn complain(mesh: &Mesh, missing: &[HostId]) {
+    let cluster = mesh.cluster();
+    let names: Vec<_> = missing.iter().filter_map(|&id| cluster.host_name(id)).collect();
+    tracing::warn!(
+        "{} cannot know that its disk is current until it hears from {}; start that, with the same \
+         registrars in its cluster file, and with an empty disk if its own is lost",
+        mesh.name(),
+        names.join(" and ")
+    );
+}

@@ -1,0 +1,219 @@
+//! Registrars, heralds, a follower and a client in one process, on real sockets and disks.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use causeway_membership::Settings;
+use causeway_membership::messages::{FromCommand, FromHerald};
+use causeway_membership_driver::{
+    COMMAND_SERVICE, Capacity, Client, Follower, HERALD_SERVICE, run_herald,
+};
+use causeway_mesh::{Loopback, Mesh};
+use causeway_registrar::{Config, Directory, Gauges, Registrar, Timeouts, serve};
+use causeway_wire::{
+    HostId, JobSpec, Lane, MemberId, Program, ProgramId, RankSettings, Role, Seat, WorldId, codec,
+};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinHandle;
+
+/// A command gives up after some seconds, which a busy machine can take.
+async fn patiently<T, F: Future<Output = anyhow::Result<T>>>(call: impl Fn() -> F) -> T {
+    loop {
+        match call().await {
+            Ok(value) => return value,
+            Err(error) => eprintln!("trying again: {error:#}"),
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+struct Site {
+    loopback: Loopback,
+    state: TempDir,
+    registrars: Vec<(Mesh, JoinHandle<()>)>,
+    relays: Vec<Mesh>,
+}
+
+impl Site {
+    async fn start() -> Self {
+        let loopback = Loopback::new(&["home", "east"], 1, 3);
+        let relays = loopback.start_relays().await;
+        relays.iter().for_each(|relay| drop(tokio::spawn(run_herald(relay.clone()))));
+        let mut site =
+            Self { loopback, state: TempDir::new().unwrap(), registrars: vec![], relays };
+        site.start_registrars().await;
+        site
+    }
+
+    fn disk(&self, index: usize) -> PathBuf {
+        self.state.path().join(index.to_string())
+    }
+
+    async fn start_registrars(&mut self) {
+        for index in 0..3 {
+            let mesh = self
+                .loopback
+                .join(Role::Registrar, "home", &format!("home-registrar-{index}"))
+                .await;
+            let (own, disk) = (mesh.clone(), self.disk(index));
+            let timeouts =
+                Timeouts { node: Duration::from_secs(600), console: Duration::from_secs(600) };
+            let gauges = tokio::sync::watch::Sender::new(Gauges::default());
+            let task =
+                tokio::spawn(
+                    async move { match serve(own, &disk, timeouts, gauges).await.unwrap() {} },
+                );
+            self.registrars.push((mesh, task));
+        }
+    }
+
+    async fn kill_registrars(&mut self) {
+        for (mesh, task) in self.registrars.drain(..) {
+            task.abort();
+            task.await.unwrap_err();
+            mesh.crash().await;
+        }
+    }
+
+    /// A job of one rank on a node in east, whose follower has it.
+    async fn job(&self) -> (Client, Follower) {
+        let agent = self.loopback.join(Role::Agent, "east", "east-0").await;
+        let capacity = Capacity { cores: 1, memory_bytes: 1, cpu_features: Vec::new() };
+        let follower = Follower::start(&agent, capacity, self.state.path(), Vec::new()).unwrap();
+        let client = patiently(|| Client::connect(&self.loopback.cluster)).await;
+        let spec = JobSpec {
+            snapshots: Default::default(),
+            allocation: Default::default(),
+            name: "job".into(),
+            console: client.mesh().id(),
+            programs: vec![Program {
+                path: "p".into(),
+                arguments: vec![],
+                directory: "/".into(),
+                number: 0,
+            }],
+            settings: RankSettings::default(),
+        };
+        let seat = Seat {
+            member: MemberId(0),
+            node: follower.node(),
+            world: WorldId(0),
+            program: ProgramId(0),
+        };
+        while client.create(spec.clone(), vec![seat]).await.is_err()
+            && client.job("job").await.is_err()
+        {}
+        follower
+            .jobs()
+            .wait_for(|jobs| jobs.as_ref().is_some_and(|jobs| !jobs.is_empty()))
+            .await
+            .unwrap();
+        (client, follower)
+    }
+}
+
+#[tokio::test]
+async fn one_true_disk_of_three_keeps_every_decision() {
+    let mut site = Site::start().await;
+    let (client, follower) = site.job().await;
+    let job = patiently(|| client.job("job")).await;
+    let logs = [0, 1, 2].map(|index| site.disk(index).join("log"));
+    let old = std::fs::read(&logs[1]).unwrap_or_default();
+    patiently(|| client.signal(job.id(), 10)).await;
+    let leader = patiently(|| client.overview()).await.leader;
+    let leader = site.registrars.iter().position(|(mesh, _)| mesh.id() == leader).unwrap();
+    site.kill_registrars().await;
+
+    let current = std::fs::read(&logs[leader]).unwrap();
+    for (log, bytes) in logs.iter().zip([Vec::new(), old, current]) {
+        std::fs::write(log, bytes).unwrap();
+    }
+    site.start_registrars().await;
+    patiently(|| client.signal(job.id(), 12)).await;
+    let has_both = |jobs: &Option<causeway_membership::Jobs>| {
+        jobs.as_ref()
+            .is_some_and(|jobs| BTreeSet::from_iter(jobs[&job.id()].signals()) == [10, 12].into())
+    };
+    follower.jobs().wait_for(has_both).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_command_learns_when_every_disk_is_lost() {
+    let mut site = Site::start().await;
+    let (client, follower) = site.job().await;
+    let mut watch = client.watch(patiently(|| client.job("job")).await);
+    site.kill_registrars().await;
+    (0..3).for_each(|index| std::fs::remove_dir_all(site.disk(index)).unwrap());
+    site.start_registrars().await;
+    assert!(watch.changed().await.is_err());
+    assert_eq!(follower.jobs().borrow().as_ref().unwrap().len(), 1, "the agent believed a new log");
+}
+
+#[tokio::test]
+async fn only_operators_command_and_only_relays_report() {
+    let site = Site::start().await;
+    let (client, _follower) = site.job().await;
+    let leader = patiently(|| client.overview()).await.leader;
+    let agent = site.loopback.join(Role::Agent, "home", "home-0").await;
+    let (beat, hello) = (codec::frame(&FromCommand::Beat), codec::frame(&FromHerald::Hello));
+    let other = patiently(|| Mesh::operator(&site.loopback.cluster)).await;
+    for (mesh, service, greeting, is_admitted) in [
+        (&other, COMMAND_SERVICE, &beat, true),
+        (&agent, COMMAND_SERVICE, &beat, false),
+        (&site.relays[1], COMMAND_SERVICE, &beat, false),
+        (&agent, HERALD_SERVICE, &hello, false),
+        (&other, HERALD_SERVICE, &hello, false),
+    ] {
+        let mut stream = mesh.connect(leader, service, Lane::Control);
+        stream.write_all(greeting).await.unwrap();
+        assert_eq!(stream.read_u8().await.is_ok(), is_admitted, "{:?} on {service}", mesh.id());
+    }
+}
+
+/// The first of `registrars`, which compacts at nine entries.
+fn open_in(state: &TempDir, registrars: &[u64]) -> anyhow::Result<Registrar<Directory>> {
+    let config = Config {
+        own: HostId(1),
+        registrars: registrars.iter().copied().map(HostId).collect(),
+        settings: Settings::new([].into()),
+        entries_max: 9,
+        seed: 0,
+    };
+    Registrar::new(config, Directory::open(state.path()).unwrap(), Duration::ZERO)
+}
+
+#[test]
+fn elections_alone_do_not_grow_the_log() {
+    let state = TempDir::new().unwrap();
+    let elect = |_| {
+        let mut registrar = open_in(&state, &[1]).unwrap();
+        while !registrar.leads() {
+            registrar.tick(Duration::ZERO);
+            registrar.poll(Duration::ZERO);
+        }
+        std::fs::metadata(state.path().join("log")).unwrap().len()
+    };
+    let sizes = Vec::from_iter((0..60).map(elect));
+    assert!(sizes[30..].iter().max() <= sizes[..30].iter().max(), "{sizes:?}");
+}
+
+#[test]
+fn a_log_serves_only_the_registrars_that_it_was_written_for() {
+    let state = TempDir::new().unwrap();
+    let open = |registrars: &[u64]| open_in(&state, registrars);
+    open(&[1]).unwrap().poll(Duration::ZERO);
+    assert!(open(&[1, 2, 3]).is_err_and(|error| error.to_string().contains("other registrars")));
+    assert!(open(&[1]).is_ok());
+}
+
+#[test]
+fn two_registrars_cannot_share_a_directory() {
+    let state = TempDir::new().unwrap();
+    let _first = Directory::open(state.path()).unwrap();
+    assert!(
+        Directory::open(state.path())
+            .is_err_and(|error| error.to_string().contains("another registrar"))
+    );
+}

@@ -1,0 +1,59 @@
+//! The relay daemon. The mesh forwards; beside it run the domain's herald and its file cache.
+//! A relay keeps nothing on disk, and nothing in memory that is not also somewhere else.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use causeway_mesh::{Cluster, Mesh, Policy};
+use causeway_wire::DomainId;
+use tokio::runtime::Runtime;
+
+/// More than this gains nothing at 10 Gbit/s.
+const THREADS_MAX: usize = 8;
+
+/// A relay has several cores, and writes to its share of the members and to every far relay in each
+/// turn. A lane holds what a repair releases on a fast link,
+/// and all queues together keep the daemon under 256 MB.
+pub const POLICY: Policy = Policy {
+    write_interval: Duration::from_micros(200),
+    turn_interval_max: Duration::from_millis(8),
+    lane_bytes_max: 32 << 20,
+    host_bytes_max: 96 << 20,
+};
+
+/// A runtime that forwards on each core that the process may use.
+pub fn runtime() -> std::io::Result<Runtime> {
+    let threads = std::thread::available_parallelism()?.get().min(THREADS_MAX);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
+}
+
+pub struct Relay {
+    mesh: Mesh,
+}
+
+impl Relay {
+    /// Listens and starts to forward.
+    pub async fn start(
+        cluster: &Cluster,
+        domain: DomainId,
+        name: &str,
+        tcp_only: bool,
+    ) -> anyhow::Result<Relay> {
+        Ok(Relay { mesh: Mesh::relay(cluster, (domain, name), POLICY, tcp_only).await? })
+    }
+
+    pub fn mesh(&self) -> &Mesh {
+        &self.mesh
+    }
+
+    /// Runs the domain's services, and returns only if one fails. A relay that forwarded without
+    /// them would look healthy and not be.
+    pub async fn serve(self) -> anyhow::Error {
+        let herald = tokio::spawn(causeway_membership_driver::run_herald(self.mesh.clone()));
+        let cache = tokio::spawn(causeway_files::serve_domain(self.mesh.clone()));
+        tokio::select! {
+            ended = herald => anyhow!("the herald stopped: {ended:?}"),
+            ended = cache => anyhow!("the file cache stopped: {ended:?}"),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The rank's half of `wire::local`: hello, and what to do with each message from the agent.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use causeway_cores::Team;
+use causeway_delivery::Buffer;
+use causeway_shared_memory::Port;
+use causeway_wire::cores::Allotment;
+use causeway_wire::local::{Origin, Question, RankState, Ticket, ToAgent, ToRank, Wait, Welcome};
+use causeway_wire::{AttemptId, codec};
+
+use crate::connection::{self, Connection};
+use crate::paths::fenced::Fenced;
+use crate::waiting::sleep_on;
+use crate::{Endpoint, Layer, Locked, clock, direct, moving, now};
+
+/// How long a starting rank tries to reach an agent, which may be restarting.
+const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(60);
+const RECONNECT_GAP: Duration = Duration::from_millis(50);
+
+const TAKEN: &str = "another process is or was this rank; run one MPI program in each rank, or unset \
+    CAUSEWAY_TICKET to run this one alone";
+
+const ORPHANED: &str = "this rank has lost its keeper, and is no longer part of the job";
+
+pub struct Conversation {
+    pub ticket: Ticket,
+    pub connection: Option<Connection>,
+    /// When to try to connect next, by the job clock.
+    pub reconnect_at: Duration,
+    pub team: Team,
+    /// When to look at the team next.
+    pub review_at: Duration,
+}
+
+/// What the endpoint cannot do alone.
+pub enum Request {
+    Ask(Question),
+    Freeze(AttemptId, OwnedFd),
+    Cores(Allotment),
+}
+
+impl Conversation {
+    /// Waits for the first welcome and, unless the rank is a joiner, for its first epoch.
+    pub fn begin<B: Buffer>(ticket: Ticket) -> io::Result<(Self, Endpoint<B>)> {
+        // This reads the environment and the processor now, and not later on the background thread.
+        direct::allowed_cipher();
+        let deadline = Instant::now() + FIRST_CONTACT_WAIT;
+        loop {
+            match Self::try_begin(ticket.clone()) {
+                // `Other` is a fault of this process, which waiting does not cure.
+                Err(error) if error.kind() != io::ErrorKind::Other && Instant::now() < deadline => {
+                    std::thread::sleep(RECONNECT_GAP);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn try_begin<B: Buffer>(ticket: Ticket) -> io::Result<(Self, Endpoint<B>)> {
+        let mut connection = hello(&ticket, RankState::default())?;
+        let welcome = match wait(&mut connection)? {
+            ToRank::Welcome(welcome) => welcome,
+            ToRank::Taken => return Err(io::Error::other(TAKEN)),
+            ToRank::Orphaned => return Err(io::Error::other(ORPHANED)),
+            _ => return Err(io::Error::other("the agent spoke before its welcome")),
+        };
+        let joiner = matches!(welcome.origin, Origin::Joiner { .. });
+        let mut endpoint = Endpoint::new(ticket.member, welcome.clone());
+        endpoint.membership.agent = Some(connection.stream.clone());
+        endpoint.paths.fenced = Fenced::find(&ticket)?;
+        endpoint.delivery.distrust_map(now(), AttemptId(0));
+        attach(&mut endpoint, welcome, &mut connection)?;
+        while !joiner && endpoint.map().is_none() {
+            obey(&mut endpoint, wait(&mut connection)?, &mut connection)?;
+        }
+        endpoint.membership.epochs.clear();
+        let (team, review_at) = (Team::new(), now() + Team::REVIEW_PERIOD);
+        endpoint.membership.tell(&ToAgent::Cores(team.demand()));
+        let (connection, reconnect_at) = (Some(connection), Duration::ZERO);
+        Ok((Self { ticket, connection, reconnect_at, team, review_at }, endpoint))
+    }
+
+    /// Connects if that is due, and obeys the agent's messages up to the first request.
+    pub fn listen<B: Buffer>(&mut self, endpoint: &mut Endpoint<B>) -> Option<Request> {
+        let request = self.obey_all(endpoint);
+        connection::wipe_stack();
+        request
+    }
+
+    #[inline(never)]
+    fn obey_all<B: Buffer>(&mut self, endpoint: &mut Endpoint<B>) -> Option<Request> {
+        if self.connection.is_none() && now() >= self.reconnect_at {
+            self.reconnect_at = now() + RECONNECT_GAP;
+            self.connection = hello(&self.ticket, endpoint.membership.state).ok();
+            endpoint.membership.agent = Some(self.connection.as_ref()?.stream.clone());
+            endpoint.membership.repeat_spawns();
+            endpoint.membership.tell(&ToAgent::Cores(self.team.demand()));
+        }
+        let connection = self.connection.as_mut()?;
+        let mut listen = || {
+            while let Some(message) = connection.next()? {
+                if let Some(request) = obey(endpoint, message, connection)? {
+                    return Ok(Some(request));
+                }
+            }
+            io::Result::Ok(None)
+        };
+        listen().unwrap_or_else(|error| {
+            if matches!(error.kind(), io::ErrorKind::Other | io::ErrorKind::InvalidData) {
+                endpoint.die(format!("cannot follow the agent: {error}"));
+            }
+            self.hang_up(endpoint);
+            None
+        })
+    }
+
+    pub fn hang_up<B>(&mut self, endpoint: &mut Endpoint<B>) {
+        // A forked child may have the socket too, and the agent takes no new connection before this ends.
+        self.connection.take().inspect(|open| _ = open.stream.shutdown(std::net::Shutdown::Both));
+        endpoint.membership.agent = None;
+    }
+
+    pub fn answer<L: Layer>(&self, question: Question, locked: &Locked<L>) {
+        let Locked { layer, endpoint } = locked;
+        let threads = &endpoint.threads;
+        let answer = match question {
+            Question::Survey => {
+                let (mut descriptors, mut ranges) =
+                    endpoint.paths.port.as_ref().map(Port::footprint).unwrap_or_default();
+                ranges.extend(endpoint.paths.fenced.as_ref().map(Fenced::range));
+                let bells =
+                    threads.bells.iter().flat_map(|bells| [&bells.waiter, &bells.background]);
+                descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));
+                descriptors.extend(endpoint.paths.direct.socket().map(|socket| socket.as_raw_fd()));
+                descriptors.extend(self.connection.as_ref().map(|open| open.stream.as_raw_fd()));
+                moving::survey(&descriptors, &ranges)
+            }
+            Question::Watch(watcher) => moving::watch(watcher),
+            Question::Profile => codec::encode(&causeway_placement::Profile {
+                cores: self.team.demand().cores,
+                ..endpoint.profiler.profile(now(), clock::processor(), clock::queued())
+            }),
+            Question::Calls => codec::encode(&endpoint.profiler.calls()),
+            Question::Waits => {
+                let operations = endpoint.describe_waits(L::is_standing).join(", ");
+                let description = match (layer.waits(), operations) {
+                    (None, _) if !threads.is_waiting() => "nothing: it is computing".to_owned(),
+                    (None, operations) if operations.is_empty() => "other ranks".to_owned(),
+                    (None, operations) => operations,
+                    (Some(call), operations) if operations.is_empty() => call,
+                    (Some(call), operations) => format!("{call}: {operations}"),
+                };
+                codec::encode(&Wait { age: endpoint.profiler.wait_age(now()), description })
+            }
+        };
+        endpoint.membership.tell(&ToAgent::Answer { question, answer });
+    }
+}
+
+fn hello(ticket: &Ticket, state: RankState) -> io::Result<Connection> {
+    let connection = Connection::open(&ticket.socket)?;
+    connection::write(&connection.stream, &ToAgent::Hello { ticket: ticket.clone(), state });
+    Ok(connection)
+}
+
+fn wait(connection: &mut Connection) -> io::Result<ToRank> {
+    loop {
+        match connection.next()? {
+            Some(message) => return Ok(message),
+            None => _ = sleep_on([Some(connection.stream.as_fd())], None),
+        }
+    }
+}
+
+fn attach<B: Buffer>(
+    endpoint: &mut Endpoint<B>,
+    welcome: Welcome,
+    connection: &mut Connection,
+) -> io::Result<()> {
+    // The old port goes first, because closing it gives up every slot that this process holds in its file.
+    endpoint.paths.detach();
+    endpoint.paths.port = Some(Port::attach(connection.descriptor()?, welcome.slot)?);
+    endpoint.membership.welcome = welcome;
+    endpoint.set_ranks_on_node(endpoint.welcome().ranks_on_node);
+    // Each connection starts from no cut, and the agent says only what differs.
+    endpoint.delivery.set_cut(now(), Vec::new());
+    endpoint.delivery.on_new_path(now(), None);
+    Ok(())
+}
+
+fn obey<B: Buffer>(
+    endpoint: &mut Endpoint<B>,
+    message: ToRank,
+    connection: &mut Connection,
+) -> io::Result<Option<Request>> {
+    match message {
+        ToRank::Welcome(welcome) => attach(endpoint, welcome, connection)?,
+        ToRank::Map(map) => endpoint.on_map(map),
+        ToRank::Change(change) => endpoint.on_change(change),
+        ToRank::Notice(notice) => endpoint.on_notice(notice),
+        ToRank::Neighbours(neighbours) => endpoint.on_neighbours(neighbours),
+        ToRank::Cut(domains) => endpoint.delivery.set_cut(now(), domains),
+        ToRank::Address(address) => {
+            endpoint.paths.direct.set_address(direct::allowed_cipher().and(Some(address)))
+        }
+        ToRank::Key(scope, secret) => endpoint.paths.direct.on_key(scope, secret),
+        ToRank::Disrupted => endpoint.delivery.on_new_path(now(), None),
+        ToRank::Spawned { serial, outcome } => endpoint.membership.on_spawned(serial, outcome),
+        ToRank::Taken => return Err(io::Error::other(TAKEN)),
+        ToRank::Orphaned => return Err(io::Error::other(ORPHANED)),
+        ToRank::Cores(allotment) => return Ok(Some(Request::Cores(allotment))),
+        ToRank::Ask(question) => return Ok(Some(Request::Ask(question))),
+        ToRank::Freeze(attempt) => {
+            return Ok(Some(Request::Freeze(attempt, connection.descriptor()?)));
+        }
+    }
+    endpoint.changed = true;
+    Ok(None)
+}

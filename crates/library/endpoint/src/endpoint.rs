@@ -1,0 +1,317 @@
+//! Messages, as the layer above sends and receives them.
+
+use causeway_delivery::{
+    Awaited, Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Lost, Mode,
+    Pattern, Placement, Returned, Token, WHOLE_OVERHEAD_BYTES, Wait,
+};
+use causeway_placement::Profiler;
+use causeway_shared_memory::Port;
+use causeway_wire::local::{Stage, ToAgent, Welcome};
+use causeway_wire::{MemberId, RankSettings};
+
+use crate::membership::Membership;
+use crate::paths::Paths;
+use crate::runtime::Threads;
+
+/// A rank that never has to wait must still hear all its peers. It polls after this many small messages,
+/// or their worth in bytes.
+const SENDS_A_POLL: usize = 128;
+const SEND_WORTH_BYTES: usize = 512;
+
+/// Messages and membership, as one rank sees them.
+pub struct Endpoint<B> {
+    pub(crate) member: MemberId,
+    pub(crate) delivery: Delivery<B>,
+    pub(crate) paths: Paths,
+    pub(crate) membership: Membership,
+    pub(crate) threads: Threads,
+    pub(crate) profiler: Profiler,
+    /// Something has happened that the layer above has not been shown.
+    pub(crate) changed: bool,
+    pub(crate) unpolled_sends: usize,
+}
+
+impl<B: Buffer> Endpoint<B> {
+    pub(crate) fn new(member: MemberId, welcome: Welcome) -> Self {
+        Self {
+            member,
+            delivery: Delivery::new(member, welcome.settings.clone(), Limits::default()),
+            paths: Paths::new(member),
+            membership: Membership::new(welcome),
+            threads: Threads::default(),
+            profiler: Profiler::default(),
+            changed: false,
+            unpolled_sends: 0,
+        }
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.member
+    }
+
+    /// Starts a send. A completion that is not returned here comes from `next_completion`.
+    #[inline]
+    pub fn send(
+        &mut self,
+        to: MemberId,
+        label: Label,
+        buffer: B,
+        mode: Mode,
+        token: Token,
+    ) -> Option<Completion<B>> {
+        let length = buffer.length();
+        let completion = self.delivery.send(&mut self.paths, (to, label), buffer, mode, token);
+        self.flush();
+        self.count_message(length);
+        completion
+    }
+
+    /// Starts a send that no receive sees, and that completes once `to` has confirmed it.
+    pub fn ping(&mut self, to: MemberId, buffer: B, token: Token) -> Option<Completion<B>> {
+        let completion = self.delivery.ping(&mut self.paths, to, buffer, token);
+        self.flush();
+        completion
+    }
+
+    /// Sends borrowed bytes if that can complete at once. On `false` nothing happened: use `send`.
+    /// A receiver that sleeps hears of them at the next `flush` or `try_receive`.
+    #[inline]
+    pub fn try_send(&mut self, to: MemberId, label: Label, bytes: &[u8], mode: Mode) -> bool {
+        let sent = self.delivery.try_send(&mut self.paths, (to, label), bytes, mode);
+        self.count_message(bytes.len());
+        sent
+    }
+
+    #[inline]
+    pub fn flush(&mut self) {
+        self.paths.flush();
+    }
+
+    /// Says that several small messages are about to be sent, so that their cache misses overlap.
+    #[inline]
+    pub fn foresee_send(&self, to: MemberId, length: usize) {
+        if let Some((port, slot)) = self.paths.neighbour(to) {
+            port.foresee_send(slot, WHOLE_OVERHEAD_BYTES + length);
+        }
+    }
+
+    /// As `foresee_send`, for messages that are about to be received. Says whether `from` is a neighbour.
+    #[inline]
+    pub fn foresee_receive(&self, from: MemberId, length: usize) -> bool {
+        let foresee =
+            |(port, slot): (&Port, _)| port.foresee_receive(slot, WHOLE_OVERHEAD_BYTES + length);
+        self.paths.neighbour(from).map(foresee).is_some()
+    }
+
+    /// Receives a small message that has come, or that a neighbour sends within microseconds. On `None`
+    /// nothing has been received: use `receive`.
+    #[inline]
+    pub fn try_receive(&mut self, pattern: Pattern, into: &mut [u8]) -> Option<Envelope> {
+        self.flush();
+        let received = self.await_message(pattern, into);
+        self.transmit();
+        let envelope = received?;
+        self.paths.direct.turn();
+        self.count_message(envelope.length);
+        Some(envelope)
+    }
+
+    /// Takes a neighbour's next frame, if that comes before `looks` run out and completes something.
+    /// It spares a thread that waits for this neighbour the polling of all the others.
+    #[inline]
+    pub fn hear(&mut self, from: MemberId, looks: &mut u32) -> bool {
+        let (delivery, mut outcome) = (&mut self.delivery, Ok(()));
+        self.paths.receive_from(from, looks, |frame| outcome = delivery.on_frame(from, frame));
+        outcome.unwrap_or_else(|overrun| self.die(overrun));
+        self.transmit();
+        let completed = self.delivery.has_completions();
+        self.changed = true;
+        self.paths.direct.turn();
+        self.count_message(0);
+        completed
+    }
+
+    /// The program has waited for a message that was there already. The slowest rank of an exchange
+    /// never has to wait longer, and its sends must not be taken for a burst.
+    #[inline]
+    pub fn note_turn(&mut self) {
+        self.paths.direct.turn();
+    }
+
+    /// Only the sender's ring is read meanwhile, so what others send early stays where it is.
+    #[inline]
+    fn await_message(&mut self, pattern: Pattern, into: &mut [u8]) -> Option<Envelope> {
+        let mut looks = self.looks_at_one_ring();
+        // Whatever has completed may be what the sender is waiting for.
+        while !self.delivery.has_completions() {
+            match self.delivery.await_message(pattern, into) {
+                Awaited::Received(envelope) => return Some(envelope),
+                Awaited::Unknown => return None,
+                Awaited::Coming => {}
+            }
+            let (from, delivery, mut outcome) = (pattern.source?, &mut self.delivery, Ok(None));
+            self.paths.receive_from(from, &mut looks, |frame| {
+                outcome = match delivery.try_receive(frame, pattern, into) {
+                    None => delivery.on_frame(from, frame).map(|()| None),
+                    received => Ok(received),
+                };
+            })?;
+            match outcome {
+                Ok(None) => self.changed = true,
+                Ok(received) => return received,
+                Err(overrun) => self.die(overrun),
+            }
+            self.transmit();
+        }
+        None
+    }
+
+    #[inline]
+    fn count_message(&mut self, length: usize) {
+        self.unpolled_sends += 1 + length / SEND_WORTH_BYTES;
+        if self.unpolled_sends >= SENDS_A_POLL {
+            self.pump();
+        }
+    }
+
+    /// Posts a receive. A completion that is not returned here comes from `next_completion`.
+    #[inline]
+    pub fn receive(&mut self, pattern: Pattern, buffer: B, token: Token) -> Option<Completion<B>> {
+        let completion = self.delivery.receive(pattern, buffer, token);
+        self.transmit();
+        completion
+    }
+
+    /// The first waiting message that fits. Fails if the named source has gone and none is left.
+    #[inline]
+    pub fn probe(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<Envelope>, Failure> {
+        let found = self.delivery.probe(pattern, wait);
+        self.transmit();
+        found
+    }
+
+    /// As `probe`, and sets the message aside for `receive_claimed`.
+    pub fn claim(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<Claim>, Failure> {
+        let found = self.delivery.claim(pattern, wait);
+        self.transmit();
+        found
+    }
+
+    pub fn receive_claimed(
+        &mut self,
+        claim: Claim,
+        buffer: B,
+        token: Token,
+    ) -> Option<Completion<B>> {
+        let completion = self.delivery.receive_claimed(claim, buffer, token);
+        self.transmit();
+        completion
+    }
+
+    /// Ends with `failure` each unmatched receive that `chosen` picks. Completions come from `next_completion`.
+    pub fn fail_receives(&mut self, failure: Failure, chosen: impl FnMut(Token, &Pattern) -> bool) {
+        self.delivery.fail_receives(failure, chosen);
+    }
+
+    /// Withdraws a receive that has not matched yet.
+    pub fn cancel(&mut self, token: Token) -> Option<Completion<B>> {
+        self.delivery.cancel(token)
+    }
+
+    /// Tries to take a send back. Its completion comes from `next_completion`.
+    pub fn cancel_send(&mut self, to: MemberId, token: Token) {
+        self.delivery.cancel_send(to, token);
+        self.transmit();
+    }
+
+    /// For a send whose request the program has freed.
+    pub fn never_time_out(&mut self, to: MemberId, token: Token) {
+        self.delivery.never_time_out(to, token);
+    }
+
+    #[inline]
+    pub fn next_completion(&mut self) -> Option<Completion<B>> {
+        self.delivery.next_completion()
+    }
+
+    #[inline]
+    pub fn next_returned(&mut self) -> Option<Returned> {
+        self.delivery.next_returned()
+    }
+
+    #[inline]
+    pub fn next_lost(&mut self) -> Option<Lost> {
+        self.delivery.next_lost()
+    }
+
+    #[inline]
+    pub fn placement(&self) -> &Placement {
+        self.delivery.placement()
+    }
+
+    #[inline]
+    pub fn settings(&self) -> &RankSettings {
+        self.delivery.settings()
+    }
+
+    /// The endpoint counts waits here. The layer above counts the program's messages and collectives.
+    pub fn profiler(&mut self) -> &mut Profiler {
+        &mut self.profiler
+    }
+
+    /// Takes in what has arrived, and sends what is due.
+    #[inline]
+    pub(crate) fn pump(&mut self) {
+        self.unpolled_sends = 0;
+        let (delivery, mut overrun) = (&mut self.delivery, None);
+        let frames = self.paths.receive(|from, frame| {
+            overrun = delivery.on_frame(from, frame).err().or(overrun);
+        });
+        self.changed |= frames > 0;
+        if let Some(overrun) = overrun {
+            self.die(overrun);
+        }
+        self.delivery.unblock();
+        self.transmit();
+        while let Some(request) = self.paths.direct.key_requests.pop() {
+            self.membership.tell(&ToAgent::Key(request));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn transmit(&mut self) {
+        if self.delivery.transmit(&mut self.paths) {
+            self.paths.flush();
+        }
+    }
+
+    /// Ends the job. Exit handlers must not run, since they may call MPI while the lock is held.
+    #[cold]
+    pub(crate) fn die(&mut self, cause: impl std::fmt::Display) -> ! {
+        eprintln!("causeway: member {} on {}: {cause}", self.member, self.welcome().node_name);
+        self.set_stage(Stage::Aborted(1));
+        let _ =
+            rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        std::process::abort()
+    }
+
+    /// The operations that have not completed, in a few words.
+    pub(crate) fn describe_waits(&self, is_standing: fn(&Pattern) -> bool) -> Vec<String> {
+        const NAMED_MAX: usize = 3;
+        let receives =
+            self.delivery.posted().filter(|pattern| !is_standing(pattern)).map(|pattern| {
+                let source =
+                    pattern.source.map_or("any member".to_owned(), |member| member.to_string());
+                let tag = pattern.tag.map_or("any tag".to_owned(), |tag| format!("tag {tag}"));
+                format!("a message from {source} with {tag}")
+            });
+        let sends = self.delivery.open_sends().map(|(Envelope { peer, label, length }, cut)| {
+            let cut = if cut { ", whose domain is cut off" } else { "" };
+            format!("a send of {length} bytes with tag {} to {peer}{cut}", label.tag)
+        });
+        let mut all = sends.chain(receives);
+        let mut waits: Vec<_> = all.by_ref().take(NAMED_MAX).collect();
+        waits.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("{more} more")));
+        waits
+    }
+}

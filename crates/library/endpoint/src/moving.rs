@@ -1,0 +1,54 @@
+//! The rank's side of a move: answering a survey, and freezing.
+
+use std::any::Any;
+use std::ops::Range;
+use std::os::fd::{OwnedFd, RawFd};
+use std::sync::Weak;
+
+use causeway_checkpoint::Outcome;
+use causeway_wire::local::Ticket;
+use causeway_wire::{AttemptId, MemberId, codec};
+use parking_lot::Mutex;
+
+/// Members that must be on one node for as long as something lasts.
+struct Tie {
+    reason: Weak<dyn Any + Send + Sync>,
+    members: Vec<MemberId>,
+}
+
+static TIES: Mutex<Vec<Tie>> = Mutex::new(Vec::new());
+
+/// Lets this rank move only together with `members`, until `reason` is dropped.
+pub fn keep_together(members: Vec<MemberId>, reason: Weak<dyn Any + Send + Sync>) {
+    let mut ties = TIES.lock();
+    ties.retain(|tie| tie.reason.strong_count() > 0 && !tie.reason.ptr_eq(&reason));
+    ties.push(Tie { reason, members });
+}
+
+/// The answer to `Question::Survey`. The descriptors and mapped ranges are those that tie this rank
+/// to its node, which the caller drops before it calls [`freeze`].
+pub(crate) fn survey(descriptors: &[RawFd], ranges: &[Range<usize>]) -> Vec<u8> {
+    let mut survey = causeway_checkpoint::survey(descriptors, ranges);
+    for tie in TIES.lock().iter().filter(|tie| tie.reason.strong_count() > 0) {
+        survey.companions.extend(tie.members.iter().map(|member| member.0));
+    }
+    codec::encode(&survey)
+}
+
+/// The answer to `Question::Watch`.
+pub(crate) fn watch(watcher: u64) -> Vec<u8> {
+    causeway_watch::shield_from_signals();
+    let verdict = causeway_watch::submit(watcher, causeway_checkpoint::note_own_filter);
+    codec::encode(&verdict.map_err(|error| error.to_string()))
+}
+
+/// Obeys `ToRank::Freeze`, and returns once the attempt is decided or has failed: with a ticket in
+/// the new copy, and without one in a rank that stayed. Either must then say hello again.
+pub(crate) fn freeze(attempt: AttemptId, image: OwnedFd) -> Option<Ticket> {
+    match causeway_checkpoint::freeze(attempt.0, image) {
+        Outcome::Stayed => None,
+        Outcome::Moved { greeting } => {
+            Some(Ticket::from_text(&greeting).expect("an agent starts each copy with a ticket"))
+        }
+    }
+}

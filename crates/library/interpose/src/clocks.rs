@@ -1,0 +1,78 @@
+//! CPU-time clocks that go on after a move.
+
+use std::ffi::c_int;
+
+use causeway_checkpoint::Account;
+use libc::{clock_t, clockid_t, rusage, timespec, tms};
+
+use crate::next;
+
+const NANOSECONDS: i64 = 1_000_000_000;
+/// `times` counts hundredths of a second.
+const TICK_MICROSECONDS: i64 = 10_000;
+
+/// The kernel names another's clock by the complement of its id, above three bits for the kind.
+fn account(clock: clockid_t) -> Option<Account> {
+    const PROCESS: i32 = 2;
+    const THREAD: i32 = 6;
+    match (clock, !(clock >> 3), clock & 7) {
+        (libc::CLOCK_PROCESS_CPUTIME_ID, ..) => Some(Account::Process),
+        (libc::CLOCK_THREAD_CPUTIME_ID, ..) => Some(Account::Thread(0)),
+        (..0, id, THREAD) => Some(Account::Thread(id)),
+        (..0, id, PROCESS) if id == 0 || id == std::process::id() as i32 => Some(Account::Process),
+        _ => None,
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_int {
+    // SAFETY: these are the caller's arguments.
+    let read = || unsafe { next::clock_gettime()(clock, time) };
+    let Some(account) = account(clock) else { return read() };
+    let (result, missing) = account.with_missing(read);
+    if result == 0 {
+        // SAFETY: the call has just written there.
+        let time = unsafe { &mut *time };
+        let sum = time.tv_sec * NANOSECONDS + time.tv_nsec + missing.clock_nanoseconds();
+        (time.tv_sec, time.tv_nsec) = (sum / NANOSECONDS, sum % NANOSECONDS);
+    }
+    result
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn clock() -> clock_t {
+    let mut time = timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for the call.
+    match unsafe { clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) } {
+        0 => (time.tv_sec * NANOSECONDS + time.tv_nsec) / 1000,
+        _ => -1,
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getrusage(who: c_int, usage: *mut rusage) -> c_int {
+    let account = match who {
+        libc::RUSAGE_CHILDREN => Account::Children,
+        libc::RUSAGE_THREAD => Account::Thread(0),
+        _ => Account::Process,
+    };
+    // SAFETY: these are the caller's arguments.
+    let (result, missing) = account.with_missing(|| unsafe { next::getrusage()(who, usage) });
+    if result == 0 {
+        // SAFETY: the call has just written there.
+        missing.add_to(unsafe { &mut *usage });
+    }
+    result
+}
+
+/// The result counts from any moment, and the kernel's own would step to the target's uptime.
+#[unsafe(no_mangle)]
+extern "C" fn times(usage: Option<&mut tms>) -> clock_t {
+    if let Some(usage) = usage {
+        let ticks =
+            |account: Account| account.total().microseconds().map(|time| time / TICK_MICROSECONDS);
+        [usage.tms_utime, usage.tms_stime] = ticks(Account::Process);
+        [usage.tms_cutime, usage.tms_cstime] = ticks(Account::Children);
+    }
+    causeway_checkpoint::now().as_micros() as i64 / TICK_MICROSECONDS
+}

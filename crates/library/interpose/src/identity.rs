@@ -1,0 +1,81 @@
+//! The `stat` calls, with device and inode numbers that stay the same through a move.
+//!
+//! They go straight to the kernel. The C library's own do no more, and finding those would take locks.
+
+use std::ffi::{c_char, c_int, c_long, c_uint};
+
+use causeway_checkpoint::shown_identity;
+use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW};
+
+type Path = *const c_char;
+type Status = *mut libc::stat;
+
+/// `call` must fill `status`, or else fail.
+unsafe fn translate(status: Status, call: impl Fn() -> c_long) -> c_int {
+    // SAFETY: the kernel has just written there.
+    let read = || (call() == 0).then(|| unsafe { ((*status).st_dev, (*status).st_ino) });
+    let Some(shown) = shown_identity(read) else { return -1 };
+    // SAFETY: as above.
+    unsafe { ((*status).st_dev, (*status).st_ino) = shown };
+    0
+}
+
+unsafe fn by_path(directory: c_int, path: Path, status: Status, flags: c_int) -> c_int {
+    // SAFETY: the kernel checks the caller's arguments.
+    unsafe {
+        translate(status, || libc::syscall(libc::SYS_newfstatat, directory, path, status, flags))
+    }
+}
+
+unsafe fn by_descriptor(descriptor: c_int, status: Status) -> c_int {
+    // SAFETY: the kernel checks the caller's arguments.
+    unsafe { translate(status, || libc::syscall(libc::SYS_fstat, descriptor, status)) }
+}
+
+/// Defines one call under its four names. Programs built before glibc 2.33 use the last two.
+macro_rules! stand_in {
+    ($($name:ident)* / $($versioned:ident)*, $parameters:tt => $body:expr) => {
+        $(stand_in!(@one $name, [] $parameters => $body);)*
+        $(stand_in!(@one $versioned, [_version] $parameters => $body);)*
+    };
+    (@one $name:ident, [$($version:ident)?] ($($argument:ident: $kind:ty),*) => $body:expr) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($version: c_int,)? $($argument: $kind),*) -> c_int {
+            // SAFETY: these are the caller's arguments.
+            unsafe { $body }
+        }
+    };
+}
+
+stand_in!(stat stat64 / __xstat __xstat64,
+    (path: Path, status: Status) => by_path(AT_FDCWD, path, status, 0));
+stand_in!(lstat lstat64 / __lxstat __lxstat64,
+    (path: Path, status: Status) => by_path(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW));
+stand_in!(fstat fstat64 / __fxstat __fxstat64,
+    (descriptor: c_int, status: Status) => by_descriptor(descriptor, status));
+stand_in!(fstatat fstatat64 / __fxstatat __fxstatat64,
+    (directory: c_int, path: Path, status: Status, flags: c_int) => by_path(directory, path, status, flags));
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn statx(
+    directory: c_int,
+    path: Path,
+    flags: c_int,
+    mask: c_uint,
+    status: *mut libc::statx,
+) -> c_int {
+    let read = || {
+        // SAFETY: the kernel checks the caller's arguments, and fills `status` if it succeeds.
+        let found = unsafe {
+            (libc::syscall(libc::SYS_statx, directory, path, flags, mask, status) == 0)
+                .then(|| &*status)
+        }?;
+        Some((libc::makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino))
+    };
+    let Some((device, inode)) = shown_identity(read) else { return -1 };
+    // SAFETY: the kernel has just written there.
+    let status = unsafe { &mut *status };
+    (status.stx_dev_major, status.stx_dev_minor) = (libc::major(device), libc::minor(device));
+    status.stx_ino = inode;
+    0
+}

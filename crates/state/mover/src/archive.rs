@@ -1,0 +1,149 @@
+//! The images that a node keeps for snapshots. Each is the transfer that a move would send.
+//!
+//! They are plain files that are never synced. So the kernel holds them in spare memory, writes them
+//! out when a rank wants that memory, and keeps them through a restart of the agent.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use causeway_program_store::Content;
+use causeway_wire::{AttemptId, JobId, MemberId, codec};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::Passage;
+use crate::manifest::Manifest;
+
+/// What stays free on the disk for logs, sockets and the ranks' own files.
+const DISK_BYTES_SPARED: u64 = 256 << 20;
+
+/// What a restore needs beside the image. An image counts once its label is there.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub manifest: Manifest,
+    /// The owner's [`Source::note`](crate::Source::note).
+    pub note: Vec<u8>,
+    pub image: Content,
+}
+
+pub struct Archive {
+    directory: PathBuf,
+    /// Held while mapped files go into the store, so that a node's ranks do not all bring the same.
+    pub stocking: tokio::sync::Mutex<()>,
+}
+
+impl Archive {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, stocking: Default::default() }
+    }
+
+    fn path(&self, Passage { job, attempt, member }: Passage, kind: &str) -> PathBuf {
+        self.directory.join(format!("{}-{}-{}.{kind}", job.0, attempt.0, member.0))
+    }
+
+    /// The images that earlier lives of the agent left whole. All else is removed.
+    pub fn recover(&self) -> Vec<Passage> {
+        let paths = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        let paths: Vec<_> = paths.map(|entry| entry.path()).collect();
+        let is_whole = |&image: &Passage| {
+            let content =
+                self.open(image).and_then(|(label, file)| Ok((label, Content::of(&file)?)));
+            content.is_ok_and(|(label, content)| label.image == content)
+        };
+        let labels =
+            paths.iter().filter(|path| path.extension().is_some_and(|kind| kind == "label"));
+        let whole: Vec<_> = labels.filter_map(|path| parse(path)).filter(is_whole).collect();
+        for path in paths.iter().filter(|path| parse(path).is_none_or(|at| !whole.contains(&at))) {
+            let _ = fs::remove_file(path);
+        }
+        whole
+    }
+
+    /// A file for an image of about this size.
+    pub fn incoming(&self, bytes: u64) -> io::Result<NamedTempFile> {
+        fs::create_dir_all(&self.directory)?;
+        let disk = rustix::fs::statvfs(&self.directory)?;
+        let mut free = disk.f_bavail.saturating_mul(disk.f_frsize);
+        if is_in_memory(&self.directory) {
+            // The kernel could not take these pages back for a rank that grows.
+            free = free.min(crate::memory::available_bytes() / 2);
+        }
+        if bytes.saturating_add(DISK_BYTES_SPARED) > free {
+            let (needed, free) = (bytes.div_ceil(1_000_000), free / 1_000_000);
+            let place = self.directory.display();
+            let cause = format!("an image needs {needed} MB, and {place} can spare only {free}");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, cause));
+        }
+        NamedTempFile::new_in(&self.directory)
+    }
+
+    pub fn keep(&self, image: Passage, file: NamedTempFile, label: &Label) -> io::Result<()> {
+        file.persist(self.path(image, "image"))?;
+        fs::write(self.path(image, "label"), codec::encode(label))
+    }
+
+    pub fn open(&self, image: Passage) -> io::Result<(Label, File)> {
+        let label = codec::decode(&fs::read(self.path(image, "label"))?)?;
+        Ok((label, File::open(self.path(image, "image"))?))
+    }
+
+    /// The names go at once. Freeing the blocks can take a while, and happens when the file is dropped.
+    pub fn remove(&self, image: Passage) -> Option<File> {
+        let file = File::open(self.path(image, "image")).ok();
+        for kind in ["label", "image"] {
+            let _ = fs::remove_file(self.path(image, kind));
+        }
+        file
+    }
+}
+
+fn parse(path: &Path) -> Option<Passage> {
+    let numbers = path.file_stem()?.to_str()?.split('-').map(|part| part.parse().ok());
+    let [job, attempt, member] = numbers.collect::<Option<Vec<u32>>>()?.try_into().ok()?;
+    Some(Passage { job: JobId(job), attempt: AttemptId(attempt), member: MemberId(member) })
+}
+
+fn is_in_memory(directory: &Path) -> bool {
+    const TMPFS: u32 = 0x0102_1994;
+    rustix::fs::statfs(directory).is_ok_and(|disk| disk.f_type as u32 == TMPFS)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use causeway_checkpoint::Survey;
+    use causeway_program_store::Store;
+
+    use super::*;
+
+    #[test]
+    fn a_restart_keeps_whole_images_and_removes_all_else() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::new(directory.path().into());
+        let [whole, torn, unlabelled] = [0, 1, 2].map(|member| {
+            let image = Passage { job: JobId(1), attempt: AttemptId(2), member: MemberId(member) };
+            let mut file = archive.incoming(5).unwrap();
+            file.write_all(b"image").unwrap();
+            let manifest = Manifest::describe(&Survey::default(), &Store::new("/none".into()));
+            let content = Content::of(&file.reopen().unwrap()).unwrap();
+            let label = Label { manifest: manifest.unwrap(), note: vec![], image: content };
+            archive.keep(image, file, &label).unwrap();
+            image
+        });
+        fs::write(archive.path(torn, "image"), b"\0\0\0\0\0").unwrap();
+        fs::remove_file(archive.path(unlabelled, "label")).unwrap();
+        archive.incoming(0).unwrap().keep().unwrap();
+
+        assert_eq!(archive.recover(), [whole]);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn an_image_that_would_fill_the_disk_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let error = Archive::new(directory.path().into()).incoming(1 << 60).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    }
+}

@@ -1,0 +1,96 @@
+//! What the mover needs from the agent that it runs in.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use causeway_program_store::Shown;
+use causeway_wire::{AttemptId, JobId, MemberId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Arrivals, Baggage, Turn};
+
+/// One member's move in one attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Passage {
+    pub job: JobId,
+    pub attempt: AttemptId,
+    pub member: MemberId,
+}
+
+/// A running rank, on the node that it would leave.
+#[allow(async_fn_in_trait)]
+pub trait Source: Turn {
+    /// The process that the rank's keeper started.
+    fn pid(&self) -> u32;
+
+    /// Whether the attempt brings other ranks to the same node, with which it could share pages.
+    fn has_company(&self) -> bool;
+
+    /// What the rank arrived with, if it has moved before.
+    fn baggage(&self) -> Option<Baggage>;
+
+    /// Whether this node is in the domain that the rank will return to.
+    fn is_at_home(&self) -> bool;
+
+    /// The rank's answer to `Question::Survey`.
+    async fn survey(&self) -> io::Result<Vec<u8>>;
+
+    /// Sends the rank `ToRank::Freeze` with this descriptor, and closes the agent's copy of it.
+    async fn freeze(&self, image: OwnedFd) -> io::Result<()>;
+
+    /// A few bytes for the target's agent. This is asked once the rank has stopped, and may take
+    /// as long as its image does.
+    async fn note(&self) -> Vec<u8>;
+
+    /// Whether the job's own file service supplies `path`, so that only the rank can see it.
+    fn serves(&self, _path: &Path) -> bool {
+        false
+    }
+
+    /// What the rank finds at those of the paths that lie in its node's view of home.
+    async fn look_in_view(&self, _paths: Vec<OsString>) -> io::Result<HashMap<OsString, Shown>> {
+        Ok(HashMap::new())
+    }
+}
+
+/// The node that ranks arrive on.
+#[allow(async_fn_in_trait)]
+pub trait Target {
+    /// Waits until this node knows of the attempt, or says why the rank may not come here. Nothing
+    /// is checked, stored or started before this has passed.
+    async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String>;
+
+    /// Starts the restorer as if it were the rank's program: under a keeper, with new standard
+    /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.
+    async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()>;
+
+    /// Takes the source's [`Source::note`], after the image. The new copy is finished only if this passes.
+    async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String>;
+
+    /// Whether the job's own file service supplies `path`, so that only the rank can see it.
+    fn serves(&self, _job: JobId, _path: &Path) -> bool {
+        false
+    }
+
+    /// As [`Source::look_in_view`]. The code among the paths is on this node when it returns.
+    async fn look_in_view(
+        &self,
+        _job: JobId,
+        _paths: Vec<OsString>,
+    ) -> io::Result<HashMap<OsString, Shown>> {
+        Ok(HashMap::new())
+    }
+}
+
+/// The command that turns into a moved rank.
+#[derive(Debug)]
+pub struct Restorer {
+    pub program: PathBuf,
+    pub arguments: Vec<OsString>,
+    /// Becomes descriptor 3. No other process may keep a copy of it.
+    pub image: OwnedFd,
+}

@@ -1,0 +1,124 @@
+//! Carries a rank from one agent to another: checks while it runs, then its image while it is stopped.
+//!
+//! Each phase is one stream from the source to the target, and `protocol.rs` gives the conversations.
+//! What lasts from one phase to the next is in the agents' hands: a [`Staged`] for each rank that
+//! leaves, and the [`Arrivals`] of each node. A snapshot's image is the same transfer, kept in a file (`saving.rs`).
+
+mod archive;
+mod arrivals;
+mod baggage;
+mod capture;
+mod chunk;
+mod environment;
+mod host;
+mod manifest;
+mod memory;
+mod pages;
+mod platform;
+mod protocol;
+mod saving;
+mod scan;
+mod shuffle;
+mod source;
+mod target;
+mod transfer;
+
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub use arrivals::Arrivals;
+pub use baggage::Baggage;
+use causeway_checkpoint::carrier;
+pub use causeway_checkpoint::carrier::{ABANDONED, LEDGER_NAME, ROLLBACK_VARIABLE, children};
+pub use causeway_checkpoint::{Cpu, DIRECTORIES_VARIABLE, Survey, Usage, temporary_environment};
+use causeway_program_store::Store;
+use causeway_wire::AttemptId;
+pub use environment::launch_environment;
+pub use host::{Passage, Restorer, Source, Target};
+pub use platform::Platform;
+pub use protocol::{read as read_message, write as write_message};
+pub use saving::{Captured, Room};
+pub use source::Staged;
+pub use target::Served;
+pub use transfer::{Sent, Turn};
+
+/// The name of the mesh service that [`Mover::serve`] answers.
+pub const SERVICE: &str = "move";
+
+/// In an agent's environment, limits the features that its node offers.
+pub const CPU_VARIABLE: &str = "CAUSEWAY_NODE_CPU";
+
+/// Why a rank does not move, as a clause for the user. The caller adds the rank and the nodes.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[error("{0}")]
+pub struct Refusal(pub String);
+
+impl Refusal {
+    /// A user's text may be part of the cause, and must not reach a terminal or a log as control codes.
+    fn new(cause: impl ToString) -> Self {
+        Self(cause.to_string().replace(char::is_control, "?"))
+    }
+}
+
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Self {
+        Self::new(format_args!("the transfer broke: {error}"))
+    }
+}
+
+/// One node's mover. Clones share it. Dropping any of its futures cancels that work safely.
+#[derive(Clone)]
+pub struct Mover(Arc<Shared>);
+
+struct Shared {
+    platform: Platform,
+    restorer: PathBuf,
+    store: Arc<Store>,
+    archive: archive::Archive,
+}
+
+impl Mover {
+    /// Installs the restorer under the agent's state directory.
+    pub fn new(state: &Path) -> io::Result<Self> {
+        let state = std::path::absolute(state)?;
+        let restorer = state.join("restorer");
+        // Moved ranks may be running the old one, so it is replaced and not rewritten.
+        let mut file = tempfile::NamedTempFile::new_in(&state)?;
+        file.write_all(carrier::RESTORER)?;
+        file.as_file().set_permissions(std::fs::Permissions::from_mode(0o755))?;
+        file.into_temp_path().persist(&restorer)?;
+
+        Ok(Self(Arc::new(Shared {
+            platform: Platform::detect(&restorer)?,
+            restorer,
+            archive: archive::Archive::new(state.join("images")),
+            store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),
+        })))
+    }
+
+    pub fn store(&self) -> Arc<Store> {
+        self.0.store.clone()
+    }
+
+    pub fn platform(&self) -> Platform {
+        self.0.platform
+    }
+
+    /// Keeps file system work off the thread that carries the node's traffic.
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Shared) -> T + Send + 'static,
+    ) -> T {
+        let shared = self.0.clone();
+        transfer::joined(tokio::task::spawn_blocking(move || work(&shared))).await
+    }
+}
+
+/// Lets the copy that a keeper started as `pid` run, if it waits for the verdict on `attempt`.
+/// It is harmless at any other time, so repeat it until the rank says hello. The other copy is
+/// ended with SIGKILL.
+pub fn release(pid: u32, attempt: AttemptId) -> io::Result<()> {
+    carrier::release(pid, attempt.0)
+}

@@ -1,0 +1,349 @@
+//! What a rank needs of a node, and whether this node has it.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use causeway_checkpoint::carrier::{SHIPPED_DIRECTORY, is_on_overlay};
+use causeway_checkpoint::{Needs, Survey, Usage};
+use causeway_program_store::{Content, Shown, Store};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+/// A larger file that is only read counts as the same if its size and its time of change are.
+const HASHED_INPUT_BYTES_MAX: u64 = 256 << 20;
+
+/// The `statfs` types of ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS, F2FS and ramfs.
+const LOCAL_FILE_SYSTEMS: [u32; 8] = [
+    0xef53,
+    0x5846_5342,
+    0x9123_683e,
+    0x0102_1994,
+    0x794c_7630,
+    0x2fc1_2fc1,
+    0xf2f5_2010,
+    0x8584_58f6,
+];
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub bytes: u64,
+    pub needs: Needs,
+    directory: Option<Entry>,
+    open: Vec<Entry>,
+    pub mapped: Vec<Entry>,
+}
+
+/// A file on the source.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub path: OsString,
+    identity: Identity,
+    /// It is a copy that was shipped to the source, and may be older than what has its name.
+    pub is_shipped: bool,
+    /// For a file that is only read, so that a copy will do.
+    pub content: Option<Content>,
+    usage: Usage,
+    /// Of a directory, its [`ancestors`].
+    ancestors: Vec<Identity>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Identity {
+    inode: u64,
+    size: u64,
+    changed: (i64, i64),
+    is_directory: bool,
+    /// The boot and the device, for a file system that other machines cannot see. Machines that
+    /// were cloned from one disk image agree on all the rest.
+    local: Option<(String, u64)>,
+}
+
+impl Identity {
+    fn of(path: &Path) -> io::Result<(Identity, Metadata)> {
+        let metadata = fs::metadata(path)?;
+        let mut local = None;
+        if LOCAL_FILE_SYSTEMS.contains(&(rustix::fs::statfs(path)?.f_type as u32)) {
+            local = Some((fs::read_to_string("/proc/sys/kernel/random/boot_id")?, metadata.dev()));
+        }
+        let identity = Identity {
+            inode: metadata.ino(),
+            size: metadata.len(),
+            changed: (metadata.mtime(), metadata.mtime_nsec()),
+            is_directory: metadata.is_dir(),
+            local,
+        };
+        Ok((identity, metadata))
+    }
+
+    /// A file server sees as local what its clients see as remote.
+    fn is_same_file(&self, other: &Identity) -> bool {
+        let same_disk = self.local.is_none() || other.local.is_none() || self.local == other.local;
+        self.inode == other.inode && same_disk
+    }
+
+    fn looks_unchanged(&self, other: &Identity) -> bool {
+        (self.size, self.changed) == (other.size, other.changed)
+    }
+}
+
+/// The directories above a directory, nearest first, as far as they are in its mount.
+fn ancestors(directory: &Path) -> impl Iterator<Item = (PathBuf, Identity)> {
+    let parent = |path: &PathBuf| {
+        let found = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::empty()).ok()?;
+        (!found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)).then(|| path.join(".."))
+    };
+    let paths = std::iter::successors(Some(directory.into()), parent).skip(1);
+    paths.map_while(|path| Identity::of(&path).ok().map(|(identity, _)| (path, identity)))
+}
+
+fn holds_store(directory: &Path) -> bool {
+    let is_store = |entry: fs::DirEntry| {
+        entry.file_name().as_encoded_bytes().starts_with(causeway_watch::STORE_PREFIX.as_bytes())
+    };
+    directory.read_dir().is_ok_and(|entries| entries.flatten().any(is_store))
+}
+
+/// Where a mapped file is on the target.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Found {
+    /// An equal file has its name.
+    InPlace,
+    /// The job's file service supplies it, and only the restorer can see which file that is.
+    Served,
+    Shipped(PathBuf),
+    Missing,
+}
+
+impl Manifest {
+    /// Describes the files of `survey`, and its directory unless that is empty.
+    pub fn describe(survey: &Survey, store: &Store) -> Result<Manifest, Refusal> {
+        let entry = |path: &OsString, local: &OsString, usage, hashed_bytes_max| {
+            let local = Path::new(local);
+            let (identity, metadata) = Identity::of(local)?;
+            let is_shipped = local.iter().any(|part| part == SHIPPED_DIRECTORY);
+            let hashed =
+                usage == Usage::Reads && metadata.is_file() && metadata.len() <= hashed_bytes_max;
+            let content = hashed.then(|| store.content(local, &metadata)).transpose()?;
+            let ancestors = ancestors(local).map(|(_, identity)| identity).collect();
+            io::Result::Ok(Entry {
+                path: path.clone(),
+                identity,
+                is_shipped,
+                content,
+                usage,
+                ancestors,
+            })
+        };
+        let needed = |path: &OsString, local| {
+            let entry = entry(path, local, Usage::Reads, u64::MAX);
+            entry.map_err(|error| {
+                Refusal::new(format_args!("cannot read {}: {error}", local.display()))
+            })
+        };
+        // A running program may have closed and removed a file since the survey.
+        let open = survey.open.iter().filter_map(|file| {
+            entry(&file.path, &file.path, file.usage, HASHED_INPUT_BYTES_MAX).ok()
+        });
+        let mapped = survey.mapped.iter().map(|file| {
+            let entry = needed(&file.path, &file.local_path)?;
+            if entry.identity.inode == file.inode || is_on_overlay(file.local_path.as_ref()) {
+                return Ok(entry);
+            }
+            let path = file.path.display();
+            Err(Refusal::new(format_args!("its mapped file {path} has just been replaced")))
+        });
+        let directory = Some(&survey.directory).filter(|directory| !directory.is_empty());
+        Ok(Manifest {
+            bytes: survey.bytes,
+            needs: survey.needs,
+            directory: directory.map(|directory| needed(directory, directory)).transpose()?,
+            open: open.collect(),
+            mapped: mapped.collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Leaves out the directory and the open files that the target need not check.
+    pub fn forget(&mut self, is_served: impl Fn(&Path) -> bool) {
+        let served = |entry: &Entry| is_served(Path::new(&entry.path));
+        self.directory.take_if(|entry| served(entry));
+        self.open.retain(|entry| !served(entry));
+    }
+
+    pub fn paths(&self) -> Vec<OsString> {
+        let entries = self.directory.iter().chain(&self.open).chain(&self.mapped);
+        entries.map(|entry| entry.path.clone()).collect()
+    }
+
+    /// Checks the directory and the open files, and looks for each mapped file. The `view` says what
+    /// the rank will find wherever that is not simply the node's own file.
+    pub fn check(
+        &self,
+        store: &Store,
+        view: &HashMap<OsString, Shown>,
+    ) -> Result<Vec<Found>, Refusal> {
+        let shown = |entry: &Entry| view.get(&entry.path).copied();
+        let is_unseen = |entry: &&Entry| {
+            !matches!(shown(entry), Some(Shown::Target { .. })) && !entry.is_shared()
+        };
+        if let Some(directory) = self.directory.as_ref().filter(is_unseen) {
+            return Err(Refusal::new(format_args!(
+                "the target does not see its working directory, {}",
+                directory.path.display()
+            )));
+        }
+        for entry in &self.open {
+            let path = entry.path.display();
+            let is_there = match shown(entry) {
+                // Fortran opens its inputs for writing too.
+                Some(Shown::Target { output }) => !output || entry.usage != Usage::Writes,
+                Some(Shown::Code(_)) => entry.usage != Usage::Locks,
+                Some(Shown::Own | Shown::Nothing) => false,
+                None => entry.is_shared(),
+            };
+            if is_there {
+                continue;
+            } else if entry.usage != Usage::Reads {
+                let verb = if entry.usage == Usage::Writes { "writes" } else { "has locked" };
+                return Err(Refusal::new(format_args!(
+                    "it {verb} {path}, which is not on storage that the target shares"
+                )));
+            } else if shown(entry) == Some(Shown::Nothing) || !entry.has_copy(store) {
+                return Err(Refusal::new(format_args!(
+                    "it reads {path}, which is missing or different on the target"
+                )));
+            }
+        }
+        self.mapped.iter().map(|entry| entry.find(store, shown(entry))).collect()
+    }
+}
+
+impl Entry {
+    fn is_shared(&self) -> bool {
+        Identity::of(Path::new(&self.path)).is_ok_and(|(here, _)| here.is_same_file(&self.identity))
+            || self.is_remade()
+    }
+
+    /// A rollback makes a removed directory anew, with another inode. The job's directory above it, which
+    /// holds the undo journal and so is never removed, then shows that this is the same storage.
+    fn is_remade(&self) -> bool {
+        let mut pairs = ancestors(Path::new(&self.path)).zip(&self.ancestors);
+        pairs.any(|((path, here), there)| here.is_same_file(there) && holds_store(&path))
+    }
+
+    fn has_copy(&self, store: &Store) -> bool {
+        let path = Path::new(&self.path);
+        let Ok((here, metadata)) = Identity::of(path) else { return false };
+        let unchanged = here.looks_unchanged(&self.identity);
+        match self.content {
+            _ if self.identity.is_directory => here.is_directory,
+            None => unchanged,
+            Some(_) if unchanged && here.is_same_file(&self.identity) => true,
+            Some(content) => {
+                metadata.is_file()
+                    && here.size == content.size
+                    && store.content(path, &metadata).is_ok_and(|here| here == content)
+            }
+        }
+    }
+
+    fn find(&self, store: &Store, shown: Option<Shown>) -> Result<Found, Refusal> {
+        match shown {
+            Some(Shown::Code(content)) if self.content == Some(content) => {
+                return Ok(Found::InPlace);
+            }
+            Some(Shown::Target { .. }) if !self.is_shipped => return Ok(Found::Served),
+            Some(Shown::Own) if !self.is_shipped && self.has_copy(store) => {
+                return Ok(Found::InPlace);
+            }
+            None if self.has_copy(store) => return Ok(Found::InPlace),
+            _ => {}
+        }
+        let place = self.content.and_then(|content| store.place(Path::new(&self.path), content));
+        match place.zip(self.content) {
+            Some((place, content)) if store.holds(&place, content) => Ok(Found::Shipped(place)),
+            Some(_) => Ok(Found::Missing),
+            None => Err(Refusal::new(format_args!("cannot ship {}", self.path.display()))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_checkpoint::{MappedFile, OpenFile};
+
+    use super::*;
+
+    struct Scene {
+        directory: tempfile::TempDir,
+        store: Store,
+    }
+
+    impl Scene {
+        fn new() -> Self {
+            let directory = tempfile::tempdir().unwrap();
+            fs::write(directory.path().join("file"), "first").unwrap();
+            Self { store: Store::new(directory.path().join("store")), directory }
+        }
+
+        fn file(&self) -> OsString {
+            self.directory.path().join("file").into()
+        }
+
+        /// Checks `survey` against another file with this content, at the same path.
+        fn check_against(&self, survey: Survey, content: &str) -> Result<Vec<Found>, Refusal> {
+            let manifest = Manifest::describe(&survey, &self.store).unwrap();
+            let other = self.directory.path().join("other");
+            fs::write(&other, content).unwrap();
+            fs::rename(other, self.file()).unwrap();
+            manifest.check(&self.store, &HashMap::new())
+        }
+
+        fn open(&self, usage: Usage) -> Survey {
+            Survey { open: vec![OpenFile { path: self.file(), usage }], ..Survey::default() }
+        }
+    }
+
+    #[test]
+    fn a_copy_will_do_for_a_file_that_is_read_but_not_for_one_that_is_written_or_locked() {
+        let scene = Scene::new();
+        assert_eq!(scene.check_against(scene.open(Usage::Reads), "first"), Ok(vec![]));
+        for (usage, content, cause) in [
+            (Usage::Writes, "first", "it writes"),
+            (Usage::Locks, "first", "it has locked"),
+            (Usage::Reads, "other", "it reads"),
+        ] {
+            assert!(scene.check_against(scene.open(usage), content).unwrap_err().0.contains(cause));
+        }
+    }
+
+    #[test]
+    fn a_mapped_file_with_other_content_must_be_shipped() {
+        let scene = Scene::new();
+        let survey = || {
+            let inode = fs::metadata(scene.file()).unwrap().ino();
+            let mapped = vec![MappedFile { path: scene.file(), local_path: scene.file(), inode }];
+            Survey { mapped, ..Survey::default() }
+        };
+        assert_eq!(scene.check_against(survey(), "first"), Ok(vec![Found::InPlace]));
+        assert_eq!(scene.check_against(survey(), "other"), Ok(vec![Found::Missing]));
+    }
+
+    #[test]
+    fn a_cloned_disk_is_not_shared_storage() {
+        let on = |boot: Option<&str>| Identity {
+            inode: 7,
+            size: 0,
+            changed: (0, 0),
+            is_directory: true,
+            local: boot.map(|boot| (boot.to_owned(), 1)),
+        };
+        assert!(!on(Some("one")).is_same_file(&on(Some("two"))));
+        assert!(on(Some("one")).is_same_file(&on(None)));
+    }
+}

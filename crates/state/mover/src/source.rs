@@ -1,0 +1,262 @@
+//! The half of a move that runs where the rank is.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_checkpoint::Survey;
+use causeway_checkpoint::carrier::{ACCEPTED, REFUSAL};
+use causeway_program_store::Shown;
+use causeway_wire::codec;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+
+use crate::manifest::Manifest;
+use crate::pages::{Known, Seed};
+use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted};
+use crate::scan::{self, Scan};
+use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, transfer};
+
+/// A program that reads /proc or runs a short command is an obstacle for a moment only.
+const SURVEYS_MAX: u32 = 3;
+const SURVEY_PAUSE: Duration = Duration::from_millis(50);
+
+/// A smaller rank has too little to send ahead.
+const SCANNED_BYTES_MIN: u64 = 2 << 20;
+
+/// The longest reason that a rank or a restorer may give.
+pub const REASON_BYTES_MAX: u64 = 1024;
+
+/// A socket to a rank or restorer. Dropping this ends it for every copy, which wakes a blocked thread.
+pub struct ImageSocket(pub UnixStream);
+
+impl ImageSocket {
+    /// The agent's end and the other.
+    pub fn pair() -> io::Result<(ImageSocket, UnixStream)> {
+        let (ours, theirs) = UnixStream::pair()?;
+        for end in [&ours, &theirs] {
+            rustix::net::sockopt::set_socket_send_buffer_size(end, 1 << 20)?;
+        }
+        Ok((ImageSocket(ours), theirs))
+    }
+
+    /// Tells a restorer that its image is good. The socket may be full, and the restorer may be
+    /// waiting for a served file, and so for the caller's thread.
+    pub async fn accept(&self) -> io::Result<()> {
+        let mut socket = self.0.try_clone()?;
+        transfer::joined(tokio::task::spawn_blocking(move || socket.write_all(&[ACCEPTED]))).await
+    }
+
+    /// Reads until there are `bytes_max` or the other end has closed.
+    pub async fn read_up_to(&self, bytes_max: u64) -> io::Result<Vec<u8>> {
+        self.0.set_nonblocking(true)?;
+        let socket = tokio::net::UnixStream::from_std(self.0.try_clone()?)?;
+        let mut bytes = Vec::new();
+        // A process that exits with input unread resets the socket, after its last words.
+        let _ = socket.take(bytes_max).read_to_end(&mut bytes).await;
+        self.0.set_nonblocking(false)?;
+        Ok(bytes)
+    }
+}
+
+impl Drop for ImageSocket {
+    fn drop(&mut self) {
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+/// A rank that its target has agreed to take.
+#[derive(Clone, Debug, Default)]
+pub struct Staged {
+    known: Arc<Known>,
+    /// The files and pages that went ahead of it.
+    pub sent: Sent,
+}
+
+impl Mover {
+    /// Surveys a running rank, and has the target at the other end of `stream` check it and fetch
+    /// the mapped files that it lacks and the pages that are worth sending ahead.
+    pub async fn stage(
+        &self,
+        passage: Passage,
+        source: &impl Source,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> Result<Staged, Refusal> {
+        let survey = self.open(Phase::Stage, passage, source, &mut stream).await?;
+        let (pid, seed) = (source.pid(), Seed::of(passage));
+        let mut scan = None;
+        let (has_company, baggage) =
+            (source.has_company(), source.baggage().filter(Baggage::is_telling));
+        if (has_company || baggage.is_some()) && survey.bytes >= SCANNED_BYTES_MIN {
+            let scanned =
+                self.blocking(move |_| Scan::of(scan::rank_pid(pid), seed, baggage)).await;
+            scan = scanned.inspect_err(|error| tracing::debug!("cannot scan a rank: {error}")).ok();
+        }
+        let offer = scan.as_ref().map(|scan| scan.offer(has_company)).unwrap_or_default();
+        protocol::write(&mut stream, &offer).await?;
+        let wishes = protocol::read::<Wanted>(&mut stream).await??;
+        if wishes.is_empty() {
+            return Ok(Staged::default());
+        }
+
+        let mut sent = Sent::default();
+        let invalid = || io::Error::from(io::ErrorKind::InvalidData);
+        for position in wishes.files {
+            let file = File::open(&survey.mapped.get(position).ok_or_else(invalid)?.local_path)?;
+            sent += transfer::send_whole(file, &mut stream).await?;
+        }
+        sent += match (wishes.pages, scan) {
+            (Some(positions), Some(scan)) => {
+                transfer::send_whole(scan.supply(positions), &mut stream).await?
+            }
+            _ => transfer::send_whole(io::empty(), &mut stream).await?,
+        };
+        let held = protocol::read::<Held>(&mut stream).await??;
+        let keys =
+            held.into_iter().filter_map(|position| offer.keys.get(position).copied()).collect();
+        Ok(Staged { known: Arc::new(Known { seed, keys }), sent })
+    }
+
+    /// Stops the rank and copies it over a new stream. On success both copies wait, stopped.
+    /// After a failure the rank may be stopped or running: [`release`](crate::release) it once the
+    /// attempt is aborted.
+    pub async fn prepare(
+        &self,
+        passage: Passage,
+        source: &impl Source,
+        staged: Staged,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> Result<Sent, Refusal> {
+        self.open(Phase::Prepare, passage, source, &mut stream).await?;
+        let (_socket, image) = stop(source).await?;
+        protocol::write(&mut stream, &()).await?;
+
+        let (mut answers, mut stream) = tokio::io::split(stream);
+        let sending = async {
+            let image = transfer::send(image, staged.known, source, accept, &mut stream);
+            let (sent, note) = tokio::try_join!(image, async { Ok(source.note().await) })?;
+            protocol::write(&mut stream, &note).await?;
+            Ok(sent)
+        };
+        // A target that gives up answers early, and says why.
+        let answer = async { protocol::read::<Outcome>(&mut answers).await? };
+        tokio::try_join!(biased; answer, sending).map(|((), sent)| sent)
+    }
+
+    /// Sends the first message of either phase, and returns the survey that it describes.
+    async fn open(
+        &self,
+        phase: Phase,
+        passage: Passage,
+        source: &impl Source,
+        stream: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<Survey, Refusal> {
+        let survey = self.survey(source).await?;
+        let (manifest, survey) =
+            self.blocking(|shared| (Manifest::describe(&survey, &shared.store), survey)).await;
+        protocol::write(stream, &Opening { phase, passage, manifest: manifest? }).await?;
+        Ok(survey)
+    }
+
+    /// What a rank needs of another node, with its mapped files named as the agent reaches them.
+    pub(crate) async fn survey(&self, source: &impl Source) -> Result<Survey, Refusal> {
+        let mut survey = clear_survey(source).await?;
+        if source.is_at_home() {
+            self.platform().admit_return(survey.needs)?;
+        }
+        let open = survey.open.iter().map(|file| &file.path);
+        let paths = open
+            .chain(survey.mapped.iter().map(|file| &file.local_path))
+            .chain([&survey.directory]);
+        let view = source
+            .look_in_view(paths.filter(|path| !source.serves(path.as_ref())).cloned().collect())
+            .await?;
+        let unserved = |path: &std::ffi::OsString| {
+            !source.serves(Path::new(path)) && !matches!(view.get(path), Some(Shown::Target { .. }))
+        };
+        survey.open.retain(|file| {
+            unserved(&file.path) && !matches!(view.get(&file.path), Some(Shown::Code(_)))
+        });
+        survey.mapped.retain(|file| unserved(&file.local_path));
+        if !unserved(&survey.directory) {
+            survey.directory.clear();
+        }
+        // The rank may see other files than its agent does.
+        let root = format!("/proc/{}/root", scan::rank_pid(source.pid()));
+        let root = if std::fs::read_link(&root).is_ok() { root.as_str() } else { "" };
+        for file in &mut survey.mapped {
+            file.local_path = [root.as_ref(), &*file.local_path].join(OsStr::new(""));
+        }
+        Ok(survey)
+    }
+}
+
+/// The image of a stopped rank. It can be read for as long as its [`ImageSocket`] is kept.
+pub type Image = io::Chain<io::Cursor<Vec<u8>>, UnixStream>;
+
+/// Freezes a rank.
+pub async fn stop(source: &impl Source) -> Result<(ImageSocket, Image), Refusal> {
+    let (socket, theirs) = ImageSocket::pair()?;
+    source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
+    let start = socket.read_up_to(REFUSAL.len() as u64).await?;
+    if start == REFUSAL {
+        return Err(Refusal::new(String::from_utf8_lossy(
+            &socket.read_up_to(REASON_BYTES_MAX).await?,
+        )));
+    } else if start.is_empty() {
+        return Err(Refusal::new("it ended, or lost its agent, before it could be stopped"));
+    }
+    let image = Read::chain(io::Cursor::new(start), socket.0.try_clone()?);
+    Ok((socket, image))
+}
+
+/// Tells the rank that all of its image has been read, so that it waits to be released.
+pub fn accept(image: Image) -> io::Result<()> {
+    let accepted = image.into_inner().1.write_all(&[ACCEPTED]);
+    accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
+}
+
+/// A survey that shows no obstacle.
+async fn clear_survey(source: &impl Source) -> Result<Survey, Refusal> {
+    let mut surveys = 0;
+    loop {
+        let survey: Survey = codec::decode(&source.survey().await.map_err(unreachable_rank)?)?;
+        surveys += 1;
+        if survey.first_pid.is_some_and(|pid| pid != source.pid()) {
+            return Err(Refusal::new(
+                "it was started by a wrapper that still waits for it; end the wrapper with `exec`",
+            ));
+        } else if survey.obstacles.is_empty() {
+            return Ok(survey);
+        } else if surveys == SURVEYS_MAX {
+            return Err(Refusal::new(survey.obstacles.join(", and ")));
+        }
+        tokio::time::sleep(SURVEY_PAUSE).await;
+    }
+}
+
+fn unreachable_rank(error: io::Error) -> Refusal {
+    Refusal::new(format_args!("it does not answer its agent: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn accepting_an_image_on_a_full_socket_leaves_the_thread_free() {
+        let (mut socket, theirs) = ImageSocket::pair().unwrap();
+        socket.0.set_nonblocking(true).unwrap();
+        while socket.0.write(&[0; 4096]).is_ok() {}
+        socket.0.set_nonblocking(false).unwrap();
+        socket.0.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+        let theirs = ImageSocket(theirs);
+        let accept = async { socket.accept().await.and(socket.0.shutdown(Shutdown::Write)) };
+        let (accepted, read) = tokio::join!(biased; accept, theirs.read_up_to(u64::MAX));
+        assert!(accepted.is_ok() && read.unwrap().ends_with(&[0, ACCEPTED]));
+    }
+}

@@ -1,0 +1,254 @@
+//! The half of a move that runs where the rank is going.
+
+use std::io;
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_checkpoint::carrier::{self, PAGE, READY};
+use causeway_program_store::{SHIPPED_BYTES_MAX, Shown, Store};
+use causeway_wire::MemberId;
+use causeway_wire::local::TICKET_VARIABLE;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+
+use crate::baggage::Inspector;
+use crate::manifest::{Entry, Found, Manifest};
+use crate::pages::{Offer, Seed};
+use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted, Wishes};
+use crate::scan::OFFERED_PAGES_MAX;
+use crate::source::{ImageSocket, REASON_BYTES_MAX};
+use crate::{Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Target, memory, transfer};
+
+/// How long a refusal waits for the source to read it.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+/// What one incoming stream came to.
+#[derive(Debug)]
+pub enum Served {
+    /// A stage request was answered. The source reports the outcome.
+    Checked,
+    /// The new copy is whole, and waits to be released or killed.
+    Arrived(Passage, Baggage),
+    /// The image did not arrive. A restorer that was started exits by itself.
+    Failed(Passage, Refusal),
+}
+
+impl Mover {
+    /// Answers one stream that a source opened, for either phase.
+    pub async fn serve(
+        &self,
+        target: &impl Target,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<Served> {
+        let Opening { phase, passage, manifest } = protocol::read(&mut stream).await?;
+        let checked = self.check(target, passage, manifest).await;
+        if phase == Phase::Stage {
+            // Both of a stage's answers give a refusal in the same bytes.
+            if let Err(refusal) =
+                async { self.stage_arrival(passage, checked?, &mut stream).await }.await
+            {
+                protocol::write(&mut stream, &Outcome::Err(refusal)).await?;
+            }
+            take_leave(stream).await;
+            return Ok(Served::Checked);
+        }
+        let outcome = match checked {
+            Ok(checked) => self.restore(target, passage, checked, &mut stream).await,
+            Err(refusal) => Err(refusal),
+        };
+        // Whether the source hears this changes nothing about the copy here.
+        let _ = protocol::write(&mut stream, &outcome.as_ref().map(drop)).await;
+        match outcome {
+            Ok(inspector) => {
+                Ok(Served::Arrived(passage, self.blocking(|_| inspector.finish()).await))
+            }
+            Err(refusal) => {
+                take_leave(stream).await;
+                Ok(Served::Failed(passage, refusal))
+            }
+        }
+    }
+
+    pub(crate) async fn check(
+        &self,
+        target: &impl Target,
+        passage: Passage,
+        mut manifest: Manifest,
+    ) -> Result<Checked, Refusal> {
+        let arrivals = target.admit(passage).await.map_err(Refusal)?;
+        self.platform().admit(manifest.needs)?;
+        manifest.forget(|path| target.serves(passage.job, path));
+        let view = target.look_in_view(passage.job, manifest.paths()).await?;
+        let is_served = |entry: &Entry| target.serves(passage.job, entry.path.as_ref());
+        let served: Vec<_> = manifest.mapped.iter().map(is_served).collect();
+        self.blocking(move |shared| {
+            let mut found = manifest.check(&shared.store, &view)?;
+            let each = manifest.mapped.iter().zip(&mut found).zip(served);
+            for ((entry, found), _) in each.filter(|(_, is_served)| *is_served) {
+                // The view has fetched the libraries, and a copy on the node's disk never waits for home.
+                match (view.get(&entry.path), entry.stored(&shared.store)) {
+                    (Some(Shown::Code(_)), Some(place)) => *found = Found::Shipped(place),
+                    _ if entry.is_shipped => {}
+                    _ => *found = Found::Served,
+                }
+            }
+            Ok(Checked {
+                arrivals,
+                bytes: manifest.bytes,
+                mapped: manifest.mapped.into_iter().zip(found).collect(),
+            })
+        })
+        .await
+    }
+
+    async fn stage_arrival(
+        &self,
+        passage: Passage,
+        checked: Checked,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> Outcome {
+        let (arrivals, member) = (checked.arrivals.clone(), passage.member);
+        let available = self.blocking(|_| memory::available_bytes()).await;
+        checked.reserve(member, available)?;
+        let (files, entries): (Vec<_>, Vec<_>) = checked.missing()?.into_iter().unzip();
+
+        let mut offer: Offer = protocol::read(stream).await?;
+        offer.keys.truncate(OFFERED_PAGES_MAX);
+        let offer = Arc::new(offer);
+        let share = arrivals.offer(member, offer.clone(), available).await;
+        let wishes = Wishes { files, pages: share.map(<[_]>::to_vec) };
+        let is_done = wishes.is_empty();
+        protocol::write(stream, &Wanted::Ok(wishes)).await?;
+        if is_done {
+            return Ok(());
+        }
+
+        for entry in entries {
+            let path = PathBuf::from(&entry.path);
+            self.fetch(entry, stream).await.map_err(|error| {
+                Refusal::new(format_args!("cannot ship {}: {error}", path.display()))
+            })?;
+        }
+        let bytes_max = (share.unwrap_or_default().len() * PAGE) as u64;
+        transfer::receive(stream, Arc::default(), arrivals.intake(Seed::of(passage)), bytes_max)
+            .await?;
+        let held = if share.is_some() { arrivals.held(member, offer).await } else { Vec::new() };
+        Ok(protocol::write(stream, &Held::Ok(held)).await?)
+    }
+
+    pub(crate) async fn fetch(
+        &self,
+        entry: Entry,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<()> {
+        let content = entry.content.ok_or(io::ErrorKind::InvalidData)?;
+        let file = self.blocking(|shared| shared.store.incoming()).await?;
+        let file = transfer::receive(stream, Arc::default(), file, content.size).await?;
+        self.blocking(move |shared| shared.store.keep(file, entry.path.as_ref(), content)).await
+    }
+
+    pub(crate) async fn restore(
+        &self,
+        target: &impl Target,
+        passage: Passage,
+        checked: Checked,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Result<Inspector<UnixStream>, Refusal> {
+        let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
+            Found::Served => None,
+            Found::InPlace => Some(Ok((entry.path.clone(), entry.path))),
+            Found::Shipped(place) => Some(Ok((entry.path, place.into()))),
+            Found::Missing => Some(Err(Refusal::new(format_args!(
+                "it has only just mapped {}, which the target lacks; try again",
+                entry.path.display()
+            )))),
+        });
+        let replacements: Vec<_> = replacements.collect::<Result<_, _>>()?;
+        let arguments =
+            carrier::restorer_arguments(self.platform().mode(), TICKET_VARIABLE, replacements);
+        protocol::read::<()>(stream).await?;
+        let (socket, theirs) = ImageSocket::pair()?;
+        let restorer =
+            Restorer { program: self.0.restorer.clone(), arguments, image: theirs.into() };
+        target.start(passage, restorer).await.map_err(|error| {
+            Refusal::new(format_args!("the target cannot start a process: {error}"))
+        })?;
+
+        let received = transfer::receive(
+            stream,
+            checked.arrivals.pool.clone(),
+            Inspector::new(socket.0.try_clone()?),
+            u64::MAX,
+        )
+        .await;
+        let delivered = match received {
+            Ok(inspector) => {
+                let note = protocol::read(stream).await?;
+                target.take_note(passage, note).await.map_err(Refusal::new)?;
+                socket.accept().await.map(|()| inspector)
+            }
+            Err(error) => Err(error),
+        };
+        let _ = socket.0.shutdown(Shutdown::Write);
+        let answer = socket.read_up_to(REASON_BYTES_MAX).await?;
+        let restorer_left = |error: &io::Error| {
+            matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
+        };
+        match (delivered, &answer[..]) {
+            (Ok(inspector), [READY]) => Ok(inspector),
+            (Err(error), _) if !restorer_left(&error) => Err(error.into()),
+            (_, []) => {
+                Err(Refusal::new("its new copy died on the target, perhaps for lack of memory"))
+            }
+            (_, reason) => Err(Refusal::new(String::from_utf8_lossy(reason))),
+        }
+    }
+}
+
+/// Lets a source that may still be sending read its answer, which dropping the stream could discard.
+async fn take_leave(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    let drain = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    let _ = tokio::time::timeout(FAREWELL, drain).await;
+}
+
+/// A manifest that this node can meet.
+pub(crate) struct Checked {
+    arrivals: Arc<Arrivals>,
+    bytes: u64,
+    mapped: Vec<(Entry, Found)>,
+}
+
+impl Entry {
+    fn stored(&self, store: &Store) -> Option<PathBuf> {
+        let content = self.content?;
+        store.place(self.path.as_ref(), content).filter(|place| store.holds(place, content))
+    }
+}
+
+impl Checked {
+    /// Counts the rank against the node's `available` memory.
+    pub fn reserve(&self, member: MemberId, available: u64) -> Result<(), Refusal> {
+        self.arrivals.reserve(member, self.bytes, available)
+    }
+
+    /// The files to fetch, and their positions in the manifest.
+    fn missing(self) -> Result<Vec<(usize, Entry)>, Refusal> {
+        let missing =
+            self.mapped.into_iter().enumerate().filter(|(_, (_, found))| *found == Found::Missing);
+        let missing: Vec<_> = missing.map(|(position, (entry, _))| (position, entry)).collect();
+        let sizes = missing.iter().filter_map(|(_, entry)| Some(entry.content?.size));
+        if sizes.fold(0, u64::saturating_add) <= SHIPPED_BYTES_MAX {
+            return Ok(missing);
+        }
+        Err(Refusal::new(format_args!(
+            "the target lacks more than {} GiB of the files that it maps, such as {}",
+            SHIPPED_BYTES_MAX >> 30,
+            missing[0].1.path.display()
+        )))
+    }
+}

@@ -1,0 +1,239 @@
+//! `drain`, `undrain` and `stop`, as the operator runs them.
+
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use causeway_membership::{DomainView, Drain, Life, Outcome};
+use causeway_membership_driver::Client;
+use causeway_wire::inquiry::NodeQuestion;
+use causeway_wire::{JobId, NodeId};
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use super::{Fleets, Stopped, names, stop};
+use crate::resize::{self, NodeList, PENDING, REFUSED, Report, UNSTOPPED};
+
+/// How long a job that is ending may keep a node, which is as long as `cancel` waits.
+const ENDING_WAIT: Duration = Duration::from_secs(20);
+const UNDRAIN_WAIT: Duration = Duration::from_secs(10);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+
+#[derive(Serialize)]
+struct Drained {
+    outcome: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+    jobs: Vec<JobDrained>,
+    released_nodes: NodeList,
+    #[serde(flatten)]
+    stopped: Stopped,
+}
+
+#[derive(Serialize)]
+struct JobDrained {
+    job: String,
+    #[serde(flatten)]
+    report: Report,
+}
+
+fn holders(domains: &[DomainView], nodes: &NodeList) -> BTreeSet<JobId> {
+    let uses =
+        nodes.ids().filter_map(|node| domains.iter().find_map(|domain| domain.uses.get(&node)));
+    uses.flat_map(|node| &node.held_by).copied().collect()
+}
+
+pub async fn drain(
+    client: &Client,
+    fleets: &Fleets,
+    arguments: &super::Drain,
+    json: bool,
+) -> anyhow::Result<ExitCode> {
+    let began = Instant::now();
+    let nodes = names::find_all(&client.domains(&[]).await?, fleets, &arguments.nodes)?;
+    if !arguments.dry_run {
+        client.drain(nodes.to_vec()).await?;
+    }
+    let (mut jobs, mut status) = (Vec::new(), 0);
+    // One job at a time, so that each plan sees the memory that the last one took.
+    for job in holders(&client.domains(&[]).await?, &nodes) {
+        status =
+            status.max(drain_job(client, job, &nodes, arguments, (began, json), &mut jobs).await?);
+    }
+
+    let mut released_nodes = nodes.clone();
+    if !arguments.dry_run {
+        released_nodes.keep_free(&client.domains(&[]).await?);
+        if status == 0 && released_nodes.len() < nodes.len() {
+            status = PENDING;
+        }
+    } else if status != 0 {
+        released_nodes = NodeList::default();
+    }
+    let held = nodes.only(|node| !released_nodes.contains(node));
+    let is_kept =
+        if arguments.dry_run { "" } else { "; they stay drained until `causeway undrain`" };
+    let reason = (status != 0).then(|| format!("jobs still hold {}{is_kept}", held.describe()));
+    let outcome = match status {
+        0 if arguments.dry_run => "planned",
+        0 => "done",
+        REFUSED => "refused",
+        _ => "pending",
+    };
+    reason.iter().for_each(|reason| eprintln!("causeway: {outcome}: {reason}"));
+    let mut stopped = Stopped::default();
+    if !arguments.dry_run && !arguments.no_stop {
+        stopped = stop(client, fleets, &released_nodes).await;
+    }
+    let status =
+        if status == 0 && !stopped.unstopped_nodes.is_empty() { UNSTOPPED } else { status };
+    if json {
+        println!(
+            "{}",
+            serde_json::to_string(&Drained { outcome, reason, jobs, released_nodes, stopped })?
+        );
+    } else if !arguments.dry_run {
+        stopped.print(&released_nodes);
+    }
+    Ok(ExitCode::from(status))
+}
+
+/// Resizes a job until it holds none of the nodes, or is refused, and gives the last exit status.
+async fn drain_job(
+    client: &Client,
+    id: JobId,
+    nodes: &NodeList,
+    arguments: &super::Drain,
+    (began, json): (Instant, bool),
+    reports: &mut Vec<JobDrained>,
+) -> anyhow::Result<u8> {
+    // With no deadline, each job has the time that its own `shrink` would.
+    let began = if arguments.deadline.is_some() { began } else { Instant::now() };
+    let mut held_before = None;
+    loop {
+        let job = client.job(&id.to_string()).await?;
+        let held =
+            Vec::from_iter(job.held_nodes().into_iter().filter(|&node| nodes.contains(node)));
+        if let Some(node) =
+            job.console_node().filter(|&node| held == [node] && !job.hosts().contains(&node))
+        {
+            // A standby takes over by itself, if the job can bear that.
+            let mut watch = client.watch(job);
+            let left = watch.wait_for(|job| job.console_node() != Some(node) || job.is_closed());
+            let has_left = arguments.dry_run || timeout(ENDING_WAIT, left).await.is_ok();
+            return Ok(if has_left { 0 } else { PENDING });
+        } else if held.is_empty()
+            || held_before.replace(held.len()).is_some_and(|before| before <= held.len())
+        {
+            return Ok(0);
+        } else if job.life() != Life::Running {
+            let mut watch = client.watch(job);
+            let wait =
+                arguments.deadline.map_or(ENDING_WAIT, |all| all.saturating_sub(began.elapsed()));
+            let closed = timeout(wait, watch.wait_for(|job| job.is_closed())).await;
+            return Ok(if closed.is_ok() { 0 } else { PENDING });
+        }
+        let name = job.spec().name.clone();
+        if !json {
+            println!("job {name}:");
+        }
+        let mut report = Report::new(json, began);
+        let options = resize::Options::for_drain(&name, arguments.deadline, arguments.dry_run);
+        let outcome = resize::drain(client, job, &held, &options, began, &mut report).await?;
+        let is_planned = outcome.is_none();
+        if matches!(outcome, Some(Outcome::JobEnded(_)))
+            || client.job(&id.to_string()).await?.life() != Life::Running
+        {
+            held_before = None;
+            continue;
+        }
+        let status = report.conclude(outcome)?;
+        reports.push(JobDrained { job: name, report });
+        if status != 0 || is_planned {
+            return Ok(status);
+        }
+    }
+}
+
+pub async fn undrain(
+    client: &Client,
+    fleets: &Fleets,
+    names: &[String],
+    json: bool,
+) -> anyhow::Result<ExitCode> {
+    let nodes = names::find_all(&client.domains(&[]).await?, fleets, names)?;
+    client.undrain(nodes.ids().collect()).await?;
+    let still_drained = async || {
+        let domains = client.domains(&[]).await?;
+        let drain_of =
+            |node: NodeId| domains.iter().find_map(|domain| domain.uses.get(&node)?.drain);
+        anyhow::Ok(nodes.only(|node| drain_of(node) == Some(Drain::ByItself)))
+    };
+    let own = still_drained().await?;
+    let forget = async {
+        for node in own.ids() {
+            let answer: Result<(), String> =
+                resize::ask_agent(client.mesh(), node, NodeQuestion::Undrain).await?;
+            answer.map_err(anyhow::Error::msg)?;
+        }
+        while !still_drained().await?.is_empty() {
+            sleep(POLL_PERIOD).await;
+        }
+        anyhow::Ok(())
+    };
+    let forgotten = timeout(UNDRAIN_WAIT, forget).await.context("no answer came").flatten();
+    forgotten
+        .with_context(|| format!("cannot undrain {}, which drained themselves", own.describe()))?;
+    if json {
+        println!("{}", serde_json::json!({ "outcome": "done", "nodes": nodes }));
+    } else {
+        println!("may take ranks: {}", nodes.names().join(" "));
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn stop_named(
+    client: &Client,
+    fleets: &Fleets,
+    names: &[String],
+    json: bool,
+) -> anyhow::Result<ExitCode> {
+    let domains = client.domains(&[]).await?;
+    let directory = names::directory(&domains, fleets);
+    let mut nodes = NodeList::default();
+    for name in names {
+        let stoppable = |domain| fleets.get(domain).filter(|fleet| fleet.stop.is_some());
+        let named = match directory.domain(name) {
+            Ok(domain) => {
+                Vec::from_iter(stoppable(domain).into_iter().flat_map(|fleet| fleet.names.clone()))
+            }
+            Err(_) => vec![names::find(&directory, name)?],
+        };
+        let is_listed = |(node, _): &(NodeId, _)| {
+            stoppable(node.domain()).is_some_and(|fleet| fleet.names.contains_key(node))
+        };
+        ensure!(
+            named.first().is_some_and(is_listed),
+            "the cluster file has no `stop` command for {name}"
+        );
+        nodes.append(NodeList::new(named));
+    }
+    let stopped = stop(client, fleets, &nodes).await;
+    let held = nodes.only(|node| {
+        !stopped.stopped_nodes.contains(node) && !stopped.unstopped_nodes.contains(node)
+    });
+    if json {
+        let Stopped { stopped_nodes, unstopped_nodes } = &stopped;
+        println!(
+            "{}",
+            serde_json::json!({ "stopped_nodes": stopped_nodes, "unstopped_nodes": unstopped_nodes, "held_nodes": held })
+        );
+    } else {
+        stopped.print(&NodeList::default());
+        if !held.is_empty() {
+            println!("left running, since jobs hold them: {}", held.names().join(" "));
+        }
+    }
+    Ok(ExitCode::from(if stopped.unstopped_nodes.is_empty() { 0 } else { UNSTOPPED }))
+}

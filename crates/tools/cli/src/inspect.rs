@@ -1,0 +1,177 @@
+//! The commands that look at jobs and the cluster, and `cancel`.
+
+mod epochs;
+mod report;
+mod status;
+mod table;
+mod text;
+mod waits;
+
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use causeway_membership_driver::Client;
+use causeway_mesh::Cluster;
+use serde::Serialize;
+
+use self::status::Status;
+use crate::Globals;
+use crate::fleet::Fleets;
+use crate::resize::PENDING;
+
+/// Longer than it takes, by default, to give up on a dead node.
+const CANCEL_WAIT: Duration = Duration::from_secs(20);
+
+/// A cut takes a few seconds to show, so `--force` asks again.
+const ABANDON_PERIOD: Duration = Duration::from_secs(1);
+
+const TOP_PERIOD: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show domains, relays, nodes, links and jobs; for one job, also what its ranks wait for
+    Status { job: Option<String> },
+    /// Show the status, and renew it every second
+    Top {
+        job: Option<String>,
+        /// Stop after this many screens
+        #[arg(long, value_name = "SCREENS", value_parser = clap::value_parser!(u64).range(1..))]
+        count: Option<u64>,
+    },
+    /// List a job's epochs, also after it has ended
+    Epochs { job: String },
+    /// Show each phase of a job: its times, speed, node-hours, wide-area bytes, stalls, recoveries and cost
+    Report { job: String },
+    /// End a job everywhere
+    Cancel {
+        job: String,
+        /// Do not wait for domains that are cut off. They end their ranks if they ever return
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let client = Client::connect(&cluster).await?;
+        let result = perform(command, &client, globals).await;
+        client.mesh().close().await;
+        match result {
+            Err(error) if is_broken_pipe(&error) => Ok(ExitCode::SUCCESS),
+            result => result,
+        }
+    })
+}
+
+async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Status { job } => {
+            let status = Status::gather(client, job.as_deref()).await?;
+            print(globals, &status, || text::render(&status))?;
+        }
+        Command::Top { job, count } => top(client, job.as_deref(), count, globals).await?,
+        Command::Epochs { job } => {
+            let id = client.job(&job).await?.id();
+            // The job is read last, so that it knows every rollback among the epochs.
+            let (history, job) = (client.history(id).await?, client.job(&id.to_string()).await?);
+            let (account, cluster) = (client.account(id).await?, client.mesh().cluster());
+            let text = || epochs::render(&history, &job, account.as_ref(), &cluster);
+            print(globals, &epochs::Json(&history, &job, account.as_ref(), &cluster), text)?;
+        }
+        Command::Report { job } => {
+            let (job, cluster) = (client.job(&job).await?, client.mesh().cluster());
+            let account = client.account(job.id()).await?;
+            let account =
+                account.context("an earlier release started the job, and kept no times")?;
+            let fleets = Fleets::load(&Cluster::load(globals.cluster_file()?)?)?;
+            let report = report::Report::new(&job, &account, &cluster, &fleets);
+            print(globals, &report, || report.render())?;
+        }
+        Command::Cancel { job, force } => return cancel(client, &job, force, globals).await,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn top(
+    client: &Client,
+    job: Option<&str>,
+    count: Option<u64>,
+    globals: &Globals,
+) -> anyhow::Result<()> {
+    anyhow::ensure!(!globals.json, "`top` has no JSON form; use `causeway status --json`");
+    let separator = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "\n" };
+    let mut period = tokio::time::interval(TOP_PERIOD);
+    period.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    for screen in 0..count.unwrap_or(u64::MAX) {
+        period.tick().await;
+        let text = match Status::gather(client, job).await {
+            Ok(status) => text::render(&status),
+            Err(error) if screen == 0 => return Err(error),
+            Err(error) => format!("{error:#}\n"),
+        };
+        write!(io::stdout(), "{separator}{text}")?;
+    }
+    Ok(())
+}
+
+async fn cancel(
+    client: &Client,
+    name: &str,
+    force: bool,
+    globals: &Globals,
+) -> anyhow::Result<ExitCode> {
+    let job = client.job(name).await?;
+    let had_ended = job.is_closed();
+    client.cancel(job.id()).await?;
+    let (id, mut watch) = (job.id(), client.watch(job));
+    let abandon = async {
+        while force && client.abandon(id).await.is_ok() {
+            tokio::time::sleep(ABANDON_PERIOD).await;
+        }
+        std::future::pending().await
+    };
+    let closed = tokio::select! {
+        closed = tokio::time::timeout(CANCEL_WAIT, watch.wait_for(|job| job.is_closed())) => closed,
+        never = abandon => never,
+    };
+    let (outcome, code, text) = match closed {
+        _ if had_ended => ("done", 0, "had already ended"),
+        Ok(Ok(_)) if force => {
+            ("done", 0, "is cancelled, and its ranks are gone from every domain that answers")
+        }
+        Ok(Ok(_)) => ("done", 0, "is cancelled, and its ranks are gone"),
+        _ => (
+            "pending",
+            PENDING,
+            "is cancelled, but some nodes have not cleared; see `causeway status`, and use --force if their domain is gone for good",
+        ),
+    };
+    print(globals, &serde_json::json!({ "outcome": outcome }), || {
+        format!("job {name:?} {text}\n")
+    })?;
+    Ok(ExitCode::from(code))
+}
+
+fn print(
+    globals: &Globals,
+    json: &impl Serialize,
+    text: impl FnOnce() -> String,
+) -> io::Result<()> {
+    let mut output = io::BufWriter::new(io::stdout());
+    if globals.json {
+        serde_json::to_writer(&mut output, json)?;
+        writeln!(output)?;
+    } else {
+        output.write_all(text().as_bytes())?;
+    }
+    output.flush()
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}

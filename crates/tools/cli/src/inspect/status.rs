@@ -1,0 +1,295 @@
+//! What `status` and `top` show. These types are the JSON form.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causeway_membership::{
+    DomainView, EndedJob, Footprint, HomeCopy, Job, JobView, Life, Overview, Phase, Verdict,
+};
+use causeway_membership_driver::Client;
+use causeway_mesh::{Cluster, LinkStatistics};
+use causeway_wire::HostId;
+use serde::Serialize;
+
+use super::waits::{self, RankWait};
+use crate::resize::NodeList;
+
+/// Over three times the longest round trip that Causeway is made for.
+const LINKS_WAIT: Duration = Duration::from_millis(600);
+
+#[derive(Serialize)]
+pub struct Status {
+    pub leader: String,
+    pub registrars: Vec<Host>,
+    pub domains: Vec<Domain>,
+    pub links: Vec<Link>,
+    /// Sent by the relays that answered, since each started.
+    pub wide_area_bytes: u64,
+    /// The jobs that have not ended, or the one that was named.
+    pub jobs: Vec<JobStatus>,
+    pub ended: Vec<EndedJob>,
+}
+
+#[derive(Serialize)]
+pub struct Host {
+    pub name: String,
+    pub up: bool,
+}
+
+#[derive(Serialize)]
+pub struct Domain {
+    pub name: String,
+    pub reachable: bool,
+    pub relays: Vec<Host>,
+    /// The nodes that answer.
+    pub nodes: Vec<Node>,
+    /// The nodes that take no ranks, whether or not they answer.
+    pub drained_nodes: Vec<String>,
+    /// Why its relays do not believe the registrars.
+    pub objection: Option<String>,
+    /// Of all jobs, also on nodes that do not answer.
+    pub ranks: usize,
+}
+
+#[derive(Serialize)]
+pub struct Node {
+    pub name: String,
+    pub cores: u32,
+    pub memory_bytes: u64,
+    /// Of all jobs.
+    pub ranks: usize,
+    /// The ids of the jobs that have ranks or snapshots on it.
+    pub held_by: Vec<String>,
+    pub drained: bool,
+}
+
+#[derive(Serialize)]
+pub struct Link {
+    pub from: String,
+    pub to: String,
+    pub from_domain: String,
+    pub to_domain: String,
+    pub up: bool,
+    pub carrier: String,
+    pub round_trip_ms: f64,
+    pub loss_percent: f64,
+    pub bytes_per_second: u64,
+    pub queue_bytes: u64,
+    pub queue_ms: f64,
+    pub sent_bytes: u64,
+}
+
+#[derive(Serialize)]
+pub struct JobStatus {
+    pub id: String,
+    pub name: String,
+    pub state: &'static str,
+    pub elastic: bool,
+    /// The host of its console.
+    pub console: Option<String>,
+    pub detached: bool,
+    pub epoch: u32,
+    pub ranks: usize,
+    pub domains: BTreeMap<String, Footprint>,
+    /// The resize in progress.
+    pub pending: Option<Pending>,
+    /// How the last resize that is over ended.
+    pub last_resize: Option<LastResize>,
+    pub snapshots: Snapshots,
+    /// What the resize in progress, or the job's end, waits for.
+    pub waits: Vec<String>,
+    pub deaths: Vec<String>,
+    pub exit_code: Option<u8>,
+    /// Why it failed or was ended.
+    pub cause: Option<String>,
+    /// Only for a job that was named.
+    pub rank_waits: Vec<RankWait>,
+}
+
+/// Snapshots are given by their numbers.
+#[derive(Serialize)]
+pub struct Snapshots {
+    /// The one that the loss of a node would go back to, and the one that outlives a whole cloud.
+    pub safe: Option<u32>,
+    pub at_home: Option<u32>,
+    /// Why the last one failed.
+    pub trouble: Option<String>,
+    pub rolling_back: bool,
+    pub rollbacks: u32,
+}
+
+#[derive(Serialize)]
+pub struct Pending {
+    pub kind: &'static str,
+    pub phase: &'static str,
+    /// Present once it is committed.
+    pub epoch: Option<u32>,
+    pub seconds: f64,
+}
+
+#[derive(Serialize)]
+pub struct LastResize {
+    pub outcome: &'static str,
+    pub epoch: Option<u32>,
+    pub reason: Option<String>,
+}
+
+impl Status {
+    pub async fn gather(client: &Client, name: Option<&str>) -> anyhow::Result<Self> {
+        let (mesh, cluster) = (client.mesh(), client.mesh().cluster());
+        let (overview, links) = tokio::join!(client.overview(), mesh.all_links(LINKS_WAIT));
+        let Overview { leader, registrars, domains, jobs, mut ended } = overview?;
+        let mut shown: Vec<_> = jobs.iter().map(|view| JobStatus::new(view, &cluster)).collect();
+        if let Some(name) = name {
+            let job = client.job(name).await?;
+            let view =
+                jobs.iter().find(|view| view.job.id() == job.id() && !job.is_closed()).cloned();
+            let view = view.unwrap_or(JobView { job, attempt_age: None, waits: Vec::new() });
+            let mut status = JobStatus::new(&view, &cluster);
+            if view.job.life() == Life::Running {
+                let is_reachable = |id| domains.iter().any(|at| at.id == id && at.is_reachable());
+                status.rank_waits = waits::ask(mesh, &view.job, is_reachable).await;
+            }
+            (shown, ended) = (vec![status], Vec::new());
+        }
+        let host = |&(id, up): &(HostId, bool)| Host { name: host_name(&cluster, id), up };
+        Ok(Self {
+            leader: host_name(&cluster, leader),
+            registrars: registrars.iter().map(host).collect(),
+            domains: domains.iter().map(|view| Domain::new(view, &jobs, &cluster)).collect(),
+            wide_area_bytes: links.iter().map(|link| link.sent_bytes).sum(),
+            links: links.iter().map(|link| Link::new(link, &cluster)).collect(),
+            jobs: shown,
+            ended,
+        })
+    }
+}
+
+pub fn state(job: &Job) -> &'static str {
+    match job.life() {
+        Life::Running => "running",
+        Life::Ending(_) => "ending",
+        Life::Closed(_) => "ended",
+    }
+}
+
+fn host_name(cluster: &Cluster, host: HostId) -> String {
+    cluster.host_name(host).map_or_else(|| format!("{host:?}"), String::from)
+}
+
+impl Domain {
+    fn new(view: &DomainView, jobs: &[JobView], cluster: &Cluster) -> Self {
+        let mut ranks: BTreeMap<_, usize> = BTreeMap::new();
+        let seats = jobs.iter().flat_map(|view| view.job.map().seats());
+        for seat in seats.filter(|seat| seat.node.domain() == view.id) {
+            *ranks.entry(seat.node).or_default() += 1;
+        }
+        let relays = cluster.domain(view.id).into_iter().flat_map(|domain| domain.relay_ids());
+        let relays =
+            relays.map(|id| Host { name: host_name(cluster, id), up: view.relays.contains(&id) });
+        let is_drained = |node| view.uses.get(&node).is_some_and(|at| at.drain.is_some());
+        let nodes = view.nodes.iter().map(|node| Node {
+            name: node.name.clone(),
+            cores: node.cores,
+            memory_bytes: node.memory_bytes,
+            ranks: ranks.get(&node.id).copied().unwrap_or(0),
+            held_by: view
+                .uses
+                .get(&node.id)
+                .iter()
+                .flat_map(|at| &at.held_by)
+                .map(|job| job.to_string())
+                .collect(),
+            drained: is_drained(node.id),
+        });
+        let known =
+            view.nodes.iter().map(|node| (node.id, node.name.clone())).chain(view.silent.clone());
+        let drained = NodeList::new(known).only(is_drained);
+        Self {
+            name: view.name.clone(),
+            reachable: view.is_reachable(),
+            relays: relays.collect(),
+            nodes: nodes.collect(),
+            drained_nodes: drained.names().into_iter().map(String::from).collect(),
+            objection: view.objection.clone(),
+            ranks: ranks.values().sum(),
+        }
+    }
+}
+
+impl Link {
+    fn new(link: &LinkStatistics, cluster: &Cluster) -> Self {
+        Self {
+            from: host_name(cluster, link.from),
+            to: host_name(cluster, link.to),
+            from_domain: cluster.domain_name(link.from.domain()),
+            to_domain: cluster.domain_name(link.to.domain()),
+            up: link.up,
+            carrier: format!("{:?}", link.carrier).to_lowercase(),
+            round_trip_ms: link.round_trip.as_secs_f64() * 1e3,
+            loss_percent: link.loss * 100.0,
+            bytes_per_second: link.bytes_per_second,
+            queue_bytes: link.queue_bytes,
+            queue_ms: link.queue_delay.as_secs_f64() * 1e3,
+            sent_bytes: link.sent_bytes,
+        }
+    }
+}
+
+impl JobStatus {
+    fn new(JobView { job, attempt_age, waits }: &JobView, cluster: &Cluster) -> Self {
+        let pending = job.attempt().map(|attempt| {
+            let (phase, epoch) = match attempt.phase {
+                Phase::Staging => ("staging", None),
+                Phase::Preparing(_) => ("preparing", None),
+                Phase::Adopting(epoch) => ("adopting", Some(epoch.0)),
+            };
+            let seconds = attempt_age.unwrap_or_default().as_secs_f64();
+            Pending { kind: attempt.kind(), phase, epoch, seconds }
+        });
+        let domains = job.footprint().into_iter().map(|(id, it)| (cluster.domain_name(id), it));
+        Self {
+            id: job.id().to_string(),
+            name: job.spec().name.clone(),
+            state: state(job),
+            console: job.console_site().map(|site| site.host_name.clone()),
+            detached: job.is_detached(),
+            elastic: job.spec().settings.elastic,
+            epoch: job.epoch().0,
+            ranks: job.map().seats().len(),
+            domains: domains.collect(),
+            pending,
+            last_resize: LastResize::of(job),
+            snapshots: Snapshots::of(job),
+            waits: waits.clone(),
+            deaths: job.deaths().map(|death| job.describe(death)).collect(),
+            exit_code: job.is_closed().then(|| job.exit_code()),
+            cause: job.failure(),
+            rank_waits: Vec::new(),
+        }
+    }
+}
+
+impl Snapshots {
+    fn of(job: &Job) -> Self {
+        let at_home = job.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held);
+        Self {
+            safe: job.safe_snapshot().map(|snapshot| snapshot.id.0),
+            at_home: at_home.map(|snapshot| snapshot.id.0),
+            trouble: job.snapshot_trouble().map(String::from),
+            rolling_back: job.rollback().is_some(),
+            rollbacks: job.timeline().0,
+        }
+    }
+}
+
+impl LastResize {
+    fn of(job: &Job) -> Option<Self> {
+        let (outcome, epoch, reason) = match &job.verdicts().last()?.1 {
+            Verdict::Done { epoch, .. } => ("done", Some(epoch.0), None),
+            Verdict::Refused(reason) => ("refused", None, Some(reason.clone())),
+            Verdict::Overtaken(epoch) => ("cut short", Some(epoch.0), job.failure()),
+        };
+        Some(Self { outcome, epoch, reason })
+    }
+}

@@ -1,0 +1,95 @@
+//! What a job's ranks and their possible targets said of themselves, and the plan for given moves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use causeway_checkpoint::Survey;
+use causeway_placement::{BURST_USUAL, Cargo, Links, Node, Situation, Workload};
+use causeway_wire::{Change, MemberId, NodeId};
+use futures::FutureExt;
+
+use super::plan::{Moves, Plan};
+use super::refuse;
+use super::scene::{LINK_ASSUMED, LINK_HOPED, Scene};
+
+pub struct Ranks<'a> {
+    scene: &'a Scene<'a>,
+    links: Links,
+    links_hoped: Links,
+    pub surveys: Vec<Survey>,
+    pub workload: Option<Workload>,
+    pub burst: Duration,
+    free_bytes: BTreeMap<NodeId, u64>,
+}
+
+/// A planner moves no other rank: those with companions move only when a user names one node for them.
+pub fn can_move_alone(survey: &Survey) -> bool {
+    survey.obstacles.is_empty() && survey.companions.is_empty()
+}
+
+impl<'a> Ranks<'a> {
+    /// Surveys the ranks on `sources`, asks `targets` for their free memory, and perhaps watches the job.
+    pub async fn ask(
+        scene: &'a Scene<'a>,
+        sources: &BTreeSet<NodeId>,
+        targets: &[&Node],
+        watch: bool,
+    ) -> anyhow::Result<Self> {
+        let free_bytes = scene.free_bytes(targets).map(Ok);
+        let (surveys, free_bytes) = tokio::try_join!(scene.survey(sources), free_bytes)?;
+        let workload = if watch { scene.watch().await? } else { None };
+        let (links, links_hoped) =
+            (scene.link_model(LINK_ASSUMED).await, scene.link_model(LINK_HOPED).await);
+        Ok(Self { scene, links, links_hoped, surveys, workload, burst: BURST_USUAL, free_bytes })
+    }
+
+    pub fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
+        let cargo =
+            |survey: &Survey| Cargo { bytes: survey.bytes, movable: can_move_alone(survey) };
+        question(&Situation {
+            pool: &self.scene.pool,
+            map: self.scene.job.map(),
+            links: &self.links,
+            burst: self.burst,
+            cargo: &self.surveys.iter().map(cargo).collect::<Vec<_>>(),
+            runs_on: &|rank, node| self.scene.can_run(node, &self.surveys[rank]),
+            // A node that did not say is left to judge for itself, before any rank stops.
+            free_bytes: &|node| self.free_bytes.get(&node).copied().unwrap_or(u64::MAX),
+        })
+    }
+
+    /// The gain of the best plan on `usable`, if the job were switched to `--sends buffered`.
+    pub fn gain_if_buffered(&self, usable: &[&Node]) -> Option<f64> {
+        let workload = self.workload.as_ref()?;
+        let buffered = workload.clone().buffered();
+        self.consider(|situation| {
+            Some(situation.compare(workload, &buffered, &situation.plan(&buffered, usable)?).gain)
+        })
+    }
+
+    /// The first of the chosen ranks that cannot move, and why.
+    pub fn obstacle(&self, chosen: impl Fn(MemberId) -> bool) -> Option<String> {
+        let map = self.scene.job.map();
+        let mut ranks = map.seats().iter().zip(&self.surveys);
+        let (seat, survey) =
+            ranks.find(|(seat, survey)| !survey.obstacles.is_empty() && chosen(seat.member))?;
+        let (rank, node) = (map.rank(seat.member)?, self.scene.node_name(seat.node));
+        Some(format!("rank {rank} on {node} cannot move: {}", survey.obstacles.join("; ")))
+    }
+
+    pub fn require_movable(&self, moves: &Moves) -> anyhow::Result<()> {
+        let movers: BTreeSet<_> = moves.iter().map(|&(member, _)| member).collect();
+        self.obstacle(|member| movers.contains(&member)).map_or(Ok(()), refuse)
+    }
+
+    pub fn plan(&self, moves: Moves) -> anyhow::Result<Plan> {
+        self.require_movable(&moves)?;
+        let (transfer, stall_min, forecast) = self.consider(|situation| {
+            let forecast =
+                self.workload.as_ref().map(|workload| situation.forecast(workload, &moves));
+            let hoped = Situation { links: &self.links_hoped, ..*situation };
+            (situation.transfer(&moves), hoped.transfer(&moves).stall, forecast)
+        });
+        Ok(Plan { transfer, stall_min, forecast, ..Plan::of(self.scene, Change::Move(moves))? })
+    }
+}

@@ -1,0 +1,270 @@
+//! What a resize is planned from: the job, the cluster's nodes and links, and the ranks' own answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use causeway_checkpoint::Survey;
+use causeway_membership::{DomainView, Job};
+use causeway_membership_driver::Client;
+use causeway_mesh::{LinkStatistics, Mesh};
+use causeway_mover::Platform;
+use causeway_placement::{
+    Link, Links, Node, Observation, Pool, Profile, READING_GAP_MAX, Standing, Workload,
+};
+use causeway_wire::inquiry::{self, Answers, Inquiry, NodeQuestion};
+use causeway_wire::local::Question;
+use causeway_wire::{DomainId, JobId, Lane, NodeId, SendMode, codec};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all, try_join_all};
+use serde::de::DeserializeOwned;
+
+use super::progress::LINKS_WAIT;
+use super::{Options, Refusal, refuse};
+
+/// An agent waits 3 s for its ranks, and a cut shows within 5 s.
+const INQUIRY_WAIT: Duration = Duration::from_secs(10);
+
+/// A command that has just started may not yet have heard of every path.
+const REACH_WAIT: Duration = Duration::from_secs(2);
+
+/// Several of the longest round trips. A node that is silent for longer must not hold a plan up.
+const MEMORY_WAIT: Duration = Duration::from_secs(2);
+
+const WATCH_FIRST: Duration = Duration::from_secs(1);
+const WATCH_STEP_MIN: Duration = Duration::from_millis(200);
+const WATCH_MAX: Duration = Duration::from_secs(8);
+
+/// For a job with long steps, which was only seen computing. Splitting it blindly could slow it manyfold.
+const WATCH_MAX_SILENT: Duration = Duration::from_secs(60);
+
+/// What a link is taken to be until the relays know better.
+pub const LINK_ASSUMED: Link =
+    Link { round_trip: Duration::from_millis(60), bytes_per_second: 1e9 / 8.0 };
+
+/// What it may turn out to be. No deadline is refused on an assumption.
+pub const LINK_HOPED: Link = Link { bytes_per_second: 1e10 / 8.0, ..LINK_ASSUMED };
+
+/// Puts a question to all of a job's ranks on one node. It waits for as long as the node is silent.
+pub async fn inquire(
+    mesh: &Mesh,
+    job: JobId,
+    node: NodeId,
+    question: Question,
+) -> std::io::Result<Answers> {
+    let (mut reader, mut writer) = mesh.connect(node.0, inquiry::SERVICE, Lane::Control).messages();
+    writer.send(&Inquiry { job, question }).await?;
+    reader.expect().await
+}
+
+/// Puts a question to a node itself. It waits for as long as the node is silent.
+pub async fn ask_agent<T: DeserializeOwned>(
+    mesh: &Mesh,
+    node: NodeId,
+    question: NodeQuestion,
+) -> std::io::Result<T> {
+    let stream = mesh.connect(node.0, inquiry::NODE_SERVICE, Lane::Control);
+    let (mut reader, mut writer) = stream.messages();
+    writer.send(&question).await?;
+    let answer: Vec<u8> = reader.expect().await?;
+    codec::decode(&answer)
+}
+
+pub struct Scene<'a> {
+    mesh: &'a Mesh,
+    pub options: &'a Options,
+    pub job: Arc<Job>,
+    pub domains: Vec<DomainView>,
+    pub pool: Pool,
+    /// As they were when the command began. A dead relay makes them late, so only their users wait.
+    links: Shared<BoxFuture<'static, Arc<[LinkStatistics]>>>,
+    processors: BTreeMap<NodeId, Platform>,
+}
+
+impl<'a> Scene<'a> {
+    /// Refuses if one of the job's domains, or one of those `named`, is cut off.
+    pub async fn look(
+        client: &'a Client,
+        job: Arc<Job>,
+        options: &'a Options,
+        named: &[&str],
+    ) -> anyhow::Result<Self> {
+        let (mesh, cluster) = (client.mesh(), client.mesh().cluster());
+        let named = named.iter().filter_map(|name| cluster.domain_named(name).ok());
+        let wanted = job.domains().into_iter().chain(named.map(|domain| domain.id));
+        let wanted = Vec::from_iter(wanted.collect::<BTreeSet<_>>());
+        let domains = client.domains(&wanted).await?;
+        let asker = mesh.clone();
+        let links = async move { Arc::from(asker.all_links(LINKS_WAIT).await) }.boxed().shared();
+        tokio::spawn(links.clone());
+
+        let nodes = domains.iter().flat_map(|domain| &domain.nodes);
+        let processors = nodes
+            .filter_map(|node| Some((node.id, codec::decode(&node.cpu_features).ok()?)))
+            .collect();
+        let pool = super::pool(&domains, Some(&job));
+        let scene = Self { mesh, options, job, domains, pool, links, processors };
+        let is_cut_off =
+            |domain: &&DomainView| wanted.contains(&domain.id) && !domain.is_reachable();
+        match scene.domains.iter().find(is_cut_off) {
+            Some(domain) => refuse(scene.cut_off(domain.id)),
+            None => Ok(scene),
+        }
+    }
+
+    /// The node of this name, if it does not answer and no live node or domain has the name.
+    pub fn silent_node(&self, name: &str) -> Option<NodeId> {
+        self.pool.place(name).err()?;
+        let silent =
+            super::pool_of_names(&self.domains, self.domains.iter().flat_map(|at| &at.silent));
+        silent.node_named(name).ok().map(|node| node.id)
+    }
+
+    /// Why a node takes no part in a resize now.
+    pub fn silence(&self, node: NodeId) -> String {
+        match self.domains.iter().any(|domain| domain.id == node.domain() && domain.is_reachable())
+        {
+            true => format!("node {} does not answer; see `causeway status`", self.node_name(node)),
+            false => self.cut_off(node.domain()),
+        }
+    }
+
+    fn cut_off(&self, domain: DomainId) -> String {
+        format!(
+            "domain {} is cut off; try again when its link is back",
+            self.pool.domain_name(domain)
+        )
+    }
+
+    pub async fn links(&self) -> Arc<[LinkStatistics]> {
+        self.links.clone().await
+    }
+
+    pub fn node_name(&self, node: NodeId) -> &str {
+        let silent = || self.domains.iter().find_map(|domain| domain.silent.get(&node));
+        let name = self.pool.node(node).map(|node| &node.name).or_else(silent);
+        name.map_or_else(|| self.job.node_name(node), String::as_str)
+    }
+
+    /// Whether a node has all that a rank needs. The target checks again before a move.
+    pub fn can_run(&self, node: NodeId, survey: &Survey) -> bool {
+        self.processors.get(&node).is_none_or(|platform| platform.admit(survey.needs).is_ok())
+    }
+
+    /// Each pair of domains' shortest round trip, and the rate that its relays have reached together.
+    /// A link that has never been full is taken to be no slower than `unknown`.
+    pub async fn link_model(&self, unknown: Link) -> Links {
+        let given = self.options.link_mbit.map(|mbit| f64::from(mbit) * 1e6 / 8.0);
+        let mut seen: BTreeMap<_, (Link, bool)> = BTreeMap::new();
+        for link in self.links().await.iter().filter(|link| link.up) {
+            let idle = Link { round_trip: link.round_trip, bytes_per_second: 0.0 };
+            let (total, full) =
+                seen.entry((link.from.domain(), link.to.domain())).or_insert((idle, false));
+            total.round_trip = total.round_trip.min(link.round_trip);
+            total.bytes_per_second += link.bytes_per_second_peak as f64;
+            *full |= link.has_been_full;
+        }
+        let assumed = given.unwrap_or(unknown.bytes_per_second);
+        let mut links = Links::new(Link { bytes_per_second: assumed, ..unknown });
+        for (&(from, to), &(link, full)) in &seen {
+            // One end knows that a link was full, and the other what got through.
+            let (back, is_known) = match seen.get(&(to, from)) {
+                Some(&(back, back_full)) => (back, full || back_full),
+                None => (link, false),
+            };
+            let peak = link.bytes_per_second.max(back.bytes_per_second);
+            let measured = if is_known { peak } else { peak.max(assumed) };
+            links.insert(from, to, Link { bytes_per_second: given.unwrap_or(measured), ..link });
+        }
+        links
+    }
+
+    /// What each seat's move would carry. A rank that gave no answer is left for the move itself to judge.
+    pub async fn survey(&self, nodes: &BTreeSet<NodeId>) -> anyhow::Result<Vec<Survey>> {
+        Ok(self
+            .ask(Question::Survey, nodes)
+            .await?
+            .into_iter()
+            .map(Option::unwrap_or_default)
+            .collect())
+    }
+
+    /// The free memory of each of `nodes` that answers in time.
+    pub async fn free_bytes(&self, nodes: &[&Node]) -> BTreeMap<NodeId, u64> {
+        let ask = async |node: &&Node| {
+            let answer = ask_agent(self.mesh, node.id, NodeQuestion::FreeBytes);
+            Some((node.id, tokio::time::timeout(MEMORY_WAIT, answer).await.ok()?.ok()?))
+        };
+        let running = nodes.iter().filter(|node| node.standing != Standing::Stopped);
+        join_all(running.map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// Watches the job until it repeats itself. `None` means that a rank gave no profile.
+    pub async fn watch(&self) -> anyhow::Result<Option<Workload>> {
+        let limit =
+            |most: Duration| self.options.deadline.map_or(most, |deadline| most.min(deadline / 10));
+        let mut period = self.options.watch.unwrap_or(limit(WATCH_FIRST));
+        let began = Instant::now();
+        let Some(before) = self.profiles().await? else { return Ok(None) };
+        loop {
+            let reading_at = (began + period).min(Instant::now() + READING_GAP_MAX / 2);
+            tokio::time::sleep_until(reading_at.into()).await;
+            let Some(after) = self.profiles().await? else { return Ok(None) };
+            if reading_at < began + period {
+                continue;
+            }
+            let observations: Vec<_> = (before.iter().cloned().zip(after))
+                .map(|(before, after)| Observation { before, after })
+                .collect();
+            let confirmed = self.job.spec().settings.sends == SendMode::Confirmed;
+            let workload = Workload::new(&self.pool, self.job.map(), &observations, confirmed);
+            // A large job is read less often, since each reading takes longer.
+            period += WATCH_STEP_MIN.max(3 * reading_at.elapsed());
+            let most = if workload.misses_a_phase() { WATCH_MAX_SILENT } else { WATCH_MAX };
+            if workload.is_steady() || period > limit(most) || self.options.watch.is_some() {
+                return Ok(Some(workload));
+            }
+        }
+    }
+
+    pub fn nodes_in_use(&self) -> BTreeSet<NodeId> {
+        self.job.map().seats().iter().map(|seat| seat.node).collect()
+    }
+
+    async fn profiles(&self) -> anyhow::Result<Option<Vec<Profile>>> {
+        Ok(self.ask(Question::Profile, &self.nodes_in_use()).await?.into_iter().collect())
+    }
+
+    /// An answer for each seat, from the ranks on `nodes`.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        question: Question,
+        nodes: &BTreeSet<NodeId>,
+    ) -> anyhow::Result<Vec<Option<T>>> {
+        let answers = try_join_all(nodes.iter().map(|&node| self.ask_node(node, question))).await?;
+        let answers: BTreeMap<_, _> = answers.into_iter().flatten().collect();
+        let seats = self.job.map().seats().iter();
+        Ok(seats.map(|seat| codec::decode(answers.get(&seat.member)?).ok()).collect())
+    }
+
+    async fn ask_node(&self, node: NodeId, question: Question) -> anyhow::Result<Answers> {
+        let exchange = inquire(self.mesh, self.job.id(), node, question);
+        let cut = async {
+            tokio::time::sleep(REACH_WAIT).await;
+            self.mesh
+                .reach()
+                .wait_for(|reach| reach.unreachable.contains(&node.domain()))
+                .await
+                .is_ok()
+        };
+        let silent = || Refusal(self.silence(node));
+        tokio::select! {
+            answers = exchange => answers.ok().with_context(silent),
+            () = tokio::time::sleep(INQUIRY_WAIT) => Err(silent().into()),
+            true = cut => {
+                refuse(self.cut_off(node.domain()))
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What `grow` does before it plans for good: it waits for nodes that are starting, and starts others.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use causeway_membership::{DomainView, Job};
+use causeway_membership_driver::Client;
+use causeway_placement::{Node, Place, Pool, Share, Standing};
+use futures::future::try_join_all;
+
+use super::plan::Plan;
+use super::{Grow, NodeList, Report, Scene, pool};
+use crate::fleet::{self, Fleet, Fleets};
+
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+/// Nothing says how many nodes a domain that is named without a count will have. They have all come when
+/// no other has for this long.
+const ARRIVALS_QUIET: Duration = Duration::from_secs(10);
+
+/// The shares to grow by: the user's, less the nodes that did not come. `None` is the end of a dry run.
+pub async fn gather(
+    client: &Client,
+    fleets: &Fleets,
+    job: &Arc<Job>,
+    grow: &Grow,
+    report: &mut Report,
+) -> anyhow::Result<Option<Vec<Share>>> {
+    // The deadline must leave time for the resize itself.
+    let limited =
+        |wait: Duration| grow.options.deadline.map_or(wait, |deadline| wait.min(deadline / 2));
+    let mut shares = grow.nodes.clone();
+    if let Some(wait) = grow.wait {
+        shares = await_starting(client, fleets, job, &shares, limited(wait)).await?;
+    }
+    if !fleets.can_start() {
+        return Ok(Some(shares));
+    }
+    let domains = client.domains(&[]).await?;
+    let with_stopped = pool(&domains, Some(job)).with(stopped_nodes(&domains, fleets));
+    let is_stopped =
+        |pool: &Pool, node| pool.node(node).is_some_and(|at| at.standing == Standing::Stopped);
+    let offered = with_stopped.offered(job.map(), &shares).unwrap_or_default();
+    let stopped =
+        BTreeSet::from_iter(offered.into_iter().filter(|&node| is_stopped(&with_stopped, node)));
+    let wanted = Vec::from_iter(stopped.iter().map(|node| with_stopped.domain_name(node.domain())));
+    let is_too_many =
+        |share: &Share| share.count.is_some() && startable(&with_stopped, fleets, share);
+    if stopped.is_empty() && !shares.iter().any(is_too_many) {
+        return Ok(Some(shares));
+    }
+
+    let named = Vec::from_iter(wanted.iter().map(String::as_str));
+    let mut scene =
+        Scene::look(client, client.job(&job.id().to_string()).await?, &grow.options, &named)
+            .await?;
+    scene.pool = scene.pool.with(stopped_nodes(&scene.domains, fleets));
+    let plan = Plan::grow(&scene, &shares, grow).await?;
+    let needed = plan.offer.iter().filter(|&&node| is_stopped(&scene.pool, node));
+    let needed = NodeList::new(needed.map(|&node| (node, scene.node_name(node).to_owned())));
+    if grow.options.dry_run {
+        report.plan(&plan, &scene);
+        report.would_start(needed);
+        return Ok(None);
+    }
+
+    let of = |fleet: &Fleet| needed.only(|node| node.domain() == fleet.domain);
+    let starting = Vec::from_iter(fleets.iter().filter(|fleet| !of(fleet).is_empty()));
+    for program in starting.iter().flat_map(|fleet| fleet.start.iter().chain(&fleet.stop)) {
+        program.require_out_of_reach(client).await?;
+    }
+    report.started_nodes = needed.clone();
+    let start = async |fleet: &&Fleet| {
+        fleet::start(client, fleet, &of(fleet), limited(grow.wait.unwrap_or(fleet.wait))).await
+    };
+    try_join_all(starting.iter().map(start)).await?;
+    let live = pool(&client.domains(&[]).await?, Some(&scene.job));
+    report.missing_nodes = needed.only(|node| live.node(node).is_none());
+    if !report.missing_nodes.is_empty() {
+        eprintln!("causeway: {} did not come in time", report.missing_nodes.describe());
+    }
+    let came = available(&live, &scene.job, &shares);
+    if came.is_empty() {
+        return super::refuse("none of the nodes that were started came");
+    }
+    Ok(Some(came))
+}
+
+/// The nodes that a start command could add. One that a job holds is only silent, and one that is
+/// drained is not wanted.
+fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
+    let mut nodes = Vec::new();
+    for domain in domains {
+        let Some(fleet) = fleets.get(domain.id).filter(|fleet| fleet.start.is_some()) else {
+            continue;
+        };
+        let live = BTreeSet::from_iter(domain.nodes.iter().map(|node| node.id));
+        let names = fleet
+            .names
+            .iter()
+            .filter(|(id, _)| !live.contains(id) && !domain.uses.contains_key(id));
+        nodes.extend(names.map(|(&id, name)| Node {
+            id,
+            name: name.clone(),
+            cores: fleet.cores,
+            memory_bytes: fleet.memory_bytes,
+            standing: Standing::Stopped,
+        }));
+    }
+    nodes
+}
+
+/// Whether a start command can supply the share.
+fn startable(pool: &Pool, fleets: &Fleets, share: &Share) -> bool {
+    match pool.place(&share.domain) {
+        Ok(Place::Domain(domain)) => fleets.get(domain).is_some_and(|fleet| fleet.start.is_some()),
+        Ok(Place::Node(node)) => node.standing == Standing::Stopped,
+        Err(_) => false,
+    }
+}
+
+/// How many nodes a share's domain or node can add to the job now.
+fn supply(pool: &Pool, job: &Job, share: &Share) -> u32 {
+    let all =
+        pool.offered(job.map(), &[Share { count: None, ..share.clone() }]).unwrap_or_default();
+    let used = BTreeSet::from_iter(job.map().seats().iter().map(|seat| seat.node));
+    all.iter().filter(|node| !used.contains(node)).count() as u32
+}
+
+/// The shares, cut down to the nodes that there are.
+fn available(pool: &Pool, job: &Job, shares: &[Share]) -> Vec<Share> {
+    let cut_down = |share: &Share| {
+        let supply = Some(supply(pool, job, share)).filter(|&supply| supply > 0)?;
+        Some(Share { count: share.count.map(|count| count.min(supply)), ..share.clone() })
+    };
+    shares.iter().filter_map(cut_down).collect()
+}
+
+/// Waits for the nodes that someone else is starting, and for their relays.
+async fn await_starting(
+    client: &Client,
+    fleets: &Fleets,
+    job: &Job,
+    shares: &[Share],
+    wait: Duration,
+) -> anyhow::Result<Vec<Share>> {
+    let began = Instant::now();
+    let (mut supplies, mut changed) = (Vec::new(), began);
+    loop {
+        let domains = client.domains(&[]).await?;
+        let reachable = Vec::from_iter(domains.iter().filter(|at| at.is_reachable()).cloned());
+        let pool = pool(&domains, Some(job)).with(stopped_nodes(&reachable, fleets));
+        let now = Vec::from_iter(shares.iter().map(|share| supply(&pool, job, share)));
+        if now != supplies {
+            (supplies, changed) = (now, Instant::now());
+        }
+        let is_complete =
+            |(share, &supply): (&Share, &u32)| match (share.count, pool.place(&share.domain)) {
+                (Some(count), _) => supply >= count,
+                (None, Ok(Place::Node(_))) => true,
+                (None, Ok(Place::Domain(_))) if supply > 0 => {
+                    startable(&pool, fleets, share) || changed.elapsed() >= ARRIVALS_QUIET
+                }
+                (None, _) => false,
+            };
+        if shares.iter().zip(&supplies).all(is_complete) {
+            return Ok(shares.to_vec());
+        } else if began.elapsed() >= wait {
+            let came = available(&pool, job, shares);
+            if came.is_empty() {
+                return Ok(shares.to_vec());
+            } else if came != shares {
+                eprintln!(
+                    "causeway: not all the nodes came in {wait:.0?}; going on with those that did"
+                );
+            }
+            return Ok(came);
+        }
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+}

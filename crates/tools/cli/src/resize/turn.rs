@@ -1,0 +1,73 @@
+//! A job has one resize at a time. A command that meets another waits for it, and then plans again.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use causeway_membership::timing::REQUEST_HOLD;
+use causeway_membership::{Job, Life, Misfit, Outcome};
+use causeway_membership_driver::Client;
+use causeway_wire::Epoch;
+
+use super::plan::DEADLINE_BASE;
+use super::{Options, Refusal, refuse};
+
+/// Calls `attempt` when no other resize is in progress, and again if another got ahead of it.
+pub async fn in_turn(
+    client: &Client,
+    mut job: Arc<Job>,
+    options: &Options,
+    began: Instant,
+    mut attempt: impl AsyncFnMut(Arc<Job>) -> anyhow::Result<Option<Outcome>>,
+) -> anyhow::Result<Option<Outcome>> {
+    let until = began + options.deadline.unwrap_or(DEADLINE_BASE);
+    loop {
+        let before = when_idle(client, job, until).await?;
+        let result = attempt(before.clone()).await;
+        let (reason, was_submitted) = match &result {
+            Ok(Some(Outcome::Refused(reason))) => (reason.clone(), true),
+            Err(error) if error.is::<Refusal>() => (error.to_string(), false),
+            _ => return result,
+        };
+        let gave_up = before.attempt().is_some() || Instant::now() >= until;
+        if gave_up || was_submitted && !is_overlap(&reason) {
+            return result;
+        }
+        job = client.job(&before.id().to_string()).await?;
+        // Ranks that another resize has stopped answer no question.
+        let met_another = job.attempt().is_some() || job.decided() != before.decided();
+        if !(was_submitted || met_another) || job.life() != Life::Running {
+            return result;
+        }
+    }
+}
+
+/// The job, once no resize of it is in progress. A cut, which could prolong that without end, ends the wait.
+async fn when_idle(client: &Client, job: Arc<Job>, until: Instant) -> anyhow::Result<Arc<Job>> {
+    let is_idle = |job: &Arc<Job>| job.attempt().is_none() || job.life() != Life::Running;
+    if is_idle(&job) {
+        return Ok(job);
+    }
+    eprintln!("causeway: waiting for another resize of {}", job.spec().name);
+    let mut watch = client.watch(job);
+    loop {
+        let wait = until.saturating_duration_since(Instant::now()).min(REQUEST_HOLD);
+        if let Ok(idle) = tokio::time::timeout(wait, watch.wait_for(is_idle)).await {
+            return Ok(idle?.clone());
+        } else if wait == Duration::ZERO {
+            return refuse(Misfit::Busy.to_string());
+        }
+        let job = watch.borrow().clone();
+        let domains = client.domains(&[]).await?;
+        if domains.iter().any(|domain| job.domains().contains(&domain.id) && !domain.is_reachable())
+        {
+            return Ok(job);
+        }
+    }
+}
+
+/// Whether the registrars refused a request only because another came first.
+fn is_overlap(reason: &str) -> bool {
+    let epoch = reason.split_whitespace().find_map(|word| word.parse().ok());
+    let misfit = epoch.map_or(Misfit::Busy, |epoch| Misfit::Stale(Epoch(epoch)));
+    reason == misfit.to_string()
+}

@@ -1,0 +1,40 @@
+//! What a console does for its job unasked: it measures it, and takes it off nodes that drain themselves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_membership::Job;
+use causeway_membership_driver::Client;
+use tokio::sync::oneshot;
+
+use super::meter;
+use crate::resize::heed_warnings;
+
+/// Time for the last reading of the links, even with a relay dead, and for logging it.
+const LAST_READING_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Attendant {
+    has_measured: oneshot::Receiver<()>,
+}
+
+impl Attendant {
+    /// It has a thread of its own, so that planning holds up no output and no file.
+    pub fn start(client: &Client, job: &Arc<Job>) -> std::io::Result<Self> {
+        let (client, id, watch) = (client.clone(), job.id(), client.watch(job.clone()));
+        let (done, has_measured) = oneshot::channel();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        std::thread::Builder::new().name("attendant".into()).spawn(move || {
+            let measure = async {
+                meter::measure(&client, watch).await;
+                drop(done);
+            };
+            runtime.block_on(async { tokio::join!(measure, heed_warnings(&client, id)) });
+        })?;
+        Ok(Self { has_measured })
+    }
+
+    /// Call this when the job is closed.
+    pub async fn finish(self) {
+        tokio::time::timeout(LAST_READING_WAIT, self.has_measured).await.ok();
+    }
+}

@@ -1,0 +1,254 @@
+//! A detached job's console, and the standbys on other nodes that take its place when it falls silent.
+//!
+//! Each is `run` again, with the same arguments, directory and environment. They hand those on to
+//! each other, so none of them is ever on a disk or in the log.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use causeway_agent::consoles::{self, Invocation, Outcome};
+use causeway_keeper::Limits;
+use causeway_membership::messages::ConsoleRequest;
+use causeway_membership::timing::CONSOLE_SUSPECT;
+use causeway_membership::{ConsoleSite, Job};
+use causeway_membership_driver::Client;
+use causeway_wire::{DomainId, JobId, Lane, NodeId, codec};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::book::Book;
+use super::input::Feeder;
+use super::output::Printer;
+use super::spool::{self, Reader, Writer};
+use super::tenure::Tenure;
+use super::transcript::{Entry, Transcript};
+
+/// With the console itself they outlast the loss of any two nodes, as a snapshot does.
+const STANDBYS: usize = 2;
+
+/// How often the console makes sure that it has them. Each time starts a process on their nodes.
+const RECRUITING_PERIOD: Duration = Duration::from_secs(10);
+
+/// A node that has not started a standby in this time is passed over.
+const RECRUITING_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// How often a standby asks whether the console has fallen silent.
+const CLAIM_PERIOD: Duration = Duration::from_millis(500);
+
+/// What `causeway console` reads from its standard input.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Duty {
+    /// The command line of `run`.
+    pub arguments: Vec<OsString>,
+    pub limits: Limits,
+    pub spool: OsString,
+    /// The first console has none, and creates it.
+    pub job: Option<JobId>,
+    /// The node on which this process runs.
+    pub node: Option<(NodeId, String)>,
+}
+
+impl Duty {
+    /// Has a node start a console or standby in this process's directory and environment.
+    pub async fn assign(&self, client: &Client, node: &(NodeId, String)) -> io::Result<Outcome> {
+        let invocation = Invocation {
+            environment: std::env::vars_os().collect(),
+            directory: std::env::current_dir()?.into(),
+            input: codec::frame(&Self { node: Some(node.clone()), ..self.clone() }),
+        };
+        let (mut reader, mut writer) =
+            client.mesh().connect(node.0.0, consoles::SERVICE, Lane::Control).messages();
+        writer.send(&invocation).await?;
+        reader.expect().await
+    }
+}
+
+/// The live nodes at home that a job with this allocation may use.
+pub async fn home_nodes(
+    client: &Client,
+    allocation: &BTreeSet<NodeId>,
+) -> anyhow::Result<Vec<(NodeId, String)>> {
+    let domains = client.domains(&[DomainId::HOME]).await?;
+    let home = domains
+        .into_iter()
+        .find(|domain| domain.id == DomainId::HOME)
+        .context("there is no home")?;
+    let is_drained = |node: NodeId| home.uses.get(&node).is_some_and(|node| node.drain.is_some());
+    let is_allowed = |node: NodeId| allocation.is_empty() || allocation.contains(&node);
+    let nodes = home.nodes.iter().filter(|node| is_allowed(node.id) && !is_drained(node.id));
+    Ok(nodes.map(|node| (node.id, node.name.clone())).collect())
+}
+
+pub struct Daemon {
+    duty: Duty,
+    /// Copies what this process says into the transcript.
+    scribe: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Daemon {
+    /// Returns once this process is to be the console, or with nothing if it never will be.
+    pub async fn await_turn(
+        duty: Duty,
+        client: &Client,
+        label: bool,
+    ) -> anyhow::Result<Option<Tenure>> {
+        let daemon = Arc::new(Self { duty, scribe: Mutex::default() });
+        let spool = daemon.spool();
+        let input =
+            File::open(spool::input_path(spool)).context("it does not see the job's directory")?;
+        let store = spool.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let mut inherited = None;
+        if let Some(id) = daemon.duty.job {
+            let only_standby = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&store)?);
+            let job = client.job(&id.to_string()).await?;
+            report_ready(id)?;
+            inherited =
+                if only_standby.is_ok() { daemon.stand_by(client, job).await? } else { None };
+            let Some(_) = inherited else { return Ok(None) };
+        }
+        let writer = Writer::succeed(spool).context("cannot write in the job's directory")?;
+        ensure!(writer.is_first() || inherited.is_some(), "the job has a console already");
+        let mut transcript =
+            Transcript::new(Printer::new(Box::new(io::sink()), Box::new(io::sink()), false));
+        Reader::new(spool).read(|entry| transcript.apply(&entry))?;
+        let book = Arc::new(Book::new(transcript, Some(writer)));
+        if label {
+            book.enter(Entry::Labelled);
+        }
+        if let Some(job) = &inherited {
+            book.fence(job);
+            daemon.keep_own_words(&book)?;
+        }
+        let feeder = Arc::new(Feeder::of_file(input));
+        Ok(Some(Tenure { book, feeder, store, daemon: Some(daemon), inherited }))
+    }
+
+    fn spool(&self) -> &Path {
+        Path::new(&self.duty.spool)
+    }
+
+    fn claim(&self) -> ConsoleRequest {
+        let (node, host_name) = self.duty.node.clone().unzip();
+        let site = ConsoleSite {
+            host_name: host_name.unwrap_or_default(),
+            node,
+            spool: Some(self.duty.spool.clone()),
+        };
+        ConsoleRequest::Claim(site)
+    }
+
+    /// Also returns a job that has closed with no console left to finish its transcript.
+    async fn stand_by(&self, client: &Client, job: Arc<Job>) -> anyhow::Result<Option<Arc<Job>>> {
+        let (id, mut versions) = (job.id(), client.watch(job));
+        loop {
+            let is_news = |job: &Arc<Job>| job.is_closed() || job.console() == client.mesh().id();
+            let Ok(news) = timeout(CLAIM_PERIOD, async {
+                versions.wait_for(is_news).await.map(|job| job.clone())
+            })
+            .await
+            else {
+                // With no registrar to answer, the next try may find one.
+                let _ = client.console(id, self.claim()).await;
+                continue;
+            };
+            let job = news.context("the registrars have lost the job")?;
+            if job.is_closed() {
+                sleep(CONSOLE_SUSPECT).await;
+            }
+            return Ok((!spool::is_finished(self.spool())).then_some(job));
+        }
+    }
+
+    /// Settles in as the console of a job, and lets a `run --detach` that waits for that go.
+    pub async fn take_office(
+        self: &Arc<Self>,
+        client: &Client,
+        job: &Arc<Job>,
+        book: &Arc<Book>,
+    ) -> anyhow::Result<()> {
+        if self.duty.job.is_none() {
+            client.console(job.id(), self.claim()).await?;
+            self.recruit(client, job).await;
+            report_ready(job.id())?;
+            self.keep_own_words(book)?;
+        }
+        let (this, client, job) = (self.clone(), client.clone(), job.clone());
+        tokio::spawn(async move {
+            let mut versions = client.watch(job.clone());
+            let recruiting = async {
+                loop {
+                    this.recruit(&client, &job).await;
+                    sleep(RECRUITING_PERIOD).await;
+                }
+            };
+            let is_replaced = |later: &Arc<Job>| {
+                later.version() > job.version() && later.console() != client.mesh().id()
+            };
+            tokio::select! {
+                () = recruiting => {}
+                Ok(_) = versions.wait_for(is_replaced) => std::process::exit(0),
+            }
+        });
+        Ok(())
+    }
+
+    /// A node that has a standby already answers at once. This node comes last.
+    async fn recruit(&self, client: &Client, job: &Job) {
+        let mut nodes = home_nodes(client, &job.spec().allocation).await.unwrap_or_default();
+        // Ranks fill a domain's nodes from the first.
+        nodes.reverse();
+        nodes.sort_by_key(|node| Some(node) == self.duty.node.as_ref());
+        let (duty, mut missing) = (Duty { job: Some(job.id()), ..self.duty.clone() }, STANDBYS);
+        while missing > 0 && !nodes.is_empty() {
+            let asked: Vec<_> = nodes.drain(..missing.min(nodes.len())).collect();
+            let answers =
+                asked.iter().map(|node| timeout(RECRUITING_TIME_MAX, duty.assign(client, node)));
+            let answers = futures::future::join_all(answers).await.into_iter().flatten().flatten();
+            missing -= answers.filter(|outcome| !outcome.answer.is_empty()).count();
+        }
+    }
+
+    /// From now on, what this process writes to its standard error goes to whoever attaches.
+    fn keep_own_words(&self, book: &Arc<Book>) -> io::Result<()> {
+        let ((reader, writer), book) = (io::pipe()?, book.clone());
+        rustix::stdio::dup2_stderr(writer)?;
+        let copy = move || {
+            for line in BufReader::new(reader).split(b'\n').map_while(Result::ok) {
+                book.say(String::from_utf8_lossy(&line).trim_start_matches("causeway: ").into());
+            }
+        };
+        *self.scribe.lock().unwrap() = Some(std::thread::spawn(copy));
+        Ok(())
+    }
+
+    /// Ends the transcript, if the job is over. Otherwise a standby takes over.
+    pub fn leave(&self, book: &Book, outcome: anyhow::Result<u8>) -> anyhow::Result<u8> {
+        let Some(scribe) = self.scribe.lock().unwrap().take() else { return outcome };
+        outcome.as_ref().err().inspect(|error| eprintln!("causeway: {error:#}"));
+        rustix::stdio::dup2_stderr(File::create("/dev/null")?)?;
+        let _ = scribe.join();
+        if book.open().is_closed {
+            book.enter(Entry::Exit(outcome.unwrap_or(1)));
+            spool::finish(self.spool())?;
+        }
+        Ok(0)
+    }
+}
+
+/// Answers the agent that started this process, and lets go of it.
+fn report_ready(job: JobId) -> io::Result<()> {
+    io::stdout().write_all(&codec::encode(&job))?;
+    io::stdout().flush()?;
+    let nowhere = File::create("/dev/null")?;
+    rustix::stdio::dup2_stdout(&nowhere)?;
+    Ok(rustix::stdio::dup2_stderr(&nowhere)?)
+}

@@ -1,0 +1,123 @@
+//! Measures a job's speed and wide-area bytes in each epoch, and logs them for `causeway report`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use causeway_membership::{Job, Life, Measure};
+use causeway_membership_driver::Client;
+use causeway_wire::local::Question;
+use causeway_wire::{DomainId, Epoch, HostId, MemberId, codec};
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::resize::{LINKS_WAIT, inquire};
+
+/// The pause between readings doubles from the first to the longest, so that a short epoch is
+/// measured and a long one costs the log little.
+const PAUSE_FIRST: Duration = Duration::from_millis(500);
+const PAUSE_MAX: Duration = Duration::from_secs(30);
+const INQUIRY_WAIT: Duration = Duration::from_secs(2);
+
+/// Only so many ranks are read, whatever the size of the job. They are the same ones in each epoch
+/// of a fixed-size job, so their rates can be compared.
+const RANKS_READ_MAX: usize = 16;
+
+#[derive(Default)]
+struct Meter {
+    epoch: Epoch,
+    measure: Measure,
+    logged: Measure,
+    /// The job's domains at the last reading, and what each link between them had sent.
+    domains: BTreeSet<DomainId>,
+    sent: BTreeMap<(HostId, HostId), u64>,
+    /// The ranks' calls at the last reading of this epoch.
+    calls: Option<(Instant, u64)>,
+}
+
+/// Runs until the job is closed.
+pub async fn measure(client: &Client, mut watch: watch::Receiver<Arc<Job>>) {
+    let (mut meter, mut pause) = (Meter::default(), PAUSE_FIRST);
+    // A resize's bytes belong to the epoch that it makes, so there is a reading as it begins and ends.
+    let stage = |job: &Job| {
+        (job.epoch(), job.attempt().is_some(), job.rollback().is_some(), job.is_closed())
+    };
+    loop {
+        let job = watch.borrow_and_update().clone();
+        if job.epoch() != meter.epoch {
+            meter.epoch = job.epoch();
+            (meter.measure, meter.logged, meter.calls) = Default::default();
+            pause = PAUSE_FIRST;
+        }
+        meter.read(client, &job).await;
+        if job.is_closed() {
+            return;
+        }
+        let wait = if job.attempt().is_some() { Duration::MAX } else { pause };
+        match timeout(wait, watch.wait_for(|now| stage(now) != stage(&job))).await {
+            Ok(Err(_)) => return,
+            Ok(Ok(_)) => {}
+            Err(_) => pause = PAUSE_MAX.min(2 * pause),
+        }
+    }
+}
+
+impl Meter {
+    async fn read(&mut self, client: &Client, job: &Job) {
+        self.read_links(client, job).await;
+        let is_steady =
+            job.life() == Life::Running && job.attempt().is_none() && job.rollback().is_none();
+        if !is_steady {
+            self.calls = None;
+        } else if let Some(calls) = read_calls(client, job).await {
+            let now = Instant::now();
+            if let Some((then, before)) = self.calls.replace((now, calls)) {
+                self.measure.calls += calls.saturating_sub(before);
+                self.measure.watched += (now - then) * ranks_read(job).len() as u32;
+            }
+        }
+        if self.measure != self.logged {
+            let logged = client.measure(job.id(), self.epoch, self.measure.clone());
+            if let Ok(Ok(())) = timeout(INQUIRY_WAIT, logged).await {
+                self.logged = self.measure.clone();
+            }
+        }
+    }
+
+    async fn read_links(&mut self, client: &Client, job: &Job) {
+        let mut now = job.domains();
+        now.insert(DomainId::HOME);
+        let lately = &std::mem::replace(&mut self.domains, now) | &self.domains;
+        if lately.len() == 1 {
+            return;
+        }
+        for link in client.mesh().all_links(LINKS_WAIT).await {
+            if let Some(before) = self.sent.insert((link.from, link.to), link.sent_bytes) {
+                // A relay that has restarted counts from zero.
+                let bytes = link.sent_bytes.checked_sub(before).unwrap_or(link.sent_bytes);
+                *self.measure.sent_bytes.entry(link.from.domain()).or_default() += bytes;
+            }
+        }
+        let is_current = |host: HostId| self.domains.contains(&host.domain());
+        self.sent.retain(|&(from, to), _| is_current(from) && is_current(to));
+    }
+}
+
+fn ranks_read(job: &Job) -> BTreeSet<MemberId> {
+    let seats = job.map().seats();
+    seats.iter().step_by(seats.len().div_ceil(RANKS_READ_MAX)).map(|seat| seat.member).collect()
+}
+
+/// The calls that the ranks have made, if all of them answer.
+async fn read_calls(client: &Client, job: &Job) -> Option<u64> {
+    let members = ranks_read(job);
+    let nodes = BTreeSet::from_iter(
+        members.iter().filter_map(|&member| job.seat(member)).map(|seat| seat.node),
+    );
+    let ask = |node| timeout(INQUIRY_WAIT, inquire(client.mesh(), job.id(), node, Question::Calls));
+    let answers =
+        join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().flatten().flatten();
+    let answers = BTreeMap::from_iter(answers);
+    members.iter().map(|member| codec::decode::<u64>(answers.get(member)?).ok()).sum()
+}

@@ -1,0 +1,307 @@
+//! `causeway run`: starts a job, and stays as its console until it has ended or leaves it to a daemon.
+
+mod attendant;
+mod book;
+mod console;
+mod daemon;
+mod detach;
+mod hosts;
+mod hydra;
+mod input;
+mod meter;
+mod options;
+mod output;
+mod patient;
+mod programs;
+mod protection;
+mod spool;
+mod supervise;
+mod tenure;
+mod transcript;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context as _;
+use causeway_agent::console::Context;
+use causeway_files::{MountTable, Scope, Server, Trouble};
+use causeway_history::command::Run;
+use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
+use causeway_membership::Job;
+use causeway_membership_driver::Client;
+use causeway_mesh::Cluster;
+use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode, codec};
+use clap::Parser;
+pub use hydra::as_mpiexec;
+pub use options::Sends;
+
+use crate::{Arguments, Globals};
+use console::Console;
+use daemon::{Daemon, Duty};
+use options::{Options, Part};
+use protection::Protector;
+use supervise::Signals;
+use tenure::Tenure;
+use transcript::Entry;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a job, print its output, and exit with its status (also as `mpiexec` and `mpirun`)
+    Run(Box<Options>),
+    /// Print a detached job's output from its start, and exit with its status
+    Attach {
+        /// The job's name or id
+        job: String,
+        /// Start each line of output with its rank's member number [default: as the job was started]
+        #[arg(long)]
+        label: bool,
+    },
+    #[command(hide = true)]
+    Console,
+}
+
+pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Run(options) => start(&options, globals, None),
+        Command::Attach { job, label } => {
+            let cluster = Cluster::load(globals.cluster_file()?)?;
+            with_client(&cluster, async |client| detach::attach(client, &job, label).await)
+        }
+        Command::Console => {
+            rustix::process::setsid()?;
+            let duty: Duty = codec::read(&mut std::io::stdin())?;
+            let Arguments { globals, command } = Arguments::try_parse_from(&duty.arguments)?;
+            let crate::Command::Run(Command::Run(options)) = command else {
+                anyhow::bail!("a console takes the command line of `run`");
+            };
+            start(&options, &globals, Some(duty))
+        }
+    }
+}
+
+fn with_client(
+    cluster: &Cluster,
+    work: impl AsyncFnOnce(&Client) -> anyhow::Result<u8>,
+) -> anyhow::Result<ExitCode> {
+    // Every file that a remote rank has open is open in the console.
+    crate::raise_descriptor_limit()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let status = runtime.block_on(async {
+        let client = Client::connect(cluster).await?;
+        let status = work(&client).await;
+        client.mesh().close().await;
+        status
+    });
+    // Removes the markers, and does not wait for a write that nobody reads.
+    runtime.shutdown_timeout(Duration::from_millis(200));
+    status.map(ExitCode::from)
+}
+
+/// With a duty, this is a detached job's console or a standby.
+fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Result<ExitCode> {
+    let parts = options.parts().unwrap_or_else(|error| error.exit());
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let limits = duty.as_ref().map_or_else(Limits::current, |duty| duty.limits.clone());
+    let to_find =
+        if duty.as_ref().is_some_and(|duty| duty.job.is_some()) { &[] } else { &parts[..] };
+    let programs = (0..).zip(to_find).map(|(number, part)| programs::find(part, number));
+    let programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
+    with_client(&cluster, async |client| {
+        let tenure = match duty {
+            None if options.detach => {
+                let (_, allocation) = place(client, &cluster, options, &parts).await?;
+                return detach::start(client, &programs[0], &allocation, limits, globals.json)
+                    .await;
+            }
+            None => Tenure::foreground(options.label)?,
+            Some(duty) => match Daemon::await_turn(duty, client, options.label).await? {
+                Some(tenure) => tenure,
+                None => return Ok(0),
+            },
+        };
+        let programs =
+            tenure.inherited.as_ref().map_or(programs, |job| job.spec().programs.clone());
+        let status = run(client, &cluster, options, &parts, programs, limits, &tenure).await;
+        match &tenure.daemon {
+            Some(daemon) => daemon.leave(&tenure.book, status),
+            None => status,
+        }
+    })
+}
+
+/// Is the job's console until the job has ended, and returns its exit status.
+async fn run(
+    client: &Client,
+    cluster: &Cluster,
+    options: &Options,
+    parts: &[Part],
+    programs: Vec<Program>,
+    limits: Limits,
+    tenure: &Tenure,
+) -> anyhow::Result<u8> {
+    let (seats, allocation) = match tenure.inherited {
+        None => place(client, cluster, options, parts).await?,
+        Some(_) => Default::default(),
+    };
+    let mut roots = options
+        .files
+        .iter()
+        .map(|path| programs::directory(path))
+        .collect::<anyhow::Result<Vec<_>>>()?;
+    let record = options
+        .history
+        .as_deref()
+        .map(if tenure.inherited.is_some() { Run::resume } else { Run::start })
+        .transpose()
+        .context("cannot record a history")?;
+    let history = options.history.as_deref().map(programs::directory).transpose()?;
+    roots.extend(
+        programs.iter().map(|program| program.directory.clone().into()).chain(history.clone()),
+    );
+
+    let mut secrets = vec![cluster.file.clone(), cluster.file.with_file_name("credentials")];
+    secrets.extend(crate::fleet::Fleets::load(cluster)?.files().map(Into::into));
+    let scope = Scope {
+        directories: roots,
+        secrets: secrets.iter().filter_map(|path| path.canonicalize().ok()).collect(),
+        home: std::env::home_dir().and_then(|home| home.canonicalize().ok()),
+    };
+    let book = tenure.book.clone();
+    let files = Server::new(scope, move |trouble| match trouble {
+        Trouble::FailedWrite(text) | Trouble::Refused(text) => {
+            book.enter(Entry::FilesFailed);
+            book.say(text);
+        }
+        Trouble::Irreversible(text) => book.enter(Entry::Irreversible(text)),
+        Trouble::Warning(text) => book.say(text),
+    })?;
+    let places = Places {
+        store: tenure.store.clone(),
+        roots: files.roots().map(Into::into).collect(),
+        exempt: Vec::new(),
+        boot_id: Places::own_boot_id(),
+    };
+    let protector = Protector::new(tenure, files.clone(), places.clone());
+    let offer = |(program, part): (_, &Part)| {
+        programs::offer(&files, program, [&options.genv[..], &part.env].concat())
+    };
+    let environment: Vec<_> = std::env::vars_os()
+        .chain(options.genv.iter().cloned())
+        .chain(options.core_variables())
+        .collect();
+    let variables = environment.iter().chain(parts.iter().flat_map(|part| &part.env));
+    let temporary = variables.filter(|(name, _)| name == "TMPDIR").map(|(_, path)| path.as_ref());
+    let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);
+    let context = Context {
+        scratch: scratch.flat_map(std::path::absolute).map(Into::into).collect(),
+        environment,
+        limits,
+        baseline: options.cpu_baseline,
+        shares: Vec::new(),
+        places,
+        mount_table: MountTable::of_this_host()?,
+        programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
+    };
+    let console = Console::start(client.mesh(), context, files.clone(), tenure);
+
+    let sends = SendMode::from(options.sends);
+    let spec = JobSpec {
+        snapshots: options.snapshots,
+        allocation,
+        name: options.name.clone().unwrap_or_else(|| default_name(&programs[0])),
+        console: client.mesh().id(),
+        settings: RankSettings {
+            elastic: options.elastic,
+            sends,
+            send_timeout: options.send_timeout,
+            history,
+        },
+        programs,
+    };
+    // A daemon that is told to end does so, and a standby takes over.
+    let signals = tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
+    let job = match &tenure.inherited {
+        None => create(client, spec, seats, options.name.is_none()).await?,
+        Some(job) => job.clone(),
+    };
+    let attendant = attendant::Attendant::start(client, &job)?;
+    tokio::spawn(crate::resize::advice::watch(
+        client.mesh().clone(),
+        client.watch(job.clone()),
+        files,
+    ));
+    console.follow(&job);
+    protector.inherit(client, &job).await;
+    tenure.take_office(client, &job).await?;
+    let interrupted = async {
+        match signals {
+            Some(signals) => Ok(supervise::pass_signals(client, job.id(), signals).await),
+            None => std::future::pending().await,
+        }
+    };
+    let status = tokio::select! {
+        status = supervise::until_closed(client, job.clone(), &console, &protector) => status,
+        status = interrupted => status,
+    }?;
+    attendant.finish().await;
+    record.map(|record| record.ended(status.into(), options.elastic)).transpose()?;
+    Ok(status)
+}
+
+/// The seats of the first epoch, and the job's allocation.
+async fn place(
+    client: &Client,
+    cluster: &Cluster,
+    options: &Options,
+    parts: &[Part],
+) -> anyhow::Result<(Vec<Seat>, BTreeSet<NodeId>)> {
+    let hosts =
+        options.hostfile.as_deref().map_or_else(|| Ok(options.hosts.clone()), hosts::read)?;
+    let named = options.on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
+    let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
+    let sizes: Vec<_> = parts.iter().map(|part| part.ranks).collect();
+    let began = Instant::now();
+    loop {
+        let pool = crate::resize::pool(&client.domains(&wanted).await?, None);
+        let seats = match hosts.is_empty() && options.ppn.is_none() {
+            true => pool.first_seats(&options.on, &sizes).map_err(Into::into),
+            false => hosts::deal(&pool, &hosts, options.ppn, &sizes),
+        };
+        if seats.is_ok() || options.wait.is_none_or(|wait| began.elapsed() > wait) {
+            return Ok((seats?, hosts::allocation(&pool, &hosts)));
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+}
+
+fn default_name(program: &Program) -> String {
+    let name = Path::new(&program.path).file_name().unwrap_or_default().to_string_lossy();
+    name.chars()
+        .map(|letter| if letter.is_ascii_alphanumeric() { letter } else { '_' })
+        .take(40)
+        .collect()
+}
+
+/// A name that the user did not choose gives way to a live job that has it.
+async fn create(
+    client: &Client,
+    spec: JobSpec,
+    seats: Vec<Seat>,
+    may_rename: bool,
+) -> anyhow::Result<Arc<Job>> {
+    let mut name = spec.name.clone();
+    loop {
+        match client.create(JobSpec { name: name.clone(), ..spec.clone() }, seats.clone()).await {
+            Err(error)
+                if may_rename && error.to_string() == causeway_membership::name_taken(&name) =>
+            {
+                name = format!("{}-{:04x}", spec.name, rand::random::<u16>());
+            }
+            created => return created,
+        }
+    }
+}

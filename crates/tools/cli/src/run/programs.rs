@@ -1,0 +1,147 @@
+//! Finding a job's programs at home, with the libraries that they load.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::Context;
+use causeway_agent::console::ProgramContext;
+use causeway_files::Server;
+use causeway_wire::Program;
+use rustix::fs::Access;
+
+use super::options::Part;
+
+const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
+
+/// Stands in for a script, of which the loader can say nothing, to find what is preloaded.
+const SHELL: &str = "/bin/sh";
+
+const SEARCH_PATHS: [&str; 2] = ["PATH", "LD_LIBRARY_PATH"];
+
+/// What the C library reads in nearly every program, and a shell for `system`.
+const ALWAYS_USED: [&str; 8] = [
+    LOADER,
+    SHELL,
+    "/etc/ld.so.cache",
+    "/etc/ld.so.preload",
+    "/etc/localtime",
+    "/usr/lib/locale/C.utf8",
+    "/usr/lib/locale/C.utf8/LC_MESSAGES",
+    "/usr/share/locale/locale.alias",
+];
+
+/// These belong to the loader, and a node that has no view of home's uses its own.
+const C_LIBRARY: [&str; 9] = [
+    "ld-linux",
+    "libc.so",
+    "libm.so",
+    "libmvec.so",
+    "libdl.so",
+    "libpthread.so",
+    "librt.so",
+    "libutil.so",
+    "libresolv.so",
+];
+
+pub fn directory(path: &Path) -> anyhow::Result<PathBuf> {
+    let found = path.canonicalize().and_then(|found| found.read_dir().map(|_| found));
+    found.with_context(|| format!("cannot use the directory {}", path.display()))
+}
+
+pub fn find(part: &Part, number: u32) -> anyhow::Result<Program> {
+    let directory = directory(part.wdir.as_deref().unwrap_or(Path::new(".")))?;
+    let name = Path::new(&part.command[0]);
+    let search = std::env::var_os("PATH")
+        .filter(|_| !name.as_os_str().as_bytes().contains(&b'/'))
+        .unwrap_or_default();
+    let places = std::env::split_paths(&search).chain([PathBuf::new()]);
+    let is_program =
+        |path: &PathBuf| path.is_file() && rustix::fs::access(path, Access::EXEC_OK).is_ok();
+    let found = places.map(|place| directory.join(place).join(name)).find(is_program);
+    let found = found.with_context(|| {
+        format!("cannot run {}: no executable file has that name", name.display())
+    })?;
+    // Nodes know home's directories by their real paths. The name stays, since a program may act on it.
+    let path = found
+        .parent()
+        .unwrap_or(&found)
+        .canonicalize()?
+        .join(found.file_name().unwrap_or_default());
+    causeway_embedded_library::check(&path)?;
+    Ok(Program {
+        path: path.into(),
+        arguments: part.command[1..].to_vec(),
+        directory: directory.into(),
+        number,
+    })
+}
+
+/// Offers nodes the program and its libraries, where the job's directories do not hold them.
+pub fn offer(
+    server: &Server,
+    program: &Program,
+    environment: Vec<(OsString, OsString)>,
+) -> anyhow::Result<ProgramContext> {
+    let is_outside = |path: &PathBuf| path.canonicalize().is_ok_and(|real| !server.serves(&real));
+    // A file that this user may run but not read can still be on every node.
+    let ship = |path| server.ship(path).ok();
+    let variable = |name: &OsStr| {
+        let own = environment.iter().rfind(|(known, _)| known == name);
+        own.map(|(_, value)| value.clone()).or_else(|| std::env::var_os(name))
+    };
+    let libraries = libraries(program, variable)?;
+    let searched = SEARCH_PATHS.iter().filter_map(|name| variable(name.as_ref()));
+    let searched = searched.flat_map(|list| std::env::split_paths(&list).collect::<Vec<_>>());
+    let start = searched.chain(libraries.clone()).chain(ALWAYS_USED.map(PathBuf::from));
+    server.expect(
+        start
+            .chain([program.path.clone().into()])
+            .map(|path| Path::new(&program.directory).join(path)),
+    );
+    let all = libraries.iter().cloned().chain([program.path.clone().into()]);
+    let served = all.filter(|path| !is_outside(path)).map(Into::into).collect();
+    let libraries = libraries.into_iter().filter(|path| !is_c_library(path));
+    let libraries = libraries.filter(is_outside).filter_map(ship).collect();
+    Ok(ProgramContext {
+        program: Some(PathBuf::from(&program.path)).filter(is_outside).and_then(ship),
+        libraries,
+        served,
+        environment,
+    })
+}
+
+/// What the loader would load for a program, with our MPI library in place of MPICH's.
+fn libraries(
+    program: &Program,
+    variable: impl Fn(&OsStr) -> Option<OsString>,
+) -> anyhow::Result<Vec<PathBuf>> {
+    let scratch = tempfile::tempdir_in("/tmp").context("cannot make a directory in /tmp")?;
+    let substitution = causeway_embedded_library::install(scratch.path())?.environment(variable);
+    let list = |file: &OsStr| {
+        let mut loader = Command::new(LOADER);
+        loader.arg("--list").arg(file).envs(substitution.clone());
+        let output = loader.current_dir(&program.directory).stdin(Stdio::null()).output();
+        output
+            .context("cannot ask the loader for the program's libraries")
+            .map(|output| output.stdout)
+    };
+    let listing = match list(&program.path)? {
+        listing if listing.is_empty() => list(SHELL.as_ref())?,
+        listing => listing,
+    };
+    let paths = String::from_utf8_lossy(&listing);
+    // A line is "NAME => PATH (ADDRESS)", or lacks the name if that was a path.
+    let paths = paths.lines().filter_map(|line| {
+        let path = line.split_once(" => ").map_or(line.trim_start(), |(_, path)| path);
+        Some(Path::new(path.rsplit_once(" (0x")?.0))
+    });
+    let paths = paths.filter(|path| !path.starts_with(scratch.path()));
+    Ok(paths.map(|path| Path::new(&program.directory).join(path)).collect())
+}
+
+fn is_c_library(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    C_LIBRARY.iter().any(|part| name.starts_with(part))
+}

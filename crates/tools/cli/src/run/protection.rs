@@ -1,0 +1,257 @@
+//! The console's part in snapshots and rollbacks: the job's files and standard streams.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use causeway_files::Server;
+use causeway_keeper::Channel;
+use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
+use causeway_membership::{Job, RollbackStep, SnapshotStep};
+use causeway_membership_driver::Client;
+use causeway_undo::{Journal, Places};
+use causeway_wire::{SnapshotId, Timeline};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::book::Book;
+use super::input::Feeder;
+use super::tenure::Tenure;
+use super::transcript::Entry;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub struct Protector {
+    book: Arc<Book>,
+    feeder: Arc<Feeder>,
+    files: Server,
+    places: Places,
+    /// The timeline on which this console began.
+    first_timeline: Timeline,
+    journal: Journal,
+    /// Held while old records are merged or applied. It says whether the job has ended.
+    is_closed: Mutex<bool>,
+}
+
+/// What has been done and said for the job as it was last seen.
+#[derive(Default)]
+struct Progress {
+    marked: Option<SnapshotId>,
+    undone: Timeline,
+    kept: Vec<SnapshotId>,
+    announced: Timeline,
+    rolling_back_since: Option<Instant>,
+    has_told_trouble: bool,
+}
+
+impl Protector {
+    pub fn new(tenure: &Tenure, files: Server, places: Places) -> Arc<Self> {
+        let (book, feeder, journal) =
+            (tenure.book.clone(), tenure.feeder.clone(), Journal::new(&places));
+        let timeline = book.open().timeline;
+        match tenure.inherited.as_ref().is_some_and(|job| has_lost_files(&book, job)) {
+            true => files.fence(),
+            false => files.open_timeline(timeline, &places),
+        }
+        Arc::new(Self {
+            book,
+            feeder,
+            files,
+            places,
+            first_timeline: timeline,
+            journal,
+            is_closed: Mutex::new(false),
+        })
+    }
+
+    /// For a console that has taken another's place. The ranks' open files, locks and unanswered calls
+    /// went with that one, and only a rollback is sure to mend all of those.
+    pub async fn inherit(&self, client: &Client, job: &Job) {
+        let request = ConsoleRequest::LeaveTimeline(
+            self.first_timeline,
+            "the console that served its files stopped answering".into(),
+        );
+        while has_lost_files(&self.book, job)
+            && client.console(job.id(), request.clone()).await.is_err()
+        {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Does what each version of the job asks of the console.
+    pub async fn follow(self: Arc<Self>, client: Client, mut versions: watch::Receiver<Arc<Job>>) {
+        tokio::spawn(self.clone().tidy(versions.clone()));
+        let mut progress = Progress { announced: self.first_timeline, ..Progress::default() };
+        loop {
+            let (this, job) = (self.clone(), versions.borrow_and_update().clone());
+            let id = job.id();
+            let step = move || (this.step(&job, &mut progress), progress);
+            let Ok((report, after)) = spawn_blocking(step).await else { return };
+            progress = after;
+            while let Some(report) = &report
+                && client.protect(id, report.clone()).await.is_err()
+            {
+                sleep(RETRY_DELAY).await;
+            }
+            if versions.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn step(&self, job: &Arc<Job>, progress: &mut Progress) -> Option<ProtectionRequest> {
+        let is_closed = || *self.is_closed.lock().unwrap();
+        if job.is_doomed() {
+            self.files.fail_other_timelines();
+        }
+        self.announce(job, progress);
+        let needed: Vec<_> = job.snapshots().iter().map(|snapshot| snapshot.id).collect();
+        if progress.kept != needed {
+            self.feeder.retain_marks(&needed);
+            self.book.enter(Entry::Keep(needed.clone()));
+            if needed.is_empty() && !is_closed() {
+                // If this fails, ranks only go on saving what nobody needs.
+                let _ = self.journal.rest(job.timeline());
+            }
+            progress.kept = needed;
+        }
+        if let Some(rollback) =
+            job.rollback().filter(|rollback| rollback.step == RollbackStep::Undoing)
+        {
+            let is_new = std::mem::replace(&mut progress.undone, job.timeline()) < job.timeline();
+            let open = |()| self.files.open_timeline(job.timeline(), &self.places);
+            return is_new.then(|| {
+                ProtectionRequest::Undone(
+                    job.timeline(),
+                    self.undo(job, rollback.snapshot).map(open),
+                )
+            });
+        }
+        let id =
+            job.unsafe_snapshot().filter(|snapshot| snapshot.step == SnapshotStep::Marking)?.id;
+        let is_new = progress.marked.replace(id) != Some(id);
+        is_new.then(|| ProtectionRequest::Marked(id, self.mark(job.timeline(), id)))
+    }
+
+    fn announce(&self, job: &Job, progress: &mut Progress) {
+        for recovery in
+            job.recoveries().iter().filter(|recovery| recovery.timeline > progress.announced)
+        {
+            let (cause, snapshot) = (&recovery.cause, recovery.snapshot.0);
+            self.book.say(format!("{cause}, so the job rolls back to snapshot {snapshot}"));
+            progress.rolling_back_since.get_or_insert_with(Instant::now);
+        }
+        progress.announced = job.timeline();
+        let ended = progress.rolling_back_since.take_if(|_| job.rollback().is_none());
+        if let Some(since) = ended.filter(|_| !job.is_doomed()) {
+            let seconds = since.elapsed().as_secs_f64();
+            self.book.say(format!("the job runs again, after a rollback of {seconds:.1} s"));
+        }
+        let is_exposed = job.safe_snapshot().is_none() && job.takes_snapshots();
+        if let Some(trouble) =
+            job.snapshot_trouble().filter(|_| is_exposed && !progress.has_told_trouble)
+        {
+            progress.has_told_trouble = true;
+            self.book.say(format!("warning: the job would not survive the loss of a node, since it has no snapshot: {trouble}"));
+        }
+    }
+
+    fn mark(&self, timeline: Timeline, snapshot: SnapshotId) -> Result<(), String> {
+        self.book.confirm_tenure();
+        self.journal.mark(timeline, snapshot).map_err(|error| error.to_string())?;
+        self.files.pause_recording();
+        let store = self.journal.directories().next();
+        self.feeder.mark(snapshot, store.map_or_else(std::env::temp_dir, Into::into));
+        self.book.enter(Entry::Mark(snapshot));
+        Ok(())
+    }
+
+    fn undo(&self, job: &Arc<Job>, snapshot: SnapshotId) -> Result<(), String> {
+        let timeline = job.timeline();
+        self.files.fence();
+        self.book.fence(job);
+        let transcript = self.book.open();
+        if transcript.timeline == timeline {
+            return Ok(());
+        }
+        if !transcript.printer.has_mark(snapshot) {
+            return Err("the console has no record of its output at that snapshot".into());
+        }
+        if let Some(effect) = transcript.effects_since(snapshot, Channel::Irreversible).next() {
+            return Err(format!("something since the snapshot cannot be undone ({effect})"));
+        }
+        let commands =
+            transcript.effects_since(snapshot, Channel::Command).collect::<Vec<_>>().join(", ");
+        drop(transcript);
+        self.book.confirm_tenure();
+
+        let is_closed = self.is_closed.lock().unwrap();
+        let undone = (!*is_closed)
+            .then(|| self.journal.roll_back(timeline, snapshot))
+            .ok_or("it has ended")?;
+        drop(is_closed);
+        for doubt in
+            undone.map_err(|error| format!("its files cannot be taken back: {error}"))?.doubts
+        {
+            let name = doubt.display();
+            self.book.say(format!("warning: another process may have written to {name} too; what was undone there is kept"));
+        }
+        if !commands.is_empty() {
+            self.book.say(format!(
+                "warning: since the snapshot {commands}. What commands did to the job's files is undone. \
+                 Anything else that they did stands, and they will run again"
+            ));
+        }
+        self.feeder.roll_back(snapshot);
+        self.book.enter(Entry::RollBack(timeline, snapshot));
+        Ok(())
+    }
+
+    /// Frees old records. That can take seconds, for which a mark must not wait.
+    async fn tidy(self: Arc<Self>, mut versions: watch::Receiver<Arc<Job>>) {
+        let safe = |job: &Job| -> BTreeSet<_> {
+            job.snapshots()
+                .iter()
+                .filter(|snapshot| snapshot.is_safe())
+                .map(|snapshot| snapshot.id)
+                .collect()
+        };
+        let mut kept = BTreeSet::new();
+        loop {
+            let is_due = |job: &Arc<Job>| job.rollback().is_none() && safe(job) != kept;
+            let Ok(needed) = versions.wait_for(is_due).await.map(|job| safe(&job)) else { return };
+            kept.clone_from(&needed);
+            let this = self.clone();
+            // What a failure leaves is still right, and the next snapshot brings another try.
+            let _ = spawn_blocking(move || {
+                let is_closed = this.is_closed.lock().unwrap();
+                (!*is_closed).then(|| this.journal.keep_only(&needed))
+            })
+            .await;
+        }
+    }
+
+    /// Removes the journal of a job that has ended.
+    pub fn close(&self, has_succeeded: bool) {
+        *self.is_closed.lock().unwrap() = true;
+        // The file server's own records hold files of the store open.
+        self.files.fence();
+        self.feeder.close();
+        match self.journal.close(has_succeeded) {
+            Ok(staying) => staying.iter().for_each(|aside| {
+                self.book.say(format!(
+                    "what a rollback took out of the job's files is in {}",
+                    aside.display()
+                ))
+            }),
+            Err(error) => {
+                self.book.say(format!("warning: cannot remove the job's undo journal: {error}"))
+            }
+        }
+    }
+}
+
+fn has_lost_files(book: &Book, job: &Job) -> bool {
+    !book.open().served.is_disjoint(job.hosts())
+}

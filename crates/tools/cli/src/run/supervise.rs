@@ -1,0 +1,106 @@
+//! Watching a job to its end: passing signals on, and saying what went wrong.
+
+mod signals;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use causeway_membership::Job;
+use causeway_membership_driver::Client;
+use causeway_wire::JobId;
+
+use super::console::Console;
+use super::protection::Protector;
+use super::transcript::Entry;
+pub use signals::Signals;
+
+/// After this long, a job that is ending is said to be held up.
+const ENDING_TIME_USUAL: Duration = Duration::from_secs(10);
+
+/// Returns the job's exit status.
+pub async fn until_closed(
+    client: &Client,
+    job: Arc<Job>,
+    console: &Console,
+    protector: &Arc<Protector>,
+) -> anyhow::Result<u8> {
+    let (mut deaths_told, mut delay_told) = (job.death_count(), false);
+    let (mut versions, mut broken) = (client.watch(job), console.book.broken.subscribe());
+    tokio::spawn(protector.clone().follow(client.clone(), versions.clone()));
+    let job = loop {
+        let job = versions.borrow_and_update().clone();
+        console.follow(&job);
+        for death in job.deaths_since(deaths_told).filter(|death| death.forgiven) {
+            eprintln!("causeway: {}; the job goes on without it", job.describe(death));
+        }
+        let untold = job.death_count() - deaths_told - job.deaths_since(deaths_told).count();
+        if untold > 0 {
+            eprintln!("causeway: {untold} more ranks have died");
+        }
+        deaths_told = job.death_count();
+        if job.is_closed() {
+            break job;
+        }
+        tokio::select! {
+            changed = versions.changed() => changed.context("lost track of the job")?,
+            Ok(()) = broken.changed() => order(client, job.id(), None),
+            () = tokio::time::sleep(ENDING_TIME_USUAL), if job.is_doomed() && !delay_told => {
+                delay_told = true;
+                let cause = job.failure().unwrap_or_default();
+                eprintln!("causeway: the job is ending ({cause}), but some nodes have not confirmed that; see `causeway status`, and `causeway cancel --force` if they are gone for good");
+            }
+        }
+    };
+    let culprits = job.deaths().filter(|death| !death.forgiven).map(|death| death.member).collect();
+    console.book.enter(Entry::Closed(culprits));
+    let have_files_failed = console.book.open().have_files_failed;
+    protector.close(job.failure().is_none() && !have_files_failed);
+    match broken.borrow().as_ref() {
+        Some(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+            return Ok(128 | libc::SIGPIPE as u8);
+        }
+        Some(error) => anyhow::bail!("cannot read the job's input or write its output: {error}"),
+        None => {}
+    }
+    Ok(conclude(&job).max(have_files_failed.into()))
+}
+
+/// Says why a closed job has failed, and returns its exit status.
+pub fn conclude(job: &Job) -> u8 {
+    if let Some(failure) = job.failure() {
+        eprintln!("causeway: job {} failed: {failure}", job.spec().name);
+    }
+    job.exit_code()
+}
+
+/// The first interrupt goes to the ranks, which may want to save their state. The second cancels
+/// the job, and the third returns, with the status with which to leave without waiting for that.
+pub async fn pass_signals(client: &Client, job: JobId, mut signals: Signals) -> u8 {
+    let mut interrupts = 0;
+    loop {
+        let number = signals.next().await;
+        let interrupted = signals.is_interrupt(number);
+        interrupts += u32::from(interrupted);
+        match interrupts {
+            2 if interrupted => order(client, job, None),
+            3 => return 128 | number as u8,
+            _ => order(client, job, Some(number)),
+        }
+    }
+}
+
+/// Sends the ranks a signal, or with none cancels the job, without holding up the console.
+fn order(client: &Client, job: JobId, signal: Option<i32>) {
+    let client = client.clone();
+    tokio::spawn(async move {
+        let sent = match signal {
+            Some(signal) => client.signal(job, signal).await,
+            None => client.cancel(job).await,
+        };
+        if let Err(error) = sent {
+            eprintln!("causeway: cannot reach the job's ranks: {error:#}");
+        }
+    });
+}

@@ -1,0 +1,87 @@
+//! How a console comes by its streams and its job: as the `run` command, or as a detached job's daemon.
+
+use std::io::{self, IsTerminal};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_membership::messages::ConsoleRequest;
+use causeway_membership::{ConsoleSite, Job};
+use causeway_membership_driver::{Client, NoLeader};
+
+use super::book::Book;
+use super::daemon::Daemon;
+use super::input::Feeder;
+use super::output::Printer;
+use super::patient::Patient;
+use super::transcript::{Entry, Transcript};
+
+/// How often unfinished lines, such as prompts, are shown on a terminal.
+const PROMPT_DELAY: Duration = Duration::from_millis(500);
+
+pub struct Tenure {
+    pub book: Arc<Book>,
+    pub feeder: Arc<Feeder>,
+    /// The name of the job's hidden directories.
+    pub store: String,
+    pub daemon: Option<Arc<Daemon>>,
+    /// The job, if an earlier console has created it.
+    pub inherited: Option<Arc<Job>>,
+}
+
+pub fn new_store_name() -> String {
+    format!("{}{:012x}", causeway_undo::STORE_PREFIX, rand::random::<u64>() >> 16)
+}
+
+fn own(stream: impl AsFd) -> io::Result<Patient> {
+    stream.as_fd().try_clone_to_owned().map(Patient::new)
+}
+
+/// A transcript that prints on this process's streams.
+pub fn printing_transcript(label: bool) -> io::Result<Transcript> {
+    Ok(Transcript::new(Printer::new(
+        Box::new(own(io::stdout())?),
+        Box::new(own(io::stderr())?),
+        label,
+    )))
+}
+
+impl Tenure {
+    pub fn foreground(label: bool) -> io::Result<Self> {
+        let book = Arc::new(Book::new(printing_transcript(label)?, None));
+        let (prompted, broken, forgetful) = (book.clone(), book.clone(), book.clone());
+        if io::stdout().is_terminal() {
+            std::thread::spawn(move || {
+                while prompted.open().printer.release().is_ok() {
+                    std::thread::sleep(PROMPT_DELAY);
+                }
+            });
+        }
+        let on_loss = move |error| {
+            forgetful.enter(Entry::Irreversible(format!(
+                "its standard input could not be saved: {error}"
+            )))
+        };
+        let feeder =
+            Arc::new(Feeder::start(own(io::stdin())?, move |error| broken.fail(error), on_loss));
+        Ok(Self { book, feeder, store: new_store_name(), daemon: None, inherited: None })
+    }
+
+    /// Tells the log where the console is.
+    pub async fn take_office(&self, client: &Client, job: &Arc<Job>) -> anyhow::Result<()> {
+        if let Some(daemon) = &self.daemon {
+            return daemon.take_office(client, job, &self.book).await;
+        }
+        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let site = ConsoleSite { host_name, node: None, spool: None };
+        let (client, job, claim) = (client.clone(), job.id(), ConsoleRequest::Claim(site));
+        tokio::spawn(async move {
+            while client
+                .console(job, claim.clone())
+                .await
+                .is_err_and(|error| error.is::<NoLeader>())
+            {}
+        });
+        Ok(())
+    }
+}

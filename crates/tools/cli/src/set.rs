@@ -1,0 +1,75 @@
+//! `causeway set`: changes a running job's options.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use causeway_membership::messages::ProtectionRequest;
+use causeway_membership_driver::Client;
+use causeway_mesh::Cluster;
+use causeway_wire::{SendMode, SnapshotPolicy};
+
+use crate::Globals;
+use crate::run::Sends;
+
+#[derive(clap::Args)]
+pub struct Options {
+    job: String,
+    #[command(flatten)]
+    changes: Changes,
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+struct Changes {
+    /// When a send to another domain completes
+    #[arg(long, value_enum)]
+    sends: Option<Sends>,
+    /// When to take snapshots, as for `run`
+    #[arg(long, value_name = "auto|off|SECONDS", value_parser = policy)]
+    snapshots: Option<SnapshotPolicy>,
+}
+
+/// Reads the value of `--snapshots`.
+pub fn policy(text: &str) -> Result<SnapshotPolicy, &'static str> {
+    match (text, text.parse()) {
+        ("auto", _) => Ok(SnapshotPolicy::Auto),
+        ("off", _) => Ok(SnapshotPolicy::Off),
+        (_, Ok(seconds @ 0.001..=1e6)) => {
+            Ok(SnapshotPolicy::Every(Duration::from_secs_f64(seconds)))
+        }
+        _ => Err("expected auto, off, or a number of seconds from 0.001 to 1000000"),
+    }
+}
+
+pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> {
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let job = runtime.block_on(async {
+        let client = Client::connect(&cluster).await?;
+        let changed = change(&client, options).await;
+        client.mesh().close().await;
+        changed
+    })?;
+    if globals.json {
+        println!("{}", serde_json::json!({ "outcome": "done", "job": job }));
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the job's id.
+async fn change(client: &Client, Options { job, changes }: Options) -> anyhow::Result<String> {
+    let job = client.job(&job).await?;
+    let (settings, job) = (&job.spec().settings, job.id());
+    if let Some(mode) = changes.sends.map(SendMode::from) {
+        let is_judged = settings.history.is_some() && mode != settings.sends;
+        anyhow::ensure!(
+            !is_judged,
+            "a job with --history keeps its --sends, by which `causeway check` judges it"
+        );
+        client.set_sends(job, mode).await?;
+    }
+    if let Some(policy) = changes.snapshots {
+        client.protect(job, ProtectionRequest::SetPolicy(policy)).await?;
+    }
+    Ok(job.to_string())
+}

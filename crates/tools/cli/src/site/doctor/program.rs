@@ -1,0 +1,47 @@
+//! What a program's file says about running it and moving it.
+
+use std::path::{Path, PathBuf};
+
+use super::{Findings, Verdict};
+
+/// What stops a move while a rank has it, and the imports that can make it.
+const OBSTACLES: [(&str, &[&str]); 4] = [
+    ("a child process", &["fork", "vfork", "popen", "posix_spawn", "posix_spawnp", "system"]),
+    ("a socket", &["socket", "accept", "accept4"]),
+    ("memory shared with other processes", &["shm_open", "shmat", "sem_open"]),
+    ("a device", &["cuInit", "cudaMalloc", "hipMalloc", "clCreateContext", "ibv_open_device"]),
+];
+
+pub fn examine(name: &Path, findings: &mut Findings) {
+    let report = match causeway_embedded_library::check(&locate(name)) {
+        Ok(report) => report,
+        Err(error) => return findings.add(Verdict::Failed, "program", error),
+    };
+    if report.calls.is_empty() {
+        let text = "its file has no MPI call; if it is a script or an interpreter, name the program or library that it loads";
+        findings.add(Verdict::Warning, "program", text);
+    } else {
+        let missing = report
+            .missing_calls
+            .iter()
+            .map(|call| format!("{call} is not provided, and fails if it is called"));
+        let well = format!("all its {} MPI calls are provided", report.calls.len());
+        findings.add_all(Verdict::Warning, "program", missing.collect(), well);
+    }
+    let obstacles = OBSTACLES.iter().filter_map(|(obstacle, calls)| {
+        let call = calls.iter().find(|call| report.imports.contains(**call))?;
+        Some(format!("it calls {call}, and a rank cannot move while it has {obstacle}"))
+    });
+    let well = "nothing in its own file stops a move; `grow --dry-run` tests the live ranks";
+    findings.add_all(Verdict::Warning, "moves", obstacles.collect(), well);
+}
+
+/// The file of that name here, or else on the search path.
+fn locate(name: &Path) -> PathBuf {
+    let search = std::env::var_os("PATH").filter(|_| name.iter().count() == 1).unwrap_or_default();
+    let places = [PathBuf::new()].into_iter().chain(std::env::split_paths(&search));
+    places
+        .map(|place| place.join(name))
+        .find(|path| path.is_file())
+        .unwrap_or_else(|| name.to_owned())
+}
