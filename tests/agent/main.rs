@@ -39,7 +39,11 @@ fn an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks() {
     let disk = |host: &str| lab.directory().state(host).display().to_string();
     let (home, east) = (disk("home-0"), disk("east-0"));
     let witness = Witness::start(&lab, "job", "--on home:2,east:2 -n 4");
+    // A running agent renames files under `cp`.
+    lab.kill_daemon("home-0");
     lab.exec("home-0", &format!("cp -a {home} {home}.old")).succeeded();
+    lab.start("home-0");
+    lab.wait_until_ready();
     lab.resize("move job 0:east 2:home-0").done();
     for host in ["home-0", "east-0"] {
         lab.kill_daemon(host);

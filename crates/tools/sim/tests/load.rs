@@ -68,14 +68,8 @@ fn overload_slows_senders_and_nothing_else() {
         let [full, overfull] = [5.0, 10.0].map(|factor| {
             let troubles = vec![(1000..3000, Trouble::Surge(factor))];
             let periods = run(&Load { troubles, ..load.clone() });
-            // A middle node that drains after the others is a slow one, and may be given up once.
-            let allowed = if limit == "nodes" { NODES as u64 } else { 0 };
-            let disruptions: u64 = periods[2..].iter().map(|period| period.disruptions).sum();
-            assert!(disruptions <= allowed, "{limit}: {disruptions} disruptions");
-            assert!(
-                periods[2..6].iter().all(|period| period.resent * 100 <= period.delivered),
-                "{limit}"
-            );
+            let mut later = periods[2..].iter();
+            assert!(later.all(|period| period.disruptions + period.resent == 0), "{limit}");
             assert!(is_calm_from(&periods, 5), "{limit}");
             periods[5].delivered
         });
