@@ -119,3 +119,12 @@ leader begins no job, resize or snapshot, so the reserve is left for what has be
 
 The first idea was for a registrar to refuse the record that begins an attempt. A follower can refuse only by standing aside, which would have stopped another
 job's frozen ranks. Checking only the leader's disk would have let the followers' reserves run out unseen.
+
+## Four faults in the last full runs
+
+| Seen | Cause | Cure |
+|---|---|---|
+| A move was refused since "descriptor 8 is a socket", in a rank that has none | By reading: the survey came in the same read as a snapshot's order to freeze, whose socket was not yet counted as ours | It is now |
+| After a rollback, `mkdir` found its own folder from the undone timeline (the independent check) | Only regular files were set aside | Folders and links are too |
+| 16 MiB of noise packed to under 15, now and then | By reading: a linear generator's low bytes have a short period, and bytes are shuffled only when the link is behind | The test's noise is mixed. Its bounds are unchanged |
+| `cp -a` of a running agent's disk failed | It raced with a snapshot's files | The test stops the agent for the copy |

@@ -109,6 +109,18 @@ fn a_lost_nodes_later_temporary_file_is_not_appended_to_again() {
 }
 
 #[test]
+fn a_lost_nodes_later_temporary_folder_and_link_can_be_made_again() {
+    let world = World::start("home-0,home-1", 2, "stages");
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    world.lab.kill("home-1");
+    world.lab.control("start home-1 --wipe").succeeded();
+    world.job.wait_for("runs again");
+    world.finish();
+    assert!(world.temporary.path().join("stage-1.rolled-back").is_dir());
+}
+
+#[test]
 fn ranks_that_share_a_temporary_file_move_together_and_overwrite_no_other() {
     let world = World::start("home-0", 2, "common");
     world.refuses("0:east", "common with rank 1");

@@ -5,7 +5,8 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-static unsigned long next(unsigned long noise) { return noise * 6364136223846793005ul + 1; }
+/* The shift hides the short period of the low bytes, which shuffled bytes would show. */
+static unsigned long next(unsigned long noise) { return (noise ^ noise >> 32) * 6364136223846793005ul + 1; }
 
 int main(int count, char **arguments) {
     int rank, held = -1;

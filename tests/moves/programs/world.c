@@ -93,6 +93,13 @@ static void appends(void) {
     CHECK(!strcmp(content(path), memset(dots, '.', looks)));
 }
 
+/* Each rank makes a folder and a link of its own at its second look. */
+static void stages(void) {
+    char folder[32], link[32];
+    sprintf(folder, "stage-%d", rank), sprintf(link, "link-%d", rank);
+    if (looks == 1) CHECK(chdir(getenv("TMPDIR")) == 0 && mkdir(folder, 0700) == 0 && symlink(folder, link) == 0);
+}
+
 /* Rank 0 rewrites a temporary file, and the others read it. */
 static void common(void) {
     char path[4096], words[] = {'a' + looks, 0};
@@ -141,6 +148,7 @@ int main(int count, char **arguments) {
         PART(temporary);
         PART(late);
         PART(appends);
+        PART(stages);
         PART(common);
         PART(mapped);
         PART(windows);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Weak};
 
@@ -87,6 +87,11 @@ impl Connection {
             self.bytes = larger;
         }
         self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Its socket, and the descriptors of messages that have been read and not yet obeyed.
+    pub fn footprint(&self) -> impl Iterator<Item = RawFd> {
+        self.descriptors.iter().map(AsRawFd::as_raw_fd).chain([self.stream.as_raw_fd()])
     }
 
     /// The descriptor that came with the last message.

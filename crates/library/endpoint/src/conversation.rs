@@ -135,7 +135,7 @@ impl Conversation {
                     threads.bells.iter().flat_map(|bells| [&bells.waiter, &bells.background]);
                 descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));
                 descriptors.extend(endpoint.paths.direct.socket().map(|socket| socket.as_raw_fd()));
-                descriptors.extend(self.connection.as_ref().map(|open| open.stream.as_raw_fd()));
+                descriptors.extend(self.connection.iter().flat_map(Connection::footprint));
                 moving::survey(&descriptors, &ranges)
             }
             Question::Watch(watcher) => moving::watch(watcher),

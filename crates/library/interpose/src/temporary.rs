@@ -60,12 +60,12 @@ wrap! {
     [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { opening_stream(path, mode); opened_stream }
     [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { {}; opened_stream }
     [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
-    [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
-    [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
+    [mkdir] (path: Path, mode: mode_t) -> c_int { making(AT_FDCWD, path); ignore }
+    [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { making(at, path); ignore }
     [truncate truncate64] (path: Path, size: off_t) -> c_int { named(AT_FDCWD, path); ignore }
-    [link symlink] (old: Path, new: Path) -> c_int { named(AT_FDCWD, new); ignore }
-    [symlinkat] (old: Path, at: c_int, new: Path) -> c_int { named(at, new); ignore }
-    [linkat] (from: c_int, old: Path, at: c_int, new: Path, flags: c_int) -> c_int { named(at, new); ignore }
+    [link symlink] (old: Path, new: Path) -> c_int { making(AT_FDCWD, new); ignore }
+    [symlinkat] (old: Path, at: c_int, new: Path) -> c_int { making(at, new); ignore }
+    [linkat] (from: c_int, old: Path, at: c_int, new: Path, flags: c_int) -> c_int { making(at, new); ignore }
     [rename] (old: Path, new: Path) -> c_int { renamed(AT_FDCWD, old, AT_FDCWD, new); ignore }
     [renameat] (from: c_int, old: Path, at: c_int, new: Path) -> c_int { renamed(from, old, at, new); ignore }
     [renameat2] (from: c_int, old: Path, at: c_int, new: Path, flags: c_uint) -> c_int { renamed(from, old, at, new); ignore }
@@ -109,6 +109,16 @@ unsafe fn named(directory: c_int, path: Path) {
     if !path.is_null() {
         // SAFETY: it is a C string.
         note_named(directory, unsafe { CStr::from_ptr(path) });
+    }
+}
+
+/// # Safety
+/// `path` must be null or a C string.
+unsafe fn making(directory: c_int, path: Path) {
+    // SAFETY: the caller vouches for it.
+    unsafe {
+        opening(directory, path, libc::O_CREAT);
+        named(directory, path);
     }
 }
 

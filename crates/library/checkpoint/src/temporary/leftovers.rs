@@ -8,11 +8,15 @@ use std::ffi::CStr;
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use rustix::fs::{self, AtFlags, FileType, StatxFlags, StatxTimestamp};
+use rustix::fs::{self, AtFlags, StatxFlags, StatxTimestamp};
+use rustix::io::Errno;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 /// Files are stamped by a clock that lags by up to a tick.
 const TICK_NANOSECONDS: i64 = 10_000_000;
+
+/// Each adds 12 bytes to a name, which may have 255.
+const NAMES_TRIED_MAX: usize = 20;
 
 /// The time that the last rollback undid, in nanoseconds. Both are zero if there was none.
 static UNDONE: [AtomicI64; 2] = [const { AtomicI64::new(0) }; 2];
@@ -27,7 +31,7 @@ pub fn note_rollback(to: Timespec) {
     UNDONE[1].store(nanoseconds(now.tv_sec, now.tv_nsec) - TICK_NANOSECONDS, Ordering::Relaxed);
 }
 
-/// Call this before a call that creates a file unless it is there.
+/// Call this before a call that creates a file, directory or link unless it is there.
 pub fn clear_way(directory: RawFd, name: &CStr) {
     let [start, end] = UNDONE.each_ref().map(|time| time.load(Ordering::Relaxed));
     let Some(path) = (end > 0).then(|| super::resolve(directory, name)).flatten() else { return };
@@ -38,11 +42,15 @@ pub fn clear_way(directory: RawFd, name: &CStr) {
     let is_undone = |time: StatxTimestamp| {
         (start + 1..end).contains(&nanoseconds(time.tv_sec, time.tv_nsec.into()))
     };
-    let is_own_file = FileType::from_raw_mode(found.stx_mode.into()).is_file()
-        && found.stx_uid == rustix::process::geteuid().as_raw();
-    if is_own_file && is_undone(found.stx_btime) && is_undone(found.stx_mtime) {
+    let is_own = found.stx_uid == rustix::process::geteuid().as_raw();
+    if is_own && is_undone(found.stx_btime) && is_undone(found.stx_mtime) {
+        // A directory from an earlier rollback cannot be replaced, so the name grows until it is free.
         let mut aside = path;
-        aside.push(b".rolled-back");
-        let _ = fs::rename(path.as_c_str(), aside.as_c_str());
+        for _ in 0..NAMES_TRIED_MAX {
+            aside.push(b".rolled-back");
+            if fs::rename(path.as_c_str(), aside.as_c_str()) != Err(Errno::NOTEMPTY) {
+                break;
+            }
+        }
     }
 }

@@ -4,7 +4,8 @@
 enum { WORDS = 1 << 20 };
 static uint64_t fixed[WORDS], changing[WORDS];
 
-static uint64_t next(uint64_t noise) { return noise * 6364136223846793005ul + 1; }
+/* The shift hides the short period of the low bytes, which shuffled bytes would show. */
+static uint64_t next(uint64_t noise) { return (noise ^ noise >> 32) * 6364136223846793005ul + 1; }
 
 int main(void) {
     uint64_t noise = 1, steps = 0;
