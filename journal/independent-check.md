@@ -98,3 +98,37 @@ a message, then two. It took the end of a spawned world for an epoch that nobody
 The recovering jobs found faults in their first minutes. More than half ended because a rollback took the job's own appends for another writer's, once a rank had been
 on a node that knew the file by another identity. And two lost nodes ended a job whose copy at home had not been made whole again after an earlier loss. Trying the manual's limits by hand found that a
 file's maker and another rank could both remove it, since the maker's node answered for the name itself. The race that the clients now run showed that within three short jobs.
+
+## The run before release 0.4.0
+
+This was a debug build of 75feef8. All six runs went side by side, on 32 cores that other tests kept at a load of 30 to 140. None was repeated.
+
+| Seed | Options | Jobs | Faults | Resizes done | Rollbacks | Messages | Verdict |
+|---|---|---|---|---|---|---|---|
+| 0 | `--seconds 420` | 6 | 117 | 56 | 13 | 595,783 | **Job 5 broke a rule**, 5 times |
+| 1 | The same | 6 | 106 | 60 | 14 | 512,789 | Clean |
+| 2 | The same | 6 | 110 | 58 | 14 | 513,055 | **Job 1 broke that rule**, once |
+| 3 | The same | 6 | 98 | 43 | 13 | 478,957 | Clean |
+| 7 | `--kind recovering --seconds 300` | 3 | 53 | 18 | 13 | 246,639 | Clean |
+| 11 | `--seconds 0 --job-seconds 10` | 1 | 6 | 10 | 0 | 22,021 | Clean |
+| All | | 28 | 490 | 245 | 67 | 2,369,244 | 26 jobs clean |
+
+There were 6 deaths. Of the messages, 3,189 came back and 8,742 were sent into a cut. Seeds 7 and 11 had shown the race for a file, and no longer did.
+
+Both failures had one cause. A node was paused between a rank's `mkdir` and `rmdir` in a scratch directory that all nodes shared. The node was given up, and the
+rank, replayed elsewhere, got `EEXIST` from that `mkdir`. A lost node's leftovers were set aside only if they were regular files. A ten-line program repeats it
+without any race. The rule was `only_a_remote_nodes_own_disk_is_read_only`, which was written for something else.
+
+Small programs that try the manual's limits found three more differences after a move. A temporary file that a static command wrote is absent. `O_TMPFILE`, `mkfifo` and `setxattr` fail in
+a served directory. And an append to the rank's own file in `/var/tmp` fails the job, with its cause. The first two are in the manual, but the job exits with 0.
+
+## Trying the old test on the new code
+
+Reading a changed test shows that it is weaker, but not whether that hides anything. So earlier versions of the changed tests were run on the code of ad6b080.
+
+| Earlier test | Result | Outcome |
+|---|---|---|
+| Overload of links, relays or nodes, with no disruption and nothing sent again | Passed, although the test had been loosened | The strict form is back |
+| A fivefold surge of mixed traffic, with the same bound | 8 disruptions, and 156 of 3 million datagrams sent again | That workload is no longer in the test |
+| A relay at a twentieth of its speed delays no datagram by over 0.5 s | 1.6 s | That case is no longer in the test, and [the manual](../docs/network.md) states the limit |
+| Idle senders give the pool back to one that needs it | Passed | The new form, with three senders, hides nothing |
