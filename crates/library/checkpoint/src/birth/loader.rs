@@ -20,6 +20,10 @@ const SAVE_AREA_BYTES: u64 = 3072;
 /// The area's legacy part and header, below which no size can be.
 const SAVE_AREA_BYTES_MIN: u64 = 576;
 
+/// As on every x86-64 system. To ask, rustix would follow the kernel's pointer to the vDSO, which
+/// Valgrind has unmapped.
+const PAGE_BYTES: usize = 4096;
+
 /// Makes the loader leave room for any processor's registers, and says whether it now does.
 pub fn widen_save_area() -> bool {
     static WIDENED: LazyLock<bool> = LazyLock::new(|| {
@@ -52,16 +56,15 @@ fn is_loader(code: &[u8]) -> bool {
 
 fn widen(address: usize) -> bool {
     let size = address as *mut u64;
-    let page_bytes = rustix::param::page_size();
-    let page = (address / page_bytes * page_bytes) as *mut _;
+    let page = (address / PAGE_BYTES * PAGE_BYTES) as *mut _;
     // SAFETY: the loader reads a word there, and a larger one costs only stack. The page is in the
     // part that the loader has made read-only.
     unsafe {
         if (SAVE_AREA_BYTES_MIN..SAVE_AREA_BYTES).contains(&size.read())
-            && mprotect(page, page_bytes, MprotectFlags::READ | MprotectFlags::WRITE).is_ok()
+            && mprotect(page, PAGE_BYTES, MprotectFlags::READ | MprotectFlags::WRITE).is_ok()
         {
             size.write(SAVE_AREA_BYTES);
-            let _ = mprotect(page, page_bytes, MprotectFlags::READ);
+            let _ = mprotect(page, PAGE_BYTES, MprotectFlags::READ);
         }
         size.read() >= SAVE_AREA_BYTES
     }
