@@ -26,10 +26,7 @@ impl<B: Buffer> Pair<B> {
         }
         self.expect_receipt(Envelope { peer: self.peer, label, length: bytes.len() }, mode, common);
         let (length, haste) = (whole_bytes(label, bytes.len()), self.choose_haste(false, common));
-        let write = |body: &mut [u8]| {
-            write_whole(body, label).copy_from_slice(bytes);
-            body[0] |= haste as u8;
-        };
+        let write = |body: &mut [u8]| write_whole(body, label, haste).copy_from_slice(bytes);
         let next = self.records.channel.caught_up(common.limits.window_records);
         let sent = next.is_some_and(|number| {
             let (head, route) = (self.head(number), self.record_route(self.records.unconfirmed()));

@@ -168,7 +168,7 @@ impl Record<'_> {
         let mut writer = Writer(body);
         match *self {
             Record::Whole { label, payload } => {
-                write_whole(writer.0, label).copy_from_slice(payload)
+                write_whole(writer.0, label, Haste::Usual).copy_from_slice(payload)
             }
             Record::Announce { label, length, payload, synchronous } => {
                 writer.put([ANNOUNCE]);
@@ -241,13 +241,15 @@ pub fn whole_bytes(label: Label, payload_bytes: usize) -> usize {
 }
 
 /// Starts a [`Record::Whole`] in place, and gives the room for its payload.
+///
+/// It only stores. `body` may be a line that another core polls, and a load would wait for that line.
 #[inline]
-pub fn write_whole(body: &mut [u8], label: Label) -> &mut [u8] {
+pub fn write_whole(body: &mut [u8], label: Label, haste: Haste) -> &mut [u8] {
     let mut writer = Writer(body);
     if label.context == 0 {
-        writer.put([WHOLE_IN_ZERO]);
+        writer.put([WHOLE_IN_ZERO | haste as u8]);
     } else {
-        writer.put([WHOLE]);
+        writer.put([WHOLE | haste as u8]);
         writer.put(label.context.to_le_bytes());
     }
     writer.varint(label.tag as u32);

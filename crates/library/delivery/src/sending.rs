@@ -126,8 +126,8 @@ impl<B: Buffer> Pair<B> {
         read: impl FnOnce(&mut [u8]),
     ) -> Option<u64> {
         let fits = self.spend_on_whole(length, common);
-        let write = |body: &mut [u8]| read(write_whole(body, label));
         let haste = self.choose_haste(prompt, common);
+        let write = |body: &mut [u8]| read(write_whole(body, label, haste));
         fits.then(|| self.records.push_with(whole_bytes(label, length), haste, write))
     }
 
