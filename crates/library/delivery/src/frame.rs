@@ -149,6 +149,7 @@ impl Record<'_> {
         matches!(self, Record::Whole { .. } | Record::Announce { .. })
     }
 
+    #[inline(always)]
     pub fn length(&self) -> usize {
         match self {
             Record::Whole { label, payload } => whole_bytes(*label, payload.len()),
@@ -343,7 +344,7 @@ pub enum Body<'a> {
 }
 
 impl<'a> Body<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn read(body: &'a [u8]) -> Option<Self> {
         match Self::read_whole(body) {
             Some((label, payload)) => Some(Body::Record(Record::Whole { label, payload })),

@@ -133,7 +133,7 @@ impl<T: Item> Queue<T> {
     }
 
     /// The oldest item that `is_wanted` picks, if the first few settle that.
-    #[inline]
+    #[inline(always)]
     pub fn glance(&self, is_wanted: impl Fn(&T) -> bool) -> Result<Option<usize>, Deeper> {
         let mut at = self.all.front;
         for _ in 0..GLANCE_ITEMS {
@@ -147,7 +147,7 @@ impl<T: Item> Queue<T> {
     }
 
     /// The oldest item under a pattern.
-    #[inline]
+    #[inline(always)]
     pub fn first(&mut self, pattern: Pattern) -> Option<usize> {
         let kind = Kind::of(pattern);
         if !self.is_indexed[kind as usize]
@@ -204,7 +204,7 @@ impl<T: Item> Queue<T> {
         self.nodes.try_remove(key).map(|node| node.item)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self, key: usize) -> T {
         self.set_aside(key);
         self.nodes.remove(key).item

@@ -73,9 +73,12 @@ impl<B: Buffer> Pair<B> {
     /// The receiver's side: a receive has completed with this message.
     #[inline]
     pub fn note_received(&mut self, message: u64, common: &mut Common<B>) {
-        if !common.settings.elastic {
-            return;
+        if common.settings.elastic {
+            self.add_to_receipt(message, common);
         }
+    }
+
+    fn add_to_receipt(&mut self, message: u64, common: &mut Common<B>) {
         match self.receipts.ranges.last_mut() {
             Some(last) if last.end == message => last.end += 1,
             _ => self.receipts.ranges.push(message..message + 1),

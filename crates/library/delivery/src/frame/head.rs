@@ -23,7 +23,7 @@ impl Head {
     }
 
     /// Writes the head, and gives the rest of the frame.
-    #[inline]
+    #[inline(always)]
     pub fn write(self, frame: &mut [u8]) -> &mut [u8] {
         let mut writer = Writer(frame);
         writer.varint(self.confirmed);
@@ -33,7 +33,7 @@ impl Head {
     }
 
     /// The head of a frame, and its body.
-    #[inline]
+    #[inline(always)]
     pub fn read(frame: &[u8]) -> Option<(Self, &[u8])> {
         let mut reader = Reader(frame);
         let head = Self {
