@@ -49,5 +49,50 @@ for each entry, so every hop would still handle each.
 | Starting many ranks, cubic | Each arrival and exit sent every rank the whole list of neighbours | A list is sent when it has doubled or is whole |
 
 [performance/messaging.md](../docs/performance/messaging.md) has the figures. The probe's change did not show in them, and the threads' closed
-less than half of the gap. Small messages on a node became 10 to 20% slower over the same commits. The cause was not found: varints written a byte at a time
-into a line that the reader polls are a guess.
+less than half of the gap.
+
+## Why small messages on a node became slower
+
+Over the same commits, 8 ranks on a quiet machine lost 20% on an 8 B allreduce and 10% on 1,000 sends, and the round trip went from 0.42 to 0.98 µs.
+The first guess was varints written a byte at a time into a line that the reader polls. `perf annotate` and Callgrind showed two other causes.
+
+1. **A load from the ring.** The sender wrote a record and then or-ed the haste into its first byte. That reads the line which the receiver polls, and the one instruction
+   took 6% of a two-rank allreduce's samples. The haste is now stored with the kind.
+2. **Calls that were not inlined.** The head's coding and the matcher's first look had each become a function. They are now always inlined.
+
+Microseconds a call on two ranks, on a 32-core machine with a load of 36 to 55. Each of 38 runs of each build, taken in turn, gives the median of twenty 3 ms samples.
+The table has the median, the quartiles and the worst of those runs.
+
+| | Allreduce, 8 B | 1,000 sends of 64 B | Round trip, 8 B |
+|---|---|---|---|
+| 0.3.0 | 0.827 (0.796 to 0.863), 0.96 | 624 (603 to 635), 714 | 0.94 (0.92 to 1.00), 1.11 |
+| Before | 0.907 (0.879 to 0.940), 1.02 | 655 (633 to 668), 745 | 0.97 (0.94 to 1.00), 1.10 |
+| No load from the ring | 0.877 (0.838 to 0.903), 1.02 | 645 (625 to 677), 824 | 0.98 (0.94 to 1.01), 1.07 |
+| And inlined | 0.839 (0.806 to 0.869), 0.96 | 629 (602 to 644), 737 | 0.96 (0.94 to 0.99), 1.08 |
+
+**The round trip had not doubled.** Every build's best run took 0.47 to 0.52 µs and its median about 0.96, so three runs had compared the two modes and not the two builds.
+
+Three more series ran while the ranks had to share their cores, and an allreduce's median was up to 200 µs. In them today's code was mostly behind 0.3.0, by more than above,
+but the quartiles overlap. On 8 ranks the medians for 1,000 sends were, in the table's order, 853, 957, 963 and 908 µs, and 1,730, 1,880, 1,860 and 2,000.
+On two they were 799, 882, 1,040 and 939. Eight ranks on a quiet machine were not timed again.
+
+Instructions on a rank whose peer's message has already come:
+
+| | Allreduce | A receive and a send | `MPI_Irecv`, `MPI_Isend` and their wait, with the index built |
+|---|---|---|---|
+| 0.3.0 | 3,665 | 2,343 | 3,191 |
+| No load from the ring | 4,194 | 2,666 | 4,049 |
+| And inlined | 4,178 | 2,584 | 3,797 |
+
+The allreduce's count varies with how often it has to wake its peer. What remains is spread thinly:
+
+| Suspect | Finding |
+|---|---|
+| Binding | None: a rank of one thread has the same allowed cores in both |
+| Varints | About 160 instructions to write and read a head, before inlining. Kept, for the bytes that they save between nodes |
+| The index | About 350 a message, but only once a search has passed eight entries |
+| The lock, and the test for a fence | About 15 a call. A node at home has no fence |
+| The profiler's counters | 11 a send |
+
+Counting also showed that every rank crashed under Valgrind, which 0.3.0's did not. Asking rustix for the page size follows the kernel's pointer to the vDSO,
+and Valgrind has unmapped that.
