@@ -66,6 +66,30 @@ the middle nodes to stop their rows was rejected for the same reason: every midd
 
 The path did not get shorter: its crates, tests included, went from 8,300 lines to 9,050.
 
+## Against 0.3.0
+
+On a crowded machine the forwarder gave 3.3 and 0.9 M a second for `one-relay-full`, and 8.9% of `bulk-1g`'s packets overflowed, so we could not tell whether the rewrite had slowed the relays.
+`bench/relays one-relay-full bulk-1g` then ran on release builds of `24a86b7` (0.3.0) and `75feef8` in turn, three times each, on an idle machine of 32 AMD EPYC virtual cores.
+
+| | 0.3.0 | The forwarder | Medians |
+|---|---|---|---|
+| `one-relay-full`, M a second | 2.98, 3.13, 2.97 | 2.97, 3.12, 3.21 | +5%, within 0.3.0's range |
+| Wide-area bytes a byte | 1.22 in each | 1.16 in each | -5% |
+| Its p50, s | 1.88, 1.58, 1.89 | 2.12, 2.09, 1.76 | +11% |
+| Its p99, s | 2.40, 2.22, 2.42 | 2.76, 2.69, 2.41 | +12% |
+| `bulk-1g`, Gbit/s | 0.88 in each | 0.89, 0.89, 0.88 | +1% |
+| Small messages' p50 beside it, ms | 32.0, 32.2, 32.1 | 32.6, 32.7, 32.8 | +2% |
+| Their p99, ms | 37.1, 37.1, 37.2 | 39.0, 38.3, 38.3 | +3% |
+| Their p99.9, ms | 37.6, 37.5, 38.3 | 40.1, 39.0, 39.3 | +5% |
+| Packets that overflowed, % | 0.9, 0.8, 1.0 | 6.9, 7.7, 6.4 | nearly 8 times |
+
+Neither rate got worse, and 0.3.0's agree with its published 3.2, 3.1 and 3.9 M and 0.88 Gbit/s but for the one fast run. Two things got more than 5% worse:
+
+- **The overflow is real, and was not the crowded machine's doing.** Streams now use nine links, and each starts at 400 Mbit/s on a path of 1 Gbit/s. That is a guess: the count covers the whole run, and we did not look at when the packets were lost.
+- **Messages wait longer in `one-relay-full`.** It offers 5 M a second, so its latency is the senders' backlog. Why that rose at the same rate was not traced.
+
+Each commit ran its own load generator. The new one sends deferred frames and handles them in batches, so the rows compare whole paths and not relays alone. No other case was repeated.
+
 ## Parity for transfers
 
 A move's bytes on the wire were 1.08 to 1.17 of its coded bytes. Headers alone are 1.045, and two rows of parity in 128 already pass 1.06. Streams that have flowed for half a second now get none at under 0.3% loss,

@@ -44,6 +44,18 @@ which the agent touches its buffer while the rank runs. Splicing would save 0.05
 program if the agent dies, and the keeper's watch traps each call. The buffer is not kept between snapshots, since it would double each rank's
 memory for good.
 
+`bench/recovery --ranks 4 --memory 500 --rounds 2` then ran three times on an idle machine of 32 AMD EPYC virtual cores. [The manual](../docs/performance/recovery.md#on-the-lab) has each run.
+
+| Seconds | No staging: a development build, loaded machine | Staging: a release build of `75feef8`, idle machine | Aim |
+|---|---|---|---|
+| The job stands still | 1.08 to 1.63 | 0.25 to 0.31 | 0.25 |
+| Until safe | 3.2 to 4.3 | 3.1 to 4.8 | 2.7 |
+| From a death until all ranks run | 7.4 | 6.5 to 6.7 | 6 |
+| Of that, after the node is given up | 2.2 | 1.4 to 1.6 | 1 |
+
+The pause is about a fifth of what it was, but the build and the load changed too, so this does not show what staging gains by itself. The time until safe did not improve, even on the idle machine, and where it goes
+was not traced. A node is given up after about 5 s, so the rollback is what misses the 6 s.
+
 ## Where images are kept
 
 | Store | |
