@@ -119,7 +119,8 @@ Both failures had one cause. A node was paused between a rank's `mkdir` and `rmd
 rank, replayed elsewhere, got `EEXIST` from that `mkdir`. A lost node's leftovers were set aside only if they were regular files. A ten-line program repeats it
 without any race. The rule was `only_a_remote_nodes_own_disk_is_read_only`, which was written for something else.
 
-Three small changes to delivery and the loader followed, none of them for that fault. On 4ea1392, seeds 1 and 3 with `--seconds 60` and seed 11 as above were clean:
+1c0b813 sets directories and links aside too, and that program then passed. So did the two jobs, once each, which proves little, since the pause must hit the instant.
+Those runs were on 4ea1392, which also has three small changes to delivery and the loader. There, seeds 1 and 3 with `--seconds 60` and seed 11 as above were clean:
 5 jobs, 78 faults, 41 resizes done, 9 rollbacks and 304,534 messages.
 
 Small programs that try the manual's limits found three more differences after a move. A temporary file that a static command wrote is absent. `O_TMPFILE`, `mkfifo` and `setxattr` fail in
