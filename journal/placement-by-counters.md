@@ -116,6 +116,4 @@ cost any job with a finished input phase the longest watch. With `--watch 0.05`,
 
 Not built: waits for files, other jobs' load and unequal nodes in the forecast, and going back unasked when a burst turns out slower.
 
-With that mend, MITgcm's coupled case ran for 1,200 model hours in its own layout, with default settings, on a machine at a load of 30 to 50 on 32 cores. `grow` took all seven ranks east with a stall of 0.4 s, and
-forecast 1.30 times. It made 11 steps a second at home and 5.5 to 6.9 in the cloud, in one run. How much of that is the load, its files or its snapshots was not found out. It then lost a relay and a node,
-rolled back in 0.9 s, and came home. 2,194 of its 2,201 files equal stock MPICH's. The other seven are logs of equal length, with timings, host names and the values of handles.
+With that mend `grow` keeps the model whole. [Its one run](../docs/performance/burst.md#mitgcm), on a busy machine, still fell well short of the forecast.
