@@ -59,3 +59,11 @@ at 1,000 machines they are the bound. So frames went straight, until [an agent c
 
 The first p99 within a domain was 37 ms at a light load. Clocks that differ were the guess, so the traffic example now aligns them. That
 left 22 ms. An idle pair has a p99 round trip of 4 ms, and under traffic the host withheld up to 14% of a node's one core, which is the likely rest.
+
+## With snapshots and real memory
+
+[The burst of 2,000 ranks of 50 MB](../docs/performance/machines.md#a-burst-with-snapshots) was rehearsed on 13 and 130 machines. Three things showed only at full size.
+
+- The console ran out of descriptors. It opens a served library once for each rank, where once for each file would do. The machine's hard limit could not be raised, so the second try gave every node the libraries.
+- The plan put the same model's memory at 52 GB in one try and 102 GB in the other. We guess that the first came before all ranks had touched theirs. It does not count compression either, so the forecast stall was twice the real one.
+- Home's copy stayed the one from before the move out for the whole burst of six minutes.
