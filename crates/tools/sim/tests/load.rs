@@ -32,7 +32,7 @@ fn run(load: &Load) -> Vec<Period> {
 
 /// The last period is left out, since the run ends with its datagrams under way.
 fn is_calm_from(periods: &[Period], second: usize) -> bool {
-    periods[2 * second..periods.len() - 1].iter().all(|period| period.p99 <= 20)
+    periods[2 * second..periods.len() - 1].iter().all(|period| period.p99 <= 15)
 }
 
 #[test]
