@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use causeway_mesh::Stream;
+use causeway_mover::Survey;
 use causeway_wire::inquiry::{Answers, Inquiry, NodeQuestion};
 use causeway_wire::local::Question;
 use causeway_wire::{Role, codec};
@@ -43,13 +44,21 @@ pub async fn ask(node: &Node, Inquiry { job, question }: Inquiry) -> Answers {
             let is_moving =
                 process.tag().stopped_for.is_some_and(|attempt| Some(attempt) == resize);
             if process.tag().state.is_some() && !is_moving && !process.has_ended() {
-                asked.push((copy.member, process.ask(question)));
+                asked.push((copy.member, process.pid, process.ask(question)));
             }
         }
     }
-    let wait = async |(member, answer)| match tokio::time::timeout(ANSWER_TIME_MAX, answer).await {
-        Ok(Ok(answer)) => Some((member, answer)),
-        _ => None,
+    let wait = async |(member, pid, answer)| {
+        let answer: Result<Vec<u8>, _> =
+            tokio::time::timeout(ANSWER_TIME_MAX, answer).await.ok()?;
+        let answer = answer.ok()?;
+        if question != Question::Survey {
+            return Some((member, answer));
+        }
+        let mut survey: Survey = codec::decode(&answer).ok()?;
+        survey.coded_bytes =
+            node.mover.coded_bytes(Option::unwrap_or_default(pid), survey.bytes).await;
+        Some((member, codec::encode(&survey)))
     };
     let mut answers: Answers =
         join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect();

@@ -21,6 +21,8 @@ const OBSTACLES_MAX: usize = 8;
 pub struct Survey {
     /// The memory that an image would hold, before zero pages are dropped.
     pub bytes: u64,
+    /// About what a move would send of those. Its agent fills this in for a command, and it is zero otherwise.
+    pub coded_bytes: u64,
     pub needs: Needs,
     /// Why the process cannot move, each as a clause such as "descriptor 7 is a socket".
     pub obstacles: Vec<String>,

@@ -10,6 +10,7 @@ mod baggage;
 mod capture;
 mod chunk;
 mod environment;
+mod estimate;
 mod host;
 mod manifest;
 mod memory;

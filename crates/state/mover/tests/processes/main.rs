@@ -12,7 +12,7 @@ mod verdicts;
 
 use std::process::Command;
 
-use causeway_mover::Source;
+use causeway_mover::{Source, Survey};
 use subject::Subject;
 
 const MOVES: usize = 10;
@@ -43,6 +43,16 @@ async fn survives_moves(source: &str) {
 #[tokio::test]
 async fn memory_of_every_kind_moves() {
     survives_moves("memory.c").await;
+}
+
+#[tokio::test]
+async fn a_sample_foretells_the_coded_size() {
+    let mut subject = Subject::running("mixed.c", &[]);
+    let survey: Survey = causeway_wire::codec::decode(&subject.survey().await.unwrap()).unwrap();
+    let estimate = subject.mover.coded_bytes(subject.pid(), survey.bytes).await;
+    // The noise counts in full, the zeros not at all, and the field for a part.
+    assert!((survey.bytes * 3 / 10..survey.bytes * 6 / 10).contains(&estimate), "{estimate}");
+    subject.finish();
 }
 
 #[tokio::test]
