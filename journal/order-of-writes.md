@@ -48,6 +48,11 @@ Two siblings came out of the tests. The kernel gave `SIGBUS` for a file that ano
 And a store to a page that is already dirty does not change a file's times, so a version in the caches could outlive its contents; home now starts writing a block back before
 it hands it out, which makes the next store fault.
 
+That does nothing on two file systems. A tmpfs writes no page back, and maps a page writable at the first read, so its files now get no version in the caches and are read as
+changing ones are. Watching them for writers with inotify would have kept the caches, but a directory that many home nodes share is never a tmpfs. An overlay accepts
+`sync_file_range` and ignores it, because the pages belong to the file beneath; it does pass `fdatasync` on. The tmpfs was a documented limit. The overlay, which is any container's
+root, was found only by looking for its siblings.
+
 ## A file's identity
 
 gfortran and HDF5 know an open file by its device and inode numbers. FUSE lets a mount choose the second and not the first, and even two NFS clients at home

@@ -82,6 +82,26 @@ fn a_store_to_a_mapping_is_seen_after_a_barrier() {
     holds("watched_mapping");
 }
 
+#[test]
+fn a_store_is_seen_on_file_systems_that_write_no_pages_back() {
+    let lab = lab_with_program();
+    for mount in ["tmpfs", "overlay -o lowerdir=lower,upperdir=upper,workdir=work"] {
+        lab.write(
+            "script",
+            &format!(
+                "mkdir -p lower upper work top; mount -t {mount} none top; cd top
+                 causeway run --on east:2,home:1 -n 3 ../order stores_without_faults; umount -l ."
+            ),
+        );
+        let finished = lab.exec("home-0", "sh script");
+        assert_eq!(
+            finished.stdout, "stores_without_faults holds\n",
+            "{mount}: {}",
+            finished.stderr
+        );
+    }
+}
+
 /// Runs a case beside a good checkpoint on a small disk, and then prints that file. Only home's
 /// node has that disk, so the job is started there.
 fn on_small_disk(lab: &Lab, megabytes: u32, case: &str, input: &str) -> Process {

@@ -238,6 +238,19 @@ static void watched_mapping(void) {
     }
 }
 
+/* The last rank stores to a page that it has read, and so need not fault again. The others read the file or map it. */
+static void stores_without_faults(void) {
+    if (rank == 0) put("stored", "", 1);
+    meet();
+    int writes = rank == size - 1, file = open("stored", writes ? O_RDWR : O_RDONLY);
+    volatile char *byte = rank == 0 ? NULL : mmap(NULL, 1, PROT_READ | (writes ? PROT_WRITE : 0), MAP_SHARED, file, 0);
+    for (char value = 1, found; value <= 4; value++, meet()) {
+        if (writes) *byte += 1;
+        let_files_age();
+        REQUIRE(pread(file, &found, 1, 0) == 1 && found == value && (!byte || *byte == value));
+    }
+}
+
 static char state[3 << 20];
 
 /* Rank 0 checks its writes but not its close, as gfortran does, and rank 1 trusts its word. */
@@ -292,7 +305,7 @@ int main(int argc, char **argv) {
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
         CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims), CASE(taken),
-        CASE(renamed_directory), CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
+        CASE(renamed_directory), CASE(stores_without_faults), CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

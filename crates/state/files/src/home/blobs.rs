@@ -34,7 +34,7 @@ impl Blobs {
     /// Offers a file's present contents, unless they could still change without its times changing.
     pub fn offer(&self, file: &Arc<File>, stat: Stat) -> Option<Arc<Blob>> {
         let id = BlobId(blake3::keyed_hash(&self.secret, &codec::encode(&stat.version())).into());
-        (stat.has_settled() && stat.size > 0).then(|| {
+        (stat.has_settled() && stat.size > 0 && Paging::of(file) != Paging::Never).then(|| {
             // A write sets the times first, and may go on for long. This waits for the lock that it holds.
             let _ = rustix::fs::seek(file, SeekFrom::Data(stat.size - 1));
             self.insert(Blob { id, file: file.clone(), stat })
@@ -68,7 +68,7 @@ impl Blobs {
         tracing::debug!("block {} of inode {} leaves home", key.index, blob.stat.inode);
         let offset = key.index.checked_mul(BLOCK_BYTES)?;
         let mut block = vec![0; blob.stat.size.checked_sub(offset)?.min(BLOCK_BYTES) as usize];
-        expose_stores(&blob.file, offset);
+        expose_stores(&blob.file, offset).ok()?;
         blob.file.read_exact_at(&mut block, offset).ok()?;
         let now = Stat::from(&blob.file.metadata().ok()?);
         // Deleting a file, as a linker does before it writes a new one, changes only its change time.
@@ -78,11 +78,36 @@ impl Blobs {
     }
 }
 
+/// How a file system can be made to write a mapping's pages back.
+#[derive(PartialEq)]
+enum Paging {
+    ByRange,
+    /// An overlay has no pages of its own, and passes only `fsync` on to the file that has them.
+    ByFile,
+    /// The pages are the file. A store never has to fault, so no version can vouch for its contents.
+    Never,
+}
+
+impl Paging {
+    fn of(file: &File) -> Self {
+        const RAMFS_MAGIC: i64 = 0x8584_58f6;
+        match rustix::fs::fstatfs(file).map(|system| system.f_type) {
+            Ok(libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC | RAMFS_MAGIC) => Self::Never,
+            Ok(libc::OVERLAYFS_SUPER_MAGIC) => Self::ByFile,
+            _ => Self::ByRange,
+        }
+    }
+}
+
 /// Of the stores to a shared mapping, only the first to a clean page changes the file's times. Starting to
 /// write the block's pages back makes them clean, so that the next store makes a new version.
 #[allow(unsafe_code)]
-fn expose_stores(file: &File, offset: u64) {
+fn expose_stores(file: &File, offset: u64) -> io::Result<()> {
+    if Paging::of(file) == Paging::ByFile {
+        return file.sync_data();
+    }
     let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
     // SAFETY: the call takes no pointer.
     unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, BLOCK_BYTES as i64, how) };
+    Ok(())
 }

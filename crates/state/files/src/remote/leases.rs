@@ -146,12 +146,13 @@ impl Volume {
                 self.look(number, lease.handle, self.asking()).await;
             }
             let mapped = self.while_held(number, lease, |inode, is_mapped| {
-                inode.knowledge.as_ref().filter(|_| is_mapped).map(|known| known.stat.version())
+                inode.knowledge.as_ref().filter(|_| is_mapped).map(|known| known.blob)
             });
-            if let Some(version) = mapped.flatten().filter(|&version| Some(version) != paged) {
+            // Equal times prove nothing without a blob: a store through a mapping may leave them.
+            if let Some(blob) = mapped.flatten().filter(|&blob| blob.is_none() || blob != paged) {
                 let volume = self.clone();
                 let _ = tokio::task::spawn_blocking(move || volume.drop_pages(number)).await;
-                paged = Some(version);
+                paged = blob;
                 self.while_held(number, lease, |inode, _| inode.leasing.covers_pages = true);
                 self.count_mappings(&mut self.state());
             }
