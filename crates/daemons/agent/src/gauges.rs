@@ -11,8 +11,8 @@ use causeway_wire::{NodeId, codec};
 use futures::future::join_all;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::agent::Agent;
 use crate::inquiry;
-use crate::node::Node;
 
 /// Any local user may scrape, and must not keep the ranks busy with it.
 const READING_GAP: Duration = Duration::from_millis(500);
@@ -25,11 +25,11 @@ const STUCK_AFTER: Duration = Duration::from_secs(5);
 pub struct Gauges(mpsc::UnboundedSender<oneshot::Sender<Metrics>>);
 
 impl Gauges {
-    pub(crate) fn start(node: Rc<Node>) -> Self {
+    pub(crate) fn start(agent: Rc<Agent>) -> Self {
         let (sender, mut readers) = mpsc::unbounded_channel::<oneshot::Sender<Metrics>>();
         tokio::task::spawn_local(async move {
             while let Some(first) = readers.recv().await {
-                let metrics = measure(&node).await;
+                let metrics = measure(&agent).await;
                 let others = std::iter::from_fn(|| readers.try_recv().ok());
                 others.chain([first]).for_each(|reader| drop(reader.send(metrics.clone())));
                 tokio::time::sleep(READING_GAP).await;
@@ -45,9 +45,10 @@ impl Gauges {
     }
 }
 
-async fn measure(node: &Node) -> Metrics {
+async fn measure(agent: &Agent) -> Metrics {
+    let node = &agent.node;
     let jobs = node.follower.jobs().borrow().clone().unwrap_or_default();
-    let ask = |&job| inquiry::ask(node, Inquiry { job, question: Question::Waits });
+    let ask = |&job| inquiry::ask(agent, Inquiry { job, question: Question::Waits });
     let mut metrics = Metrics::default();
     for (job, answers) in jobs.values().zip(join_all(jobs.keys().map(ask)).await) {
         add_job(&mut metrics, job, node.follower.node(), answers);

@@ -11,14 +11,15 @@ use causeway_wire::local::Question;
 use causeway_wire::{Role, codec};
 use futures::future::join_all;
 
+use crate::agent::Agent;
 use crate::node::Node;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
-pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
+pub async fn serve(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask about ranks", stream.peer());
     let (mut reader, mut writer) = stream.messages();
-    Ok(writer.send(&ask(&node, reader.expect().await?).await).await?)
+    Ok(writer.send(&ask(&agent, reader.expect().await?).await).await?)
 }
 
 pub async fn serve_node(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
@@ -33,9 +34,9 @@ pub async fn serve_node(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
     Ok(writer.send(&answer).await?)
 }
 
-pub async fn ask(node: &Node, Inquiry { job, question }: Inquiry) -> Answers {
+pub async fn ask(agent: &Agent, Inquiry { job, question }: Inquiry) -> Answers {
     let mut asked = Vec::new();
-    if let Some(job) = node.find(job) {
+    if let Some(job) = agent.find(job) {
         job.touch();
         let replica = job.replica.borrow().clone();
         let resize = replica.as_ref().and_then(|replica| Some(replica.attempt()?.id));
@@ -57,12 +58,12 @@ pub async fn ask(node: &Node, Inquiry { job, question }: Inquiry) -> Answers {
         }
         let mut survey: Survey = codec::decode(&answer).ok()?;
         survey.coded_bytes =
-            node.mover.coded_bytes(Option::unwrap_or_default(pid), survey.bytes).await;
+            agent.node.mover.coded_bytes(Option::unwrap_or_default(pid), survey.bytes).await;
         Some((member, codec::encode(&survey)))
     };
     let mut answers: Answers =
         join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect();
-    if let Some(job) = node.find(job).filter(|_| question == Question::Survey) {
+    if let Some(job) = agent.find(job).filter(|_| question == Question::Survey) {
         job.add_ties(&mut answers);
     }
     answers

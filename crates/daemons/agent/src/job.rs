@@ -1,5 +1,20 @@
 //! One job on this node: its processes, kept in step with the job's log.
 
+mod copying;
+mod fence;
+mod launch;
+mod leases;
+mod mount;
+mod moving;
+mod process;
+mod rank;
+mod recovery;
+mod setting;
+mod terminal;
+mod turns;
+mod view;
+mod watching;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -12,15 +27,19 @@ use causeway_wire::JobId;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::leases::WatchlistVersion;
-use crate::mount::Mount;
-use crate::moving::Move;
+pub use self::copying::ended;
+use self::leases::WatchlistVersion;
+use self::mount::Mount;
+use self::moving::Move;
+use self::process::Process;
+pub use self::process::recall_bookmarks;
+pub use self::rank::keys;
+use self::recovery::Recovery;
+use self::setting::Setting;
+use self::terminal::Terminal;
+pub use self::turns::SERVICE as TURN_SERVICE;
 use crate::node::Node;
-use crate::process::Process;
-use crate::recovery::Recovery;
-use crate::setting::Setting;
 use crate::state::Kept;
-use crate::terminal::Terminal;
 
 /// How often to repeat what nothing confirms at once: a release, or a look at a silent console.
 const REPEAT_DELAY: Duration = Duration::from_millis(100);

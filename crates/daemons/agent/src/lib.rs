@@ -4,32 +4,31 @@
 //! [`causeway_membership::review`] compare them with the job's log, and does what that says. All of
 //! it runs on one thread. It may be killed at any time: its ranks stay with their keepers, and its
 //! successor finds them there.
+//!
+//! Each layer uses only those below it:
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `daemon` | The start, and the loop that hands out events |
+//! | `services`, `inquiry`, `gauges` | Connections from outside, each passed to the job that it names |
+//! | `agent` | The table of jobs |
+//! | `job` | One job's processes, files and streams, for one timeline |
+//! | `node` | What all jobs share: the mesh, the switch, the disk and the snapshots' images |
 
+mod agent;
 pub mod console;
 pub mod consoles;
-mod copying;
-mod cores;
-mod fence;
+mod daemon;
 mod gauges;
-mod images;
 mod inquiry;
 mod job;
-mod launch;
-mod leases;
-mod mount;
-mod moving;
 mod node;
-mod process;
-mod rank;
-mod recovery;
-mod setting;
+mod services;
 mod state;
 mod switch;
-mod terminal;
-mod turns;
-mod view;
-mod watching;
+mod unfinished;
 
+pub use daemon::run;
 pub use gauges::Gauges;
-pub use node::{Options, run};
+pub use node::Options;
 pub use state::default_library_directory;

@@ -1,30 +1,23 @@
 //! This node's part in a move, as a source and as a target.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ffi::OsString;
-use std::io;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
-use causeway_mover::{Arrivals, Passage, Refusal, Restorer, Served, Staged, Target};
-use causeway_program_store::Shown;
-use causeway_wire::{AttemptId, Change, HostId, JobId, Lane, MemberId};
+use causeway_mover::{Arrivals, Baggage, Passage, Refusal, Staged};
+use causeway_wire::{AttemptId, Change, Lane, MemberId};
 use futures::future::{try_join, try_join_all};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::copying::{Original, Unfinished, ended};
 use crate::job::LocalJob;
-use crate::node::Node;
-use crate::turns::Turn;
-
-/// How long a target waits to hear of an attempt from the log, once a source has spoken of it.
-pub const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
+use crate::job::copying::Original;
+use crate::job::turns::Turn;
+use crate::unfinished::Unfinished;
 
 /// By then the streams of an attempt have ended.
 const TRIM_DELAY: Duration = Duration::from_millis(500);
@@ -148,6 +141,23 @@ impl LocalJob {
             .map(|moving| moving.ledger.clone())
     }
 
+    /// Waits until this node has begun its part, and gives what arrives in it. The receiver closes when the attempt ends.
+    pub async fn arrivals(
+        &self,
+        attempt: AttemptId,
+    ) -> (Arc<Arrivals>, watch::Receiver<BTreeSet<MemberId>>) {
+        let ledger = self.until(|| self.ledger(attempt)).await;
+        (ledger.arrivals.clone(), ledger.arrived.subscribe())
+    }
+
+    pub fn note_arrival(&self, passage: Passage, baggage: Baggage) {
+        if let Some(ledger) = self.ledger(passage.attempt) {
+            let copy = CopyId { member: passage.member, made_by: passage.attempt };
+            self.with_process(copy, |process| process.baggage = Some(baggage));
+            ledger.arrived.send_modify(|arrived| _ = arrived.insert(passage.member));
+        }
+    }
+
     pub fn end_of_turn(&self, attempt: AttemptId) -> Option<impl Future<Output = ()> + use<>> {
         Some(self.ledger(attempt)?.turn.end())
     }
@@ -189,102 +199,4 @@ impl causeway_mover::Turn for Original<'_> {
     fn pass_on(&self) {
         self.job.ledger(self.attempt).inspect(|ledger| ledger.turn.count_sent());
     }
-}
-
-/// This node, as one source sees it.
-struct Arriving {
-    node: Rc<Node>,
-    source: HostId,
-    /// It closes when the attempt ends here.
-    admitted: SetOnce<watch::Receiver<BTreeSet<MemberId>>>,
-}
-
-impl Arriving {
-    /// The job, if its log has this source sending this rank here in an attempt that is still open.
-    async fn expected(&self, passage: Passage) -> Result<Rc<LocalJob>, String> {
-        let heard = async {
-            let local = self.node.wait_for(passage.job).await;
-            let begun = |job: &causeway_membership::Job| {
-                job.decided() >= passage.attempt
-                    || job.attempt().is_some_and(|open| open.id == passage.attempt)
-            };
-            (local.replica_when(begun).await, local)
-        };
-        let (job, local) = tokio::time::timeout(LOG_DELAY_MAX, heard)
-            .await
-            .map_err(|_| "the target has not heard of the move")?;
-        let open = job.attempt().filter(|open| open.id == passage.attempt && !open.is_decided());
-        let planned = open.is_some_and(|open| match &open.resize.change {
-            Change::Move(moves) => moves.contains(&(passage.member, self.node.follower.node())),
-            _ => false,
-        });
-        let from_its_node = job.seat(passage.member).is_some_and(|seat| seat.node.0 == self.source);
-        if planned && from_its_node {
-            Ok(local)
-        } else {
-            Err("the target expects no such move".into())
-        }
-    }
-}
-
-impl Target for Arriving {
-    async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String> {
-        let job = self.expected(passage).await?;
-        job.ready_for(passage.member).await?;
-        // This node begins its own part once its outgoing ranks can be surveyed.
-        let decided = job.replica_when(|job| job.decided() >= passage.attempt);
-        let ledger = tokio::select! {
-            ledger = job.until(|| job.ledger(passage.attempt)) => ledger,
-            _ = decided => return Err("the target expects no such move".into()),
-        };
-        let _ = self.admitted.set(ledger.arrived.subscribe());
-        Ok(ledger.arrivals.clone())
-    }
-
-    async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()> {
-        let job = self.expected(passage).await.map_err(io::Error::other)?;
-        let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        job.start_restorer(copy, passage.attempt, restorer).await
-    }
-
-    async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
-        let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        self.expected(passage).await?.take_note(copy, &note)
-    }
-
-    fn serves(&self, job: JobId, path: &Path) -> bool {
-        self.node.find(job).is_some_and(|job| job.serves(path))
-    }
-
-    async fn look_in_view(
-        &self,
-        job: JobId,
-        paths: Vec<OsString>,
-    ) -> io::Result<HashMap<OsString, Shown>> {
-        self.node.find(job).ok_or_else(ended)?.look_in_view(paths).await
-    }
-}
-
-/// Answers one stream from a source, until its attempt is decided at the latest.
-pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
-    let target = Arriving { node: node.clone(), source: stream.peer(), admitted: SetOnce::new() };
-    // The source of this rank, or of one whose pages it waits for, may have died.
-    let abandoned = async {
-        let mut arrived = target.admitted.wait().await.clone();
-        while arrived.changed().await.is_ok() {}
-    };
-    let served = tokio::select! {
-        served = node.mover.serve(&target, stream) => served?,
-        () = abandoned => return Ok(()),
-    };
-    // The source reports a failure, with its cause.
-    if let Served::Arrived(passage, baggage) = served
-        && let Some(job) = node.find(passage.job)
-        && let Some(ledger) = job.ledger(passage.attempt)
-    {
-        let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        job.with_process(copy, |process| process.baggage = Some(baggage));
-        ledger.arrived.send_modify(|arrived| _ = arrived.insert(passage.member));
-    }
-    Ok(())
 }

@@ -16,8 +16,8 @@ use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use causeway_wire::{MemberId, Seat};
 
 use crate::job::LocalJob;
-use crate::process::{Process, Tag};
-use crate::setting::Setting;
+use crate::job::process::{Process, Tag};
+use crate::job::setting::Setting;
 
 /// The member that gets the `run` command's standard input.
 const READER: MemberId = MemberId(0);

@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use causeway_membership::{CopyId, Job};
 use causeway_mesh::{MessageReader, Reach};
 use causeway_wire::local::{Notice, Question, RankState, Stage, Ticket, ToAgent, ToRank, Welcome};
@@ -21,8 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::job::LocalJob;
-use crate::node::Node;
-use crate::process::Process;
+use crate::job::process::Process;
 
 /// Up to this many, telling each rank of each arrival costs less than starting them does.
 const NEIGHBOURS_TOLD_AT_ONCE: usize = 16;
@@ -159,6 +158,28 @@ impl LocalJob {
         }
     }
 
+    /// Serves a rank's connection, from after its hello.
+    pub async fn serve_rank(
+        self: &Rc<Self>,
+        (ticket, state): (Ticket, RankState),
+        reader: MessageReader<ToAgent, OwnedReadHalf>,
+        mut writer: OwnedWriteHalf,
+    ) -> anyhow::Result<()> {
+        let caller = writer.as_ref().peer_cred()?.pid();
+        let refused = || format!("refused member {} of job {}", ticket.member, ticket.job);
+        let mut turn_away = async |answer| Ok(writer.write_all(&codec::frame(&answer)).await?);
+        self.replica().await;
+        let copy = match self.until(|| self.identify(&ticket, caller)).await {
+            Identity::Rank(copy) => copy,
+            Identity::Taken => return turn_away(ToRank::Taken).await,
+            Identity::Orphan => return turn_away(ToRank::Orphaned).await,
+        };
+        self.with_process(copy, |process| process.retag(|tag| tag.holder = caller));
+        self.welcome(&self.replica().await, copy, state, writer).with_context(refused)?;
+        self.converse(copy, reader).await;
+        Ok(())
+    }
+
     /// Says who holds a ticket, unless it is too early to tell.
     fn identify(&self, ticket: &Ticket, caller: Option<i32>) -> Option<Identity> {
         let processes = self.processes.borrow();
@@ -233,7 +254,11 @@ impl LocalJob {
         Ok(())
     }
 
-    async fn converse(&self, copy: CopyId, mut reader: MessageReader<ToAgent, OwnedReadHalf>) {
+    async fn converse(
+        self: &Rc<Self>,
+        copy: CopyId,
+        mut reader: MessageReader<ToAgent, OwnedReadHalf>,
+    ) {
         while let Ok(message) = reader.expect().await {
             if lets_others_go_on(&message) && !self.changes_so_far().settled().await {
                 continue;
@@ -242,7 +267,7 @@ impl LocalJob {
                 ToAgent::Key(request) => self.fetch_key(copy.member, request),
                 ToAgent::Cores(_) => {
                     self.with_process(copy, |process| process.hear(message));
-                    self.node.deal_cores();
+                    self.node.demand_changed.notify_one();
                 }
                 message => _ = self.with_process(copy, |process| process.hear(message)),
             }
@@ -263,29 +288,6 @@ fn lets_others_go_on(message: &ToAgent) -> bool {
         }
         _ => false,
     }
-}
-
-/// Serves one connection from a rank.
-pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
-    let caller = stream.peer_cred()?.pid();
-    let (reader, mut writer) = stream.into_split();
-    let mut reader = MessageReader::new(reader);
-    let ToAgent::Hello { ticket, state } = reader.expect().await? else {
-        bail!("a rank did not say hello")
-    };
-    let refused = || format!("refused member {} of job {}", ticket.member, ticket.job);
-    let mut turn_away = async |answer| Ok(writer.write_all(&codec::frame(&answer)).await?);
-    let Some(local) = node.find(ticket.job) else { return turn_away(ToRank::Orphaned).await };
-    local.replica().await;
-    let copy = match local.until(|| local.identify(&ticket, caller)).await {
-        Identity::Rank(copy) => copy,
-        Identity::Taken => return turn_away(ToRank::Taken).await,
-        Identity::Orphan => return turn_away(ToRank::Orphaned).await,
-    };
-    local.with_process(copy, |process| process.retag(|tag| tag.holder = caller));
-    local.welcome(&local.replica().await, copy, state, writer).with_context(refused)?;
-    local.converse(copy, reader).await;
-    Ok(())
 }
 
 async fn write(

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::console::ToConsole;
 use crate::job::LocalJob;
-use crate::rank::Link;
+use crate::job::rank::Link;
 use crate::state::{Kept, State};
 
 /// How long a starting agent waits for its keepers' tags. They renew lost sockets in a tenth of it.
@@ -243,7 +243,7 @@ impl LocalJob {
             _ => process.end(Exit::Vanished),
         });
         if ends {
-            self.node.deal_cores();
+            self.node.demand_changed.notify_one();
         }
     }
 }

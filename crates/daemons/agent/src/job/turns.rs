@@ -6,14 +6,11 @@
 //! Each node waits for the one that is [`SENDERS_MAX`] places before it. Any failure ends the wait.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use causeway_membership::Job;
-use causeway_mesh::{Mesh, Stream};
-use causeway_wire::{AttemptId, Change, JobId, Lane, NodeId};
+use causeway_mesh::Mesh;
+use causeway_wire::{Change, JobId, Lane, NodeId};
 use tokio::sync::{SetOnce, watch};
-
-use crate::node::Node;
 
 /// The asker names an attempt, and the stream ends when this node has passed its turn on.
 pub const SERVICE: &str = "turn";
@@ -71,16 +68,6 @@ fn predecessor(moves: impl Iterator<Item = (NodeId, NodeId)>, own: NodeId) -> Op
     let leaving = moves.filter(|&(source, target)| is_here(source) && !is_here(target));
     let senders = Vec::from_iter(leaving.map(|(source, _)| source).collect::<BTreeSet<_>>());
     Some(senders[senders.binary_search(&own).ok()?.checked_sub(SENDERS_MAX)?])
-}
-
-pub async fn serve(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
-    let (mut asks, _answers) = stream.messages::<(JobId, AttemptId), ()>();
-    if let Some((job, attempt)) = asks.receive().await?
-        && let Some(end) = node.find(job).and_then(|job| job.end_of_turn(attempt))
-    {
-        end.await;
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
 
 use crate::job::LocalJob;
-use crate::setting::Setting;
+use crate::job::setting::Setting;
 
 /// A longer file would push itself out of the mount's cache.
 const WARMED_BYTES_MAX: u64 = 96 << 20;

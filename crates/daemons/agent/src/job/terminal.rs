@@ -11,8 +11,8 @@ use causeway_wire::{HostId, Lane};
 use tokio::sync::mpsc;
 
 use crate::console::{FromConsole, TERMINAL_SERVICE, ToConsole};
-use crate::fence::Changes;
 use crate::job::LocalJob;
+use crate::job::fence::Changes;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 

@@ -9,15 +9,13 @@ use anyhow::{Context, anyhow};
 use causeway_fence::Fence;
 use causeway_files::{MountRequest, SESSION_SERVICE, write_block};
 use causeway_keeper::{EXTRA_DESCRIPTOR, Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
-use causeway_mesh::MessageReader;
 use causeway_wire::Lane;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::job::LocalJob;
-use crate::node::Node;
-use crate::process::Process;
+use crate::job::process::Process;
 use crate::state::Kept;
 
 const SPLICE_BYTES: usize = 256 << 10;
@@ -214,24 +212,19 @@ impl Status {
     }
 }
 
-/// Serves one connection from a mount.
-pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
-    let mut reader = MessageReader::new(stream);
-    let request = reader.expect().await?;
-    let (mut stream, early) = reader.into_parts();
-    let (MountRequest::Session(id)
-    | MountRequest::Block(id, _)
-    | MountRequest::Code(id, _)
-    | MountRequest::Recall(id, _)
-    | MountRequest::Ready(id)) = request;
-    let Some(local) = node.find(id) else { return Ok(()) };
-    let job = local.clone();
-    local.spawn(async move {
-        let console = job.replica().await.console();
+impl LocalJob {
+    /// Serves a connection from the mount. `early` came after its request.
+    pub async fn serve_mount(
+        &self,
+        request: MountRequest,
+        mut stream: UnixStream,
+        early: &[u8],
+    ) -> std::io::Result<()> {
+        let console = self.replica().await.console();
         match request {
             MountRequest::Session(_) => {
-                let mut home = node.mesh.connect(console, SESSION_SERVICE, Lane::Bulk);
-                home.write_all(&early).await?;
+                let mut home = self.node.mesh.connect(console, SESSION_SERVICE, Lane::Bulk);
+                home.write_all(early).await?;
                 tokio::io::copy_bidirectional_with_sizes(
                     &mut stream,
                     &mut home,
@@ -241,19 +234,19 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
                 .await?;
             }
             MountRequest::Block(_, key) => {
-                write_block(stream, node.fetcher.fetch(console, key).await).await?;
+                write_block(stream, self.node.fetcher.fetch(console, key).await).await?;
             }
             MountRequest::Code(_, cargo) => {
-                let landed = node.warehouse.land(&node.fetcher, console, &cargo).await;
+                let landed = self.node.warehouse.land(&self.node.fetcher, console, &cargo).await;
                 causeway_mesh::MessageWriter::new(stream).send(&landed.ok()).await?;
             }
             MountRequest::Recall(_, touch) => {
-                job.with_console(async |console| job.recall_lease(console, touch).await).await?;
+                self.with_console(async |console| self.recall_lease(console, touch).await).await?;
                 stream.write_all(&[0]).await?;
             }
             MountRequest::Ready(_) => {
                 let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();
-                job.mount.borrow().iter().for_each(|mount| {
+                self.mount.borrow().iter().for_each(|mount| {
                     mount.status.send_modify(|status| status.syncs = Some(syncs.clone()))
                 });
                 let (mut reader, mut writer) = causeway_mesh::messages(stream);
@@ -263,7 +256,6 @@ pub async fn serve(node: Rc<Node>, stream: UnixStream) -> anyhow::Result<()> {
                 }
             }
         }
-        std::io::Result::Ok(())
-    });
-    Ok(())
+        Ok(())
+    }
 }

@@ -1,6 +1,6 @@
 //! The snapshots' images that this node holds, and how it gets them from other nodes.
 //!
-//! They belong to the node and not to a [`LocalJob`](crate::job::LocalJob), which lasts one timeline.
+//! They belong to the node and not to a job's state here, which lasts one timeline.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,9 +16,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::copying::Unfinished;
-use crate::moving::LOG_DELAY_MAX;
-use crate::node::Node;
+use super::{LOG_DELAY_MAX, Node};
+use crate::unfinished::Unfinished;
 
 pub const SERVICE: &str = "image";
 
@@ -30,6 +29,8 @@ const ROUND_PAUSE: Duration = Duration::from_millis(300);
 pub struct Images {
     held: RefCell<BTreeMap<JobId, BTreeMap<ImageId, Holding>>>,
     changed: Notify,
+    /// Work on an image has ended, which its job must report.
+    pub acquired: Notify,
 }
 
 struct Holding {
@@ -110,7 +111,7 @@ impl Node {
                 holding.progress = progress;
             }
             node.images.changed.notify_waiters();
-            node.find(job).inspect(|local| local.touch());
+            node.images.acquired.notify_one();
         });
         let _work = Some(AbortOnDropHandle::new(task));
         self.images.insert(job, image, Holding { progress: Progress::Working, _work });

@@ -9,7 +9,7 @@ use causeway_wire::{Digest, DomainId, codec};
 use futures::future::try_join_all;
 
 use crate::job::LocalJob;
-use crate::setting::Setting;
+use crate::job::setting::Setting;
 
 /// What ranks write there is their own node's, and travels in their images if it matters.
 const NODES_OWN: [&str; 5] = ["/dev", "/proc", "/sys", "/run", "/tmp"];

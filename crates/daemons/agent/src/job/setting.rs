@@ -13,8 +13,8 @@ use causeway_wire::{DomainId, HostId, Lane};
 
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext};
 use crate::job::LocalJob;
+use crate::job::view::View;
 use crate::state::private_directory;
-use crate::view::View;
 
 /// How a job's ranks start on this node.
 pub struct Setting {

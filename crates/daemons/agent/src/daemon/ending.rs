@@ -12,13 +12,13 @@ use futures::stream::{poll_fn, select_all};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use crate::node::Node;
+use crate::agent::Agent;
 
 /// How far apart the signals to the agent and to a keeper may be heard of, if they are one.
 const SAME_SIGNAL_GAP_MAX: Duration = Duration::from_secs(1);
 
 /// Catches the signals now. The future ends the process, or returns if it cannot.
-pub fn catch(node: &Node) -> io::Result<impl Future<Output = ()>> {
+pub fn catch(agent: &Agent) -> io::Result<impl Future<Output = ()>> {
     let listen = |number| {
         let mut signal = signal(SignalKind::from_raw(number))?;
         Ok(poll_fn(move |context| signal.poll_recv(context)).map(move |()| number))
@@ -31,10 +31,10 @@ pub fn catch(node: &Node) -> io::Result<impl Future<Output = ()>> {
                 continue;
             }
             let earliest = Instant::now() - SAME_SIGNAL_GAP_MAX;
-            if node.has_jobs() {
+            if agent.has_jobs() {
                 sleep(SAME_SIGNAL_GAP_MAX).await;
             }
-            while node.has_jobs() && node.keeper_signalled.get() > Some(earliest) {
+            while agent.has_jobs() && agent.node.keeper_signalled.get() > Some(earliest) {
                 sleep(SAME_SIGNAL_GAP_MAX).await;
             }
             return die_of(number);

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use crate::job::LocalJob;
-use crate::setting::Setting;
+use crate::job::setting::Setting;
 
 /// Besides those that the job names.
 const TEMPORARY_DIRECTORIES: [&str; 2] = ["/tmp", "/dev/shm"];

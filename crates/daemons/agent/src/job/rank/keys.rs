@@ -6,15 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use causeway_cluster::{Cluster, Credentials};
 use causeway_membership::Job;
 use causeway_mesh::Stream;
 use causeway_transport::exporter::Side;
-use causeway_transport::handshake::Tls;
 use causeway_wire::direct::{KeyRequest, KeyScope, Secret};
 use causeway_wire::local::ToRank;
-use causeway_wire::{DomainId, HostId, Lane, MemberId, Role, codec};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use causeway_wire::{HostId, Lane, MemberId, codec};
+use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use crate::job::LocalJob;
@@ -22,12 +20,7 @@ use crate::node::Node;
 
 pub const SERVICE: &str = "key";
 /// A rank has asked again by then, unless its tries are already far apart.
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
-
-pub fn credentials(cluster: &Cluster, domain: DomainId) -> anyhow::Result<Tls> {
-    let domain = cluster.domain(domain).context("the agent's domain is not in the cluster file")?;
-    Tls::new(Credentials::load(cluster, domain, Role::Agent)?)
-}
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
 async fn export(node: &Node, stream: Stream, side: Side, context: &[u8]) -> anyhow::Result<Secret> {
     let peer = stream.peer();
@@ -43,8 +36,11 @@ fn ends(job: &Job, scope: &KeyScope) -> Option<(HostId, HostId)> {
 
 impl LocalJob {
     /// Acts on a rank's request, in the background.
-    pub fn fetch_key(&self, from: MemberId, request: KeyRequest) {
-        let Some(local) = self.node.find(self.id).filter(|_| !self.is_disowned()) else { return };
+    pub fn fetch_key(self: &Rc<Self>, from: MemberId, request: KeyRequest) {
+        if self.is_disowned() {
+            return;
+        }
+        let local = self.clone();
         self.spawn(timeout(HANDSHAKE_TIME_MAX, async move {
             if let Err(error) = local.offer_key(from, request).await {
                 tracing::debug!("{from} gets no direct session to {}: {error:#}", request.to);
@@ -64,6 +60,21 @@ impl LocalJob {
         Ok(())
     }
 
+    /// Answers the sender's agent, which has sent `scope` as the bytes of `context`.
+    pub async fn accept_key(
+        &self,
+        stream: Stream,
+        scope: KeyScope,
+        context: &[u8],
+    ) -> anyhow::Result<()> {
+        let is_allowed =
+            ends(&*self.replica().await, &scope) == Some((stream.peer(), self.node.mesh.id()));
+        ensure!(is_allowed, "{:?} wants a key that does not fit the job: {scope:?}", stream.peer());
+        let secret = export(&self.node, stream, Side::Server, context).await?;
+        self.give_key(scope.request.to, scope, secret);
+        Ok(())
+    }
+
     fn give_key(&self, member: MemberId, scope: KeyScope, secret: Secret) {
         let processes = self.processes.borrow();
         let copies = processes.iter().filter(|(copy, _)| copy.member == member);
@@ -71,21 +82,4 @@ impl LocalJob {
             link.send(ToRank::Key(scope, secret), None);
         }
     }
-}
-
-/// Answers the sender's agent.
-pub async fn serve(node: Rc<Node>, mut stream: Stream) -> anyhow::Result<()> {
-    let accept = async {
-        let mut context = vec![0; stream.read_u8().await?.into()];
-        stream.read_exact(&mut context).await?;
-        let scope: KeyScope = codec::decode(&context)?;
-        let local = node.find(scope.job).context("a key is wanted for a job that is not here")?;
-        let is_allowed =
-            ends(&*local.replica().await, &scope) == Some((stream.peer(), node.mesh.id()));
-        ensure!(is_allowed, "{:?} wants a key that does not fit the job: {scope:?}", stream.peer());
-        let secret = export(&node, stream, Side::Server, &context).await?;
-        local.give_key(scope.request.to, scope, secret);
-        Ok(())
-    };
-    timeout(HANDSHAKE_TIME_MAX, accept).await.context("a handshake for a key took too long")?
 }

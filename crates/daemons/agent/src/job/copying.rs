@@ -12,7 +12,6 @@ use std::rc::Rc;
 
 use causeway_keeper::ToKeeper;
 use causeway_membership::CopyId;
-use causeway_mesh::Stream;
 use causeway_mover::{Baggage, ROLLBACK_VARIABLE, Restorer, Source, Survey};
 use causeway_program_store::Shown;
 use causeway_wire::local::{Question, ToRank};
@@ -21,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::ties::tie;
 use crate::job::LocalJob;
-use crate::process::{Process, Tag};
+use crate::job::process::{Process, Tag};
 
 /// A running rank, as the source of an image.
 pub struct Original<'a> {
@@ -197,24 +196,5 @@ impl LocalJob {
         self.setting
             .get()
             .is_some_and(|setting| setting.served.iter().any(|root| path.starts_with(root)))
-    }
-}
-
-/// Drops what an abandoned transfer has queued, which would otherwise still cross the link.
-pub struct Unfinished(Option<Stream>);
-
-impl Unfinished {
-    pub fn new(stream: &Stream) -> Self {
-        Self(Some(stream.clone()))
-    }
-
-    pub fn finish(mut self) {
-        self.0 = None;
-    }
-}
-
-impl Drop for Unfinished {
-    fn drop(&mut self) {
-        self.0.iter().for_each(Stream::abort);
     }
 }

@@ -9,7 +9,7 @@ use causeway_membership::CopyId;
 use rustix::process::Pid;
 
 use crate::job::LocalJob;
-use crate::process::Process;
+use crate::job::process::Process;
 
 /// How often to look at a fence that is not settled. It is small beside a wide-area round trip.
 const LOOK_PERIOD: Duration = Duration::from_millis(1);

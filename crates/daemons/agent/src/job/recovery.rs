@@ -14,9 +14,9 @@ use causeway_mover::{Arrivals, Passage, Restorer, Survey, Target};
 use causeway_program_store::Shown;
 use causeway_wire::{JobId, MemberId, SnapshotId};
 
-use crate::copying::{Note, Original, tie};
-use crate::images::passage;
 use crate::job::LocalJob;
+use crate::job::copying::{Note, Original, tie};
+use crate::node::images::passage;
 
 /// What one timeline of a job has done here toward snapshots and rollbacks.
 #[derive(Default)]

@@ -1,0 +1,80 @@
+//! The agent's start, and the loop that hands each event to its job.
+
+mod ending;
+
+use std::rc::Rc;
+
+use anyhow::bail;
+use causeway_files::listener::Listener;
+use causeway_mesh::Mesh;
+
+use crate::agent::Agent;
+use crate::node::{Node, Options, images};
+use crate::state::{Kept, State};
+use crate::{Gauges, consoles, inquiry, job, services};
+
+/// Runs an agent until its process is killed, and calls `started` once it is on the mesh. It needs a local runtime.
+pub async fn run(
+    options: Options,
+    started: impl AsyncFnOnce(&Mesh, Gauges) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let state = State::open(&options.state_directory)?;
+    let recalled = job::recall_bookmarks(&state).await?;
+    let agent = Rc::new(Agent::new(Node::start(options, state, recalled).await?));
+    let node = &agent.node;
+    started(&node.mesh, Gauges::start(agent.clone())).await?;
+    node.recover_images().await;
+    for (job, kept) in node.state.keepers()? {
+        match kept {
+            Kept::Rank(copy) => agent.job(job).recover(copy),
+            Kept::Mount => agent.job(job).recover_mount()?,
+        }
+    }
+    let data_path = tokio::spawn(node.switch.clone().pump(node.mesh.clone()));
+    tokio::select! {
+        result = serve(&agent) => result,
+        ended = data_path => bail!("the data path stopped: {ended:?}"),
+        () = ending::catch(&agent)? => bail!("a signal has ended the agent"),
+    }
+}
+
+async fn serve(agent: &Rc<Agent>) -> anyhow::Result<()> {
+    let node = &agent.node;
+    let ranks = Listener::bind(&node.state.rank_socket())?;
+    let mounts = Listener::bind(&node.state.mount_socket())?;
+    causeway_membership_driver::drain::listen(node.follower.clone(), node.mesh.name().into())?;
+    let mut moves = node.mesh.listen(causeway_mover::SERVICE);
+    let mut keys = node.mesh.listen(job::keys::SERVICE);
+    let mut images = node.mesh.listen(images::SERVICE);
+    let mut turns = node.mesh.listen(job::TURN_SERVICE);
+    let mut inquiries = node.mesh.listen(causeway_wire::inquiry::SERVICE);
+    let mut questions = node.mesh.listen(causeway_wire::inquiry::NODE_SERVICE);
+    let mut consoles = node.mesh.listen(consoles::SERVICE);
+    let (mut jobs, mut reach) = (node.follower.jobs(), node.mesh.reach());
+    jobs.mark_changed();
+    loop {
+        tokio::select! {
+            Ok(()) = jobs.changed() => jobs.borrow_and_update().iter().for_each(|jobs| agent.follow(jobs)),
+            Ok(()) = reach.changed() => agent.touch(),
+            () = node.images.acquired.notified() => agent.touch(),
+            () = node.demand_changed.notified() => agent.deal_cores(),
+            stream = ranks.accept() => attend(services::rank(agent.clone(), stream)),
+            stream = mounts.accept() => attend(services::mount(agent.clone(), stream)),
+            stream = moves.accept() => attend(services::arrival::serve(agent.clone(), stream)),
+            stream = keys.accept() => attend(services::key(agent.clone(), stream)),
+            stream = images.accept() => attend(images::serve(node.clone(), stream)),
+            stream = consoles.accept() => attend(consoles::serve(stream)),
+            stream = turns.accept() => attend(services::turn(agent.clone(), stream)),
+            stream = inquiries.accept() => attend(inquiry::serve(agent.clone(), stream)),
+            stream = questions.accept() => attend(inquiry::serve_node(node.clone(), stream)),
+        }
+    }
+}
+
+fn attend(connection: impl Future<Output = anyhow::Result<()>> + 'static) {
+    tokio::task::spawn_local(async {
+        if let Err(error) = connection.await {
+            tracing::info!("{error:#}");
+        }
+    });
+}

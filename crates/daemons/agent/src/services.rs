@@ -1,0 +1,68 @@
+//! Reads enough of each connection to find its job, and passes it on.
+
+pub mod arrival;
+
+use std::rc::Rc;
+
+use anyhow::{Context, bail};
+use causeway_files::MountRequest;
+use causeway_mesh::{MessageReader, Stream};
+use causeway_wire::direct::KeyScope;
+use causeway_wire::local::{ToAgent, ToRank};
+use causeway_wire::{AttemptId, JobId, codec};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::time::timeout;
+
+use crate::agent::Agent;
+use crate::job::keys::HANDSHAKE_TIME_MAX;
+
+pub async fn rank(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
+    let (reader, mut writer) = stream.into_split();
+    let mut reader = MessageReader::new(reader);
+    let ToAgent::Hello { ticket, state } = reader.expect().await? else {
+        bail!("a rank did not say hello")
+    };
+    match agent.find(ticket.job) {
+        Some(job) => job.serve_rank((ticket, state), reader, writer).await,
+        None => Ok(writer.write_all(&codec::frame(&ToRank::Orphaned)).await?),
+    }
+}
+
+pub async fn mount(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
+    let mut reader = MessageReader::new(stream);
+    let request = reader.expect().await?;
+    let (stream, early) = reader.into_parts();
+    let (MountRequest::Session(id)
+    | MountRequest::Block(id, _)
+    | MountRequest::Code(id, _)
+    | MountRequest::Recall(id, _)
+    | MountRequest::Ready(id)) = request;
+    if let Some(job) = agent.find(id) {
+        job.clone().spawn(async move { job.serve_mount(request, stream, &early).await });
+    }
+    Ok(())
+}
+
+/// Another agent wants the key of a direct session.
+pub async fn key(agent: Rc<Agent>, mut stream: Stream) -> anyhow::Result<()> {
+    let accept = async {
+        let mut context = vec![0; stream.read_u8().await?.into()];
+        stream.read_exact(&mut context).await?;
+        let scope: KeyScope = codec::decode(&context)?;
+        let job = agent.find(scope.job).context("a key is wanted for a job that is not here")?;
+        job.accept_key(stream, scope, &context).await
+    };
+    timeout(HANDSHAKE_TIME_MAX, accept).await.context("a handshake for a key took too long")?
+}
+
+/// Another agent waits for this one to have sent its images.
+pub async fn turn(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
+    let (mut asks, _answers) = stream.messages::<(JobId, AttemptId), ()>();
+    if let Some((job, attempt)) = asks.receive().await?
+        && let Some(end) = agent.find(job).and_then(|job| job.end_of_turn(attempt))
+    {
+        end.await;
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! This node as the target of a move.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsString;
+use std::io;
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use causeway_membership::CopyId;
+use causeway_mesh::Stream;
+use causeway_mover::{Arrivals, Passage, Restorer, Served, Target};
+use causeway_program_store::Shown;
+use causeway_wire::{Change, HostId, JobId, MemberId};
+use tokio::sync::{SetOnce, watch};
+
+use crate::agent::Agent;
+use crate::job::{LocalJob, ended};
+use crate::node::LOG_DELAY_MAX;
+
+/// This node, as one source sees it.
+struct Arriving {
+    agent: Rc<Agent>,
+    source: HostId,
+    /// It closes when the attempt ends here.
+    admitted: SetOnce<watch::Receiver<BTreeSet<MemberId>>>,
+}
+
+impl Arriving {
+    /// The job, if its log has this source sending this rank here in an attempt that is still open.
+    async fn expected(&self, passage: Passage) -> Result<Rc<LocalJob>, String> {
+        let heard = async {
+            let local = self.agent.wait_for(passage.job).await;
+            let begun = |job: &causeway_membership::Job| {
+                job.decided() >= passage.attempt
+                    || job.attempt().is_some_and(|open| open.id == passage.attempt)
+            };
+            (local.replica_when(begun).await, local)
+        };
+        let (job, local) = tokio::time::timeout(LOG_DELAY_MAX, heard)
+            .await
+            .map_err(|_| "the target has not heard of the move")?;
+        let open = job.attempt().filter(|open| open.id == passage.attempt && !open.is_decided());
+        let planned = open.is_some_and(|open| match &open.resize.change {
+            Change::Move(moves) => {
+                moves.contains(&(passage.member, self.agent.node.follower.node()))
+            }
+            _ => false,
+        });
+        let from_its_node = job.seat(passage.member).is_some_and(|seat| seat.node.0 == self.source);
+        if planned && from_its_node {
+            Ok(local)
+        } else {
+            Err("the target expects no such move".into())
+        }
+    }
+}
+
+impl Target for Arriving {
+    async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String> {
+        let job = self.expected(passage).await?;
+        job.ready_for(passage.member).await?;
+        // This node begins its own part once its outgoing ranks can be surveyed.
+        let decided = job.replica_when(|job| job.decided() >= passage.attempt);
+        let (arrivals, arrived) = tokio::select! {
+            begun = job.arrivals(passage.attempt) => begun,
+            _ = decided => return Err("the target expects no such move".into()),
+        };
+        let _ = self.admitted.set(arrived);
+        Ok(arrivals)
+    }
+
+    async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()> {
+        let job = self.expected(passage).await.map_err(io::Error::other)?;
+        let copy = CopyId { member: passage.member, made_by: passage.attempt };
+        job.start_restorer(copy, passage.attempt, restorer).await
+    }
+
+    async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
+        let copy = CopyId { member: passage.member, made_by: passage.attempt };
+        self.expected(passage).await?.take_note(copy, &note)
+    }
+
+    fn serves(&self, job: JobId, path: &Path) -> bool {
+        self.agent.find(job).is_some_and(|job| job.serves(path))
+    }
+
+    async fn look_in_view(
+        &self,
+        job: JobId,
+        paths: Vec<OsString>,
+    ) -> io::Result<HashMap<OsString, Shown>> {
+        self.agent.find(job).ok_or_else(ended)?.look_in_view(paths).await
+    }
+}
+
+/// Answers one stream from a source, until its attempt is decided at the latest.
+pub async fn serve(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
+    let target = Arriving { agent: agent.clone(), source: stream.peer(), admitted: SetOnce::new() };
+    // The source of this rank, or of one whose pages it waits for, may have died.
+    let abandoned = async {
+        let mut arrived = target.admitted.wait().await.clone();
+        while arrived.changed().await.is_ok() {}
+    };
+    let served = tokio::select! {
+        served = agent.node.mover.serve(&target, stream) => served?,
+        () = abandoned => return Ok(()),
+    };
+    // The source reports a failure, with its cause.
+    if let Served::Arrived(passage, baggage) = served
+        && let Some(job) = agent.find(passage.job)
+    {
+        job.note_arrival(passage, baggage);
+    }
+    Ok(())
+}
