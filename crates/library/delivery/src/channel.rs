@@ -17,6 +17,7 @@ use crate::ration::Ration;
 const GAPS_MAX: usize = 64;
 
 /// The sending end. It keeps a `T` for each number that is not confirmed.
+#[derive(Clone)]
 pub struct Outgoing<T> {
     kept: VecDeque<T>,
     confirmed: u64,
@@ -32,6 +33,7 @@ pub struct Outgoing<T> {
 }
 
 /// A wait for the next confirmation.
+#[derive(Clone)]
 struct Watch {
     confirmed: u64,
     since: Duration,
@@ -201,6 +203,7 @@ impl<T> Outgoing<T> {
 }
 
 /// The receiving end. It keeps a `T` for each number that came early.
+#[derive(Clone)]
 pub struct Incoming<T> {
     accepted: u64,
     early: BTreeMap<u64, T>,

@@ -32,6 +32,7 @@ pub enum Closed {
     Died,
 }
 
+#[derive(Clone)]
 pub struct Common<B> {
     pub member: MemberId,
     pub settings: RankSettings,

@@ -24,7 +24,7 @@ pub fn cost(bytes: usize) -> u64 {
 }
 
 /// The sender's account.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Allowance {
     given: u64,
     spent: u64,
@@ -52,6 +52,7 @@ impl Allowance {
 }
 
 /// What a receiver has not granted to anyone.
+#[derive(Clone)]
 pub struct Pool {
     size: u64,
     free: u64,
@@ -83,7 +84,7 @@ impl Pool {
 }
 
 /// The receiver's account of one sender.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Grant {
     given: u64,
     told: u64,

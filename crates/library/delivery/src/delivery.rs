@@ -24,6 +24,7 @@ use crate::timers::{MANY_PAIRS, TICKS_A_RARE_VISIT};
 
 /// The driver passes each frame to `on_frame`, calls `transmit` after anything else, calls `unblock`
 /// when the network may have room again, and calls `tick` every [`TICK`](crate::TICK) while `needs_tick`.
+#[derive(Clone)]
 pub struct Delivery<B> {
     pairs: FxHashMap<MemberId, Box<Pair<B>>>,
     placement: Placement,

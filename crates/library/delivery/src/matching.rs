@@ -11,6 +11,7 @@ use crate::read_ahead::{Ahead, ReadAhead};
 const SPARE_BYTES_MAX: usize = 256 << 10;
 const SPARE_OVERHEAD_BYTES: usize = 48;
 
+#[derive(Clone)]
 pub struct Posted<B> {
     pub pattern: Pattern,
     pub buffer: B,
@@ -19,6 +20,7 @@ pub struct Posted<B> {
 }
 
 /// A message that arrived before its receive.
+#[derive(Clone)]
 pub struct Unexpected {
     pub envelope: Envelope,
     pub number: u64,
@@ -26,6 +28,7 @@ pub struct Unexpected {
     pub ahead: Ahead,
 }
 
+#[derive(Clone)]
 pub enum Content {
     Whole(Vec<u8>),
     Announced { payload: Payload, synchronous: bool },
@@ -45,6 +48,7 @@ impl Item for Unexpected {
     }
 }
 
+#[derive(Clone)]
 pub struct Matcher<B> {
     posted: Queue<Posted<B>>,
     /// How many of those are of each [`Kind`].

@@ -146,7 +146,7 @@ pub enum Overrun {
 }
 
 /// The end of a send or a receive.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Completion<B> {
     pub token: Token,
     pub buffer: B,

@@ -79,6 +79,7 @@ pub enum Owed {
     Urgently,
 }
 
+#[derive(Clone)]
 pub struct Pair<B> {
     pub peer: MemberId,
     pub domain: DomainId,

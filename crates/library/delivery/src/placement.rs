@@ -25,7 +25,7 @@ pub enum Whereabouts {
     Undecided,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Placement {
     pub(crate) map: Option<Arc<RankMap>>,
     pub(crate) domain: DomainId,

@@ -58,11 +58,13 @@ struct Ends {
 
 const NO_ENDS: Ends = Ends { front: NONE, back: NONE };
 
+#[derive(Clone)]
 struct Node<T> {
     item: T,
     links: [Ends; ALL + 1],
 }
 
+#[derive(Clone)]
 pub struct Queue<T> {
     nodes: Slab<Node<T>>,
     all: Ends,

@@ -15,7 +15,7 @@ const COST_IN_VAIN: isize = 3;
 /// However many pairs get no answer, each may probe once in this many ticks.
 const TURN_TICKS: isize = 160;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ration {
     probes: isize,
     refilled_at: Duration,

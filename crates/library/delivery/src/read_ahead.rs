@@ -32,6 +32,7 @@ pub enum Ahead {
     Fetched(Kind),
 }
 
+#[derive(Clone)]
 struct Absent {
     envelope: Envelope,
     /// Its key among the unexpected messages.
@@ -44,6 +45,7 @@ impl Item for Absent {
     }
 }
 
+#[derive(Clone)]
 pub struct ReadAhead {
     absent: Queue<Absent>,
     free_units: u64,

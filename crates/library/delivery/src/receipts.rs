@@ -21,7 +21,7 @@ const RECEIPT_MESSAGES: u32 = 64;
 const RECEIPT_AGE: Duration = Duration::from_secs(1);
 
 /// The receipt that a receiver is filling in.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Receipts {
     ranges: Vec<Range<u64>>,
     messages: u32,

@@ -12,6 +12,7 @@ use crate::pair::{CONFIRM_AFTER_RECORDS, Network, Owed, Pair};
 use crate::planted::{Bug, planted};
 
 /// A receive that has matched a message.
+#[derive(Clone)]
 pub struct Matched<B> {
     pub token: Token,
     pub buffer: B,
@@ -36,6 +37,7 @@ impl<B: Buffer> Matched<B> {
 }
 
 /// An announced payload at its receiver.
+#[derive(Clone)]
 pub struct Transfer<B> {
     pub receive: Option<Matched<B>>,
     /// Holds the payload if its first bytes came before its receive. Otherwise it stays empty.

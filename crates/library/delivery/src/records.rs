@@ -17,7 +17,7 @@ pub struct Kept {
     room: u32,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Records {
     pub channel: Outgoing<Kept>,
     bytes: Vec<u8>,

@@ -12,6 +12,7 @@ use crate::planted::{Bug, planted};
 use crate::timeout::Clock;
 
 /// A send that has not completed.
+#[derive(Clone)]
 pub struct Open<B> {
     pub token: Token,
     pub buffer: B,
@@ -19,12 +20,14 @@ pub struct Open<B> {
 }
 
 /// A small message whose send completes when its record is confirmed.
+#[derive(Clone)]
 pub struct Waiting<B> {
     pub number: u64,
     pub envelope: Envelope,
     pub send: Open<B>,
 }
 
+#[derive(Clone)]
 pub enum Source<B> {
     Open(Open<B>),
     /// The send has completed, or timed out.
@@ -38,6 +41,7 @@ impl<B> Source<B> {
 }
 
 /// An announced message.
+#[derive(Clone)]
 pub struct Outbound<B> {
     pub envelope: Envelope,
     pub source: Source<B>,
