@@ -64,6 +64,9 @@ class Job:
             time.sleep(0.01)
         sys.exit(f"the job never printed {text!r}; it ended with {self.lines[-3:]}")
 
+    def is_running(self) -> bool:
+        return self._process.poll() is None
+
     def first_step(self) -> float:
         return self.next_line("step ", seen=0)[0]
 
