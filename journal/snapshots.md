@@ -97,10 +97,23 @@ now waits up to 20 s after such a signal, and a `SIGKILL` still ends it at once.
 of which the job stood still for 10.1 s, and 2.1 GB crossed. Each step with output took 4.5 s in place of 0.2. That looked like the file server's
 fault, and was the model's 110 MB of output through a 0.7 Gbit/s port.
 
-## A spawn leaves a gap
+## Back across spawns
 
-The soak, once it lost nodes under fixed-size jobs, fails with seed 1. Its medley spawns every few steps, each spawn drops the snapshots, and a node went before the next was safe.
-The job ended with the right message and no wrong answer, but it should have lived. The test is unchanged, and still fails.
+At first a spawn, or a spawned world's end, dropped all snapshots, and a new one followed at once. The soak failed with seeds 0, 1 and 2 as soon as it lost nodes under
+fixed-size jobs: its medley spawns every few steps, and a node went before the next snapshot was safe. The job ended with the right message, but it should have lived.
 
-Keeping the older snapshot needs an epoch that takes back spawned worlds, and one that seats a finished world's members again. Restored ranks would also have to pass over the
-epochs between, where today they adopt each one. Neither is built.
+| Way | |
+|---|---|
+| Hold each spawn until a snapshot with the new world is safe | Not built. The children must run to be frozen, so a gap stays, and a spawn would cost seconds |
+| A rollback goes back to the snapshot's members | Built. A spawn now calls for no snapshot at all |
+
+- A rollback is a change of its own kind, `Change::Rollback`, which removes members and seats others again. As a move it could do neither.
+- A restored rank gets the rollback's map and skips the epochs between. Had it adopted them it would have closed its channels to worlds that are alive again.
+  Rollbacks over moves alone skip too, so that there is one path. A history records the skip, and `causeway check` allows only that one.
+- Member, world and program numbers go back as well. Fresh numbers would have been simpler for the log, but the console skips repeated lines by member, and would have printed a child's twice.
+- A snapshot stores no map. The job already keeps every epoch since its oldest snapshot, so the log's format did not change.
+- The answers to spawns are all forgotten. A rank has every answer when it is frozen, and repeats a request that has none. So a rank that waits for a spawn can be frozen,
+  and a snapshot that is due goes before the next spawn. Otherwise a loop of spawns would never leave it a gap.
+
+Reading for this found four more ways to lose a job that spawns: a lost node aborted the spawn in progress, which ends a program with the default error handler; so did a
+reboot of a child's node; a finished child on a lost node counted as a fatal death; and the end of each spawn struck idle holders off the snapshot, and put home's copy off as if it had been a move.

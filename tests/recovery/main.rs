@@ -4,6 +4,7 @@ mod chain;
 mod clouds;
 mod losses;
 mod snapshots;
+mod spawns;
 
 use std::fs;
 

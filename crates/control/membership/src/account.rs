@@ -136,6 +136,7 @@ fn kind_of(change: &Change, is_spawn: bool) -> PhaseKind {
         Change::Join(_) => PhaseKind::Join,
         Change::Leave(_) => PhaseKind::Leave,
         Change::Failure(_) => PhaseKind::Failure,
+        Change::Rollback { .. } => PhaseKind::Rollback,
     }
 }
 

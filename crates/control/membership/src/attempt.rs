@@ -80,6 +80,7 @@ impl Attempt {
             Change::Move(_) => "move",
             Change::Join(_) => "join",
             Change::Leave(_) | Change::Failure(_) => "leave",
+            Change::Rollback { .. } => "rollback",
         }
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, Cause, ConsoleSite, Death, Ending, Job, Leaver, Life, MEMBERS_MAX, NodeEntry, Phase,
-    Protect, Resize, Snapshot, Spawn, Token, Verdict,
+    Protect, Resize, RollbackStep, Snapshot, Spawn, Token, Verdict,
 };
 
 /// A job remembers how this many requests ended.
@@ -128,9 +128,10 @@ impl Job {
                 self.drained = self.drained.next();
                 self.extend_drained();
             }
-            (Event::Retire(world), None) if running => {
+            (Event::Retire(world), None) if running && !self.stands_still() => {
                 let members = self.map().world(*world).map(|seat| seat.member).collect();
                 self.advance(Change::Leave(members))?;
+                self.keep_snapshot_schedule();
             }
             (Event::Departed(epoch), _) if *epoch <= self.drained => self.forget_leavers(*epoch),
             (Event::Died(deaths), _) => self.bury(deaths.iter().cloned().collect())?,
@@ -181,7 +182,7 @@ impl Job {
                 self.next_member = MemberId(self.next_member.0 + seats.len() as u32);
             }
             // A leave has nothing to stage, and saves that round trip.
-            Change::Leave(_) | Change::Failure(_) => phase = Phase::Preparing(None),
+            _ => phase = Phase::Preparing(None),
         }
         self.attempts = self.attempts.next();
         self.attempt = Some(Attempt {
@@ -249,6 +250,7 @@ impl Job {
                 })
             }
             Change::Failure(members) => Some(members.first().copied().unwrap_or_default()),
+            Change::Rollback { .. } => Some(MemberId::default()),
         }
     }
 
@@ -270,7 +272,7 @@ impl Job {
         match &resize.change {
             Change::Move(moves) => copies.extend(moves.iter().map(|&(member, _)| (member, id))),
             Change::Join(seats) => copies.extend(seats.iter().map(|seat| (seat.member, id))),
-            Change::Leave(_) | Change::Failure(_) => {}
+            Change::Leave(_) | Change::Failure(_) | Change::Rollback { .. } => {}
         }
         let offered = Arc::make_mut(&mut self.offered);
         offered.extend(&resize.offer);
@@ -278,6 +280,7 @@ impl Job {
             offered.remove(node);
         }
         if let Some(spawn) = spawn {
+            self.keep_snapshot_schedule();
             self.answer_spawn(spawn.parent, spawn.serial, Ok(self.next_world()));
             self.kept_bytes += Arc::make_mut(&mut self.greetings).extend([spawn.greeting.clone()])
                 + Arc::make_mut(&mut self.spawned_programs).extend(spawn.programs.clone());
@@ -297,7 +300,10 @@ impl Job {
     }
 
     fn settle(&mut self, epoch: Epoch, stall: Option<Duration>) {
-        self.strike_holders(&self.departing_holders());
+        // No snapshot follows a spawn, so the last one's holders are all still needed.
+        if self.attempt.as_ref().is_some_and(|attempt| attempt.spawn.is_none()) {
+            self.strike_holders(&self.departing_holders());
+        }
         self.conclude(Verdict::Done { epoch, stall });
         self.forget_leavers(epoch);
     }
@@ -322,9 +328,6 @@ impl Job {
             let seats = members.iter().filter_map(|&member| before.seat(member));
             Arc::make_mut(&mut self.leavers)
                 .extend(seats.map(|&seat| (seat.member, Leaver { seat, epoch: map.epoch() })));
-        }
-        if !matches!(change, Change::Move(_)) {
-            self.drop_snapshots("the job's ranks changed");
         }
         self.kept_bytes += codec::encode(&change).len();
         self.changes.push(Arc::new(change));
@@ -353,9 +356,11 @@ impl Job {
         Arc::make_mut(&mut self.copies).remove(&member);
     }
 
-    /// Lets go of nodes with no seat and no image. An attempt's sources and targets stay for as long as it does.
+    /// Lets go of nodes with no seat and no image. An attempt's sources and targets stay for as long as it does,
+    /// and the nodes of worlds that a rollback takes back until they have killed those.
     pub(crate) fn prune_hosts(&mut self) {
-        if self.attempt.is_none() {
+        let is_stopping = self.rollback().is_some_and(|it| it.step == RollbackStep::Stopping);
+        if self.attempt.is_none() && !is_stopping {
             let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
             let mut used: Vec<_> = seats.map(|seat| seat.node).collect();
             used.dedup();

@@ -26,7 +26,7 @@ impl Job {
     /// Call this only when no process has or needs an earlier epoch.
     pub(crate) fn forget_history(&mut self) {
         self.tidy();
-        // A rank that is restored needs every epoch since its snapshot.
+        // A rollback needs its snapshot's epoch, and the spawns since.
         let kept = self.snapshots().first().map_or(self.epoch(), |snapshot| snapshot.epoch);
         let count = kept.index() - self.first.epoch().index();
         if let Some(latest) = self.latest.take_if(|latest| latest.epoch() == kept) {
@@ -65,13 +65,16 @@ impl Job {
         }
     }
 
-    /// Drops the programs, greetings and answers that belong to no member. Returns their bytes.
+    /// Drops the programs, greetings and answers that belong to no member, now or in a snapshot.
+    /// Returns their bytes.
     fn forget_spawns(&mut self) -> usize {
         if self.spawns.is_empty() && self.greetings.count() == 0 {
             return 0;
         }
         let map = self.map().clone();
-        let seats = || map.seats().iter().chain(self.leavers.values().map(|leaver| &leaver.seat));
+        let mut unseated = self.seats_in_snapshots();
+        unseated.extend(self.leavers().map(|leaver| leaver.seat));
+        let seats = || map.seats().iter().chain(&unseated);
         let worlds: BTreeSet<_> = seats().map(|seat| seat.world.index()).collect();
         let programs: BTreeSet<_> = seats().map(|seat| seat.program.index()).collect();
         let first_program = self.spec.programs.len();

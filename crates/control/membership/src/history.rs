@@ -66,7 +66,9 @@ impl History {
         for change in &self.changes {
             match &**change {
                 Change::Move(moves) => used.extend(moves.iter().map(|&(_, node)| node)),
-                Change::Join(seats) => used.extend(seats.iter().map(|seat| seat.node)),
+                Change::Join(seats) | Change::Rollback { seats, .. } => {
+                    used.extend(seats.iter().map(|seat| seat.node))
+                }
                 Change::Leave(_) | Change::Failure(_) => {}
             }
         }

@@ -39,6 +39,7 @@ mod registry;
 mod replica;
 mod report;
 mod requester;
+mod rewinding;
 mod snapshot;
 pub mod timing;
 

@@ -3,16 +3,40 @@
 use causeway_wire::local::{MoveWarning, Notice, Offer, Origin, ToRank};
 use causeway_wire::{Change, Epoch, MemberId, RankMap, Seat, WorldId};
 
+use crate::planted::{Bug, planted};
 use crate::{Job, Phase};
 
 impl Job {
     /// The messages that take a rank from the epoch that it has to the current one: its first map if
-    /// it has none, then each change. A joiner gets nothing until it is admitted.
+    /// it has none, or its rollback's if it was restored, and then each change. A joiner gets nothing
+    /// until it is admitted.
     pub fn catch_up(&self, member: MemberId, known: Option<Epoch>) -> Vec<ToRank> {
-        let first = if known.is_none() { self.admission(member) } else { None };
-        let Some(from) = known.or(first.as_ref().map(RankMap::epoch)) else { return Vec::new() };
-        let changes = self.changes_since(from).cloned().map(ToRank::Change);
-        first.map(ToRank::Map).into_iter().chain(changes).collect()
+        let (from, first) = match known {
+            None => match self.admission(member) {
+                Some(map) => (map.epoch(), Some(ToRank::Map(map))),
+                None => return Vec::new(),
+            },
+            Some(known) => match self.rollback_since(known) {
+                Some(map) => (map.epoch(), Some(ToRank::RolledBack(map))),
+                None => (known, None),
+            },
+        };
+        first.into_iter().chain(self.changes_since(from).cloned().map(ToRank::Change)).collect()
+    }
+
+    /// The epoch of the last rollback, if that came after `epoch`.
+    fn rollback_since(&self, epoch: Epoch) -> Option<RankMap> {
+        let changes = self.changes_since(epoch).zip(epoch.0 + 1..);
+        let (_, last) = changes.filter(|(it, _)| matches!(it, Change::Rollback { .. })).last()?;
+        self.map_in(Epoch(last)).filter(|_| !planted(Bug::AdoptAbandonedEpochs))
+    }
+
+    /// An epoch that is not forgotten.
+    pub(crate) fn map_in(&self, epoch: Epoch) -> Option<RankMap> {
+        if epoch == self.epoch() {
+            return Some(RankMap::clone(self.map()));
+        }
+        self.maps().nth(epoch.index().checked_sub(self.first.epoch().index())?)
     }
 
     /// What a rank must know of the protocol. It changes only with the job's version.
@@ -82,19 +106,23 @@ impl Job {
         }
     }
 
+    /// As [`Self::seat`], or the seat that the undecided attempt would give a joiner.
+    pub fn seat_or_joiners(&self, member: MemberId) -> Option<&Seat> {
+        self.seat(member).or_else(|| self.joiners().iter().find(|seat| seat.member == member))
+    }
+
     /// The first epoch that seats a member, of those that are not forgotten.
     fn admission(&self, member: MemberId) -> Option<RankMap> {
         if self.first.seat(member).is_some() {
             return Some(RankMap::clone(&self.first));
         }
-        let count = 1 + self.changes.iter().rposition(|change| match &**change {
+        // A join before a rollback may have given this number to another process.
+        let changes = self.changes.iter().rev();
+        let mut changes = changes.take_while(|it| !matches!(***it, Change::Rollback { .. }));
+        let later = changes.position(|change| match &**change {
             Change::Join(seats) => seats.binary_search_by_key(&member, |seat| seat.member).is_ok(),
             _ => false,
         })?;
-        if count == self.changes.len() {
-            Some(RankMap::clone(self.map()))
-        } else {
-            self.maps().nth(count)
-        }
+        self.map_in(Epoch(self.epoch().0 - later as u32))
     }
 }

@@ -53,6 +53,12 @@ impl<T: Serialize> Numbered<T> {
         items.into_iter().map(add).sum()
     }
 
+    /// Goes back to having held only `count` items. Returns the bytes that it frees.
+    pub fn truncate(&mut self, count: usize) -> usize {
+        self.count = self.count.min(count);
+        self.retain(|number, _| number < count)
+    }
+
     /// Returns the bytes that it frees.
     pub fn retain(&mut self, mut is_wanted: impl FnMut(usize, &T) -> bool) -> usize {
         let forgotten = self.kept.extract_if(.., |&number, item| !is_wanted(number, item));

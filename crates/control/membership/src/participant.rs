@@ -209,7 +209,14 @@ impl Reviewer<'_> {
 
     fn review_joiner(&mut self, attempt: &Attempt, seat: &Seat, restarted: bool) {
         let copy = CopyId { member: seat.member, made_by: attempt.id };
-        let Some(process) = self.unclaimed.remove(&copy) else {
+        let process = self.unclaimed.remove(&copy);
+        let has_vanished = process.map_or(restarted, |it| it.exit == Some(Exit::Vanished));
+        if has_vanished && self.job.safe_snapshot().is_some() {
+            // A refused spawn ends most programs, and a rollback does not.
+            self.report_death(seat.member, Cause::Exited(Exit::Vanished));
+            return self.find(Finding::Unready, true);
+        }
+        let Some(process) = process else {
             if restarted {
                 return self.refuse("its agent restarted while new ranks were starting");
             }

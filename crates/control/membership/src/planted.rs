@@ -30,6 +30,10 @@ pub enum Bug {
     SavedTooSoon,
     /// Files are taken back while a rank of the old timeline may still write.
     UndoBesideOldRanks,
+    /// A restored rank that spawns again gets the answer that it got before the rollback.
+    KeepSpawnAnswers,
+    /// A restored rank adopts the epochs that its rollback abandoned.
+    AdoptAbandonedEpochs,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -11,7 +11,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use causeway_wire::{
-    AttemptId, Change, DomainId, Epoch, MemberId, NodeId, SnapshotId, SnapshotPolicy, Timeline,
+    AttemptId, Change, DomainId, Epoch, MemberId, NodeId, RankMap, SnapshotId, SnapshotPolicy,
+    Timeline,
 };
 use serde::{Deserialize, Serialize};
 
@@ -328,6 +329,14 @@ impl Job {
         let snapshot = self.protection.snapshots.last_mut().expect("a snapshot is being taken");
         (snapshot.step, snapshot.is_tied) = (SnapshotStep::Safe, is_tied);
         self.protection.trouble = None;
+        if self.attempt.is_none() {
+            // The nodes of a spawned world that has ended. Home's copy can do without them.
+            let idle = self.departing_holders();
+            let older = self.protection.snapshots.iter_mut().rev().skip(1);
+            for snapshot in older.filter(|snapshot| snapshot.home == HomeCopy::Held) {
+                snapshot.strike(|node| idle.contains(&node));
+            }
+        }
     }
 
     /// Drops the unsafe snapshot, if there is one.
@@ -359,10 +368,10 @@ impl Job {
 
     fn roll_back(&mut self, plan: &RollbackPlan) -> Result<(), Misfit> {
         let lost: BTreeSet<_> = plan.lost.iter().copied().collect();
-        let change = Change::Move(plan.moves.clone());
-        let is_stranded =
-            self.map().apply(&change)?.seats().iter().any(|at| lost.contains(&at.node));
         let snapshot = self.snapshot(plan.snapshot).ok_or(Misfit::Step)?;
+        let (taken_in, seats) = (snapshot.epoch, RankMap::first(self.seats_of(snapshot))?);
+        let moved = seats.apply(&Change::Move(plan.moves.clone()))?;
+        let is_stranded = moved.seats().iter().any(|at| lost.contains(&at.node));
         if is_stranded || !snapshot.survives(|node| lost.contains(&node)) {
             return Err(Misfit::Step);
         }
@@ -370,16 +379,14 @@ impl Job {
         let reason = format!("the job rolled back, since {}", plan.cause);
         // A rank may have had work left after `MPI_Finalize`.
         self.life = Life::Running;
-        self.abort(&reason);
+        self.take_worlds_back(taken_in, moved.seats(), &reason);
         self.spoil(&reason);
         self.protection.snapshots.retain(|snapshot| snapshot.id <= plan.snapshot);
         self.enrol(&plan.targets);
-        self.advance(change)?;
+        self.advance(self.map().rollback_to(moved.seats()))?;
         self.attempts = self.attempts.next();
         self.copies =
             Arc::new(self.map().seats().iter().map(|at| (at.member, self.attempts)).collect());
-        // A spawn that failed since the snapshot has yet to be asked for.
-        self.spawns.retain(|_, answer| answer.is_ok());
 
         let epoch = self.epoch();
         let protection = &mut self.protection;
@@ -422,7 +429,15 @@ impl Job {
         self.protection.is_armed |= is_away;
     }
 
-    /// For when they no longer describe the job's members, or the job is over.
+    /// For the epoch of a spawn or of a world's end. A rollback takes those back, so they call for no
+    /// snapshot, which would make a loop of spawns many times slower.
+    pub(crate) fn keep_snapshot_schedule(&mut self) {
+        let epoch = self.epoch();
+        self.protection.tried_in =
+            self.protection.tried_in.filter(|tried| tried.next() == epoch).map(|_| epoch);
+    }
+
+    /// For when they are switched off, or the job is over.
     pub(crate) fn drop_snapshots(&mut self, reason: &str) {
         self.spoil(reason);
         self.protection.snapshots.clear();

@@ -48,7 +48,7 @@ pub enum Finding {
     Death(MemberId, Cause),
     /// A member's [`SpawnRequest`], encoded.
     Spawn(MemberId, Vec<u8>),
-    /// A rank cannot be frozen yet: it does not run in the current epoch, or waits for a spawn.
+    /// A rank cannot be frozen yet: it does not run in the current epoch.
     Unsettled,
     /// The current step of this snapshot, or its way home, is not complete.
     Unsaved(SnapshotId),

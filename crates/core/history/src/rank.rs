@@ -129,6 +129,11 @@ pub fn adopted(map: &RankMap) {
     });
 }
 
+/// This member was restored from a snapshot, and is about to take up the rollback's epoch.
+pub fn rolled_back() {
+    write(|writer| writer.recorder.record(Event::RolledBack));
+}
+
 /// Writes out what is pending, as a process should before it aborts.
 pub fn flush() {
     write(|writer| writer.recorder.flush());

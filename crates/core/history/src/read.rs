@@ -54,6 +54,7 @@ pub(crate) struct Adoption {
     pub seats: Fingerprint,
     pub size: u32,
     pub node: Option<NodeId>,
+    pub is_rollback: bool,
 }
 
 pub(crate) struct Send {
@@ -143,14 +144,24 @@ impl History {
         let mut identity = None;
         let mut member = Member::default();
         let mut resize = None;
+        let mut is_restored = false;
         for Record { unix_ns, event } in records {
             match event {
                 Event::Started { member: id, buffered_sends } => {
                     (identity, member.buffered_sends) = (Some(id), buffered_sends);
                 }
                 Event::Adopted { epoch, seats, size, node } => {
-                    member.adoptions.push(Adoption { unix_ns, epoch, seats, size, node });
+                    let is_rollback = std::mem::take(&mut is_restored);
+                    member.adoptions.push(Adoption {
+                        unix_ns,
+                        epoch,
+                        seats,
+                        size,
+                        node,
+                        is_rollback,
+                    });
                 }
+                Event::RolledBack => is_restored = true,
                 Event::Sent { operation, to, payload } => {
                     let (outcome, posted_unix_ns, ended_unix_ns) = (None, unix_ns, 0);
                     let send =

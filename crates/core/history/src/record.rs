@@ -159,4 +159,7 @@ pub enum Event {
         status: i32,
         elastic: bool,
     },
+    /// The member was restored from a snapshot. Its next epoch is the rollback's, and those between
+    /// were abandoned.
+    RolledBack,
 }

@@ -39,6 +39,13 @@ pub enum Change {
     Leave(Vec<MemberId>),
     /// Members died. This may name a leaver that had not finished leaving, and so has no seat.
     Failure(Vec<MemberId>),
+    /// The job goes back to a snapshot, and so to that snapshot's members.
+    Rollback {
+        /// The members that were spawned since. Later spawns use their numbers again.
+        gone: Vec<MemberId>,
+        /// The members that have another node, or had finished since and return.
+        seats: Vec<Seat>,
+    },
 }
 
 /// Why a change does not fit a rank map.
@@ -90,6 +97,14 @@ impl RankMap {
                 let gone: BTreeSet<_> = members.iter().collect();
                 seats.retain(|seat| !gone.contains(&seat.member));
             }
+            Change::Rollback { gone, seats: changed } => {
+                let dropped = gone.iter().copied().chain(changed.iter().map(|seat| seat.member));
+                let dropped: BTreeSet<_> = dropped.collect();
+                seats.retain(|seat| !dropped.contains(&seat.member));
+                seats.extend(changed);
+                seats.sort_by_key(|seat| seat.member);
+                check_ascending(&seats)?;
+            }
         }
         Ok(Self {
             epoch: self.epoch.next(),
@@ -97,6 +112,17 @@ impl RankMap {
             digest: self.digest.chain(change),
             seats,
         })
+    }
+
+    /// The rollback after which the job has these seats.
+    pub fn rollback_to(&self, seats: &[Seat]) -> Change {
+        let staying: BTreeSet<_> = seats.iter().map(|seat| seat.member).collect();
+        let members = self.seats.iter().map(|seat| seat.member);
+        let is_changed = |seat: &Seat| self.seat(seat.member) != Some(seat);
+        Change::Rollback {
+            gone: members.filter(|member| !staying.contains(member)).collect(),
+            seats: seats.iter().copied().filter(is_changed).collect(),
+        }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -167,6 +193,16 @@ mod tests {
         let ranks: Vec<_> = (0..4).map(|member| third.rank(MemberId(member))).collect();
         assert_eq!(ranks, [None, Some(Rank(0)), Some(Rank(1)), Some(Rank(2))]);
         assert_eq!((third.epoch(), third.previous()), (Epoch(2), second.digest()));
+    }
+
+    #[test]
+    fn a_rollback_takes_joiners_back_and_seats_leavers_in_their_old_order() {
+        let first = RankMap::first((0..3).map(seat).collect()).unwrap();
+        let second = first.apply(&Change::Leave(vec![MemberId(1)])).unwrap();
+        let third = second.apply(&Change::Join(vec![seat(3)])).unwrap();
+        let change = third.rollback_to(first.seats());
+        assert_eq!(change, Change::Rollback { gone: vec![MemberId(3)], seats: vec![seat(1)] });
+        assert_eq!(third.apply(&change).unwrap().seats(), first.seats());
     }
 
     #[test]

@@ -138,6 +138,8 @@ pub enum ToRank {
     Map(RankMap),
     /// The next epoch.
     Change(Change),
+    /// The epoch of the rollback that restored this rank. Those since its snapshot were abandoned.
+    RolledBack(RankMap),
     /// Follows the changes that it speaks of. Each connection gets one, as soon as the rank is up to date.
     Notice(Notice),
     /// The other ranks that are attached to this node's segment, and their slots.

@@ -200,6 +200,7 @@ fn obey<B: Buffer>(
         ToRank::Welcome(welcome) => attach(endpoint, welcome, connection)?,
         ToRank::Map(map) => endpoint.on_map(map),
         ToRank::Change(change) => endpoint.on_change(change),
+        ToRank::RolledBack(map) => endpoint.on_rollback(map),
         ToRank::Notice(notice) => endpoint.on_notice(notice),
         ToRank::Neighbours(neighbours) => endpoint.on_neighbours(neighbours),
         ToRank::Cut(domains) => endpoint.delivery.set_cut(now(), domains),

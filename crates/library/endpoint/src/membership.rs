@@ -170,6 +170,13 @@ impl<B: Buffer> Endpoint<B> {
         }
     }
 
+    pub(crate) fn on_rollback(&mut self, map: RankMap) {
+        match self.map().map(|old| old.rollback_to(map.seats())) {
+            Some(change) => self.adopt(map, Some(change)),
+            None => self.die("the agent sent a rollback before any epoch"),
+        }
+    }
+
     fn adopt(&mut self, map: RankMap, change: Option<Change>) {
         if let Some(Change::Leave(members) | Change::Failure(members)) = &change {
             members.iter().for_each(|&member| self.profiler.forget_peer(member));

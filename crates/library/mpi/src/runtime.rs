@@ -26,6 +26,9 @@ impl State {
     fn advance(&mut self, endpoint: &mut Endpoint, background: bool) {
         let mut engine = Engine { requests: &mut self.requests, endpoint, background };
         while let Some(adopted) = engine.endpoint.next_epoch() {
+            if let Some(causeway_wire::Change::Rollback { .. }) = adopted.change {
+                history::rolled_back();
+            }
             history::adopted(&adopted.map);
             self.membership.adopt(&mut engine, adopted);
             self.membership.names.serve_if_first(&mut engine);

@@ -77,11 +77,10 @@ async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow
         Command::Top { job, count } => top(client, job.as_deref(), count, globals).await?,
         Command::Epochs { job } => {
             let id = client.job(&job).await?.id();
-            // The job is read last, so that it knows every rollback among the epochs.
-            let (history, job) = (client.history(id).await?, client.job(&id.to_string()).await?);
+            let history = client.history(id).await?;
             let (account, cluster) = (client.account(id).await?, client.mesh().cluster());
-            let text = || epochs::render(&history, &job, account.as_ref(), &cluster);
-            print(globals, &epochs::Json(&history, &job, account.as_ref(), &cluster), text)?;
+            let text = || epochs::render(&history, account.as_ref(), &cluster);
+            print(globals, &epochs::Json(&history, account.as_ref(), &cluster), text)?;
         }
         Command::Report { job } => {
             let (job, cluster) = (client.job(&job).await?, client.mesh().cluster());

@@ -32,6 +32,8 @@ pub(super) struct Timers {
 #[derive(Debug)]
 pub(super) struct AttemptTimers {
     id: AttemptId,
+    /// A spawn sends no image, so a loop of them must not put home's copy off.
+    is_spawn: bool,
     pub since: Duration,
     /// When each domain said that its ranks stood still, and that they ran again. Both words take
     /// the same path, so its delay cancels.
@@ -46,11 +48,17 @@ impl Timers {
     fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
         if let Some(ended) =
             self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id))
+            && !ended.is_spawn
         {
             self.snapshots.count_transfer(ended.since, now);
         }
         let Some(attempt) = attempt else { return };
-        let fresh = AttemptTimers { id: attempt.id, since: now, stalls: BTreeMap::new() };
+        let fresh = AttemptTimers {
+            id: attempt.id,
+            is_spawn: attempt.spawn.is_some(),
+            since: now,
+            stalls: BTreeMap::new(),
+        };
         let stalls = &mut self.attempt.get_or_insert(fresh).stalls;
         for (domain, _) in ballot.findings().filter(|(_, finding)| **finding == Finding::Stalled) {
             stalls.entry(domain).or_insert((now, None));
@@ -107,8 +115,10 @@ impl Coordinator {
                 if job.is_cluttered() {
                     return ballot.is_clear(|_| false).then_some(Event::Tidy);
                 }
-                let due = || self.start_due(job, &ballot, &timers.snapshots).map(Event::Protect);
-                self.next_spawn(job, &ballot).or_else(due)
+                // They wait for a snapshot that is due too, and so for the votes that may allow it.
+                let due = self.start_due(job, &ballot, &timers.snapshots).map(Event::Protect);
+                let is_voting = timers.snapshots.is_due(job, now) && !ballot.is_clear(|_| false);
+                due.or_else(|| self.next_spawn(job, &ballot).filter(|_| !is_voting))
             })
         });
         self.timers.insert(job.id(), timers);
@@ -207,7 +217,7 @@ pub(super) fn deaths(job: &Job, ballot: &Ballot) -> Option<Event> {
             Finding::SkippedInit(member) if uses_mpi => (*member, Cause::SkippedInit),
             _ => return None,
         };
-        (job.seat(member)?.node.domain() == domain).then_some((member, cause))
+        (job.seat_or_joiners(member)?.node.domain() == domain).then_some((member, cause))
     });
     let mut deaths: BTreeMap<_, _> = reported.collect();
     deaths.retain(|&member, _| job.deaths().all(|death| death.member != member));

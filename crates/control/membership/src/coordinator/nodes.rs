@@ -66,7 +66,7 @@ impl Coordinator {
         let targets = match change {
             Change::Move(moves) => Vec::from_iter(moves.iter().map(|&(_, node)| node)),
             Change::Join(seats) => Vec::from_iter(seats.iter().map(|seat| seat.node)),
-            Change::Leave(_) | Change::Failure(_) => return None,
+            Change::Leave(_) | Change::Failure(_) | Change::Rollback { .. } => return None,
         };
         // A mover's old copy keeps its place until the move is decided.
         let nodes = job.map().seats().iter().map(|seat| seat.node).chain(targets.iter().copied());

@@ -7,7 +7,7 @@ use causeway_wire::DomainId;
 use super::Coordinator;
 use super::decide::clip;
 use super::requests::Held;
-use super::rollbacks::Loss;
+use super::rollbacks::{Loss, needs_rollback};
 use crate::messages::{ProtectionRequest, Reply};
 use crate::timing::FREEZE_TIME_MAX;
 use crate::{Event, Job, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep};
@@ -117,12 +117,11 @@ impl Coordinator {
     ) -> Result<Option<Event>, String> {
         let nodes = job.hosts().iter().chain(job.offered()).copied();
         let lost: BTreeSet<_> = nodes.filter(|node| domains.contains(&node.domain())).collect();
-        let has_ranks = job.map().seats().iter().any(|seat| lost.contains(&seat.node));
         let names: Vec<_> = domains.iter().map(|&id| self.settings.domain_name(id)).collect();
         let names = names.join(" and ");
         if domains.contains(&DomainId::HOME) {
             return Err("home cannot be abandoned".into());
-        } else if !has_ranks && job.rollback().is_none() {
+        } else if !needs_rollback(job, &lost) && job.rollback().is_none() {
             return Ok(Some(Event::Abandon(held.token, lost.into_iter().collect())));
         } else if !job.snapshots().iter().any(|at| at.survives(|node| lost.contains(&node))) {
             return Err(format!(

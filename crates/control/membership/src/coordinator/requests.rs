@@ -280,7 +280,7 @@ impl Coordinator {
                     moves.iter().flat_map(|&(member, to)| source(member).into_iter().chain([to])),
                 );
             }
-            Change::Leave(_) | Change::Failure(_) => {}
+            Change::Leave(_) | Change::Failure(_) | Change::Rollback { .. } => {}
         }
         job.check(&resize, None).map_err(|misfit| match misfit {
             // A snapshot lets its ranks go within a time of its own.

@@ -55,18 +55,18 @@ pub(super) fn loss(
     deaths: &[(MemberId, Cause)],
 ) -> Option<Loss> {
     let went_with_node = |(member, cause): &(MemberId, Cause)| {
-        let is_lost = job.seat(*member).is_some_and(|seat| lost.contains(&seat.node));
+        let is_lost = job.seat_or_joiners(*member).is_some_and(|seat| lost.contains(&seat.node));
         *cause == Cause::Exited(Exit::Vanished) || (is_lost && cause.is_external())
     };
     if job.snapshots().is_empty() || !deaths.iter().all(went_with_node) {
         return None;
     }
     let mut loss = Loss { lost: lost.iter().copied().collect(), ..Loss::default() };
-    let has_lost_ranks = job.map().seats().iter().any(|seat| loss.lost.contains(&seat.node));
-    if has_lost_ranks || (job.rollback().is_some() && !lost.is_empty()) {
+    if needs_rollback(job, &loss.lost) {
         loss.cause = format!("{} stopped answering", list(job, &loss.lost));
     } else if !deaths.is_empty() {
-        let nodes = deaths.iter().filter_map(|&(member, _)| Some(job.seat(member)?.node));
+        let nodes =
+            deaths.iter().filter_map(|&(member, _)| Some(job.seat_or_joiners(member)?.node));
         loss.cause = format!("{} restarted without the job's ranks", list(job, &nodes.collect()));
     } else {
         let rollback = job.rollback()?;
@@ -81,6 +81,14 @@ pub(super) fn loss(
         (loss.failed, loss.cause) = (Some(node), clip(reason));
     }
     Some(loss)
+}
+
+/// Whether the job cannot simply go on without these hosts. The loss of any aborts a spawn, and that
+/// ends most programs. A leaver may have output or writes that are not home yet.
+pub(super) fn needs_rollback(job: &Job, lost: &BTreeSet<NodeId>) -> bool {
+    let mut seats = job.map().seats().iter().chain(job.leavers().map(|leaver| &leaver.seat));
+    let is_busy = job.rollback().is_some() || !job.joiners().is_empty();
+    seats.any(|seat| lost.contains(&seat.node)) || (is_busy && !lost.is_empty())
 }
 
 /// Whether these deaths may be the first sign that their nodes are shutting down, as a reclaimed spot
@@ -116,12 +124,15 @@ pub(super) fn plan<'a>(
     let snapshot =
         snapshot.ok_or_else(|| format!("{cause}, and no snapshot is left to go back to"))?;
 
+    // The node of a world that has finished may have been released.
+    let occupied: BTreeSet<_> = job.map().seats().iter().map(|seat| seat.node).collect();
     let is_displaced = |seat: &&Seat| {
         let is_newcomer = rollback.is_some_and(|at| at.displaced.contains(&seat.member));
-        lost.contains(&seat.node) || (is_newcomer && failed == Some(seat.node))
+        let has_failed = is_newcomer && failed == Some(seat.node);
+        lost.contains(&seat.node) || !occupied.contains(&seat.node) || has_failed
     };
-    let (displaced, staying): (Vec<&Seat>, Vec<&Seat>) =
-        job.map().seats().iter().partition(is_displaced);
+    let seats = job.seats_of(snapshot);
+    let (displaced, staying): (Vec<&Seat>, Vec<&Seat>) = seats.iter().partition(is_displaced);
     let mut seating = Seating {
         loads: BTreeMap::new(),
         failed: rollback.iter().flat_map(|at| &at.failed).copied().chain(failed).collect(),

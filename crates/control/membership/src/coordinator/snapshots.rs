@@ -97,12 +97,12 @@ impl Schedule {
         }
     }
 
-    fn is_due(&self, job: &Job, now: Duration) -> bool {
+    pub fn is_due(&self, job: &Job, now: Duration) -> bool {
         let period = match job.snapshot_policy() {
             SnapshotPolicy::Every(period) if job.snapshot_trouble().is_none() => period,
             _ => self.last.1,
         };
-        !job.has_tried_snapshot() || now >= self.last.0 + period
+        job.takes_snapshots() && (!job.has_tried_snapshot() || now >= self.last.0 + period)
     }
 }
 
@@ -179,7 +179,7 @@ impl Coordinator {
         let now = self.vigil.now();
         if job.attempt().is_some() || self.overflow().is_some() {
             return None;
-        } else if job.takes_snapshots() && schedule.is_due(job, now) {
+        } else if schedule.is_due(job, now) {
             return self.freeze(job, ballot, None).filter(|_| schedule.has_console);
         }
         let newest = job.safe_snapshot().filter(|snapshot| snapshot.home == HomeCopy::Absent)?;

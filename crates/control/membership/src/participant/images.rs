@@ -57,12 +57,11 @@ pub enum ImageAction {
 }
 
 /// Whether a rank could be frozen now, and restored later with no more than its image and the log.
+/// It may be waiting for a spawn that has yet to begin, since it then asks again.
 pub(super) fn is_settled(job: &Job, process: &Process) -> bool {
-    let is_answered = |serial| job.spawned(process.copy.member, serial).is_some();
     process.state.is_some_and(|state| state.epoch == Some(job.epoch()))
         && process.stopped_for.is_none()
         && process.exit.is_none()
-        && process.spawns.iter().all(|request| is_answered(request.serial))
 }
 
 impl ImageFacts {

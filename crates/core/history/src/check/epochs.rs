@@ -1,6 +1,6 @@
 //! Promises 2 and 7: one sequence of epochs, and commands that tell the truth about it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_wire::{Epoch, MemberId};
 
@@ -14,10 +14,14 @@ type Epochs<'a> = BTreeMap<Epoch, (MemberId, &'a Adoption)>;
 pub fn check(history: &History, report: &mut Report) {
     let mut epochs = Epochs::new();
     let mut seated: BTreeMap<Epoch, u32> = BTreeMap::new();
+    // The epochs strictly between each pair were abandoned.
+    let mut abandoned = BTreeSet::new();
     for (&id, member) in &history.members {
         for pair in member.adoptions.windows(2) {
             let (before, after) = (pair[0].epoch, pair[1].epoch);
-            if before.0.checked_add(1) != Some(after.0) {
+            if pair[1].is_rollback && before < after {
+                abandoned.insert((before, after));
+            } else if before.0.checked_add(1) != Some(after.0) {
                 report.broken(
                     Promise::SameEpochs,
                     format_args!("{id} went from epoch {before} to {after}"),
@@ -50,7 +54,13 @@ pub fn check(history: &History, report: &mut Report) {
             report.broken(Promise::NoFalseSuccess, how);
         }
     }
-    for resize in &history.resizes {
+    let is_abandoned = |resize: &&Resize| match resize.outcome {
+        ResizeOutcome::Done(epoch) => {
+            abandoned.iter().any(|&(from, to)| from < epoch && epoch < to)
+        }
+        _ => false,
+    };
+    for resize in history.resizes.iter().filter(|resize| !is_abandoned(resize)) {
         check_resize(history, resize, &epochs, !cut_short.is_empty(), report);
     }
     report.counts.members = history.members.len() as u64;

@@ -92,7 +92,7 @@ impl<B: Buffer> Delivery<B> {
         };
         self.locate_pairs(now);
         for pair in self.pairs.values_mut() {
-            let frozen = matches!(change, Some(Change::Move(_)))
+            let frozen = matches!(change, Some(Change::Move(_) | Change::Rollback { .. }))
                 && (moved(pair.peer) || moved(self.common.member));
             if frozen {
                 // A frozen rank has accepted nothing for a while, so asking would only cost a round trip.

@@ -38,7 +38,7 @@ fn show_pending() -> Result<Option<Pending>> {
     let (joiners, leavers) = match &offer.change {
         Change::Join(seats) => (seats.len(), Group::from_iter([])),
         Change::Leave(members) => (0, members.iter().copied().collect()),
-        Change::Move(_) | Change::Failure(_) => return Ok(None),
+        Change::Move(_) | Change::Failure(_) | Change::Rollback { .. } => return Ok(None),
     };
     let stayers = membership.world.local.difference(&leavers);
     let new_ranks = membership.world.local.iter().map(|member| stayers.position(member)).collect();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use causeway_membership::{Account, History, Job};
+use causeway_membership::{Account, History};
 use causeway_mesh::Cluster;
 use causeway_wire::{Change, Digest, DomainId, Epoch, RankMap, WorldId};
 use serde::{Serialize, Serializer};
@@ -12,12 +12,12 @@ use super::report::{brief, timestamp};
 use super::table::{runs, table};
 
 /// Written one epoch at a time, since all of them together can be large.
-pub struct Json<'a>(pub &'a History, pub &'a Job, pub Option<&'a Account>, pub &'a Cluster);
+pub struct Json<'a>(pub &'a History, pub Option<&'a Account>, pub &'a Cluster);
 
 impl Serialize for Json<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self(history, job, account, cluster) = self;
-        serializer.collect_seq(epochs(history, job).map(|(map, change)| {
+        let Self(history, account, cluster) = self;
+        serializer.collect_seq(epochs(history).map(|(map, change)| {
             let ranks = map.seats().iter().zip(ranks(&map)).map(|(seat, rank)| {
                 json!({
                     "rank": rank,
@@ -39,13 +39,8 @@ impl Serialize for Json<'_> {
     }
 }
 
-pub fn render(
-    history: &History,
-    job: &Job,
-    account: Option<&Account>,
-    cluster: &Cluster,
-) -> String {
-    let rows = epochs(history, job).map(|(map, (change, count))| {
+pub fn render(history: &History, account: Option<&Account>, cluster: &Cluster) -> String {
+    let rows = epochs(history).map(|(map, (change, count))| {
         let mut places: BTreeMap<(WorldId, DomainId), Vec<u32>> = BTreeMap::new();
         for (seat, rank) in map.seats().iter().zip(ranks(&map)) {
             places.entry((seat.world, seat.node.domain())).or_default().push(rank);
@@ -72,16 +67,12 @@ fn time(account: Option<&Account>, map: &RankMap) -> Option<String> {
 }
 
 /// Each epoch, with what made it and how many ranks that touched.
-fn epochs(history: &History, job: &Job) -> impl Iterator<Item = (RankMap, (&'static str, usize))> {
+fn epochs(history: &History) -> impl Iterator<Item = (RankMap, (&'static str, usize))> {
     history.epochs().map(|(map, change)| {
         let change = match change {
             None if map.epoch() == Epoch(0) => ("start", map.seats().len()),
             None => ("oldest", map.seats().len()),
-            Some(Change::Move(moves))
-                if job.recoveries().iter().any(|at| at.epoch == map.epoch()) =>
-            {
-                ("rollback", moves.len())
-            }
+            Some(Change::Rollback { gone, seats }) => ("rollback", gone.len() + seats.len()),
             Some(Change::Move(moves)) => ("move", moves.len()),
             Some(Change::Join(seats)) if seats.iter().any(|seat| seat.world != WorldId(0)) => {
                 ("spawn", seats.len())

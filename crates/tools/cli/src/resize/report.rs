@@ -118,6 +118,7 @@ impl Report {
             Change::Move(moves) => ("move", moves.len()),
             Change::Join(seats) => ("add", seats.len()),
             Change::Leave(members) | Change::Failure(members) => ("remove", members.len()),
+            Change::Rollback { .. } => unreachable!("no plan is a rollback"),
         };
         let break_even =
             plan.forecast.and_then(|forecast| forecast.break_even(plan.transfer.stall));

@@ -63,7 +63,7 @@ impl Checks {
                     format!("{job}'s {id} admits a rank that never started")
                 });
             }
-            Change::Leave(_) | Change::Failure(_) => {}
+            Change::Leave(_) | Change::Failure(_) | Change::Rollback { .. } => {}
         }
         if attempt.spawn.is_some() {
             return self.summary.spawns += 1;
@@ -132,7 +132,7 @@ impl Checks {
         match &attempt.resize.change {
             Change::Move(moves) => moved.extend(moves.iter().map(|&(member, _)| member)),
             Change::Leave(members) => left.extend(members.iter().copied()),
-            Change::Join(_) | Change::Failure(_) => {}
+            Change::Join(_) | Change::Failure(_) | Change::Rollback { .. } => {}
         }
         let fault = self.alive(job).find(|(copy, _)| {
             let has_finished = job.map().seat(copy.member).is_none() || job.ending().is_some();

@@ -23,7 +23,7 @@ use super::ballot::Ballot;
 use super::decide::{deaths, next_of_attempt, next_of_life};
 use crate::fold::Fold;
 use crate::planted::{Bug, plant};
-use crate::{Event, Finding, Job, NodeEntry, Protect, Report, Resize, Token, Verdict};
+use crate::{Event, Finding, Job, NodeEntry, Protect, Report, Resize, Spawn, Token, Verdict};
 
 /// A request: members and the places of nodes in [`State::nodes`].
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +32,8 @@ enum Ask {
     Join(usize),
     Leave(u32),
     Snapshot,
+    /// A world of one rank. The job then has only one founder, which keeps the states few enough.
+    Spawn(usize),
 }
 
 struct Protocol {
@@ -94,7 +96,7 @@ impl State {
         job.apply(event).ok()?;
         match event {
             Event::Commit => self.ghost.judge_commit(&self.log[self.log.len() - 1].0),
-            Event::Protect(event) => self.judge_protection(event),
+            Event::Protect(event) => self.judge_protection(event, &job),
             Event::Lost(nodes) => self.ghost.lost.extend(nodes),
             Event::Settle { .. } | Event::SettleAndForget { .. } => {
                 self.ghost.judge_done(&self.log[self.log.len() - 1].0, &job, &self.nodes);
@@ -119,6 +121,10 @@ impl State {
                 return freeze.map_or(is_too_late, |freeze| self.append(&freeze));
             }
             Ask::Join(at) => Change::Join(vec![seat(job.next_member(), id(at))]),
+            Ask::Spawn(at) => {
+                let (world, program) = (job.next_world(), ProgramId(job.program_count() as u32));
+                Change::Join(vec![Seat { world, program, ..seat(job.next_member(), id(at)) }])
+            }
             Ask::Leave(who) => Change::Leave(vec![MemberId(who)]),
         };
         let resize = Resize {
@@ -130,9 +136,13 @@ impl State {
         };
         let (token, resize) = (Token(self.asked as u64), Arc::new(resize));
         let is_free = job.attempt().is_none() && !job.stands_still();
+        let spawn = matches!(ask, Ask::Spawn(_)).then(|| {
+            let programs = job.spec().programs.clone();
+            Arc::new(Spawn { parent: MemberId(0), serial: 1, programs, greeting: vec![] })
+        });
         self.asked += 1;
         // One that no longer fits is refused, and leaves no trace.
-        self.append(&Event::Begin { token, resize, spawn: None, nodes: self.entries() });
+        self.append(&Event::Begin { token, resize, spawn, nodes: self.entries() });
         is_free.then_some(())
     }
 
@@ -199,7 +209,10 @@ impl Model for Protocol {
             programs: vec![program],
             settings,
         };
-        let seats = (0..2).map(|at| seat(MemberId(at), state.nodes[at as usize].id)).collect();
+        let founders =
+            if self.script.iter().any(|ask| matches!(ask, Ask::Spawn(_))) { 1 } else { 2 };
+        let seats =
+            (0..founders).map(|at| seat(MemberId(at), state.nodes[at as usize].id)).collect();
         let job =
             Job::new(JobId(1), Token(0), spec, seats, &state.entries()).expect("the job is valid");
         state.log.push(Version(Arc::new(job)));
@@ -294,7 +307,11 @@ impl Model for Protocol {
             Property::sometimes("every resize is done", |model: &Self, state: &State| {
                 let verdicts = state.job().verdicts().iter();
                 verdicts.filter(|(_, it)| matches!(it, Verdict::Done { .. })).count()
-                    == model.script.iter().filter(|ask| !matches!(ask, Ask::Snapshot)).count()
+                    == model
+                        .script
+                        .iter()
+                        .filter(|ask| !matches!(ask, Ask::Snapshot | Ask::Spawn(_)))
+                        .count()
             }),
         ]
     }
@@ -339,12 +356,28 @@ fn a_snapshot() {
 }
 
 #[test]
+fn a_spawn_after_a_snapshot() {
+    check(&[Ask::Snapshot, Ask::Spawn(1)], false, 1);
+}
+
+#[test]
+fn a_world_that_ends_after_a_snapshot() {
+    check(&[Ask::Spawn(1), Ask::Snapshot], false, 1);
+}
+
+#[test]
 fn the_model_finds_planted_bugs() {
     let of_moves =
         [Bug::FoldOneShort, Bug::ReleaseUndecided, Bug::StartAgain, Bug::DoneWithResidue];
     let of_snapshots = [Bug::ReleaseUndecided, Bug::SavedTooSoon, Bug::UndoBesideOldRanks];
-    let of_moves = of_moves.map(|bug| (bug, &[Ask::Move(&[(0, 2)])]));
-    for (bug, script) in of_moves.into_iter().chain(of_snapshots.map(|bug| (bug, &[Ask::Snapshot])))
+    let of_spawns = [Bug::KeepSpawnAnswers, Bug::AdoptAbandonedEpochs];
+    let cases: [(&[Bug], &'static [Ask]); 3] = [
+        (&of_moves, &[Ask::Move(&[(0, 2)])]),
+        (&of_snapshots, &[Ask::Snapshot]),
+        (&of_spawns, &[Ask::Snapshot, Ask::Spawn(1)]),
+    ];
+    for (bug, script) in
+        cases.iter().flat_map(|&(bugs, script)| bugs.iter().map(move |&bug| (bug, script)))
     {
         let protocol = Protocol { script, is_elastic: false, faults: 1, bug: Some(bug) };
         let checker =

@@ -32,7 +32,7 @@ pub struct Node {
 /// What has truly happened, which no host sees.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Ghost {
-    started: BTreeSet<MemberId>,
+    pub started: BTreeSet<MemberId>,
     /// The ranks that gathered or were frozen for an attempt, and the new copies that arrived.
     stopped: BTreeSet<(MemberId, AttemptId)>,
     held: BTreeSet<(MemberId, AttemptId)>,
@@ -56,6 +56,7 @@ impl Ghost {
             Change::Move(moves) => {
                 moves.iter().all(|&(member, _)| self.held.contains(&(member, attempt.id)))
             }
+            _ if attempt.spawn.is_some() => true,
             _ => members.all(|member| self.stopped.contains(&member)),
         };
         let joiners_exist = before.joiners().iter().all(|seat| self.started.contains(&seat.member));

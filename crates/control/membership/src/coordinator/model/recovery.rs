@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use causeway_wire::{DomainId, NodeId, SnapshotId};
+use causeway_wire::{DomainId, MemberId, NodeId, Seat, SnapshotId};
 
 use super::State;
 use super::node::{Ghost, Node};
@@ -139,7 +139,7 @@ impl State {
         Some(Event::Protect(plan.map_or_else(Protect::GiveUp, Protect::RollBack)))
     }
 
-    pub fn judge_protection(&mut self, event: &Protect) {
+    pub fn judge_protection(&mut self, event: &Protect, after: &Job) {
         let job = self.log[self.log.len() - 1].0.clone();
         match (event, job.unsafe_snapshot()) {
             (Protect::Saved { .. }, Some(snapshot)) => {
@@ -152,14 +152,38 @@ impl State {
                     self.ghost.require(is_held, "every holder has had a safe snapshot");
                 }
             }
-            (Protect::RollBack(plan), _) => self.ghost.lost.extend(&plan.lost),
+            (Protect::RollBack(plan), _) => {
+                self.ghost.lost.extend(&plan.lost);
+                self.judge_rollback(after, plan.snapshot);
+            }
             (Protect::Stopped, _) => {
-                let mut hosts = self.nodes.iter().filter(|node| job.hosts().contains(&node.id));
-                let is_quiet = hosts.all(|node| node.processes.iter().all(|at| at.exit.is_some()));
+                let mut live = self.nodes.iter().filter(|node| !self.ghost.lost.contains(&node.id));
+                // The new copies of an aborted move never run.
+                let is_quiet = live.all(|node| match job.hosts().contains(&node.id) {
+                    true => node.processes.iter().all(|at| at.exit.is_some()),
+                    false => node.running().next().is_none(),
+                });
                 self.ghost.require(is_quiet, "files go back when no old rank can write");
             }
             _ => {}
         }
+    }
+
+    fn judge_rollback(&mut self, job: &Job, snapshot: SnapshotId) {
+        let snapshot = job.snapshot(snapshot).expect("a rollback keeps its snapshot");
+        let mut versions = self.log.iter().map(|version| &version.0);
+        let then = versions.find(|it| it.snapshot(snapshot.id).is_some()).expect("it was begun");
+        let members = |job: &Job| Vec::from_iter(job.map().seats().iter().map(|at| at.member));
+        let is_known =
+            |seat: &Seat| job.origin(seat.member).is_some() && job.program(seat.program).is_some();
+        let is_whole = members(job) == members(then) && job.map().seats().iter().all(is_known);
+        let is_fresh = job.next_world() == then.next_world()
+            && (then.spawned(MemberId(0), 1).is_some() || job.spawned(MemberId(0), 1).is_none());
+        let news = job.catch_up(MemberId(0), Some(snapshot.epoch));
+        self.ghost.require(is_whole, "a rollback has its snapshot's members");
+        self.ghost.require(is_fresh, "a spawn that was taken back can be made again");
+        self.ghost.require(news.len() == 1, "a restored rank adopts no abandoned epoch");
+        self.ghost.started.retain(|&member| member < job.next_member());
     }
 }
 

@@ -1,0 +1,77 @@
+//! How a rollback takes a job's members back: worlds that were spawned since the snapshot go, and
+//! those that have finished since return.
+//!
+//! A job keeps every epoch since its oldest snapshot, so a snapshot needs no copy of its rank map.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use causeway_wire::{Change, Epoch, MemberId, NodeId, Seat, codec};
+
+use crate::planted::{Bug, planted};
+use crate::{Job, Snapshot};
+
+impl Job {
+    /// The members of a snapshot, each on the node that it has now. One that has finished since is on the
+    /// node that it had then, or with the ranks that it may be tied to.
+    pub(crate) fn seats_of(&self, snapshot: &Snapshot) -> Vec<Seat> {
+        let then = self.map_in(snapshot.epoch).expect("a job keeps its snapshots' epochs");
+        let node_now = |member: MemberId| self.map().seat(member).map(|seat| seat.node);
+        let tied_sets = snapshot.sets.iter().filter(|_| snapshot.is_tied);
+        let companions: BTreeMap<NodeId, NodeId> = tied_sets
+            .filter_map(|set| Some((set.owner, set.members.iter().copied().find_map(node_now)?)))
+            .collect();
+        let seat_now = |seat: &Seat| {
+            let node = node_now(seat.member).or(companions.get(&seat.node).copied());
+            Seat { node: node.unwrap_or(seat.node), ..*seat }
+        };
+        then.seats().iter().map(seat_now).collect()
+    }
+
+    /// The seats of the members that some snapshot has, with no regard to their nodes.
+    pub(crate) fn seats_in_snapshots(&self) -> Vec<Seat> {
+        let sets = self.snapshots().iter().flat_map(|snapshot| snapshot.sets.iter());
+        let members: BTreeSet<_> = sets.flat_map(|set| &set.members).collect();
+        let seats = self.first.seats().iter().chain(self.joiners_since(self.first.epoch()));
+        seats.filter(|seat| members.contains(&seat.member)).copied().collect()
+    }
+
+    fn joiners_since(&self, epoch: Epoch) -> impl Iterator<Item = &Seat> {
+        self.changes_since(epoch).flat_map(|change| match change {
+            Change::Join(seats) => &seats[..],
+            _ => &[],
+        })
+    }
+
+    /// Forgets the spawns since `epoch`, the one in progress included, and what became of any member
+    /// of `seats`, which are that epoch's. An undecided attempt is aborted for `reason`.
+    ///
+    /// The program will spawn again, and its children then get the numbers that they had. The console
+    /// knows by those which of their lines it has printed.
+    pub(crate) fn take_worlds_back(&mut self, epoch: Epoch, seats: &[Seat], reason: &str) {
+        let first_joiner = self.joiners_since(epoch).chain(self.joiners()).next().copied();
+        let joiners_nodes = Vec::from_iter(self.joiners().iter().map(|seat| seat.node));
+        self.abort(reason);
+        // The children may have begun to write, so the rollback must hear that they are gone.
+        Arc::make_mut(&mut self.hosts).extend(joiners_nodes);
+        let mut freed = 0;
+        if let Some(Seat { member, world, program, .. }) = first_joiner {
+            let programs = program.index().saturating_sub(self.spec.programs.len());
+            self.next_member = member;
+            freed += Arc::make_mut(&mut self.greetings).truncate(world.index().saturating_sub(1))
+                + Arc::make_mut(&mut self.spawned_programs).truncate(programs);
+        }
+        // A rank is frozen only when it has every answer that the log has for it.
+        if !planted(Bug::KeepSpawnAnswers) {
+            let answers = std::mem::take(&mut self.spawns);
+            freed += answers.values().map(|answer| codec::encode(answer).len()).sum::<usize>();
+        }
+        let next_member = self.next_member;
+        let runs_again = |member| {
+            member >= next_member || seats.binary_search_by_key(&member, |at| at.member).is_ok()
+        };
+        freed += Arc::make_mut(&mut self.deaths).retain(|_, death| !runs_again(death.member));
+        self.leavers = Arc::default();
+        self.kept_bytes = self.kept_bytes.saturating_sub(freed);
+    }
+}
