@@ -34,6 +34,21 @@ different the second time. So the rank keeps both. A sibling: each namespace cou
 That left `/tmp/work.PID`, which two ranks with one pid shared silently once they were on one node. Refusing such a pair would refuse most large bursts. So each node starts
 a job's ranks in blocks of pids of its own, by running its counter on: at once with privileges, and otherwise through up to 32 pids for each rank of the job.
 
+Blocks part only the ranks that start together. A joiner, or the next job on the node that a burst had emptied, got a moved rank's pid once the counter had wrapped or the node had rebooted:
+the same host name *and* pid. With the counter set back, the first try of 16 ranks showed it.
+
+| Option | Verdict |
+|---|---|
+| A process that holds the pid on the node of birth | Covers strangers too, but dies with the allocation, and a released node never hears that the job has ended |
+| A file on that node | A cloud node comes back with an empty disk and like pids, which is the likeliest case |
+| The registrars deal out ranges | Exact, but a keeper without privileges would burn half of 32,768 pids to reach its range, half a second for the smallest job |
+| The pids in the job's log | A new version of the job, and so a round of reports, after every start |
+| **Avoid the pids of all ranks that live** (chosen) | Nearly every pid is free, so it burns next to none |
+
+Agents tell their console, which outlives nodes and cuts. Consoles pool their lists at the leading registrar, unlogged, and repeat them every second. An agent asks once an attempt, while it fetches the
+job's environment. The child checks its own pid before `exec`, since keepers that start together take each other's. Two jobs that start at once cannot know each other's pids, so a job takes only
+those that equal its number modulo four; for what is left, a target refuses a rank whose pid it already has.
+
 `MPI_Get_processor_name` stays true, because a group that is made from it after a move must be right. A name of its own for each rank, to match
 `MPI_Comm_split_type`, would break every program that uses it as a host name. Refusing to part any communicator that happens to fill a node would stop
 most models, since they print the name and a component often fills a node. So the tie begins when a communicator really shares memory.

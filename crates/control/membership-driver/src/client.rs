@@ -188,6 +188,14 @@ impl Client {
         self.ask(Request::Measure(job, epoch, measure)).await.map(drop)
     }
 
+    /// Gives the pids of a job's ranks, and returns those of all other jobs.
+    pub async fn exchange_pids(&self, job: JobId, pids: Vec<u32>) -> anyhow::Result<Vec<u32>> {
+        match self.ask(Request::Console(job, ConsoleRequest::Pids(pids))).await? {
+            Reply::Pids(others) => Ok(others),
+            other => Err(unexpected(other)),
+        }
+    }
+
     async fn ask_for_job(&self, request: Request) -> anyhow::Result<Arc<Job>> {
         match self.ask(request).await? {
             Reply::Job(job) => Ok(job),

@@ -189,6 +189,8 @@ pub enum ConsoleRequest {
     Claim(ConsoleSite),
     /// The ranks of this timeline had files open in a console that is gone, so the job must roll back.
     LeaveTimeline(Timeline, String),
+    /// The pids of the job's ranks. The reply has those of all other jobs.
+    Pids(Vec<u32>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,6 +201,7 @@ pub enum Reply {
     History(History),
     Account(Option<Account>),
     Outcome(Outcome),
+    Pids(Vec<u32>),
     Logged,
     Error(String),
 }

@@ -32,6 +32,10 @@ impl Agent {
         !self.jobs.borrow().is_empty()
     }
 
+    pub fn all_jobs(&self) -> Vec<Rc<LocalJob>> {
+        self.jobs.borrow().values().cloned().collect()
+    }
+
     pub fn find(&self, id: JobId) -> Option<Rc<LocalJob>> {
         self.jobs.borrow().get(&id).cloned()
     }

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// The agent sends `()` and gets the [`Context`]. The shares' markers stay until it closes the stream.
 pub const CONTEXT_SERVICE: &str = "context";
 
+/// The agent sends `()` and gets the set of pids that the cluster's ranks have.
+pub const PIDS_SERVICE: &str = "pids";
+
 /// Carries [`ToConsole`] and [`FromConsole`] for all of a node's ranks.
 pub const TERMINAL_SERVICE: &str = "terminal";
 
@@ -48,6 +51,8 @@ pub enum ToConsole {
     /// May repeat chunks, but never skips one.
     Output(CopyId, Chunk),
     InputWanted(CopyId, u64),
+    /// The pid that a copy sees as its own.
+    Pid(CopyId, u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ use tokio::sync::{Notify, OnceCell, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::copying::ended;
+use self::launch::TakenPids;
 use self::leases::WatchlistVersion;
 use self::mount::Mount;
 use self::moving::Move;
@@ -61,6 +62,7 @@ pub struct LocalJob {
     pub watchlist_version: WatchlistVersion,
     pub setting: OnceCell<Setting>,
     pub terminal: RefCell<Option<Terminal>>,
+    taken_pids: TakenPids,
     changed: Notify,
     unreviewed: Notify,
     over: CancellationToken,
@@ -80,6 +82,7 @@ impl LocalJob {
             watchlist_version: WatchlistVersion::default(),
             setting: OnceCell::new(),
             terminal: RefCell::default(),
+            taken_pids: TakenPids::default(),
             changed: Notify::new(),
             unreviewed: Notify::new(),
             over: CancellationToken::new(),

@@ -6,12 +6,20 @@ use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::{Arc, Mutex};
 
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
+use crate::pids::Share;
 use crate::protocol::{Ending, Launch};
 use crate::witness::Witness;
+
+/// With this error a child turns its pid down. No other step before `exec` gives it.
+const WRONG_PID: i32 = libc::ENOTUNIQ;
+
+/// Keepers that start together take each other's pids, and one in four is right by chance.
+const PID_TRIES_MAX: u32 = 1000;
 
 pub struct Child {
     pub pid: Pid,
@@ -27,7 +35,8 @@ impl Child {
         passed: Vec<(OwnedFd, i32)>,
         witness: &Witness,
     ) -> Result<Self, String> {
-        launch.pids.into_iter().for_each(crate::PidBlocks::advance);
+        // Only outside the job's user namespace may a keeper set the counter, so the long way comes first.
+        let share = launch.pids.as_ref().map_or(Share::ALL, |rule| rule.advance());
         if let Some(pid) = launch.namespaces_of {
             enter_namespaces(pid)
                 .map_err(|error| format!("cannot reach the job's files: {error}"))?;
@@ -36,7 +45,7 @@ impl Child {
         std::env::set_current_dir(directory).map_err(|error| {
             format!("cannot enter the directory {}: {error}", directory.display())
         })?;
-        let child = Self::spawn(launch, stdio, passed, witness)
+        let child = Self::spawn(launch, share, stdio, passed, witness)
             .map_err(|error| format!("cannot run {}: {error}", launch.program.display()));
         // The keeper must not keep the job's directory busy.
         let _ = std::env::set_current_dir("/");
@@ -46,6 +55,7 @@ impl Child {
     #[allow(unsafe_code)]
     fn spawn(
         launch: &Launch,
+        share: Share,
         [input, output, error]: [OwnedFd; 3],
         passed: Vec<(OwnedFd, i32)>,
         witness: &Witness,
@@ -61,10 +71,18 @@ impl Child {
             Command::new(if here.is_file() { here.as_os_str() } else { &launch.program });
         command.args(&launch.arguments).env_clear().envs(launch.environment.iter().cloned());
         command.stdin(input).stdout(output).stderr(error).process_group(0);
-        // SAFETY: the closure takes no lock but the heap's, which a fork leaves usable. The descriptor
-        // that it overwrites is one that the keeper opened for itself, before any that `spawn` uses.
+        let taken = launch.pids.as_ref().map(|rule| rule.taken.clone()).unwrap_or_default();
+        let share = Arc::new(Mutex::new(share));
+        let childs_share = share.clone();
+        // SAFETY: the closure takes no lock but the heap's, which a fork leaves usable, and the share's,
+        // which only this thread takes. The descriptor that it overwrites is one that the keeper opened
+        // for itself, before any that `spawn` uses.
         unsafe {
             command.pre_exec(move || {
+                let pid = std::process::id();
+                if taken.contains(&pid) || !childs_share.lock().unwrap().contains(pid) {
+                    return Err(io::Error::from_raw_os_error(WRONG_PID));
+                }
                 rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
                 // A shell leaves some signals ignored, and may leak descriptors that would stop a move.
                 for signal in 1..=libc::SIGRTMAX() {
@@ -84,7 +102,18 @@ impl Child {
                 limits.apply()
             });
         }
-        let child = command.spawn()?;
+        let mut tries = 0..PID_TRIES_MAX;
+        let child = loop {
+            match (command.spawn(), &launch.pids) {
+                (Err(error), Some(rule)) if error.raw_os_error() == Some(WRONG_PID) => {
+                    tries.next().ok_or_else(|| {
+                        io::Error::other("other ranks have every pid; raise kernel.pid_max")
+                    })?;
+                    *share.lock().unwrap() = rule.advance();
+                }
+                (child, _) => break child?,
+            }
+        };
         launch.watch.iter().for_each(|plan| witness.check_launch(plan, child.id()));
         Ok(Self { pid: Pid::from_child(&child), deaths })
     }

@@ -19,7 +19,7 @@ pub use address::running_keepers;
 pub use causeway_undo::Places;
 pub use causeway_watch::Watched;
 pub use handle::{Keeper, Report, living_tag};
-pub use pids::PidBlocks;
+pub use pids::PidRule;
 pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,

@@ -24,7 +24,8 @@ pub struct Launch {
     pub reads_input: bool,
     /// Whether to end it if it loads stock MPICH.
     pub watches_pmi: bool,
-    pub pids: Option<crate::PidBlocks>,
+    /// Without one, any pid will do.
+    pub pids: Option<Box<crate::PidRule>>,
     pub watch: Option<Box<WatchPlan>>,
     pub tag: Vec<u8>,
 }

@@ -24,6 +24,7 @@ impl Coordinator {
             ConsoleRequest::LeaveTimeline(timeline, cause) => {
                 self.leave_timeline(job, *timeline, cause)
             }
+            ConsoleRequest::Pids(pids) => return Some(self.exchange_pids(job.id(), pids)),
         };
         let Some(event) = event else { return Some(Reply::Logged) };
         self.append(job, event);

@@ -10,6 +10,7 @@ mod draining;
 #[cfg(test)]
 mod model;
 mod nodes;
+mod pids;
 mod protecting;
 mod requests;
 mod rollbacks;
@@ -88,6 +89,8 @@ pub struct Coordinator {
     proposed_drains: Option<BTreeSet<NodeId>>,
     /// Jobs whose next event may have become due.
     stale: BTreeSet<JobId>,
+    /// The pids of each live job's ranks, as its console last gave them.
+    pids: BTreeMap<JobId, Vec<u32>>,
     orders: Vec<Order>,
 }
 
@@ -116,6 +119,7 @@ impl Coordinator {
             is_creating: false,
             proposed_drains: None,
             stale: BTreeSet::new(),
+            pids: BTreeMap::new(),
             orders: Vec::new(),
         }
     }

@@ -36,6 +36,7 @@ pub struct Original<'a> {
 pub struct Note {
     input_offset: u64,
     signals: usize,
+    own_pid: Option<u32>,
 }
 
 impl Note {
@@ -116,6 +117,7 @@ impl Source for Original<'_> {
             Ok::<_, String>(Note {
                 input_offset: flushed.await.map_err(|_| "it has ended")?,
                 signals,
+                own_pid: self.job.own_pid(self.copy),
             })
         };
         codec::encode(&note.await)
@@ -165,12 +167,13 @@ impl LocalJob {
         Ok(())
     }
 
-    pub fn take_note(&self, copy: CopyId, note: &[u8]) -> Result<(), String> {
-        let Note { input_offset, signals } = Note::decode(note)?;
+    pub fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
+        let Note { input_offset, signals, own_pid } = Note::decode(note)?;
         let taken = self.with_process(copy, |process| {
-            process.retag(|tag| tag.signals = signals);
+            process.retag(|tag| (tag.signals, tag.own_pid) = (signals, own_pid));
             process.send(ToKeeper::InputFrom(input_offset));
         });
+        self.report_pid(copy);
         taken.ok_or_else(|| "its new copy has ended".into())
     }
 

@@ -15,6 +15,7 @@ use causeway_wire::environment::{LAUNCHER_VARIABLES, PMI_DESCRIPTOR_TEXT, PMI_VA
 use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use causeway_wire::{MemberId, Seat};
 
+pub use self::pids::TakenPids;
 use crate::job::LocalJob;
 use crate::job::process::{Process, Tag};
 use crate::job::setting::Setting;
@@ -31,7 +32,7 @@ impl LocalJob {
             .insert(copy, Process::new(Tag { secret, signals, ..Tag::default() }));
         let (local, job) = (self.clone(), job.clone());
         self.spawn(async move {
-            match local.describe(&job, seat, secret).await {
+            match local.describe(&job, copy, seat, secret).await {
                 Ok(launch) => local.start_keeper(copy, launch, None, Some(0)),
                 Err(error) => drop(local.with_process(copy, |process| {
                     process.end(Exit::NotStarted(format!("{error:#}")))
@@ -58,11 +59,13 @@ impl LocalJob {
     async fn describe(
         self: &Rc<Self>,
         job: &Job,
+        copy: CopyId,
         seat: Seat,
         secret: u64,
     ) -> anyhow::Result<Launch> {
         let program = job.program(seat.program).context("the job has no such program")?;
-        let setting = self.setting().await?;
+        let (setting, pids) = tokio::join!(self.setting(), self.pid_rule(job, copy, seat.node));
+        let (setting, pids) = (setting?, pids.context("the job's `run` command does not answer")?);
         self.check_mount()?;
         let shipment = self.land_program(setting, seat.program.index()).await?;
         let bare = self.bare_launch(setting, seat.member, secret);
@@ -124,7 +127,7 @@ impl LocalJob {
             environment: variables.into_iter().collect(),
             directory: program.directory.clone(),
             watches_pmi,
-            pids: Some(pids::pid_blocks(job, seat.node)),
+            pids: Some(Box::new(pids)),
             ..bare
         })
     }

@@ -27,6 +27,8 @@ pub struct Tag {
     pub secret: u64,
     /// The process that first said hello with it. Its children may inherit the ticket, and are not the rank.
     pub holder: Option<i32>,
+    /// The pid that the rank was born with, and keeps when it moves.
+    pub own_pid: Option<u32>,
     pub state: Option<RankState>,
     pub stopped_for: Option<AttemptId>,
     /// Whether it arrived by a move, so that its keeper's child is the restorer.
@@ -221,12 +223,16 @@ impl LocalJob {
             }
             _ => {}
         }
+        let greets = matches!(report, Some(FromKeeper::Hello { .. }));
         let ends = matches!(report, None | Some(FromKeeper::Ended(_)));
         self.with_process(copy, |process| match report {
             Some(FromKeeper::Hello { tag, pid }) => {
                 process.pid = pid;
                 if std::mem::take(&mut process.unknown) {
                     process.tag = codec::decode(&tag).unwrap_or_default();
+                }
+                if !process.tag.restored {
+                    process.tag.own_pid = pid;
                 }
             }
             Some(FromKeeper::Flushed { input_offset }) => {
@@ -242,6 +248,9 @@ impl LocalJob {
             }
             _ => process.end(Exit::Vanished),
         });
+        if greets {
+            self.report_pid(copy);
+        }
         if ends {
             self.node.demand_changed.notify_one();
         }

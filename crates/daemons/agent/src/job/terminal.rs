@@ -103,6 +103,7 @@ impl LocalJob {
             tokio::time::sleep(RECONNECT_DELAY).await;
             while queue.try_recv().is_ok() {}
             self.processes.borrow().values().for_each(|process| process.send(ToKeeper::Repeat));
+            self.own_pids().into_iter().for_each(|(copy, _)| self.report_pid(copy));
         }
     }
 

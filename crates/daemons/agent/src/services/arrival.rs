@@ -78,7 +78,21 @@ impl Target for Arriving {
 
     async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        self.expected(passage).await?.take_note(copy, &note)
+        let job = self.expected(passage).await?;
+        job.take_note(copy, &note)?;
+        // Only jobs that started at the same moment can have a pid in common.
+        let pid = job.own_pid(copy);
+        for other in self.agent.all_jobs() {
+            let is_another_rank = |held: CopyId| (other.id, held.member) != (job.id, copy.member);
+            let mut held = other.own_pids().into_iter();
+            if held.any(|(held, its_pid)| Some(its_pid) == pid && is_another_rank(held)) {
+                let id = other.id;
+                return Err(format!(
+                    "a rank of job {id} there has the same pid; choose another node"
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn serves(&self, job: JobId, path: &Path) -> bool {

@@ -1,4 +1,4 @@
-//! The services that a console offers its job's nodes: context, standard streams and files.
+//! The services that a console offers its job's nodes: context, pids, standard streams and files.
 
 use std::collections::BTreeSet;
 
@@ -6,9 +6,12 @@ use std::io;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use causeway_agent::console::{CONTEXT_SERVICE, Context, FromConsole, TERMINAL_SERVICE, ToConsole};
+use causeway_agent::console::{
+    CONTEXT_SERVICE, Context, FromConsole, PIDS_SERVICE, TERMINAL_SERVICE, ToConsole,
+};
 use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server};
 use causeway_membership::Job;
+use causeway_membership_driver::Client;
 use causeway_mesh::{Mesh, Stream};
 use causeway_wire::NodeId;
 use tokio::sync::{mpsc, watch};
@@ -16,6 +19,7 @@ use tokio::task::spawn_blocking;
 
 use super::book::Book;
 use super::input::Feeder;
+use super::pids::Pids;
 use super::tenure::Tenure;
 use super::transcript::Entry;
 
@@ -28,6 +32,7 @@ pub struct Console {
     marker: Mutex<Weak<Marker>>,
     pub book: Arc<Book>,
     feeder: Arc<Feeder>,
+    pids: Arc<Pids>,
     nodes: watch::Sender<Nodes>,
 }
 
@@ -40,7 +45,8 @@ struct Nodes {
 }
 
 impl Console {
-    pub fn start(mesh: &Mesh, context: Context, files: Server, tenure: &Tenure) -> Arc<Self> {
+    pub fn start(client: &Client, context: Context, files: Server, tenure: &Tenure) -> Arc<Self> {
+        let mesh = client.mesh();
         let (served, book) = (files.clone(), tenure.book.clone());
         tokio::spawn(async move {
             let loss = served.loss().await;
@@ -53,10 +59,12 @@ impl Console {
             marker: Mutex::default(),
             book: tenure.book.clone(),
             feeder: tenure.feeder.clone(),
+            pids: Pids::start(client),
             nodes: watch::Sender::default(),
         });
         tokio::spawn(files.serve_blocks(mesh.clone()));
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);
+        console.offer(mesh, PIDS_SERVICE, |nodes| &nodes.hosts, Self::serve_pids);
         console.offer(mesh, TERMINAL_SERVICE, |nodes| &nodes.ever, Self::serve_terminal);
         console.offer(mesh, SESSION_SERVICE, |nodes| &nodes.hosts, Self::serve_files);
         console.offer(mesh, LEASE_SERVICE, |nodes| &nodes.hosts, Self::serve_leases);
@@ -65,6 +73,7 @@ impl Console {
 
     /// Takes note of a new version of the job.
     pub fn follow(&self, job: &Job) {
+        self.pids.follow(job);
         self.nodes.send_modify(|nodes| {
             nodes.hosts = job.hosts().clone();
             nodes.ever.extend(job.hosts());
@@ -103,6 +112,13 @@ impl Console {
         Ok(())
     }
 
+    async fn serve_pids(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let (mut reader, mut writer) = stream.messages::<(), _>();
+        writer.send(&self.pids.taken().await).await?;
+        while reader.receive().await?.is_some() {}
+        Ok(())
+    }
+
     /// The markers lie in the job's directories only while some node is looking for them.
     fn marker(&self) -> Arc<Marker> {
         let mut shared = self.marker.lock().unwrap();
@@ -137,7 +153,8 @@ impl Console {
                         let next = spawn_blocking(move || console.book.print(copy, chunk)).await?;
                         writer.send(&FromConsole::Taken(copy, next)).await?;
                     }
-                    ToConsole::InputWanted(copy, _) if !self.book.hears(copy) => {}
+                    ToConsole::InputWanted(copy, _) | ToConsole::Pid(copy, _) if !self.book.hears(copy) => {}
+                    ToConsole::Pid(copy, pid) => self.pids.note(copy.member, pid),
                     ToConsole::InputWanted(copy, offset) => {
                         while feeding.try_join_next().is_some() {}
                         let fed = fed.clone();

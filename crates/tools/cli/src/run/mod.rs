@@ -12,6 +12,7 @@ mod meter;
 mod options;
 mod output;
 mod patient;
+mod pids;
 mod programs;
 mod protection;
 mod spool;
@@ -206,7 +207,7 @@ async fn run(
         mount_table: MountTable::of_this_host()?,
         programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
     };
-    let console = Console::start(client.mesh(), context, files.clone(), tenure);
+    let console = Console::start(client, context, files.clone(), tenure);
 
     let sends = SendMode::from(options.sends);
     let spec = JobSpec {
