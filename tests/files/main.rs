@@ -1,5 +1,6 @@
 //! A job's files and programs on nodes that do not share home's disk.
 
+mod kinds;
 mod order;
 mod outside;
 mod posix;

@@ -3,7 +3,8 @@
 //! Fortran's and HDF5's libraries keep those of each open file, to notice when it is opened again. So a
 //! new copy compares what it knew with what it finds, and whoever reads such numbers translates them.
 //! One rule covers all files of a file system that both nodes reach. An open file that was copied, such
-//! as a scratch file or a pipe, gets a rule of its own.
+//! as a scratch file or a pipe, gets a rule of its own. So does a file that a mount made without waiting
+//! for home, and therefore gave a *provisional* number.
 
 use std::ffi::{CStr, CString};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
@@ -12,18 +13,21 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::SeqCst;
 
-use rustix::fs::{CWD, FileType, Mode, OFlags};
+use rustix::fs::{CWD, FileType, Mode, OFlags, getxattr};
 
 use crate::birth::{self, Inode};
 use crate::list::List;
 use crate::procfs;
-use crate::shared::text::Failure;
+use crate::shared::text::{Failure, Text};
 
 /// Names the job's directories, as `PATH` does. Files there keep their numbers even if none is open.
 pub const DIRECTORIES_VARIABLE: &str = "CAUSEWAY_DIRECTORIES";
 
 /// Set in a number that would otherwise be taken for another file's.
 const OTHER_BIT: u64 = 1 << 62;
+
+/// Set in a provisional number.
+pub(crate) const PROVISIONAL_BIT: u64 = 1 << 63;
 
 static DIRECTORIES: OnceLock<Vec<CString>> = OnceLock::new();
 
@@ -63,6 +67,8 @@ fn join_mounts() -> Result<(), Failure> {
 
 struct Rules {
     devices: List<DeviceRule>,
+    /// Regular files that a device's rule would not show as before, in order of what it would show.
+    renumbered: List<(Inode, Inode)>,
     /// Pairs of real and shown numbers, in order of the real.
     files: List<(Inode, Inode)>,
     /// The shown numbers among `files`, in order.
@@ -79,7 +85,12 @@ struct DeviceRule {
 
 impl Rules {
     fn new() -> Self {
-        Self { devices: List::new(), files: List::new(), taken: List::new() }
+        Self {
+            devices: List::new(),
+            renumbered: List::new(),
+            files: List::new(),
+            taken: List::new(),
+        }
     }
 
     fn install(mut self) -> Result<(), Failure> {
@@ -101,27 +112,84 @@ impl Rules {
         }
     }
 
-    fn show(&self, real: Inode) -> Inode {
-        if let Ok(at) = self.files.binary_search_by_key(&real, |rule| rule.0) {
-            return self.files[at].1;
-        }
-        let (device, inode) = self.by_device(real);
-        let is_taken = self.taken.binary_search(&(device, inode)).is_ok();
-        (device, if is_taken { inode ^ OTHER_BIT } else { inode })
+    /// What is shown for a file that is not a copy.
+    fn by_number(&self, real: Inode, is_regular: bool) -> Inode {
+        let plain = self.by_device(real);
+        // A removed file's number may have gone to a directory, which no mount renumbers.
+        find(&self.renumbered, plain).filter(|_| is_regular).unwrap_or(plain)
+    }
+
+    fn show(&self, real: Inode, is_regular: bool) -> Inode {
+        find(&self.files, real).unwrap_or_else(|| {
+            let (device, inode) = self.by_number(real, is_regular);
+            let is_taken = self.taken.binary_search(&(device, inode)).is_ok();
+            (device, if is_taken { inode ^ OTHER_BIT } else { inode })
+        })
     }
 }
 
-/// Runs `read`, which asks the kernel for a file's device and inode numbers, and gives the ones to show.
-pub fn shown_identity(mut read: impl FnMut() -> Option<(u64, u64)>) -> Option<(u64, u64)> {
-    loop {
-        let rules = RULES.load(SeqCst);
-        let real = read();
-        if rules == RULES.load(SeqCst) {
-            // SAFETY: rules are complete before they are stored, and never change or end.
-            let rules = unsafe { rules.as_ref() };
-            return real.map(|real| rules.map_or(real, |rules| rules.show(real)));
+fn find(pairs: &[(Inode, Inode)], key: Inode) -> Option<Inode> {
+    pairs.binary_search_by_key(&key, |pair| pair.0).ok().map(|at| pairs[at].1)
+}
+
+/// The rules of one stay on a node. They remain good for numbers that were read during that stay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Translation(*const Rules);
+
+impl Translation {
+    pub const NONE: Self = Self(std::ptr::null());
+
+    pub fn current() -> Self {
+        Self(RULES.load(SeqCst))
+    }
+
+    /// Runs `read` until no move falls inside it, and gives the translation for what it has read.
+    pub fn around<T>(mut read: impl FnMut() -> T) -> (Self, T) {
+        loop {
+            let (translation, found) = (Self::current(), read());
+            if translation == Self::current() {
+                return (translation, found);
+            }
         }
     }
+
+    fn rules(self) -> Option<&'static Rules> {
+        // SAFETY: rules are complete before they are stored, and never change or end.
+        unsafe { self.0.as_ref() }
+    }
+
+    /// The device and inode numbers to show, for those that the kernel gave.
+    pub fn show(self, real: (u64, u64), is_regular: bool) -> (u64, u64) {
+        self.rules().map_or(real, |rules| rules.show(real, is_regular))
+    }
+}
+
+/// Calls `note` with the provisional and the lasting identity of each file that the job's mounts have numbered.
+fn each_provisional(
+    mut note: impl FnMut(Inode, Inode) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    /// Linux allows no longer value of an extended attribute.
+    const PAGE_BYTES: usize = 64 << 10;
+    const PAIR_BYTES: usize = 2 * size_of::<u64>();
+    let (mut page, mut devices) = (List::new(), List::new());
+    page.grow(PAGE_BYTES)?;
+    for path in DIRECTORIES.get().into_iter().flatten() {
+        let Some(((device, _), _)) = identify_directory(path) else { continue };
+        let mut next = (!devices.contains(&device)).then_some(0);
+        devices.push(device)?;
+        while let Some(first) = next.take() {
+            let name = Text::<64>::format(format_args!("system.causeway.numbers.{first}"));
+            // Any other file system has no such attribute.
+            let length = getxattr(path.as_c_str(), name.as_c_str(), &mut page[..]).unwrap_or(0);
+            for pair in page[..length].chunks_exact(PAIR_BYTES) {
+                let word = |at: usize| u64::from_ne_bytes(std::array::from_fn(|n| pair[at + n]));
+                let (at_home, provisional) = (word(0), word(size_of::<u64>()));
+                note((device, provisional), (device, at_home))?;
+                next = Some(at_home + 1).filter(|_| length == PAGE_BYTES);
+            }
+        }
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy)]
@@ -154,7 +222,11 @@ fn identify_directory(path: &CStr) -> Option<(Inode, FileType)> {
 }
 
 /// What the old copy would have shown for each file that the new one can find again.
-pub(crate) struct Identities(List<(Way, Inode)>);
+pub(crate) struct Identities {
+    known: List<(Way, Inode)>,
+    /// As in [`Rules`], by home's numbers alone.
+    renumbered: List<(Inode, Inode)>,
+}
 
 impl Identities {
     pub fn save(stream: RawFd) -> Result<Self, Failure> {
@@ -163,21 +235,37 @@ impl Identities {
         let descriptors = numbers.iter().copied().filter(|&number| number != stream);
         let ways = [Way::WorkingDirectory].into_iter().chain(directories);
         let mut known = List::new();
+        let translation = Translation::current();
         for way in ways.chain(descriptors.map(Way::Descriptor)) {
-            if let Some(shown) = shown_identity(|| Some(way.identify()?.0)) {
-                known.push((way, shown))?;
+            if let Some((real, kind)) = way.identify() {
+                known.push((way, translation.show(real, kind.is_file())))?;
             }
         }
-        Ok(Self(known))
+        let no_rules = Rules::new();
+        let rules = translation.rules().unwrap_or(&no_rules);
+        let mut renumbered = List::new();
+        each_provisional(|here, at_home| {
+            renumbered.push((rules.by_device(at_home), rules.by_number(here, true)))
+        })?;
+        renumbered.sort_unstable();
+        let count = renumbered.len();
+        for &(plain, shown) in rules.renumbered.iter() {
+            // A file of this mount's overrules an older one that had its number at home.
+            if plain.1 & PROVISIONAL_BIT == 0 && find(&renumbered[..count], plain).is_none() {
+                renumbered.push((plain, shown))?;
+            }
+        }
+        renumbered.sort_unstable();
+        Ok(Self { known, renumbered })
     }
 
     /// Call this in a new copy, once its directory and descriptors are in place.
     pub fn restore(&self) -> Result<(), Failure> {
         let mut rules = Rules::new();
         let mut found = List::new();
-        for &(way, shown) in self.0.iter() {
+        for &(way, shown) in self.known.iter() {
             let Some((real, kind)) = way.identify() else { continue };
-            found.push((real, shown))?;
+            found.push((real, kind.is_file(), shown))?;
             let inode_difference = real.1 ^ shown.1;
             // A copy's inode number may match by chance, but a directory is never copied.
             let is_same_system = inode_difference as u32 == 0 && kind == FileType::Directory;
@@ -189,8 +277,16 @@ impl Identities {
                 })?;
             }
         }
-        for &(real, shown) in found.iter() {
-            if rules.by_device(real) != shown {
+        let mut renumbered = List::new();
+        self.renumbered.iter().try_for_each(|&pair| renumbered.push(pair))?;
+        each_provisional(|here, at_home| {
+            let plain = rules.by_device(at_home);
+            renumbered.push((rules.by_device(here), find(&self.renumbered, plain).unwrap_or(plain)))
+        })?;
+        renumbered.sort_unstable();
+        rules.renumbered = renumbered;
+        for &(real, is_regular, shown) in found.iter() {
+            if rules.by_number(real, is_regular) != shown {
                 rules.files.push((real, shown))?;
                 rules.taken.push(shown)?;
             }

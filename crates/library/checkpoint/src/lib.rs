@@ -41,7 +41,7 @@ pub use birth::{NEW_IDS_VARIABLE, Needs, REAL_NODES_VARIABLE, note_own_filter};
 pub use clock::now;
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use freeze::{Outcome, freeze};
-pub use identity::{DIRECTORIES_VARIABLE, shown_identity};
+pub use identity::{DIRECTORIES_VARIABLE, Translation};
 pub use stacks::signal_bytes;
 pub use survey::{MappedFile, OpenFile, Survey, Usage, survey};
 pub use temporary::{clear_way, note_named, note_opened, note_renamed, temporary_environment};

@@ -4,19 +4,23 @@
 
 use std::ffi::{c_char, c_int, c_long, c_uint};
 
-use causeway_checkpoint::shown_identity;
+use causeway_checkpoint::Translation;
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW};
 
 type Path = *const c_char;
 type Status = *mut libc::stat;
 
+fn is_regular(mode: libc::mode_t) -> bool {
+    mode & libc::S_IFMT == libc::S_IFREG
+}
+
 /// `call` must fill `status`, or else fail.
 unsafe fn translate(status: Status, call: impl Fn() -> c_long) -> c_int {
+    let (translation, 0) = Translation::around(call) else { return -1 };
     // SAFETY: the kernel has just written there.
-    let read = || (call() == 0).then(|| unsafe { ((*status).st_dev, (*status).st_ino) });
-    let Some(shown) = shown_identity(read) else { return -1 };
-    // SAFETY: as above.
-    unsafe { ((*status).st_dev, (*status).st_ino) = shown };
+    let status = unsafe { &mut *status };
+    (status.st_dev, status.st_ino) =
+        translation.show((status.st_dev, status.st_ino), is_regular(status.st_mode));
     0
 }
 
@@ -64,17 +68,13 @@ unsafe extern "C" fn statx(
     mask: c_uint,
     status: *mut libc::statx,
 ) -> c_int {
-    let read = || {
-        // SAFETY: the kernel checks the caller's arguments, and fills `status` if it succeeds.
-        let found = unsafe {
-            (libc::syscall(libc::SYS_statx, directory, path, flags, mask, status) == 0)
-                .then(|| &*status)
-        }?;
-        Some((libc::makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino))
-    };
-    let Some((device, inode)) = shown_identity(read) else { return -1 };
+    // SAFETY: the kernel checks the caller's arguments.
+    let call = || unsafe { libc::syscall(libc::SYS_statx, directory, path, flags, mask, status) };
+    let (translation, 0) = Translation::around(call) else { return -1 };
     // SAFETY: the kernel has just written there.
     let status = unsafe { &mut *status };
+    let real = (libc::makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+    let (device, inode) = translation.show(real, is_regular(status.stx_mode.into()));
     (status.stx_dev_major, status.stx_dev_minor) = (libc::major(device), libc::minor(device));
     status.stx_ino = inode;
     0

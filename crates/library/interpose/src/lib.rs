@@ -7,6 +7,7 @@
 mod clocks;
 mod exec;
 mod identity;
+mod listing;
 mod mapping;
 mod next;
 mod restarts;
@@ -22,6 +23,7 @@ extern "C" fn at_load() {
     next::clock_gettime();
     next::getrusage();
     next::sigaltstack();
+    listing::prepare();
     temporary::prepare();
     signal_stacks::equip();
     exec::prepare();

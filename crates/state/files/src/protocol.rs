@@ -125,6 +125,13 @@ pub enum Request {
         mode: NewMode,
         number: Option<u64>,
     },
+    /// What `O_TMPFILE` does.
+    CreateUnnamed {
+        directory: OsString,
+        handle: Handle,
+        flags: u32,
+        mode: NewMode,
+    },
     /// Answered as an open is, with the file's present contents.
     Look(Handle),
     Read {
@@ -183,6 +190,12 @@ pub enum Request {
         path: OsString,
         mode: NewMode,
     },
+    /// Makes a pipe, a socket's name or an empty file. `kind` is the file type bits of its mode.
+    MakeNode {
+        path: OsString,
+        kind: u32,
+        mode: NewMode,
+    },
     Symlink {
         path: OsString,
         contents: OsString,
@@ -190,6 +203,23 @@ pub enum Request {
     Link {
         from: OsString,
         to: OsString,
+    },
+    /// Gives a name to the file of a `CreateUnnamed`.
+    LinkUnnamed {
+        handle: Handle,
+        to: OsString,
+    },
+    /// The value of an extended attribute, or with no name the list of their names.
+    GetAttribute {
+        target: Target,
+        name: Option<OsString>,
+    },
+    /// With no value, it removes the extended attribute.
+    SetAttribute {
+        target: Target,
+        name: OsString,
+        value: Option<Bytes>,
+        flags: u32,
     },
     Rename {
         from: OsString,
@@ -408,6 +438,11 @@ pub fn inode_number(device: u64, inode: u64) -> u64 {
 impl Stat {
     pub fn is_regular(&self) -> bool {
         self.mode & libc::S_IFMT == libc::S_IFREG
+    }
+
+    /// Whether it names something that lives in one host's kernel: a pipe, a socket or a device.
+    pub fn is_special(&self) -> bool {
+        !matches!(self.mode & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR | libc::S_IFLNK)
     }
 
     /// Whether its last change is so old that another could not leave its times as they are. Ask at home.

@@ -51,6 +51,7 @@ enum Recipe {
         opens_late: bool,
     },
     Deleted {
+        mode: Mode,
         path: Stored,
         content: Stored,
     },
@@ -196,7 +197,9 @@ impl Descriptors {
                 reopen(number, OFlags::RDONLY)
                     .and_then(|file| sys::fill(file.as_raw_fd(), &mut self.bytes[content.clone()]))
                     .or_cannot(format_args!("read {path}"))?;
-                Recipe::Deleted { path: self.store(path.bytes())?, content: content.into() }
+                let mode = fs::fstat(borrow(number)).or_cannot("read a file's mode")?.st_mode;
+                let (path, mode) = (self.store(path.bytes())?, Mode::from_raw_mode(mode));
+                Recipe::Deleted { path, mode, content: content.into() }
             }
             (Kind::Pipe, None) => {
                 let (capacity, copy, length) = peek(number).or_cannot("read a pipe")?;
@@ -318,10 +321,12 @@ impl Descriptors {
             Recipe::Duplicate(twin) => io::dup(borrow(twin)).or_cannot("copy a descriptor"),
             Recipe::Sibling(sibling) => reopen(sibling, flags).or_cannot("open a file again"),
             Recipe::Named { .. } => unreachable!("named files are opened together"),
-            Recipe::Deleted { path, content } => {
+            Recipe::Deleted { path, mode, content } => {
                 let path = self.path(path).to_bytes();
                 unnamed_file(path)
                     .and_then(|file| write_all(file.as_fd(), self.stored(content)).and(like(file)))
+                    // A file that was made with `O_TMPFILE` may yet be given a name.
+                    .and_then(|file| Ok(fs::fchmod(&file, mode).map(|()| file)?))
                     .or_cannot(format_args!("write {} on the target", Lossy(path)))
             }
             Recipe::Pipe { capacity, content } => {
@@ -387,7 +392,7 @@ impl Saved {
 /// A mount gives a new file a number of its own, with the top bit set, and can tell home's.
 fn lasting_inode(number: RawFd, mut inode: u64) -> u64 {
     const NUMBER_AT_HOME: usize = 0x8008_4302;
-    if inode >> 63 == 1 {
+    if inode & crate::identity::PROVISIONAL_BIT != 0 {
         // SAFETY: the request's size is that of `inode`. Another file system refuses it, and writes nothing.
         let _ = unsafe { syscall!(libc::SYS_ioctl, number, NUMBER_AT_HOME, &raw mut inode) };
     }

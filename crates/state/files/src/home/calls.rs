@@ -1,13 +1,17 @@
 //! The system calls behind a mount's requests, on descriptors that the tree has given out.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Permissions};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
+use bytes::Bytes;
 use nix::sched::CloneFlags;
-use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, StatxFlags, Timespec, Timestamps};
+use rustix::fs::{
+    AtFlags, CWD, Dir, FileType, Mode, OFlags, StatxFlags, Timespec, Timestamps, XattrFlags,
+};
 use rustix::io::Errno;
 
 use crate::descriptors::{path_of, reopen};
@@ -15,6 +19,9 @@ use crate::protocol::{Answer, Entry, NewMode, Stat, Time, inode_number};
 
 /// The most entries in one answer.
 const PAGE_ENTRIES_MAX: usize = 16 << 10;
+
+/// Linux allows no longer value of an extended attribute, and no longer list of their names.
+const ATTRIBUTE_BYTES_MAX: usize = 64 << 10;
 
 pub fn stat(file: &File) -> io::Result<Stat> {
     // An NFS client would answer from a cache that may be a minute old.
@@ -41,6 +48,42 @@ pub fn make<T>(mode: NewMode, make: impl FnOnce(Mode) -> io::Result<T>) -> io::R
     let made = make(asked);
     rustix::process::umask(before);
     made
+}
+
+/// A node cannot plant a device at home.
+pub fn make_node(parent: &OwnedFd, name: &OsStr, kind: u32, mode: Mode) -> io::Result<()> {
+    match FileType::from_raw_mode(kind) {
+        kind @ (FileType::Fifo | FileType::Socket | FileType::RegularFile) => {
+            Ok(rustix::fs::mknodat(parent, name, kind, mode, 0)?)
+        }
+        _ => Err(Errno::PERM.into()),
+    }
+}
+
+pub fn get_attribute(found: &File, name: Option<OsString>) -> io::Result<Answer> {
+    let mut bytes = vec![0; ATTRIBUTE_BYTES_MAX];
+    let length = match name {
+        Some(name) => rustix::fs::getxattr(path_of(found), name, &mut bytes[..])?,
+        None => rustix::fs::listxattr(path_of(found), &mut bytes[..])?,
+    };
+    Ok(Answer::Bytes(Bytes::copy_from_slice(&bytes[..length])))
+}
+
+/// A node has no privilege at home, and so cannot give a program capabilities, even if root runs the job.
+pub fn set_attribute(
+    found: &File,
+    name: &OsStr,
+    value: Option<Bytes>,
+    flags: u32,
+) -> io::Result<()> {
+    if ["security.", "trusted."].iter().any(|class| name.as_bytes().starts_with(class.as_bytes())) {
+        return Err(Errno::PERM.into());
+    }
+    let flags = XattrFlags::from_bits_truncate(flags);
+    Ok(match value {
+        Some(value) => rustix::fs::setxattr(path_of(found), name, &value, flags),
+        None => rustix::fs::removexattr(path_of(found), name),
+    }?)
 }
 
 pub fn alter(

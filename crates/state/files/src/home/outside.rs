@@ -57,6 +57,7 @@ pub enum Refusal {
     Unlisted,
     ReadOnly,
     Key,
+    Special,
 }
 
 impl Outside {
@@ -100,6 +101,11 @@ impl Home {
             let cause = match refusal {
                 _ if self.tree.is_secret(path) => "tried to use a cluster's own file".into(),
                 Refusal::Key => "tried to use a private key, and none is ever served".into(),
+                Refusal::Special => {
+                    "tried to open a pipe, socket or device that its node did not make, \
+                                     and those reach only the processes of one host"
+                        .into()
+                }
                 Refusal::Unserved => format!("tried to use a path that is not served; {remedy}"),
                 Refusal::Different => format!("has a different file at this path; {remedy}"),
                 Refusal::Unlisted => {

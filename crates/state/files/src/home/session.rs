@@ -9,12 +9,14 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
-use rustix::fs::{Access, AtFlags, FallocateFlags, Mode, OFlags, RenameFlags};
+use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
 use super::leases::SessionId;
 use super::locks::Locks;
 use super::open_file::{OpenFile, error_number};
+use super::outside::Refusal;
+use super::tree::name_of;
 use super::undoing::Admission;
 use super::{Home, Trouble, calls, links};
 use crate::descriptors::{link_contents, path_of, reopen};
@@ -91,12 +93,20 @@ impl Session {
             Request::Space(target) => return calls::space(&*open.find(home, &target)?),
             Request::Open { target, handle, flags } => {
                 let flags = allowed(flags) - OFlags::EXCL;
-                let file = reopen(&*open.find(home, &target)?, flags)?;
-                return open.add(home, handle, file, flags);
+                let found = open.find(home, &target)?;
+                if Stat::from(&found.metadata()?).is_special() {
+                    return Err(home.refuse(&name_of(&*found), Refusal::Special));
+                }
+                return open.add(home, handle, reopen(&found, flags)?, flags);
             }
             Request::Create { path, handle, flags, mode, .. } => {
                 let flags = allowed(flags) | OFlags::CREATE;
                 let file = calls::make(mode, |mode| tree.open(&path, flags, mode))?;
+                return open.add(home, handle, file.into(), flags);
+            }
+            Request::CreateUnnamed { directory, handle, flags, mode } => {
+                let flags = allowed(flags) | OFlags::TMPFILE;
+                let file = calls::make(mode, |mode| tree.open(&directory, flags, mode))?;
                 return open.add(home, handle, file.into(), flags);
             }
             Request::Look(handle) => return open.get(handle)?.look(home),
@@ -149,6 +159,11 @@ impl Session {
                 calls::make(mode, |mode| Ok(rustix::fs::mkdirat(parent, name, mode)?))?;
                 return stat(home, &path).map(Answer::Stat);
             }
+            Request::MakeNode { path, kind, mode } => {
+                let (parent, name) = tree.parent(&path)?;
+                calls::make(mode, |mode| calls::make_node(&parent, name, kind, mode))?;
+                return stat(home, &path).map(Answer::Stat);
+            }
             Request::Symlink { path, contents } => {
                 let (parent, name) = tree.parent(&path)?;
                 links::make_marked(&contents, &parent, name)?;
@@ -158,6 +173,18 @@ impl Session {
                 let (old, new) = (tree.parent(&from)?, tree.parent(&to)?);
                 rustix::fs::linkat(old.0, old.1, new.0, new.1, AtFlags::empty())?;
                 return stat(home, &to).map(Answer::Stat);
+            }
+            Request::LinkUnnamed { handle, to } => {
+                let (parent, name) = tree.parent(&to)?;
+                let file = path_of(&*open.get(handle)?.file);
+                rustix::fs::linkat(CWD, file, parent, name, AtFlags::SYMLINK_FOLLOW)?;
+                return stat(home, &to).map(Answer::Stat);
+            }
+            Request::GetAttribute { target, name } => {
+                return calls::get_attribute(&*open.find(home, &target)?, name);
+            }
+            Request::SetAttribute { target, name, value, flags } => {
+                calls::set_attribute(&*open.find(home, &target)?, &name, value, flags)?
             }
             Request::Rename { from, to, flags } => {
                 let (old, new) = (tree.parent(&from)?, tree.parent(&to)?);

@@ -162,7 +162,9 @@ fn change(
             None => return by_name(Call::Create(name(path)?)),
             Some(_) => (Target::Path(path.clone()), truncates(flags).then_some(Edit::Resize(0))?),
         },
-        Request::MakeDirectory { path, .. } | Request::Symlink { path, .. } => {
+        Request::MakeDirectory { path, .. }
+        | Request::MakeNode { path, .. }
+        | Request::Symlink { path, .. } => {
             return by_name(Call::Create(name(path)?));
         }
         Request::Remove { path, .. } => return by_name(Call::Remove(name(path)?)),
@@ -172,6 +174,12 @@ fn change(
         Request::Link { from, to } => {
             return by_name(Call::Link { file: Found::named(name(from)?).ok()?, to: name(to)? });
         }
+        Request::LinkUnnamed { handle, to } => {
+            let found = find(&Target::Open(*handle))?;
+            let file = Found::at(path_of(&*found)).ok()?;
+            return Some((Call::Link { file, to: name(to)? }, Some(found)));
+        }
+        Request::SetAttribute { target, .. } => (target.clone(), Edit::Attributes),
         Request::Open { target, flags, .. } if truncates(flags) => {
             (target.clone(), Edit::Resize(0))
         }

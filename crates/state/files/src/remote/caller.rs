@@ -34,6 +34,25 @@ pub async fn maps_shared(thread: u32, inode: u64) -> bool {
     !matches!(looked.await, Ok(Ok(Ok(false))))
 }
 
+/// Whether this thread is in a system call that opens a file or reaches a socket. In doubt, it is not.
+pub async fn is_opening(thread: u32) -> bool {
+    use libc::{
+        SYS_connect, SYS_creat, SYS_open, SYS_openat, SYS_openat2, SYS_sendmsg, SYS_sendto,
+    };
+    let look = move || loop {
+        let call = fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
+        // It has made its request, and is about to sleep.
+        if !call.starts_with("running") {
+            return call.split(' ').next()?.parse().ok();
+        }
+        std::thread::yield_now();
+    };
+    let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look)).await;
+    let Ok(Ok(Some(call))) = looked else { return false };
+    [SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_connect, SYS_sendto, SYS_sendmsg]
+        .contains(&call)
+}
+
 /// The files that a rank and all its processes could use with no further call that names them.
 pub fn held_files(rank: u32) -> io::Result<Vec<Touch>> {
     let found = RefCell::new(Vec::new());

@@ -2,32 +2,23 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use bytes::Bytes;
 use fuser::{
     AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Generation, INodeNo,
     InitFlags, IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags,
     ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
-    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request as Caller, RequestId, SecurityContext,
-    SetAttr, TimeOrNow, WriteFlags,
+    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request as Caller, RequestId,
+    SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
 
-use super::knowledge::Asked;
-use super::lookup::stat_in;
-use super::naming::NUMBER_AT_HOME;
-use super::replies::{attr, attributes, conflict, data, done, errno, kind, space, waypoint};
+use super::numbers::NUMBER_AT_HOME;
+use super::replies::{attr, attributes, conflict, data, done, errno, extended, space};
 use super::volume::Volume;
 use super::writing::Closer;
-use crate::protocol::{
-    Answer, Handle, Lock, NewMode, Outcome, Place, Records, Request, Stat, Target, Time,
-};
-
-/// How long the kernel may pass through a directory without asking. It asks about files every time.
-pub const DIRECTORY_TRUST_TIME: Duration = Duration::from_secs(3);
-const FOREVER: Duration = Duration::from_secs(1 << 32);
+use crate::protocol::{Answer, Handle, Lock, NewMode, Outcome, Records, Request, Stat};
 
 /// The kernel's page cache stays out of it, so that the volume alone decides what is current.
 const OPENED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
@@ -36,6 +27,16 @@ pub struct Filesystem(pub Arc<Volume>);
 
 fn new_mode(asked: Mode, umask: Mode) -> NewMode {
     NewMode { asked: asked.bits().into(), umask: umask.bits().into() }
+}
+
+fn created(reply: ReplyCreate, made: Result<(Stat, Generation, Handle), i32>) {
+    match made {
+        Ok((stat, generation, Handle(handle))) => {
+            let handle = FileHandle(handle);
+            reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
+        }
+        Err(number) => reply.error(Errno::from_i32(number)),
+    }
 }
 
 fn lock_of(lock: LockType) -> Lock {
@@ -51,60 +52,6 @@ impl Filesystem {
         let volume = self.0.clone();
         self.0.session.call(request, move |outcome| then(&volume, outcome));
     }
-
-    fn target(&self, ino: INodeNo) -> Target {
-        self.0.state().inodes.get(ino).target()
-    }
-
-    /// Makes a call that gives a name to a file, and whose answer describes it.
-    fn add_name(&self, parent: INodeNo, path: PathBuf, request: Request, reply: ReplyEntry) {
-        self.0.change_names(request, move |volume, outcome| {
-            let found = stat_in(outcome).map(|stat| (stat, Some(volume.asking())));
-            entry(volume, Some(parent), path, found, reply)
-        });
-    }
-
-    pub fn look_up(&self, thread: u32, path: PathBuf, reply: ReplyEntry) {
-        self.look_up_in(None, thread, path, reply);
-    }
-
-    fn look_up_in(&self, parent: Option<INodeNo>, thread: u32, path: PathBuf, reply: ReplyEntry) {
-        if let Some(stat) = self.0.successor(thread, &path) {
-            return entry(&self.0, parent, path, Ok((stat, None)), reply);
-        }
-        let volume = self.0.clone();
-        self.0.look_up(self.0.horizon(thread), parent, path.clone(), move |found| {
-            entry(&volume, parent, path, found, reply)
-        });
-    }
-}
-
-/// With a time, what was `found` is home's word and is kept.
-fn entry(
-    volume: &Volume,
-    parent: Option<INodeNo>,
-    path: PathBuf,
-    found: Result<(Stat, Option<Asked>), i32>,
-    reply: ReplyEntry,
-) {
-    // A rank must reach its agent's socket while home is cut off.
-    let stays = volume.leads_to_local(&path);
-    let (stat, asked) = match found {
-        Ok(found) => found,
-        Err(_) if stays => (waypoint(&path), None),
-        Err(number) => return reply.error(Errno::from_i32(number)),
-    };
-    let trust = match kind(stat.mode) {
-        _ if stays => FOREVER,
-        FileType::Directory => DIRECTORY_TRUST_TIME,
-        _ => Duration::ZERO,
-    };
-    let mut state = volume.state();
-    let inode = state.inodes.found(path, &stat);
-    inode.parent = parent;
-    let generation = Generation(inode.generation);
-    asked.inspect(|&asked| volume.learn(&mut state, INodeNo(stat.number()), (stat, None), asked));
-    reply.entry_with_ttls(&Duration::ZERO, &trust, &attributes(&stat), generation);
 }
 
 impl fuser::Filesystem for Filesystem {
@@ -122,7 +69,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.look_up_in(Some(parent), caller.pid(), self.0.child(parent, name), reply);
+        self.0.find_entry(caller.pid(), Some(parent), self.0.child(parent, name), reply);
     }
 
     fn forget(&self, _: &Caller, ino: INodeNo, lookups: u64) {
@@ -142,35 +89,42 @@ impl fuser::Filesystem for Filesystem {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let only_resizes = changes.mode.is_none() && changes.atime.or(changes.mtime).is_none();
-        if let Some((handle, size)) = handle.zip(changes.size).filter(|_| only_resizes)
-            && let Some(stat) = self.0.resize_at_once(ino, Handle(handle.0), size)
-        {
-            return attr(reply, Ok(Answer::Stat(stat)));
-        }
-        self.0.state().inodes.get(ino).change_blindly(&self.0.session.fence);
-        let target =
-            handle.map_or_else(|| self.target(ino), |handle| Target::Open(Handle(handle.0)));
-        let times = [changes.atime, changes.mtime].map(|time| match time? {
-            TimeOrNow::SpecificTime(time) => Some(Time::Since1970(
-                time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(),
-            )),
-            TimeOrNow::Now => Some(Time::Now),
-        });
-        let request = Request::Alter {
-            target,
-            mode: changes.mode.map(|mode| mode.bits().into()),
-            size: changes.size,
-            times,
-        };
-        self.0.call_about(ino, request, |outcome| attr(reply, outcome));
+        let handle = handle.map(|handle| Handle(handle.0));
+        self.0.alter(ino, handle, changes, |outcome| attr(reply, outcome));
+    }
+
+    fn getxattr(&self, _: &Caller, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        self.0.get_attribute(ino, Some(name), room, move |outcome| extended(reply, room, outcome));
+    }
+
+    fn listxattr(&self, _: &Caller, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        self.0.get_attribute(ino, None, room, move |outcome| extended(reply, room, outcome));
+    }
+
+    fn setxattr(
+        &self,
+        _: &Caller,
+        ino: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let flags = flags.bits() as u32;
+        self.0.set_attribute(ino, (name, Some(value)), flags, |outcome| done(reply, outcome));
+    }
+
+    fn removexattr(&self, _: &Caller, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.0.set_attribute(ino, (name, None), 0, |outcome| done(reply, outcome));
     }
 
     fn access(&self, caller: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
         if self.0.is_known_to_permit(self.0.horizon(caller.pid()), ino, mask.bits() as u32) {
             return reply.ok();
         }
-        let request = Request::Access { target: self.target(ino), mask: mask.bits() as u32 };
+        let request = Request::Access { target: self.0.target(ino), mask: mask.bits() as u32 };
         self.0.call_about(ino, request, |outcome| done(reply, outcome));
     }
 
@@ -195,13 +149,31 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        let path = self.0.child(parent, name);
-        self.add_name(
-            parent,
-            path.clone(),
-            Request::MakeDirectory { path: path.into(), mode: new_mode(mode, umask) },
-            reply,
-        );
+        let mode = new_mode(mode, umask);
+        self.0.add_name((parent, name), reply, |path| Request::MakeDirectory { path, mode });
+    }
+
+    fn mknod(
+        &self,
+        _: &Caller,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        umask: Mode,
+        _: u32,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        let kind = match kind {
+            FileType::NamedPipe => libc::S_IFIFO,
+            FileType::Socket => libc::S_IFSOCK,
+            FileType::RegularFile => libc::S_IFREG,
+            _ => return reply.error(Errno::EPERM),
+        };
+        let mode = new_mode(mode, umask);
+        self.0.add_name((parent, name), reply, |path| Request::MakeNode { path, kind, mode });
     }
 
     fn unlink(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -228,13 +200,8 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        let path = self.0.child(parent, name);
-        self.add_name(
-            parent,
-            path.clone(),
-            Request::Symlink { path: path.into(), contents: contents.into() },
-            reply,
-        );
+        let contents = contents.into();
+        self.0.add_name((parent, name), reply, |path| Request::Symlink { path, contents });
     }
 
     fn rename(
@@ -256,17 +223,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.rename(names, flags.bits(), |outcome| done(reply, outcome));
     }
 
-    fn link(
-        &self,
-        _: &Caller,
-        ino: INodeNo,
-        new_parent: INodeNo,
-        new_name: &OsStr,
-        reply: ReplyEntry,
-    ) {
-        let from = self.0.state().inodes.get(ino).path.clone().into();
-        let to = self.0.child(new_parent, new_name);
-        self.add_name(new_parent, to.clone(), Request::Link { from, to: to.into() }, reply);
+    fn link(&self, _: &Caller, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.0.link(ino, (parent, name), reply);
     }
 
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
@@ -289,19 +247,24 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
-        self.0.create(
-            self.0.horizon(caller.pid()),
-            (parent, name),
-            flags.0 as u32,
-            new_mode(mode, umask),
-            |made| match made {
-                Ok((stat, generation, handle)) => {
-                    let handle = FileHandle(handle.0);
-                    reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
-                }
-                Err(number) => reply.error(Errno::from_i32(number)),
-            },
-        );
+        let (horizon, mode) = (self.0.horizon(caller.pid()), new_mode(mode, umask));
+        self.0.create(horizon, (parent, name), flags.0 as u32, mode, |made| created(reply, made));
+    }
+
+    fn tmpfile(
+        &self,
+        _: &Caller,
+        parent: INodeNo,
+        mode: Mode,
+        umask: Mode,
+        flags: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyCreate,
+    ) {
+        let mode = new_mode(mode, umask);
+        self.0.create_unnamed(parent, flags.0 as u32, mode, |made| created(reply, made));
     }
 
     fn read(
@@ -338,28 +301,11 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let (handle, mapped) = (Handle(handle.0), how.contains(WriteFlags::FUSE_WRITE_CACHE));
-        let place = match &self.0.state().inodes.get(ino).twin {
-            Some(twin) if mapped => match twin.update(offset, bytes) {
-                Ok(runs) => Place::Runs(offset, runs),
-                Err(_) => Place::At(offset),
-            },
-            _ if !mapped && flags.0 & libc::O_APPEND != 0 => Place::End,
-            _ => Place::At(offset),
-        };
-        let (volume, syncs) = (self.0.clone(), !mapped && flags.0 & libc::O_DSYNC != 0);
-        let answer = move |written: Result<u32, i32>| match written {
+        let is_mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let flags = (!is_mapped).then_some(flags.0);
+        self.0.take_write(ino, Handle(handle.0), (offset, bytes), flags, |written| match written {
             Ok(length) => reply.written(length),
             Err(number) => reply.error(Errno::from_i32(number)),
-        };
-        let write = (place, Bytes::copy_from_slice(bytes));
-        if !syncs {
-            return volume.write(ino, handle, write, true, answer);
-        }
-        let data_only = flags.0 & libc::O_SYNC != libc::O_SYNC;
-        self.0.write(ino, handle, write, false, move |written| match written {
-            Ok(_) => volume.sync(handle, data_only, move |synced| answer(synced.and(written))),
-            failed => answer(failed),
         });
     }
 
@@ -420,7 +366,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = FileHandle(self.0.session.new_handle().0);
-        let request = Request::Access { target: self.target(ino), mask: libc::R_OK as u32 };
+        let request = Request::Access { target: self.0.target(ino), mask: libc::R_OK as u32 };
         self.0.call_about(ino, request, move |outcome| match outcome {
             Ok(_) => reply.opened(handle, FopenFlags::empty()),
             failed => reply.error(errno(failed)),
@@ -458,12 +404,12 @@ impl fuser::Filesystem for Filesystem {
         data_only: bool,
         reply: ReplyEmpty,
     ) {
-        let request = Request::Sync { target: self.target(ino), data_only };
+        let request = Request::Sync { target: self.0.target(ino), data_only };
         self.call(request, |_, outcome| done(reply, outcome));
     }
 
     fn statfs(&self, _: &Caller, ino: INodeNo, reply: ReplyStatfs) {
-        self.call(Request::Space(self.target(ino)), |_, outcome| space(reply, outcome));
+        self.call(Request::Space(self.0.target(ino)), |_, outcome| space(reply, outcome));
     }
 
     fn getlk(

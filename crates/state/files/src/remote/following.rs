@@ -15,7 +15,7 @@ use super::volume::Volume;
 use crate::protocol::{Answer, Outcome, Request};
 
 /// A visit may need a lock that the waiting caller holds. By this time the kernel has stopped trusting the old name.
-const VISITS_TIME_MAX: Duration = super::filesystem::DIRECTORY_TRUST_TIME;
+const VISITS_TIME_MAX: Duration = super::entries::DIRECTORY_TRUST_TIME;
 
 impl Volume {
     /// Makes a call that concerns this inode or, if it is a directory, a name in it.

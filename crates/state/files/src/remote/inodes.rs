@@ -45,6 +45,8 @@ pub struct Inode {
     pub is_gone: bool,
     /// For a file whose number here is provisional, once home has made it.
     pub number_at_home: Option<u64>,
+    /// It was made with `O_TMPFILE`, and has had no name yet.
+    pub is_unnamed: bool,
     pub handles: Vec<Handle>,
     /// Whether a record lock was asked for, which closing any descriptor may then have to drop.
     pub has_record_locks: bool,
@@ -118,7 +120,7 @@ impl Inodes {
     /// Counts one lookup of the file that home has at `path`.
     pub fn found(&mut self, path: PathBuf, stat: &Stat) -> &mut Inode {
         let inode = self.by_number.entry(INodeNo(stat.number())).or_default();
-        inode.path = path;
+        (inode.path, inode.is_unnamed) = (path, false);
         inode.device = stat.device;
         (inode.is_directory, inode.is_gone) = (stat.mode & libc::S_IFMT == libc::S_IFDIR, false);
         inode.lookups += 1;

@@ -1,7 +1,9 @@
 //! The node side: a process that mounts a job's directories for the ranks of one node.
 
 mod agent;
+mod attributes;
 pub(crate) mod caller;
+mod entries;
 mod extents;
 mod families;
 mod filesystem;
@@ -16,6 +18,7 @@ mod mappings;
 mod names;
 mod namespace;
 mod naming;
+mod numbers;
 mod opening;
 mod own_disk;
 mod reader;
@@ -23,6 +26,7 @@ mod reading;
 mod replies;
 mod session;
 mod settling;
+mod special;
 mod view;
 mod volume;
 mod writing;

@@ -4,11 +4,10 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use causeway_fence::{Horizon, Stamp};
-use fuser::{Generation, INodeNo, ReplyIoctl};
+use fuser::{Generation, INodeNo};
 
 use super::knowledge::Knowledge;
 use super::names::Finding;
-use super::replies::errno;
 use super::volume::{State, Volume};
 use crate::census::Family;
 use crate::protocol::{
@@ -17,9 +16,6 @@ use crate::protocol::{
 
 /// What the disk must have free beyond the writes that are on their way, for a new file and its name.
 const NAME_ROOM_BYTES: u64 = 1 << 20;
-
-/// `_IOR('C', 2, uint64_t)`: see [`Volume::tell_number_at_home`].
-pub const NUMBER_AT_HOME: u32 = 0x8008_4302;
 
 type Name<'a> = (INodeNo, &'a OsStr);
 
@@ -116,12 +112,9 @@ impl Volume {
         // Without `O_TRUNC`, the file is empty only if the name really was free.
         let asked = if flags as i32 & libc::O_TRUNC != 0 { self.asking() } else { absent };
         let volume = self.clone();
+        state.numbers.pending += 1;
         self.session.defer(Request::Deferred(request(Some(number)).into()), move |outcome| {
-            if let Ok(Answer::Opened(opened)) = outcome
-                && let Some(inode) = volume.state().inodes.find(INodeNo(number))
-            {
-                inode.number_at_home = Some(opened.number_at_home);
-            }
+            volume.note_number_at_home(number, outcome)
         });
         let inode = state.inodes.found(path, &stat);
         inode.knowledge = Some(Knowledge::new(Stat { links: 0, ..stat }, None, asked));
@@ -131,17 +124,6 @@ impl Volume {
         state.inodes.count_kept(INodeNo(number));
         state.add_file(INodeNo(number), handle, flags);
         then(Ok((stat, Generation(0), handle)));
-    }
-
-    /// For a rank that is about to move, and must know its file again on the next node.
-    pub fn tell_number_at_home(&self, number: INodeNo, handle: Handle, reply: ReplyIoctl) {
-        if let Some(number) = self.state().inodes.get(number).number_at_home {
-            return reply.ioctl(0, &number.to_ne_bytes());
-        }
-        self.session.call(Request::Look(handle), |outcome| match outcome {
-            Ok(Answer::Opened(opened)) => reply.ioctl(0, &opened.number_at_home.to_ne_bytes()),
-            other => reply.error(errno(other)),
-        });
     }
 
     pub fn unlink(self: &Arc<Self>, name: Name, then: impl FnOnce(Outcome) + Send + 'static) {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use fuser::{
     Errno, FileAttr, FileType, INodeNo, LockType, ReplyAttr, ReplyData, ReplyEmpty, ReplyLock,
-    ReplyStatfs,
+    ReplyStatfs, ReplyXattr,
 };
 
 use crate::protocol::{Answer, Lock, Outcome, Stat};
@@ -25,6 +25,9 @@ pub fn kind(mode: u32) -> FileType {
     match mode & libc::S_IFMT {
         libc::S_IFDIR => FileType::Directory,
         libc::S_IFLNK => FileType::Symlink,
+        libc::S_IFIFO => FileType::NamedPipe,
+        libc::S_IFSOCK => FileType::Socket,
+        // A device too, so that opening it reaches home, which says why it cannot work.
         _ => FileType::RegularFile,
     }
 }
@@ -78,6 +81,16 @@ pub fn done(reply: ReplyEmpty, outcome: Outcome) {
 
 pub fn data(reply: ReplyData, outcome: Outcome) {
     match outcome {
+        Ok(Answer::Bytes(bytes)) => reply.data(&bytes),
+        other => reply.error(errno(other)),
+    }
+}
+
+/// A caller with no `room` asks for the length.
+pub fn extended(reply: ReplyXattr, room: u32, outcome: Outcome) {
+    match outcome {
+        Ok(Answer::Bytes(bytes)) if room == 0 => reply.size(bytes.len() as u32),
+        Ok(Answer::Bytes(bytes)) if bytes.len() > room as usize => reply.error(Errno::ERANGE),
         Ok(Answer::Bytes(bytes)) => reply.data(&bytes),
         other => reply.error(errno(other)),
     }

@@ -12,10 +12,11 @@ use super::inodes::Inodes;
 use super::knowledge::Asked;
 use super::listing::Page;
 use super::lookup::VERIFIED_FILES_FIRST;
+use super::numbers::Numbers;
 use super::opening::Successor;
 use super::reader::{ReadAhead, Reader};
 use super::session::Session;
-use crate::protocol::{Handle, Request};
+use crate::protocol::{Handle, Request, Target};
 
 /// The kernel's `__FMODE_EXEC`, among the flags of an open.
 const OPENED_BY_EXEC: u32 = 0x20;
@@ -46,6 +47,9 @@ pub struct State {
     pub rooms: HashMap<u64, u64>,
     /// Whether a message must refresh any of the mapped files.
     pub has_exposed_mappings: bool,
+    pub numbers: Numbers,
+    /// The pipes and sockets that this node has made.
+    pub own_specials: HashSet<INodeNo>,
     /// How many files were found here since home last checked a batch of them.
     pub lookups_saved: usize,
 }
@@ -99,6 +103,8 @@ impl Volume {
             mapped: HashSet::new(),
             rooms: HashMap::new(),
             has_exposed_mappings: false,
+            numbers: Numbers::default(),
+            own_specials: HashSet::new(),
             lookups_saved: VERIFIED_FILES_FIRST / 2,
         };
         Arc::new(Self {
@@ -114,6 +120,10 @@ impl Volume {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
+    }
+
+    pub fn target(&self, number: INodeNo) -> Target {
+        self.state().inodes.get(number).target()
     }
 
     /// Whether a directory of this node is mounted at or under this path.

@@ -21,9 +21,38 @@ pub struct Closer {
 }
 
 impl Volume {
+    /// A write by the kernel, with its descriptor's flags, or with none for a shared mapping's pages.
+    pub fn take_write(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        (offset, bytes): (u64, &[u8]),
+        flags: Option<i32>,
+        then: impl FnOnce(Result<u32, i32>) + Send + 'static,
+    ) {
+        let has = |wanted| flags.is_some_and(|flags| flags & wanted == wanted);
+        let place = match &self.state().inodes.get(number).twin {
+            Some(twin) if flags.is_none() => match twin.update(offset, bytes) {
+                Ok(runs) => Place::Runs(offset, runs),
+                Err(_) => Place::At(offset),
+            },
+            _ if has(libc::O_APPEND) => Place::End,
+            _ => Place::At(offset),
+        };
+        let write = (place, Bytes::copy_from_slice(bytes));
+        if !has(libc::O_DSYNC) {
+            return self.write(number, handle, write, true, then);
+        }
+        let (volume, data_only) = (self.clone(), !has(libc::O_SYNC));
+        self.write(number, handle, write, false, move |written| match written {
+            Ok(_) => volume.sync(handle, data_only, move |synced| then(synced.and(written))),
+            failed => then(failed),
+        });
+    }
+
     /// Gives `then` the number of bytes written. That is at once if the write `may_defer`, and the disk is
     /// sure to have room for it.
-    pub fn write(
+    fn write(
         self: &Arc<Self>,
         number: INodeNo,
         handle: Handle,

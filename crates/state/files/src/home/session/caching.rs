@@ -165,7 +165,9 @@ impl Session {
             }
             Request::Open { target, flags, .. } => (vec![target.clone()], truncates(flags)),
             Request::Create { path, flags, .. } => (vec![named(path)], truncates(flags)),
-            Request::Alter { target, .. } => (vec![target.clone()], true),
+            Request::Alter { target, .. } | Request::SetAttribute { target, .. } => {
+                (vec![target.clone()], true)
+            }
             Request::Write { handle, .. } | Request::Allocate { handle, .. } => {
                 (vec![Target::Open(*handle)], true)
             }
@@ -178,6 +180,8 @@ impl Session {
         let names = match request {
             Request::Create { path, .. }
             | Request::MakeDirectory { path, .. }
+            | Request::MakeNode { path, .. }
+            | Request::LinkUnnamed { to: path, .. }
             | Request::Symlink { path, .. }
             | Request::Remove { path, .. }
             | Request::Link { to: path, .. } => vec![path],

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::fs::{Access, Mode, OFlags};
@@ -51,7 +52,19 @@ impl Session {
                     )?;
                 }
             }
-            Request::Alter { target, .. } => {
+            Request::GetAttribute { target, name } => {
+                if let Some(found) = self.link_target(home, target)? {
+                    return calls::get_attribute(&found, name.clone()).map(Some);
+                }
+            }
+            Request::LinkUnnamed { handle, to } => {
+                // Any other file has, or had, a name that the rules for links are about.
+                if self.open.get(*handle)?.file.metadata()?.nlink() > 0 {
+                    return Err(Errno::PERM.into());
+                }
+                guard(home, to, true)?;
+            }
+            Request::Alter { target, .. } | Request::SetAttribute { target, .. } => {
                 if self.link_target(home, target)?.is_some() {
                     return Err(Errno::ROFS.into());
                 }
@@ -66,6 +79,8 @@ impl Session {
             }
             Request::List { target: Target::Path(path), .. }
             | Request::MakeDirectory { path, .. }
+            | Request::MakeNode { path, .. }
+            | Request::CreateUnnamed { directory: path, .. }
             | Request::Symlink { path, .. } => guard(home, path, false)?,
             Request::Create { path, .. } | Request::Remove { path, .. } => guard(home, path, true)?,
             Request::Link { from, to } | Request::Rename { from, to, .. } => {

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
@@ -14,13 +13,15 @@ use fuser::{
     AccessFlags, Errno, FileHandle, FileType, FopenFlags, Generation, INodeNo, IoctlFlags,
     KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
     ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
-    ReplyStatfs, ReplyWrite, Request as Caller, RequestId, SecurityContext, SetAttr, WriteFlags,
+    ReplyStatfs, ReplyWrite, ReplyXattr, Request as Caller, RequestId, SecurityContext, SetAttr,
+    WriteFlags, XattrFlags,
 };
 
+use super::numbers::stat_of;
 use super::{Node, View, error_number};
-use crate::protocol::Stat;
+use crate::protocol::{Answer, Stat};
 use crate::remote::filesystem::Filesystem;
-use crate::remote::replies::{attributes, errno, kind, waypoint};
+use crate::remote::replies::{attributes, errno, extended, kind, waypoint};
 use crate::sight::Query;
 
 #[derive(Clone)]
@@ -36,22 +37,6 @@ struct Tables {
     nodes: HashMap<INodeNo, (PathBuf, Node, u64)>,
     files: HashMap<FileHandle, Arc<File>>,
     listings: HashMap<FileHandle, Vec<(OsString, u32)>>,
-}
-
-/// A file's number changes with its contents, so the kernel may keep its pages for as long as it likes.
-fn stat_of(path: &Path, node: &Node) -> Stat {
-    let number = |version| BuildHasherDefault::<DefaultHasher>::default().hash_one((path, version));
-    let (stat, inode) = match node {
-        Node::Code(stat, _) | Node::Own(stat) => (*stat, number(Some(stat.version()))),
-        Node::Directory(stat) => (*stat, number(None)),
-        Node::Link(contents) => {
-            let link =
-                Stat { mode: libc::S_IFLNK | 0o777, size: contents.len() as u64, ..waypoint(path) };
-            (link, BuildHasherDefault::<DefaultHasher>::default().hash_one((path, contents)))
-        }
-        Node::Target => unreachable!("targets have their own volume"),
-    };
-    Stat { device: 0, inode, ..stat }
 }
 
 impl ViewFilesystem {
@@ -111,7 +96,7 @@ impl fuser::Filesystem for ViewFilesystem {
         let (path, thread) = (self.path(parent).join(name), caller.pid());
         self.spawn(async move |this| match this.view.find(&path).await {
             Err(number) => reply.error(Errno::from_i32(number)),
-            Ok(Node::Target) => this.targets.look_up(thread, path, reply),
+            Ok(Node::Target) => this.targets.0.find_entry(thread, None, path, reply),
             Ok(node) => {
                 let (attributes, trust) =
                     (attributes(&stat_of(&path, &node)), this.view.trust_time(&path));
@@ -423,6 +408,54 @@ impl fuser::Filesystem for ViewFilesystem {
         reply: ReplyEntry,
     ) {
         self.refuse(self.path(parent).join(name), |error| reply.error(error));
+    }
+
+    fn mknod(
+        &self,
+        _: &Caller,
+        parent: INodeNo,
+        name: &OsStr,
+        _: FileType,
+        _: Mode,
+        _: Mode,
+        _: u32,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+    }
+
+    fn getxattr(&self, caller: &Caller, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        match self.is_target(ino) {
+            true => self.targets.getxattr(caller, ino, name, room, reply),
+            false => reply.error(Errno::ENODATA),
+        }
+    }
+
+    fn listxattr(&self, caller: &Caller, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        match self.is_target(ino) {
+            true => self.targets.listxattr(caller, ino, room, reply),
+            false => extended(reply, room, Ok(Answer::Bytes(Default::default()))),
+        }
+    }
+
+    fn setxattr(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        name: &OsStr,
+        _: &[u8],
+        _: XattrFlags,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.removexattr(caller, ino, name, reply);
+    }
+
+    fn removexattr(&self, _: &Caller, ino: INodeNo, _: &OsStr, reply: ReplyEmpty) {
+        self.refuse(self.path(ino), |error| reply.error(error));
     }
 
     fn symlink(

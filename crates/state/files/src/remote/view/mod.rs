@@ -5,6 +5,7 @@
 
 mod arrival;
 mod filesystem;
+mod numbers;
 mod own;
 mod sights;
 

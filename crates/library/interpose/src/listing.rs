@@ -1,0 +1,141 @@
+//! Listings whose `d_ino` is the number that the `stat` calls show, also after a move.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int, c_void};
+use std::mem::MaybeUninit;
+use std::sync::atomic::AtomicPtr;
+
+use causeway_checkpoint::Translation;
+use libc::{AT_FDCWD, DIR, dirent64};
+
+use crate::next::find;
+
+/// How many listings one thread can have under way, as in a walk of a tree, and still survive a move in each.
+const LISTINGS: usize = 16;
+
+/// The C library reads many entries at once, and hands them out one by one. A move may come between.
+#[derive(Clone, Copy)]
+struct Batch {
+    stream: *mut DIR,
+    /// The entry that was handed out last. The next batch begins at a lower address, or the same.
+    last: *mut dirent64,
+    numbering: Numbering,
+}
+
+/// How to show the inode numbers that the kernel gave for one directory.
+#[derive(Clone, Copy)]
+struct Numbering {
+    translation: Translation,
+    device: u64,
+}
+
+const UNTRANSLATED: Numbering = Numbering { translation: Translation::NONE, device: 0 };
+
+thread_local! {
+    static BATCHES: [Cell<Option<Batch>>; LISTINGS] = const { [const { Cell::new(None) }; LISTINGS] };
+}
+
+impl Numbering {
+    fn of(directory: c_int, path: *const c_char) -> Self {
+        if Translation::current() == Translation::NONE {
+            return UNTRANSLATED;
+        }
+        let mut status = MaybeUninit::<libc::statx>::zeroed();
+        let (flags, place) = (libc::AT_EMPTY_PATH | libc::AT_STATX_DONT_SYNC, status.as_mut_ptr());
+        // SAFETY: the kernel checks the arguments.
+        let call = || unsafe { libc::syscall(libc::SYS_statx, directory, path, flags, 0, place) };
+        let (translation, 0) = Translation::around(call) else { return UNTRANSLATED };
+        // SAFETY: the kernel has filled it.
+        let status = unsafe { status.assume_init() };
+        Self { translation, device: libc::makedev(status.stx_dev_major, status.stx_dev_minor) }
+    }
+
+    /// `entry` must be valid. It may be shorter than its type, so no reference is made.
+    unsafe fn apply(self, entry: *mut dirent64) {
+        // SAFETY: the caller vouches for it.
+        unsafe {
+            // Where the type is left out, most entries are regular files all the same.
+            let is_regular = matches!((*entry).d_type, libc::DT_REG | libc::DT_UNKNOWN);
+            (*entry).d_ino = self.translation.show((self.device, (*entry).d_ino), is_regular).1;
+        }
+    }
+}
+
+type Read = unsafe extern "C" fn(*mut DIR) -> *mut dirent64;
+type Scan = unsafe extern "C-unwind" fn(c_int, Path, *mut *mut *mut dirent64, Hook, Hook) -> c_int;
+type Path = *const c_char;
+type Hook = *const c_void;
+
+fn hidden() -> (Read, Scan) {
+    static FOUND: [AtomicPtr<c_void>; 2] = [const { AtomicPtr::new(std::ptr::null_mut()) }; 2];
+    let found = (find(&FOUND[0], "readdir64\0"), find(&FOUND[1], "scandirat64\0"));
+    // SAFETY: these are the C library's functions of those types.
+    unsafe {
+        (
+            std::mem::transmute::<*mut c_void, Read>(found.0),
+            std::mem::transmute::<*mut c_void, Scan>(found.1),
+        )
+    }
+}
+
+/// Looking a function up takes locks, and a forked child may list its descriptors.
+pub fn prepare() {
+    hidden();
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn readdir64(stream: *mut DIR) -> *mut dirent64 {
+    // SAFETY: this is the caller's open stream.
+    let (entry, directory) = unsafe { (hidden().0(stream), libc::dirfd(stream)) };
+    if entry.is_null() {
+        return entry;
+    }
+    BATCHES.with(|batches| {
+        let place = &batches[directory as usize % LISTINGS];
+        let numbering = match place.get() {
+            Some(batch) if batch.stream == stream && batch.last < entry => batch.numbering,
+            _ => Numbering::of(directory, c"".as_ptr()),
+        };
+        place.set(Some(Batch { stream, last: entry, numbering }));
+        // SAFETY: the C library has just given it, and gives it only once.
+        unsafe { numbering.apply(entry) };
+    });
+    entry
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn readdir(stream: *mut DIR) -> *mut dirent64 {
+    // SAFETY: this is the caller's argument.
+    unsafe { readdir64(stream) }
+}
+
+/// The C library's own reads the directory without passing through [`readdir64`].
+unsafe fn scan(at: c_int, path: Path, list: *mut *mut *mut dirent64, hooks: [Hook; 2]) -> c_int {
+    // SAFETY: these are the caller's arguments, and the C library lists as many entries as it says.
+    unsafe {
+        let count = hidden().1(at, path, list, hooks[0], hooks[1]);
+        if count > 0 {
+            let numbering = Numbering::of(at, path);
+            (0..count as usize).for_each(|index| numbering.apply(*(*list).add(index)));
+        }
+        count
+    }
+}
+
+macro_rules! stand_in {
+    ($($name:ident $at_name:ident),*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C-unwind" fn $name(path: Path, list: *mut *mut *mut dirent64, filter: Hook, order: Hook) -> c_int {
+            // SAFETY: these are the caller's arguments.
+            unsafe { scan(AT_FDCWD, path, list, [filter, order]) }
+        }
+
+        #[unsafe(no_mangle)]
+        unsafe extern "C-unwind" fn $at_name(at: c_int, path: Path, list: *mut *mut *mut dirent64, filter: Hook, order: Hook) -> c_int {
+            // SAFETY: these are the caller's arguments.
+            unsafe { scan(at, path, list, [filter, order]) }
+        }
+    )*};
+}
+
+stand_in!(scandir scandirat, scandir64 scandirat64);

@@ -1,0 +1,73 @@
+//! A file's mode, size, times and extended attributes.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use fuser::{INodeNo, SetAttr, TimeOrNow};
+
+use super::numbers::NUMBERS_ATTRIBUTE;
+use super::volume::Volume;
+use crate::protocol::{Answer, Handle, Outcome, Request, Target, Time};
+
+impl Volume {
+    pub fn alter(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Option<Handle>,
+        changes: SetAttr,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let only_resizes = changes.mode.is_none() && changes.atime.or(changes.mtime).is_none();
+        if let Some((handle, size)) = handle.zip(changes.size).filter(|_| only_resizes)
+            && let Some(stat) = self.resize_at_once(number, handle, size)
+        {
+            return then(Ok(Answer::Stat(stat)));
+        }
+        self.state().inodes.get(number).change_blindly(&self.session.fence);
+        let target = handle.map_or_else(|| self.target(number), Target::Open);
+        let times = [changes.atime, changes.mtime].map(|time| match time? {
+            TimeOrNow::SpecificTime(time) => Some(Time::Since1970(
+                time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(),
+            )),
+            TimeOrNow::Now => Some(Time::Now),
+        });
+        let mode = changes.mode.map(|mode| mode.bits().into());
+        self.call_about(number, Request::Alter { target, mode, size: changes.size, times }, then);
+    }
+
+    /// With no name, it lists the names. The caller has `room` for this many bytes.
+    pub fn get_attribute(
+        self: &Arc<Self>,
+        number: INodeNo,
+        name: Option<&OsStr>,
+        room: u32,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let text = name.and_then(OsStr::to_str).unwrap_or_default();
+        if let Some(Ok(first)) = text.strip_prefix(NUMBERS_ATTRIBUTE).map(str::parse) {
+            return self.list_numbers(first, room, then);
+        }
+        // The kernel itself asks before it cuts or writes a file. No program has capabilities on this mount.
+        if text == "security.capability" {
+            return then(Err(libc::ENODATA));
+        }
+        let (target, name) = (self.target(number), name.map(OsStr::to_owned));
+        self.call_about(number, Request::GetAttribute { target, name }, then);
+    }
+
+    /// With no value, it removes the attribute.
+    pub fn set_attribute(
+        self: &Arc<Self>,
+        number: INodeNo,
+        (name, value): (&OsStr, Option<&[u8]>),
+        flags: u32,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        self.state().inodes.get(number).change_blindly(&self.session.fence);
+        let (target, value) = (self.target(number), value.map(Bytes::copy_from_slice));
+        let request = Request::SetAttribute { target, name: name.into(), value, flags };
+        self.call_about(number, request, then);
+    }
+}

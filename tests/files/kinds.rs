@@ -1,0 +1,50 @@
+//! The rarer kinds of file, and the numbers of closed files, as a rank goes from node to node.
+
+use std::fs;
+
+use causeway_harness::{Lab, compile};
+
+const LAB: &str = "--domain home:1 --domain east:2 --rtt-ms 10 --private-files .";
+
+/// Rank 1 stays, so that the rank finds the first node's mount as it left it.
+fn holds_through_moves(case: &str) {
+    let lab = Lab::up(LAB);
+    fs::copy(&*compile("tests/files/programs/kinds.c"), lab.path("kinds")).unwrap();
+    let job =
+        lab.run(&format!("--name j --hosts east-0:2 -n 1 ./kinds {case} : -n 1 ./kinds none"));
+    for (moves, place) in ["home", "east-1", "east-0", "east-1", "home"].into_iter().enumerate() {
+        job.wait_for_lines("ready", moves + 1);
+        lab.resize(&format!("move j 0:{place}")).done();
+        job.write_input("\n");
+    }
+    assert!(job.wait().succeeded().stdout.ends_with(&format!("{case} holds\n")));
+}
+
+#[test]
+fn closed_files_keep_their_numbers_in_stat_and_in_listings() {
+    holds_through_moves("numbers");
+}
+
+#[test]
+fn a_file_without_a_name_can_be_given_one_on_any_node() {
+    holds_through_moves("unnamed");
+}
+
+#[test]
+fn extended_attributes_are_homes() {
+    holds_through_moves("attributes");
+}
+
+#[test]
+fn pipes_and_sockets_work_on_the_node_that_made_them() {
+    holds_through_moves("pipes");
+}
+
+#[test]
+fn opening_another_hosts_pipe_fails_the_job_with_the_cause() {
+    let lab = Lab::up(LAB);
+    lab.exec("home-login", "mkfifo control").succeeded();
+    let run = |script| lab.run(&format!("--on east:1 -n 1 sh -c '{script}'")).wait();
+    run("test -p control && ls -l").succeeded();
+    run("cat control; true").exited(1).said("control").said("a pipe, socket or device");
+}
