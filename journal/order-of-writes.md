@@ -61,3 +61,15 @@ works out rules from its directories and descriptors: one for each file system, 
 
 The first version failed for the working directory, whose inode number the kernel gives as 1 until it has asked the mount. The second failed for a rank that began in a cloud with two
 directories: two devices there are one at home, and no rule can split them again. All mounts are now shown as one device.
+
+The third failed for a file that a cloud had made and closed. Its number was the mount's own, since the rank had not waited for home, and only open files got a rule.
+
+| Option (reasoned) | Verdict |
+|---|---|
+| Home tells every mount the first mount's number | Home's own ranks would still see the real one |
+| The rank notes each provisional number that `stat` shows it | Memory must then be found inside `stat`, which signal handlers call |
+| **At a freeze and on arrival, the rank reads the mount's table of numbers** | Nothing is added to `stat`. It costs 32 bytes for each file that the node has made |
+
+The table is an extended attribute, since opening a directory for an `ioctl` would wait for home. It is needed on arrival too: the rank may be coming back to the mount that numbered its
+files. Its rules hold for regular files alone, because ext4 gives a removed file's number to the next directory. `readdir` translates by the rules of the stay in which the C library
+filled its buffer, which a move may have ended since.
