@@ -210,7 +210,6 @@ macro_rules! attribute_calls {
 /// The two that MPICH's Fortran library uses instead of the standard ones.
 macro_rules! fortran_calls {
     ($($type:ty: $set:ident $get:ident;)*) => {$(calls! {
-        prefix "MPII_";
 
         fn $set(object: $type, key: i32, value: isize, form: i32) on object {
             set(object, key, value, form_of(form))
@@ -223,14 +222,14 @@ macro_rules! fortran_calls {
 }
 
 attribute_calls! {
-    Comm: Comm_create_keyval Comm_free_keyval Comm_set_attr Comm_get_attr Comm_delete_attr;
-    Comm: Keyval_create Keyval_free Attr_put Attr_get Attr_delete;
-    Type: Type_create_keyval Type_free_keyval Type_set_attr Type_get_attr Type_delete_attr;
-    Win: Win_create_keyval Win_free_keyval Win_set_attr Win_get_attr Win_delete_attr;
+    Comm: MPI_Comm_create_keyval MPI_Comm_free_keyval MPI_Comm_set_attr MPI_Comm_get_attr MPI_Comm_delete_attr;
+    Comm: MPI_Keyval_create MPI_Keyval_free MPI_Attr_put MPI_Attr_get MPI_Attr_delete;
+    Type: MPI_Type_create_keyval MPI_Type_free_keyval MPI_Type_set_attr MPI_Type_get_attr MPI_Type_delete_attr;
+    Win: MPI_Win_create_keyval MPI_Win_free_keyval MPI_Win_set_attr MPI_Win_get_attr MPI_Win_delete_attr;
 }
 
 fortran_calls! {
-    Comm: Comm_set_attr Comm_get_attr;
-    Type: Type_set_attr Type_get_attr;
-    Win: Win_set_attr Win_get_attr;
+    Comm: MPII_Comm_set_attr MPII_Comm_get_attr;
+    Type: MPII_Type_set_attr MPII_Type_get_attr;
+    Win: MPII_Win_set_attr MPII_Win_get_attr;
 }

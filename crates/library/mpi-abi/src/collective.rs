@@ -315,69 +315,69 @@ fn scan(
 }
 
 calls! {
-    fn Ibarrier(comm: Comm, request: Out<i32>) on comm {
+    fn MPI_Ibarrier(comm: Comm, request: Out<i32>) on comm {
         start(&comm.get()?, Call::Barrier, request)
     }
 
-    fn Barrier_init(comm: Comm, hints: i32, request: Out<i32>) on comm {
+    fn MPI_Barrier_init(comm: Comm, hints: i32, request: Out<i32>) on comm {
         persist(&comm.get()?, Call::Barrier, hints, request)
     }
 }
 
 collectives! {
-    Bcast Ibcast Bcast_init(data: Address, count: Count, datatype: Type, root: i32) |communicator| {
+    MPI_Bcast MPI_Ibcast MPI_Bcast_init(data: Address, count: Count, datatype: Type, root: i32) |communicator| {
         elastic::note_call(call_site::current);
         let root = Root::new(communicator, root)?;
         let data = if root == Root::Beside { Buffer::default() } else { data.buffer(count, datatype)? };
         Call::Broadcast { root, data }
     }
 
-    Gather Igather Gather_init(
+    MPI_Gather MPI_Igather MPI_Gather_init(
         from: Address, count: Count, from_type: Type, into: Address, each: Count, into_type: Type, root: i32,
     ) |communicator| {
         gather(communicator, root, Whole::new(from, count, from_type), Whole::new(into, each, into_type))?
     }
 
-    Gatherv Igatherv Gatherv_init(
+    MPI_Gatherv MPI_Igatherv MPI_Gatherv_init(
         from: Address, count: Count, from_type: Type,
         into: Address, counts: In<Count>, places: In<Displacement>, into_type: Type, root: i32,
     ) |communicator| {
         gather(communicator, root, Whole::new(from, count, from_type), Varied(into, counts, places, into_type))?
     }
 
-    Scatter Iscatter Scatter_init(
+    MPI_Scatter MPI_Iscatter MPI_Scatter_init(
         from: Address, each: Count, from_type: Type, into: Address, count: Count, into_type: Type, root: i32,
     ) |communicator| {
         scatter(communicator, root, Whole::new(from, each, from_type), Whole::new(into, count, into_type))?
     }
 
-    Scatterv Iscatterv Scatterv_init(
+    MPI_Scatterv MPI_Iscatterv MPI_Scatterv_init(
         from: Address, counts: In<Count>, places: In<Displacement>, from_type: Type,
         into: Address, count: Count, into_type: Type, root: i32,
     ) |communicator| {
         scatter(communicator, root, Varied(from, counts, places, from_type), Whole::new(into, count, into_type))?
     }
 
-    Allgather Iallgather Allgather_init(
+    MPI_Allgather MPI_Iallgather MPI_Allgather_init(
         from: Address, count: Count, from_type: Type, into: Address, each: Count, into_type: Type,
     ) |communicator| {
         allgather(communicator, Whole::new(from, count, from_type), Whole::new(into, each, into_type))?
     }
 
-    Allgatherv Iallgatherv Allgatherv_init(
+    MPI_Allgatherv MPI_Iallgatherv MPI_Allgatherv_init(
         from: Address, count: Count, from_type: Type,
         into: Address, counts: In<Count>, places: In<Displacement>, into_type: Type,
     ) |communicator| {
         allgather(communicator, Whole::new(from, count, from_type), Varied(into, counts, places, into_type))?
     }
 
-    Alltoall Ialltoall Alltoall_init(
+    MPI_Alltoall MPI_Ialltoall MPI_Alltoall_init(
         from: Address, from_each: Count, from_type: Type, into: Address, into_each: Count, into_type: Type,
     ) |communicator| {
         alltoall(communicator, Whole::new(from, from_each, from_type), Whole::new(into, into_each, into_type))?
     }
 
-    Alltoallv Ialltoallv Alltoallv_init(
+    MPI_Alltoallv MPI_Ialltoallv MPI_Alltoallv_init(
         from: Address, from_counts: In<Count>, from_places: In<Displacement>, from_type: Type,
         into: Address, into_counts: In<Count>, into_places: In<Displacement>, into_type: Type,
     ) |communicator| {
@@ -385,7 +385,7 @@ collectives! {
         alltoall(communicator, from, Varied(into, into_counts, into_places, into_type))?
     }
 
-    Alltoallw Ialltoallw Alltoallw_init(
+    MPI_Alltoallw MPI_Ialltoallw MPI_Alltoallw_init(
         from: Address, from_counts: In<Count>, from_places: In<Displacement>, from_types: In<Type>,
         into: Address, into_counts: In<Count>, into_places: In<Displacement>, into_types: In<Type>,
     ) |communicator| {
@@ -393,47 +393,47 @@ collectives! {
         alltoall(communicator, from, Typed(into, into_counts, into_places, into_types))?
     }
 
-    Reduce Ireduce Reduce_init(
+    MPI_Reduce MPI_Ireduce MPI_Reduce_init(
         from: Address, into: Address, count: Count, datatype: Type, op: i32, root: i32,
     ) |communicator| {
         reduce(communicator, root, Whole::new(from, count, datatype), into, op)?
     }
 
-    Allreduce Iallreduce Allreduce_init(
+    MPI_Allreduce MPI_Iallreduce MPI_Allreduce_init(
         from: Address, into: Address, count: Count, datatype: Type, op: i32,
     ) |communicator| {
         reduction(Reach::All, Whole::new(from, count, datatype), Whole::new(into, count, datatype), op)?
     }
 
-    Reduce_scatter Ireduce_scatter Reduce_scatter_init(
+    MPI_Reduce_scatter MPI_Ireduce_scatter MPI_Reduce_scatter_init(
         from: Address, into: Address, counts: In<Count>, datatype: Type, op: i32,
     ) |communicator| {
         let counts = counts.widened(communicator.size())?;
         reduce_scatter(communicator, from, into, counts, datatype, op)?
     }
 
-    Reduce_scatter_block Ireduce_scatter_block Reduce_scatter_block_init(
+    MPI_Reduce_scatter_block MPI_Ireduce_scatter_block MPI_Reduce_scatter_block_init(
         from: Address, into: Address, each: Count, datatype: Type, op: i32,
     ) |communicator| {
         reduce_scatter(communicator, from, into, vec![wide(each); communicator.size()], datatype, op)?
     }
 
-    Scan Iscan Scan_init(from: Address, into: Address, count: Count, datatype: Type, op: i32) |communicator| {
+    MPI_Scan MPI_Iscan MPI_Scan_init(from: Address, into: Address, count: Count, datatype: Type, op: i32) |communicator| {
         scan(communicator, true, Whole::new(from, count, datatype), into, op)?
     }
 
-    Exscan Iexscan Exscan_init(from: Address, into: Address, count: Count, datatype: Type, op: i32) |communicator| {
+    MPI_Exscan MPI_Iexscan MPI_Exscan_init(from: Address, into: Address, count: Count, datatype: Type, op: i32) |communicator| {
         scan(communicator, false, Whole::new(from, count, datatype), into, op)?
     }
 
-    Neighbor_allgather Ineighbor_allgather Neighbor_allgather_init(
+    MPI_Neighbor_allgather MPI_Ineighbor_allgather MPI_Neighbor_allgather_init(
         from: Address, count: Count, from_type: Type, into: Address, each: Count, into_type: Type,
     ) |communicator| {
         let from = |peers| Ok(vec![from.buffer(count, from_type)?; peers]);
         neighbours(communicator, from, Whole::new(into, each, into_type))?
     }
 
-    Neighbor_allgatherv Ineighbor_allgatherv Neighbor_allgatherv_init(
+    MPI_Neighbor_allgatherv MPI_Ineighbor_allgatherv MPI_Neighbor_allgatherv_init(
         from: Address, count: Count, from_type: Type,
         into: Address, counts: In<Count>, places: In<Displacement>, into_type: Type,
     ) |communicator| {
@@ -441,14 +441,14 @@ collectives! {
         neighbours(communicator, from, Varied(into, counts, places, into_type))?
     }
 
-    Neighbor_alltoall Ineighbor_alltoall Neighbor_alltoall_init(
+    MPI_Neighbor_alltoall MPI_Ineighbor_alltoall MPI_Neighbor_alltoall_init(
         from: Address, from_each: Count, from_type: Type, into: Address, into_each: Count, into_type: Type,
     ) |communicator| {
         let from = |peers| Whole::new(from, from_each, from_type).buffers(peers);
         neighbours(communicator, from, Whole::new(into, into_each, into_type))?
     }
 
-    Neighbor_alltoallv Ineighbor_alltoallv Neighbor_alltoallv_init(
+    MPI_Neighbor_alltoallv MPI_Ineighbor_alltoallv MPI_Neighbor_alltoallv_init(
         from: Address, from_counts: In<Count>, from_places: In<Displacement>, from_type: Type,
         into: Address, into_counts: In<Count>, into_places: In<Displacement>, into_type: Type,
     ) |communicator| {
@@ -456,7 +456,7 @@ collectives! {
         neighbours(communicator, from, Varied(into, into_counts, into_places, into_type))?
     }
 
-    Neighbor_alltoallw Ineighbor_alltoallw Neighbor_alltoallw_init(
+    MPI_Neighbor_alltoallw MPI_Ineighbor_alltoallw MPI_Neighbor_alltoallw_init(
         from: Address, from_counts: In<Count>, from_places: In<i64>, from_types: In<Type>,
         into: Address, into_counts: In<Count>, into_places: In<i64>, into_types: In<Type>,
     ) |communicator| {

@@ -55,97 +55,97 @@ fn store_furnished(
 }
 
 calls! {
-    fn Barrier(comm: Comm) on comm {
+    fn MPI_Barrier(comm: Comm) on comm {
         elastic::barrier(&comm.get()?, call_site::current)
     }
 
-    fn Comm_rank(comm: Comm, rank: Out<i32>) on comm {
+    fn MPI_Comm_rank(comm: Comm, rank: Out<i32>) on comm {
         rank.set(comm.get()?.rank as i32)
     }
 
-    fn Comm_size(comm: Comm, size: Out<i32>) on comm {
+    fn MPI_Comm_size(comm: Comm, size: Out<i32>) on comm {
         let comm = comm.get()?;
         elastic::note_size(&comm, call_site::current);
         size.set(comm.size() as i32)
     }
 
-    fn Comm_group(comm: Comm, handle: Out<i32>) on comm {
+    fn MPI_Comm_group(comm: Comm, handle: Out<i32>) on comm {
         let comm = comm.get()?;
         comm.check_admitted()?;
         handle.checked()?.set(group::register(comm.local.clone()))
     }
 
-    fn Comm_test_inter(comm: Comm, flag: Out<i32>) on comm {
+    fn MPI_Comm_test_inter(comm: Comm, flag: Out<i32>) on comm {
         flag.set(comm.get()?.remote.is_some().into())
     }
 
-    fn Comm_remote_size(comm: Comm, size: Out<i32>) on comm {
+    fn MPI_Comm_remote_size(comm: Comm, size: Out<i32>) on comm {
         size.set(comm.get()?.remote()?.size() as i32)
     }
 
-    fn Comm_remote_group(comm: Comm, handle: Out<i32>) on comm {
+    fn MPI_Comm_remote_group(comm: Comm, handle: Out<i32>) on comm {
         handle.checked()?.set(group::register(comm.get()?.remote()?.clone()))
     }
 
-    fn Comm_compare(first: Comm, second: Comm, result: Out<i32>) on first {
+    fn MPI_Comm_compare(first: Comm, second: Comm, result: Out<i32>) on first {
         let (first, second) = (first.get()?, second.get()?);
         let groups = first.local.compare(&second.local).max(first.peers().compare(second.peers()));
         let floor = if first.context == second.context { Likeness::Identical } else { Likeness::Congruent };
         result.set(groups.max(floor) as i32)
     }
 
-    fn Comm_set_name(comm: Comm, name: Text) on comm {
+    fn MPI_Comm_set_name(comm: Comm, name: Text) on comm {
         comm.get()?.properties.name.set(name.bytes()?);
         Ok(())
     }
 
-    fn Comm_get_name(comm: Comm, name: Out<c_char>, length: Out<i32>) on comm {
+    fn MPI_Comm_get_name(comm: Comm, name: Out<c_char>, length: Out<i32>) on comm {
         let text = if comm.0 == communicator::NULL { "MPI_COMM_NULL".into() } else { comm.get()?.properties.name.get() };
         length.set(name.set_text(&text, Name::BYTES)?)
     }
 
-    fn Comm_set_info(comm: Comm, hints: i32) on comm {
+    fn MPI_Comm_set_info(comm: Comm, hints: i32) on comm {
         comm.get()?.properties.add_hints(&info::hints(hints)?)
     }
 
-    fn Comm_get_info(comm: Comm, hints: Out<i32>) on comm {
+    fn MPI_Comm_get_info(comm: Comm, hints: Out<i32>) on comm {
         hints.checked()?.set(info::register(comm.get()?.properties.hints()?))
     }
 
-    fn Comm_dup(comm: Comm, new: Out<Comm>) on comm {
+    fn MPI_Comm_dup(comm: Comm, new: Out<Comm>) on comm {
         duplicate(comm, info::NULL, new)
     }
 
-    fn Comm_dup_with_info(comm: Comm, hints: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_dup_with_info(comm: Comm, hints: i32, new: Out<Comm>) on comm {
         duplicate(comm, hints, new)
     }
 
-    fn Comm_idup(comm: Comm, new: Out<Comm>, request: Out<i32>) on comm {
+    fn MPI_Comm_idup(comm: Comm, new: Out<Comm>, request: Out<i32>) on comm {
         start_duplicate(comm, info::NULL, new, request)
     }
 
-    fn Comm_idup_with_info(comm: Comm, hints: i32, new: Out<Comm>, request: Out<i32>) on comm {
+    fn MPI_Comm_idup_with_info(comm: Comm, hints: i32, new: Out<Comm>, request: Out<i32>) on comm {
         start_duplicate(comm, hints, new, request)
     }
 
-    fn Comm_create(comm: Comm, members: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_create(comm: Comm, members: i32, new: Out<Comm>) on comm {
         store(new, || construct::create(&comm.get()?, group::get(members)?))
     }
 
-    fn Comm_create_group(comm: Comm, members: i32, tag: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_create_group(comm: Comm, members: i32, tag: i32, new: Out<Comm>) on comm {
         ensure!((0..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
         store(new, || construct::create_for_group(&*comm.get()?, group::get(members)?, &tag))
     }
 
-    fn Comm_create_from_group(members: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>) {
+    fn MPI_Comm_create_from_group(members: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>) {
         store_furnished(new, hints, handler, || construct::create_from_group(group::get(members)?, tag.bytes()?))
     }
 
-    fn Comm_split(comm: Comm, colour: i32, key: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_split(comm: Comm, colour: i32, key: i32, new: Out<Comm>) on comm {
         store(new, || construct::split(&comm.get()?, colour, key))
     }
 
-    fn Comm_split_type(comm: Comm, kind: i32, key: i32, hints: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_split_type(comm: Comm, kind: i32, key: i32, hints: i32, new: Out<Comm>) on comm {
         let hints = info::hints(hints)?;
         let resource = match kind {
             TYPE_SHARED => Some(MEMORY),
@@ -160,12 +160,12 @@ calls! {
         store(new, || construct::split_by_node(&comm.get()?, resource, key))
     }
 
-    fn Intercomm_create(local: Comm, leader: i32, bridge: Comm, remote_leader: i32, tag: i32, new: Out<Comm>) on local {
+    fn MPI_Intercomm_create(local: Comm, leader: i32, bridge: Comm, remote_leader: i32, tag: i32, new: Out<Comm>) on local {
         ensure!((0..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
         store(new, || construct::intercommunicator(&local.get()?, leader, bridge.0, remote_leader, tag))
     }
 
-    fn Intercomm_create_from_groups(
+    fn MPI_Intercomm_create_from_groups(
         local: i32, leader: i32, remote: i32, remote_leader: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>,
     ) {
         store_furnished(new, hints, handler, || {
@@ -174,11 +174,11 @@ calls! {
         })
     }
 
-    fn Intercomm_merge(comm: Comm, high: i32, new: Out<Comm>) on comm {
+    fn MPI_Intercomm_merge(comm: Comm, high: i32, new: Out<Comm>) on comm {
         store(new, || construct::merge(&comm.get()?, high != 0))
     }
 
-    fn Comm_free(comm: Out<Comm>) on comm {
+    fn MPI_Comm_free(comm: Out<Comm>) on comm {
         dynamic::free(comm.get()?.0)?;
         comm.set(Comm(communicator::NULL))
     }

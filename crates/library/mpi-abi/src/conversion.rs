@@ -30,7 +30,7 @@ macro_rules! status_conversions {
     })*};
 }
 
-status_conversions!(Status_c2f Status_f2c Status_c2f08 Status_f082c Status_f082f Status_f2f08);
+status_conversions!(MPI_Status_c2f MPI_Status_f2c MPI_Status_c2f08 MPI_Status_f082c MPI_Status_f082f MPI_Status_f2f08);
 
 macro_rules! data {
     ($($name:ident: $type:ty = $value:expr;)*) => {$(

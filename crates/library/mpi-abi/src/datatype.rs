@@ -56,38 +56,38 @@ macro_rules! byte_constructors {
         }
     }};
 }
-byte_constructors!(Type_create_hvector Type_create_hindexed Type_create_struct [c]);
-byte_constructors!(Type_hvector Type_hindexed Type_struct);
+byte_constructors!(MPI_Type_create_hvector MPI_Type_create_hindexed MPI_Type_create_struct [c]);
+byte_constructors!(MPI_Type_hvector MPI_Type_hindexed MPI_Type_struct);
 
 calls! {
-    fn Type_contiguous[c](count: Count, old: i32, new: Out<i32>) {
+    fn MPI_Type_contiguous[c](count: Count, old: i32, new: Out<i32>) {
         construct(Combiner::Contiguous, LARGE, &[old], new, |it| it.contiguous(wide(count)))
     }
 
-    fn Type_vector[c](count: Count, block: Count, stride: Count, old: i32, new: Out<i32>) {
+    fn MPI_Type_vector[c](count: Count, block: Count, stride: Count, old: i32, new: Out<i32>) {
         construct(Combiner::Vector, LARGE, &[old], new, |it| it.vector(wide(count), wide(block), wide(stride)))
     }
 
-    fn Type_indexed[c](count: Count, blocks: In<Count>, places: In<Count>, old: i32, new: Out<i32>) {
+    fn MPI_Type_indexed[c](count: Count, blocks: In<Count>, places: In<Count>, old: i32, new: Out<i32>) {
         let (blocks, places) = (blocks.widened(length(count)?)?, places.widened(length(count)?)?);
         construct(Combiner::Indexed, LARGE, &[old], new, |it| it.blocks(&blocks, &places))
     }
 
-    fn Type_create_indexed_block[c](count: Count, block: Count, places: In<Count>, old: i32, new: Out<i32>) {
+    fn MPI_Type_create_indexed_block[c](count: Count, block: Count, places: In<Count>, old: i32, new: Out<i32>) {
         let places = places.widened(length(count)?)?;
         construct(Combiner::IndexedBlock, LARGE, &[old], new, |it| it.blocks(&[wide(block)], &places))
     }
 
-    fn Type_create_hindexed_block[c](count: Count, block: Count, places: In<i64>, old: i32, new: Out<i32>) {
+    fn MPI_Type_create_hindexed_block[c](count: Count, block: Count, places: In<i64>, old: i32, new: Out<i32>) {
         let places = places.slice(length(count)?)?;
         construct(Combiner::ByteIndexedBlock, LARGE, &[old], new, |it| it.blocks(&[wide(block)], places))
     }
 
-    fn Type_create_resized[c](old: i32, lower_bound: i64, extent: i64, new: Out<i32>) {
+    fn MPI_Type_create_resized[c](old: i32, lower_bound: i64, extent: i64, new: Out<i32>) {
         construct(Combiner::Resized, LARGE, &[old], new, |it| it.resized(lower_bound, extent))
     }
 
-    fn Type_create_subarray[c](
+    fn MPI_Type_create_subarray[c](
         axes: i32, sizes: In<Count>, lengths: In<Count>, starts: In<Count>, order: i32, old: i32, new: Out<i32>,
     ) {
         let axes = dimensions(axes)?;
@@ -95,7 +95,7 @@ calls! {
         construct(Combiner::Subarray, LARGE, &[old], new, |it| it.subarray(&sizes, &lengths, &starts, order))
     }
 
-    fn Type_create_darray[c](
+    fn MPI_Type_create_darray[c](
         size: i32, rank: i32, axes: i32, sizes: In<Count>, distributions: In<i32>, blocks: In<i32>,
         processes: In<i32>, order: i32, old: i32, new: Out<i32>,
     ) {
@@ -106,36 +106,36 @@ calls! {
         })
     }
 
-    fn Type_create_f90_integer(range: i32, new: Out<i32>) {
+    fn MPI_Type_create_f90_integer(range: i32, new: Out<i32>) {
         new.set(datatype::parameterised(FortranKind::Integer { range })?)
     }
 
-    fn Type_create_f90_real(precision: i32, range: i32, new: Out<i32>) {
+    fn MPI_Type_create_f90_real(precision: i32, range: i32, new: Out<i32>) {
         new.set(datatype::parameterised(FortranKind::Real { precision, range })?)
     }
 
-    fn Type_create_f90_complex(precision: i32, range: i32, new: Out<i32>) {
+    fn MPI_Type_create_f90_complex(precision: i32, range: i32, new: Out<i32>) {
         new.set(datatype::parameterised(FortranKind::Complex { precision, range })?)
     }
 
-    fn Type_match_size(class: i32, size: i32, found: Out<i32>) {
+    fn MPI_Type_match_size(class: i32, size: i32, found: Out<i32>) {
         found.set(datatype::match_size(class, size)?)
     }
 
-    fn Type_get_value_index(value: i32, index: i32, pair: Out<i32>) {
+    fn MPI_Type_get_value_index(value: i32, index: i32, pair: Out<i32>) {
         pair.set(datatype::value_index(value, index)?)
     }
 
-    fn Type_dup(old: i32, new: Out<i32>) {
+    fn MPI_Type_dup(old: i32, new: Out<i32>) {
         new.set(datatype::NULL)?;
         new.set(datatype::duplicate(old)?)
     }
 
-    fn Type_commit(handle: Out<i32>) {
+    fn MPI_Type_commit(handle: Out<i32>) {
         datatype::commit(handle.get()?)
     }
 
-    fn Type_free(handle: Out<i32>) {
+    fn MPI_Type_free(handle: Out<i32>) {
         datatype::free(handle.get()?)?;
         handle.set(datatype::NULL)
     }
@@ -174,8 +174,8 @@ macro_rules! measures {
         }
     }};
 }
-measures!(Type_size Type_get_extent Type_get_true_extent Get_elements Status_set_elements: Count, [c]);
-measures!(Type_size_x Type_get_extent_x Type_get_true_extent_x Get_elements_x Status_set_elements_x: i64);
+measures!(MPI_Type_size MPI_Type_get_extent MPI_Type_get_true_extent MPI_Get_elements MPI_Status_set_elements: Count, [c]);
+measures!(MPI_Type_size_x MPI_Type_get_extent_x MPI_Type_get_true_extent_x MPI_Get_elements_x MPI_Status_set_elements_x: i64);
 
 /// The number of a type's integers, addresses, large counts and types, and its combiner.
 fn envelope(handle: i32, large: bool) -> Result<([usize; 4], i32)> {
@@ -221,7 +221,7 @@ fn packed_size(form: Representation, count: i64, datatype: Type) -> Result<i64> 
 }
 
 calls! {
-    fn Get_count[c](status: Out<Status>, handle: i32, count: Out<Count>) {
+    fn MPI_Get_count[c](status: Out<Status>, handle: i32, count: Out<Count>) {
         match (status.status()?.bytes(), datatype::get(handle)?.size()) {
             (0, _) => count.set(0),
             (bytes, size) if bytes.checked_rem(size) == Some(0) => count.set_number(bytes / size),
@@ -229,19 +229,19 @@ calls! {
         }
     }
 
-    fn Type_extent(handle: i32, extent: Out<i64>) {
+    fn MPI_Type_extent(handle: i32, extent: Out<i64>) {
         extent.set(datatype::get(handle)?.extent())
     }
 
-    fn Type_lb(handle: i32, bound: Out<i64>) {
+    fn MPI_Type_lb(handle: i32, bound: Out<i64>) {
         bound.set(datatype::get(handle)?.lower_bound())
     }
 
-    fn Type_ub(handle: i32, bound: Out<i64>) {
+    fn MPI_Type_ub(handle: i32, bound: Out<i64>) {
         bound.set(datatype::get(handle).map(|datatype| datatype.lower_bound() + datatype.extent())?)
     }
 
-    fn Type_get_envelope(handle: i32, integers: Out<i32>, addresses: Out<i32>, types: Out<i32>, combiner: Out<i32>) {
+    fn MPI_Type_get_envelope(handle: i32, integers: Out<i32>, addresses: Out<i32>, types: Out<i32>, combiner: Out<i32>) {
         let (counts, kind) = envelope(handle, false)?;
         integers.set_number(counts[0])?;
         addresses.set_number(counts[1])?;
@@ -249,7 +249,7 @@ calls! {
         combiner.set(kind)
     }
 
-    fn Type_get_envelope_c(
+    fn MPI_Type_get_envelope_c(
         handle: i32, integers: Out<i64>, addresses: Out<i64>, large_counts: Out<i64>, types: Out<i64>, combiner: Out<i32>,
     ) {
         let (counts, kind) = envelope(handle, true)?;
@@ -257,14 +257,14 @@ calls! {
         combiner.set(kind)
     }
 
-    fn Type_get_contents(
+    fn MPI_Type_get_contents(
         handle: i32, integers_max: i32, addresses_max: i32, types_max: i32,
         integers: Out<i32>, addresses: Out<i64>, types: Out<i32>,
     ) {
         contents(handle, [integers_max, addresses_max, 0, types_max].map(wide), (integers, addresses, None, types))
     }
 
-    fn Type_get_contents_c(
+    fn MPI_Type_get_contents_c(
         handle: i32, integers_max: i64, addresses_max: i64, large_counts_max: i64, types_max: i64,
         integers: Out<i32>, addresses: Out<i64>, large_counts: Out<i64>, types: Out<i32>,
     ) {
@@ -272,25 +272,25 @@ calls! {
         contents(handle, room, (integers, addresses, Some(large_counts), types))
     }
 
-    fn Type_get_name(handle: i32, name: Out<c_char>, length: Out<i32>) {
+    fn MPI_Type_get_name(handle: i32, name: Out<c_char>, length: Out<i32>) {
         let text = if handle == datatype::NULL { "MPI_DATATYPE_NULL".into() } else { datatype::object(handle)?.name.get() };
         length.set(name.set_text(&text, Name::BYTES)?)
     }
 
-    fn Type_set_name(handle: i32, name: Text) {
+    fn MPI_Type_set_name(handle: i32, name: Text) {
         datatype::object(handle)?.name.set(name.bytes()?);
         Ok(())
     }
 
-    fn Get_address(location: usize, address: Out<usize>) {
+    fn MPI_Get_address(location: usize, address: Out<usize>) {
         address.set(location)
     }
 
-    fn Address(location: usize, address: Out<usize>) {
+    fn MPI_Address(location: usize, address: Out<usize>) {
         address.set(location)
     }
 
-    fn Pack[c](
+    fn MPI_Pack[c](
         data: Address, count: Count, datatype: Type, packed: Address, size: Count, position: Out<Count>, comm: Comm,
     ) on comm {
         comm.get()?;
@@ -298,7 +298,7 @@ calls! {
         position.set_number(Representation::Native.pack(&data, &datatype, &bytes(packed, size)?, wide(position.get()?))?)
     }
 
-    fn Unpack[c](
+    fn MPI_Unpack[c](
         packed: Address, size: Count, position: Out<Count>, data: Address, count: Count, datatype: Type, comm: Comm,
     ) on comm {
         comm.get()?;
@@ -306,26 +306,26 @@ calls! {
         position.set_number(Representation::Native.unpack(&data, &datatype, &bytes(packed, size)?, wide(position.get()?))?)
     }
 
-    fn Pack_size[c](count: Count, datatype: Type, comm: Comm, size: Out<Count>) on comm {
+    fn MPI_Pack_size[c](count: Count, datatype: Type, comm: Comm, size: Out<Count>) on comm {
         comm.get()?;
         size.set_number(packed_size(Representation::Native, wide(count), datatype)?)
     }
 
-    fn Pack_external[c](
+    fn MPI_Pack_external[c](
         form: Text, data: Address, count: Count, datatype: Type, packed: Address, size: i64, position: Out<i64>,
     ) {
         let (form, data) = (Representation::external(form.bytes()?)?, data.buffer(count, datatype)?);
         position.set(form.pack(&data, &datatype.committed()?, &bytes(packed, size)?, position.get()?)?)
     }
 
-    fn Unpack_external[c](
+    fn MPI_Unpack_external[c](
         form: Text, packed: Address, size: i64, position: Out<i64>, data: Address, count: Count, datatype: Type,
     ) {
         let (form, data) = (Representation::external(form.bytes()?)?, data.buffer(count, datatype)?);
         position.set(form.unpack(&data, &datatype.committed()?, &bytes(packed, size)?, position.get()?)?)
     }
 
-    fn Pack_external_size[c](form: Text, count: Count, datatype: Type, size: Out<i64>) {
+    fn MPI_Pack_external_size[c](form: Text, count: Count, datatype: Type, size: Out<i64>) {
         size.set(packed_size(Representation::external(form.bytes()?)?, wide(count), datatype)?)
     }
 }

@@ -53,19 +53,19 @@ fn swap_names(socket: i32, ours: &[u8]) -> std::io::Result<Vec<u8>> {
 }
 
 calls! {
-    fn Comm_join(socket: i32, new: Out<Comm>) {
+    fn MPI_Comm_join(socket: i32, new: Out<Comm>) {
         ensure!(socket >= 0, Arg, "{socket} is not a socket");
         let swap = |ours: &[u8]| swap_names(socket, ours).map_err(|cause| error!(Other, "the socket failed: {cause}"));
         store(new, || dynamic::join(swap))
     }
 
-    fn Comm_spawn(
+    fn MPI_Comm_spawn(
         path: Text, arguments: In<Text>, count: i32, hints: i32, root: i32, comm: Comm, new: Out<Comm>, codes: Out<i32>,
     ) on comm {
         spawn(comm, root, new, codes, || Ok(vec![command(path, arguments.until_null()?, count, hints)?]))
     }
 
-    fn Comm_spawn_multiple(
+    fn MPI_Comm_spawn_multiple(
         programs: i32, paths: In<Text>, arguments: In<In<Text>>, counts: In<i32>, hints: In<i32>,
         root: i32, comm: Comm, new: Out<Comm>, codes: Out<i32>,
     ) on comm {
@@ -82,40 +82,40 @@ calls! {
         })
     }
 
-    fn Comm_get_parent(parent: Out<Comm>) {
+    fn MPI_Comm_get_parent(parent: Out<Comm>) {
         parent.set(Comm(dynamic::parent()))
     }
 
-    fn Comm_disconnect(comm: Out<Comm>) on comm {
+    fn MPI_Comm_disconnect(comm: Out<Comm>) on comm {
         dynamic::disconnect(comm.get()?.0)?;
         comm.set(Comm(communicator::NULL))
     }
 
-    fn Open_port(_hints: i32, name: Out<c_char>) {
+    fn MPI_Open_port(_hints: i32, name: Out<c_char>) {
         name.checked()?.set_text(dynamic::open_port()?.as_bytes(), PORT_NAME_BYTES).map(drop)
     }
 
-    fn Close_port(name: Text) {
+    fn MPI_Close_port(name: Text) {
         dynamic::close_port(name.bytes()?)
     }
 
-    fn Comm_accept(name: Text, _hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
+    fn MPI_Comm_accept(name: Text, _hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
         store(new, || dynamic::accept(&comm.get()?, root, || Ok(name.bytes()?.to_vec())).map(Some))
     }
 
-    fn Comm_connect(name: Text, hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
+    fn MPI_Comm_connect(name: Text, hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
         store(new, || dynamic::connect(&comm.get()?, root, || Ok((name.bytes()?.to_vec(), info::hints(hints)?))).map(Some))
     }
 
-    fn Publish_name(service: Text, _hints: i32, port: Text) {
+    fn MPI_Publish_name(service: Text, _hints: i32, port: Text) {
         names::publish(service.bytes()?, port.bytes()?)
     }
 
-    fn Unpublish_name(service: Text, _hints: i32, _port: Text) {
+    fn MPI_Unpublish_name(service: Text, _hints: i32, _port: Text) {
         names::withdraw(service.bytes()?)
     }
 
-    fn Lookup_name(service: Text, _hints: i32, port: Out<c_char>) {
+    fn MPI_Lookup_name(service: Text, _hints: i32, port: Out<c_char>) {
         port.set_text(&names::find(service.bytes()?)?, PORT_NAME_BYTES).map(drop)
     }
 }

@@ -39,16 +39,16 @@ pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
 }
 
 calls! {
-    fn Init(_count: usize, _arguments: usize) {
+    fn MPI_Init(_count: usize, _arguments: usize) {
         start(|| lifecycle::initialise(lifecycle::THREAD_SINGLE)).map(drop)
     }
 
-    fn Init_thread(_count: usize, _arguments: usize, required: i32, provided: Out<i32>) {
+    fn MPI_Init_thread(_count: usize, _arguments: usize, required: i32, provided: Out<i32>) {
         let level = start(|| lifecycle::initialise(required))?;
         provided.checked().map_or(Ok(()), |provided| provided.set(level))
     }
 
-    fn Finalize() {
+    fn MPI_Finalize() {
         lifecycle::finalise()?;
         let code = returned::report_at("MPI_Finalize");
         returned::report_unclaimed();
@@ -56,59 +56,59 @@ calls! {
         Error::check_callback(code, "error handler").map_err(|error| error.on(Scope::Return))
     }
 
-    fn Abort(_comm: i32, status: i32) {
+    fn MPI_Abort(_comm: i32, status: i32) {
         // The job may be killed before this process reaches its exit.
         // SAFETY: a null stream means all of them.
         unsafe { libc::fflush(std::ptr::null_mut()) };
         runtime::abort(status, &format!("the program called MPI_Abort with code {status}"))
     }
 
-    fn Initialized(flag: Out<i32>) {
+    fn MPI_Initialized(flag: Out<i32>) {
         flag.set(lifecycle::is_initialised().into())
     }
 
-    fn Finalized(flag: Out<i32>) {
+    fn MPI_Finalized(flag: Out<i32>) {
         flag.set(lifecycle::is_finalised().into())
     }
 
-    fn Query_thread(level: Out<i32>) {
+    fn MPI_Query_thread(level: Out<i32>) {
         level.set(lifecycle::thread_level())
     }
 
-    fn Is_thread_main(flag: Out<i32>) {
+    fn MPI_Is_thread_main(flag: Out<i32>) {
         flag.set(lifecycle::is_main_thread().into())
     }
 
-    fn Get_version(version: Out<i32>, subversion: Out<i32>) {
+    fn MPI_Get_version(version: Out<i32>, subversion: Out<i32>) {
         set_version([4, 0], version, subversion)
     }
 
     // This is MPICH's ABI, and not the standard one of MPI 5.
-    fn Abi_get_version(version: Out<i32>, subversion: Out<i32>) {
+    fn MPI_Abi_get_version(version: Out<i32>, subversion: Out<i32>) {
         set_version([-1, -1], version, subversion)
     }
 
-    fn Abi_get_info(hints: Out<i32>) {
+    fn MPI_Abi_get_info(hints: Out<i32>) {
         let mut sizes = info::Info::default();
         ["mpi_aint_size", "mpi_count_size", "mpi_offset_size"].iter().try_for_each(|key| sizes.set(key, "8"))?;
         crate::info::store(hints, sizes)
     }
 
-    fn Abi_get_fortran_info(hints: Out<i32>) {
+    fn MPI_Abi_get_fortran_info(hints: Out<i32>) {
         hints.set(info::NULL)
     }
 
-    fn Get_library_version(text: Out<c_char>, length: Out<i32>) {
+    fn MPI_Get_library_version(text: Out<c_char>, length: Out<i32>) {
         let version = concat!("Causeway ", env!("CARGO_PKG_VERSION"), ", with the ABI of MPICH");
         length.set(text.set_text(version.as_bytes(), VERSION_BYTES)?)
     }
 
-    fn Get_processor_name(name: Out<c_char>, length: Out<i32>) {
+    fn MPI_Get_processor_name(name: Out<c_char>, length: Out<i32>) {
         let node = runtime::lock()?.endpoint().welcome().node_name.clone();
         length.set(name.set_text(node.as_bytes(), NODE_NAME_BYTES)?)
     }
 
-    fn Alloc_mem(size: isize, hints: i32, address: Out<usize>) {
+    fn MPI_Alloc_mem(size: isize, hints: i32, address: Out<usize>) {
         let wanted = info::hints(hints)?.text("mpi_minimum_memory_alignment").and_then(|text| text.parse().ok());
         let alignment = wanted.filter(|bytes: &usize| bytes.is_power_of_two()).unwrap_or(0).max(ALIGNMENT_BYTES);
         let (size, address) = (items(size)?, address.checked()?);
@@ -119,14 +119,14 @@ calls! {
         address.set(memory as usize)
     }
 
-    fn Free_mem(address: *mut libc::c_void) {
+    fn MPI_Free_mem(address: *mut libc::c_void) {
         // SAFETY: MPI requires the address to have come from `MPI_Alloc_mem`.
         unsafe { libc::free(address) };
         Ok(())
     }
 
     // Only a profiler acts on this.
-    fn Pcontrol(_level: i32) {
+    fn MPI_Pcontrol(_level: i32) {
         Ok(())
     }
 }
@@ -140,9 +140,8 @@ twins!("MPIX_Query_hip_support", fn() -> i32 { 0 });
 twins!("MPIX_Query_ze_support", fn() -> i32 { 0 });
 
 calls! {
-    prefix "MPIX_";
 
-    fn GPU_query_support(_kind: i32, supported: Out<i32>) {
+    fn MPIX_GPU_query_support(_kind: i32, supported: Out<i32>) {
         supported.set(0)
     }
 }

@@ -100,22 +100,24 @@ macro_rules! transfers {
 }
 
 transfers! {
-    Read (offset) Position::At(offset), false: File_read_at, File_iread_at.
-    Read (offset) Position::At(offset), true: File_read_at_all, File_iread_at_all; File_read_at_all_begin File_read_at_all_end.
-    Read () Position::Individual, false: File_read, File_iread.
-    Read () Position::Individual, true: File_read_all, File_iread_all; File_read_all_begin File_read_all_end.
-    Read () Position::Shared, false: File_read_shared, File_iread_shared.
-    Read () Position::Ordered, false: File_read_ordered; File_read_ordered_begin File_read_ordered_end.
-    Write (offset) Position::At(offset), false: File_write_at, File_iwrite_at.
-    Write (offset) Position::At(offset), true: File_write_at_all, File_iwrite_at_all; File_write_at_all_begin File_write_at_all_end.
-    Write () Position::Individual, false: File_write, File_iwrite.
-    Write () Position::Individual, true: File_write_all, File_iwrite_all; File_write_all_begin File_write_all_end.
-    Write () Position::Shared, false: File_write_shared, File_iwrite_shared.
-    Write () Position::Ordered, false: File_write_ordered; File_write_ordered_begin File_write_ordered_end.
+    Read (offset) Position::At(offset), false: MPI_File_read_at, MPI_File_iread_at.
+    Read (offset) Position::At(offset), true: MPI_File_read_at_all, MPI_File_iread_at_all;
+        MPI_File_read_at_all_begin MPI_File_read_at_all_end.
+    Read () Position::Individual, false: MPI_File_read, MPI_File_iread.
+    Read () Position::Individual, true: MPI_File_read_all, MPI_File_iread_all; MPI_File_read_all_begin MPI_File_read_all_end.
+    Read () Position::Shared, false: MPI_File_read_shared, MPI_File_iread_shared.
+    Read () Position::Ordered, false: MPI_File_read_ordered; MPI_File_read_ordered_begin MPI_File_read_ordered_end.
+    Write (offset) Position::At(offset), false: MPI_File_write_at, MPI_File_iwrite_at.
+    Write (offset) Position::At(offset), true: MPI_File_write_at_all, MPI_File_iwrite_at_all;
+        MPI_File_write_at_all_begin MPI_File_write_at_all_end.
+    Write () Position::Individual, false: MPI_File_write, MPI_File_iwrite.
+    Write () Position::Individual, true: MPI_File_write_all, MPI_File_iwrite_all; MPI_File_write_all_begin MPI_File_write_all_end.
+    Write () Position::Shared, false: MPI_File_write_shared, MPI_File_iwrite_shared.
+    Write () Position::Ordered, false: MPI_File_write_ordered; MPI_File_write_ordered_begin MPI_File_write_ordered_end.
 }
 
 calls! {
-    fn File_open(comm: Comm, name: Text, mode: i32, hints: i32, file: Out<FileHandle>) {
+    fn MPI_File_open(comm: Comm, name: Text, mode: i32, hints: i32, file: Out<FileHandle>) {
         raised_on(FileHandle::NULL.scope(), || {
             file.set(FileHandle::NULL)?;
             info::hints(hints)?;
@@ -123,7 +125,7 @@ calls! {
         })
     }
 
-    fn File_close(file: Out<FileHandle>) {
+    fn MPI_File_close(file: Out<FileHandle>) {
         raised_on(file.get().unwrap_or(FileHandle::NULL).scope(), || {
             let handle = file.get()?;
             handle.get()?;
@@ -132,11 +134,11 @@ calls! {
         })
     }
 
-    fn File_delete(name: Text, _hints: i32) {
+    fn MPI_File_delete(name: Text, _hints: i32) {
         raised_on(FileHandle::NULL.scope(), || file::delete(name.bytes()?))
     }
 
-    fn Register_datarep[c](name: Text, read: usize, write: usize, extent: usize, _state: usize) {
+    fn MPI_Register_datarep[c](name: Text, read: usize, write: usize, extent: usize, _state: usize) {
         raised_on(FileHandle::NULL.scope(), || {
             ensure!((1..REPRESENTATION_BYTES).contains(&name.bytes()?.len()), Arg, "the name is empty or too long");
             ensure!(extent != 0, Arg, "the extent function is null");
@@ -144,54 +146,56 @@ calls! {
         })
     }
 
-    fn File_get_size(file: FileHandle, size: Out<u64>) on file {
+    fn MPI_File_get_size(file: FileHandle, size: Out<u64>) on file {
         size.set(file.get()?.size()?)
     }
 
-    fn File_set_size(file: FileHandle, size: i64) on file {
+    fn MPI_File_set_size(file: FileHandle, size: i64) on file {
         file.get()?.resize(size, false)
     }
 
-    fn File_preallocate(file: FileHandle, size: i64) on file {
+    fn MPI_File_preallocate(file: FileHandle, size: i64) on file {
         file.get()?.resize(size, true)
     }
 
-    fn File_sync(file: FileHandle) on file {
+    fn MPI_File_sync(file: FileHandle) on file {
         file.get()?.sync()
     }
 
-    fn File_get_amode(file: FileHandle, mode: Out<i32>) on file {
+    fn MPI_File_get_amode(file: FileHandle, mode: Out<i32>) on file {
         mode.set(file.get()?.mode)
     }
 
-    fn File_get_group(file: FileHandle, members: Out<i32>) on file {
+    fn MPI_File_get_group(file: FileHandle, members: Out<i32>) on file {
         members.checked()?.set(group::register(file.get()?.communicator().local.clone()))
     }
 
-    fn File_get_info(file: FileHandle, hints: Out<i32>) on file {
+    fn MPI_File_get_info(file: FileHandle, hints: Out<i32>) on file {
         file.get()?;
         hints.checked()?.set(info::register(info::Info::default()))
     }
 
-    fn File_set_info(file: FileHandle, hints: i32) on file {
+    fn MPI_File_set_info(file: FileHandle, hints: i32) on file {
         file.get().and(info::hints(hints)).map(drop)
     }
 
-    fn File_get_atomicity(file: FileHandle, atomic: Out<i32>) on file {
+    fn MPI_File_get_atomicity(file: FileHandle, atomic: Out<i32>) on file {
         atomic.set(file.get()?.is_atomic().into())
     }
 
-    fn File_set_atomicity(file: FileHandle, atomic: i32) on file {
+    fn MPI_File_set_atomicity(file: FileHandle, atomic: i32) on file {
         file.get()?.set_atomic(atomic != 0)
     }
 
-    fn File_set_view(file: FileHandle, displacement: i64, elementary: i32, tile: i32, representation: Text, hints: i32) on file {
+    fn MPI_File_set_view(
+        file: FileHandle, displacement: i64, elementary: i32, tile: i32, representation: Text, hints: i32,
+    ) on file {
         let view = |displacement| View::new(displacement, elementary, tile, representation.bytes()?);
         info::hints(hints)?;
         file.get()?.set_view(displacement, view)
     }
 
-    fn File_get_view(
+    fn MPI_File_get_view(
         file: FileHandle, displacement: Out<u64>, elementary: Out<i32>, tile: Out<i32>, representation: Out<c_char>,
     ) on file {
         let view = file.get()?.view();
@@ -201,28 +205,28 @@ calls! {
         tile.checked()?.set(view.tile.share()?)
     }
 
-    fn File_get_type_extent[c](file: FileHandle, handle: i32, extent: Out<i64>) on file {
+    fn MPI_File_get_type_extent[c](file: FileHandle, handle: i32, extent: Out<i64>) on file {
         extent.set(file.get()?.view().extent(&datatype::get(handle)?))
     }
 
-    fn File_get_byte_offset(file: FileHandle, position: i64, offset: Out<u64>) on file {
+    fn MPI_File_get_byte_offset(file: FileHandle, position: i64, offset: Out<u64>) on file {
         ensure!(position >= 0, Arg, "position {position} is negative");
         offset.set(file.get()?.view().byte_offset(position as u64)?)
     }
 
-    fn File_get_position(file: FileHandle, position: Out<u64>) on file {
+    fn MPI_File_get_position(file: FileHandle, position: Out<u64>) on file {
         position.set(file.get()?.position()?)
     }
 
-    fn File_get_position_shared(file: FileHandle, position: Out<u64>) on file {
+    fn MPI_File_get_position_shared(file: FileHandle, position: Out<u64>) on file {
         position.set(file.get()?.shared_position()?)
     }
 
-    fn File_seek(file: FileHandle, offset: i64, whence: i32) on file {
+    fn MPI_File_seek(file: FileHandle, offset: i64, whence: i32) on file {
         file.get()?.seek(offset, whence)
     }
 
-    fn File_seek_shared(file: FileHandle, offset: i64, whence: i32) on file {
+    fn MPI_File_seek_shared(file: FileHandle, offset: i64, whence: i32) on file {
         file.get()?.seek_shared(offset, whence)
     }
 }

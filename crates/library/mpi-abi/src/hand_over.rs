@@ -5,9 +5,8 @@ use causeway_mpi::{UNDEFINED, communicator, elastic, returned};
 use crate::argument::{Comm, Out, items};
 
 calls! {
-    prefix "MPIX_Causeway_";
 
-    fn pending(flag: Out<i32>, new_size: Out<i32>, new_ranks: Out<i32>) {
+    fn MPIX_Causeway_pending(flag: Out<i32>, new_size: Out<i32>, new_ranks: Out<i32>) {
         let (flag, new_size) = (flag.checked()?, new_size.checked()?);
         let pending = elastic::pending()?;
         flag.set(pending.is_some().into())?;
@@ -17,19 +16,19 @@ calls! {
         new_ranks.checked().map_or(Ok(()), |array| array.fill(ranks))
     }
 
-    fn adopt(adopted: Out<i32>) {
+    fn MPIX_Causeway_adopt(adopted: Out<i32>) {
         adopted.checked()?.set(elastic::adopt_pending()?.into())
     }
 
-    fn is_joiner(flag: Out<i32>) {
+    fn MPIX_Causeway_is_joiner(flag: Out<i32>) {
         flag.set(communicator::get(communicator::WORLD)?.check_admitted().is_err().into())
     }
 
-    fn epoch(comm: Comm, epoch: Out<i32>) on comm {
+    fn MPIX_Causeway_epoch(comm: Comm, epoch: Out<i32>) on comm {
         epoch.set(comm.get()?.collective.epoch().0 as i32)
     }
 
-    fn returned(flag: Out<i32>, comm: Out<Comm>, tag: Out<i32>, bytes: Out<i32>, payload: Out<u8>, room: i32) {
+    fn MPIX_Causeway_returned(flag: Out<i32>, comm: Out<Comm>, tag: Out<i32>, bytes: Out<i32>, payload: Out<u8>, room: i32) {
         let room = items(room)?;
         returned::collect(|message| {
             flag.set(message.is_some().into())?;

@@ -91,36 +91,36 @@ macro_rules! handler_calls {
 }
 
 handler_calls! {
-    Comm: Comm_create_errhandler Comm_set_errhandler Comm_get_errhandler Comm_call_errhandler;
-    Comm: Errhandler_create Errhandler_set Errhandler_get;
-    File: File_create_errhandler File_set_errhandler File_get_errhandler File_call_errhandler;
-    Win: Win_create_errhandler Win_set_errhandler Win_get_errhandler Win_call_errhandler;
-    Session: Session_create_errhandler Session_set_errhandler Session_get_errhandler Session_call_errhandler;
+    Comm: MPI_Comm_create_errhandler MPI_Comm_set_errhandler MPI_Comm_get_errhandler MPI_Comm_call_errhandler;
+    Comm: MPI_Errhandler_create MPI_Errhandler_set MPI_Errhandler_get;
+    File: MPI_File_create_errhandler MPI_File_set_errhandler MPI_File_get_errhandler MPI_File_call_errhandler;
+    Win: MPI_Win_create_errhandler MPI_Win_set_errhandler MPI_Win_get_errhandler MPI_Win_call_errhandler;
+    Session: MPI_Session_create_errhandler MPI_Session_set_errhandler MPI_Session_get_errhandler MPI_Session_call_errhandler;
 }
 
 calls! {
-    fn Errhandler_free(handle: Out<i32>) {
+    fn MPI_Errhandler_free(handle: Out<i32>) {
         handler::free(handle.get()?)?;
         handle.set(handler::NULL)
     }
 
-    fn Error_class(code: i32, class: Out<i32>) {
+    fn MPI_Error_class(code: i32, class: Out<i32>) {
         class.set(codes::class_of(code)?)
     }
 
-    fn Error_string(code: i32, text: Out<c_char>, length: Out<i32>) {
+    fn MPI_Error_string(code: i32, text: Out<c_char>, length: Out<i32>) {
         length.set(text.set_text(codes::text_of(code)?.as_bytes(), TEXT_BYTES)?)
     }
 
-    fn Add_error_class(class: Out<i32>) {
+    fn MPI_Add_error_class(class: Out<i32>) {
         class.checked()?.set(codes::add_code(None)?)
     }
 
-    fn Add_error_code(class: i32, code: Out<i32>) {
+    fn MPI_Add_error_code(class: i32, code: Out<i32>) {
         code.checked()?.set(codes::add_code(Some(class))?)
     }
 
-    fn Add_error_string(code: i32, text: Text) {
+    fn MPI_Add_error_string(code: i32, text: Text) {
         codes::set_text(code, String::from_utf8_lossy(text.bytes()?).into())
     }
 }
@@ -128,7 +128,6 @@ calls! {
 /// MPICH 5's Fortran library makes its handlers with these.
 macro_rules! closure_calls {
     ($($create:ident: $kind:ident;)*) => {$(calls! {
-        prefix "MPIX_";
 
         fn $create(
             function: Option<extern "C" fn(isize, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
@@ -146,15 +145,14 @@ macro_rules! closure_calls {
 }
 
 closure_calls! {
-    Comm_create_errhandler_x: Communicator;
-    File_create_errhandler_x: File;
-    Session_create_errhandler_x: Session;
-    Win_create_errhandler_x: Window;
+    MPIX_Comm_create_errhandler_x: Communicator;
+    MPIX_File_create_errhandler_x: File;
+    MPIX_Session_create_errhandler_x: Session;
+    MPIX_Win_create_errhandler_x: Window;
 }
 
 macro_rules! removal_calls {
-    ($($prefix:literal $class:ident $code:ident $text:ident;)*) => {$(calls! {
-        prefix $prefix;
+    ($($class:ident $code:ident $text:ident;)*) => {$(calls! {
 
         fn $class(class: i32) {
             codes::remove_code(class)
@@ -171,6 +169,6 @@ macro_rules! removal_calls {
 }
 
 removal_calls! {
-    "MPI_" Remove_error_class Remove_error_code Remove_error_string;
-    "MPIX_" Delete_error_class Delete_error_code Delete_error_string;
+    MPI_Remove_error_class MPI_Remove_error_code MPI_Remove_error_string;
+    MPIX_Delete_error_class MPIX_Delete_error_code MPIX_Delete_error_string;
 }

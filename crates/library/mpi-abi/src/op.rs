@@ -38,7 +38,7 @@ extern "C" fn MPII_Op_set_cxx(handle: i32, proxy: extern "C" fn(usize, usize, i3
 }
 
 calls! {
-    fn Op_create[c](
+    fn MPI_Op_create[c](
         function: Option<extern "C" fn(usize, usize, &mut Count, &mut i32)>, commutes: i32, handle: Out<i32>,
     ) {
         let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
@@ -48,16 +48,16 @@ calls! {
         Ok(())
     }
 
-    fn Op_free(handle: Out<i32>) {
+    fn MPI_Op_free(handle: Out<i32>) {
         op::free(handle.get()?)?;
         handle.set(op::NULL)
     }
 
-    fn Op_commutative(handle: i32, commutes: Out<i32>) {
+    fn MPI_Op_commutative(handle: i32, commutes: Out<i32>) {
         commutes.set(op::commutes(handle)?.into())
     }
 
-    fn Reduce_local[c](left: Address, right: Address, count: Count, datatype: Type, op: i32) {
+    fn MPI_Reduce_local[c](left: Address, right: Address, count: Count, datatype: Type, op: i32) {
         let (reducer, addresses) = (Reducer::new(op, datatype.0)?, [left.value(), right.value()]);
         let (left, right) = (left.buffer(count, datatype)?, right.buffer(count, datatype)?);
         ensure!(left.is_empty() || addresses[0] != addresses[1], Buffer, "the two buffers are the same");
@@ -67,10 +67,9 @@ calls! {
 }
 
 calls! {
-    prefix "MPIX_";
 
     // MPICH 5's Fortran library makes its operations with this.
-    fn Op_create_x(
+    fn MPIX_Op_create_x(
         function: Option<extern "C" fn(usize, usize, i64, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
         commutes: i32, state: usize, handle: Out<i32>,
     ) {

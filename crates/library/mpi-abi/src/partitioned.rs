@@ -18,7 +18,7 @@ fn create(
 }
 
 calls! {
-    fn Psend_init(
+    fn MPI_Psend_init(
         buffer: Address, partitions: i32, count: i64, datatype: Type, rank: i32, tag: i32,
         comm: Comm, _info: i32, request: Out<i32>,
     ) on comm {
@@ -26,7 +26,7 @@ calls! {
         request.checked()?.set(create(buffer, partitions, count, datatype, to, true)?)
     }
 
-    fn Precv_init(
+    fn MPI_Precv_init(
         buffer: Address, partitions: i32, count: i64, datatype: Type, rank: i32, tag: i32,
         comm: Comm, _info: i32, request: Out<i32>,
     ) on comm {
@@ -34,19 +34,19 @@ calls! {
         request.checked()?.set(create(buffer, partitions, count, datatype, from, false)?)
     }
 
-    fn Pready(partition: i32, request: i32) {
+    fn MPI_Pready(partition: i32, request: i32) {
         partitioned::mark_ready(request, [partition])
     }
 
-    fn Pready_range(first: i32, last: i32, request: i32) {
+    fn MPI_Pready_range(first: i32, last: i32, request: i32) {
         partitioned::mark_ready(request, first..=last)
     }
 
-    fn Pready_list(count: i32, partitions: In<i32>, request: i32) {
+    fn MPI_Pready_list(count: i32, partitions: In<i32>, request: i32) {
         partitioned::mark_ready(request, partitions.slice(items(count)?)?.iter().copied())
     }
 
-    fn Parrived(request: i32, partition: i32, flag: Out<i32>) {
+    fn MPI_Parrived(request: i32, partition: i32, flag: Out<i32>) {
         flag.set(partitioned::has_arrived(request, partition)?.into())
     }
 }

@@ -31,10 +31,10 @@ macro_rules! sends {
 }
 
 sends! {
-    Send Isend Send_init: SendMode::Standard;
-    Rsend Irsend Rsend_init: SendMode::Standard;
-    Ssend Issend Ssend_init: SendMode::Synchronous;
-    Bsend Ibsend Bsend_init: SendMode::Buffered;
+    MPI_Send MPI_Isend MPI_Send_init: SendMode::Standard;
+    MPI_Rsend MPI_Irsend MPI_Rsend_init: SendMode::Standard;
+    MPI_Ssend MPI_Issend MPI_Ssend_init: SendMode::Synchronous;
+    MPI_Bsend MPI_Ibsend MPI_Bsend_init: SendMode::Buffered;
 }
 
 /// Stores the status even if there is an error, as for a truncated message.
@@ -93,28 +93,28 @@ pub fn start_flush(request: Out<i32>) -> Result<()> {
 }
 
 calls! {
-    fn Recv[c](
+    fn MPI_Recv[c](
         buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, status: StatusOut,
     ) on comm {
         let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
         deliver(point::receive(from, buffer)?, status)
     }
 
-    fn Irecv[c](
+    fn MPI_Irecv[c](
         buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
     ) on comm {
         let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
         request.checked()?.set(request::post_transfer(|engine| point::post_receive(engine, from, buffer))?)
     }
 
-    fn Recv_init[c](
+    fn MPI_Recv_init[c](
         buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
     ) on comm {
         let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
         request.checked()?.set(point::persistent_receive(from, buffer)?)
     }
 
-    fn Sendrecv[c](
+    fn MPI_Sendrecv[c](
         outgoing: Address, send_count: Count, send_type: Type, destination: i32, send_tag: i32,
         incoming: Address, count: Count, datatype: Type, source: i32, tag: i32,
         comm: Comm, status: StatusOut,
@@ -124,7 +124,7 @@ calls! {
         deliver(point::exchange(send, receive)?, status)
     }
 
-    fn Isendrecv[c](
+    fn MPI_Isendrecv[c](
         outgoing: Address, send_count: Count, send_type: Type, destination: i32, send_tag: i32,
         incoming: Address, count: Count, datatype: Type, source: i32, tag: i32,
         comm: Comm, request: Out<i32>,
@@ -134,7 +134,7 @@ calls! {
         request.checked()?.set(request::post(|engine| point::post_exchange(engine, send, receive))?)
     }
 
-    fn Sendrecv_replace[c](
+    fn MPI_Sendrecv_replace[c](
         buffer: Address, count: Count, datatype: Type, destination: i32, send_tag: i32, source: i32, tag: i32,
         comm: Comm, status: StatusOut,
     ) on comm {
@@ -143,7 +143,7 @@ calls! {
         deliver(point::exchange(send, receive)?, status)
     }
 
-    fn Isendrecv_replace[c](
+    fn MPI_Isendrecv_replace[c](
         buffer: Address, count: Count, datatype: Type, destination: i32, send_tag: i32, source: i32, tag: i32,
         comm: Comm, request: Out<i32>,
     ) on comm {
@@ -152,64 +152,64 @@ calls! {
         request.checked()?.set(request::post(|engine| point::post_exchange(engine, send, receive))?)
     }
 
-    fn Probe(rank: i32, tag: i32, comm: Comm, status: StatusOut) on comm {
+    fn MPI_Probe(rank: i32, tag: i32, comm: Comm, status: StatusOut) on comm {
         found(None, status, point::probe(comm.0, rank, tag, true)?)
     }
 
-    fn Iprobe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, status: StatusOut) on comm {
+    fn MPI_Iprobe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, status: StatusOut) on comm {
         found(Some(flag), status, point::probe(comm.0, rank, tag, false)?)
     }
 
-    fn Mprobe(rank: i32, tag: i32, comm: Comm, message: Out<i32>, status: StatusOut) on comm {
+    fn MPI_Mprobe(rank: i32, tag: i32, comm: Comm, message: Out<i32>, status: StatusOut) on comm {
         matched_probe(Peer::source(comm.get()?, rank, tag)?, None, message, status)
     }
 
-    fn Improbe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, message: Out<i32>, status: StatusOut) on comm {
+    fn MPI_Improbe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, message: Out<i32>, status: StatusOut) on comm {
         matched_probe(Peer::source(comm.get()?, rank, tag)?, Some(flag), message, status)
     }
 
-    fn Mrecv[c](buffer: Address, count: Count, datatype: Type, message: Out<i32>, status: StatusOut) {
+    fn MPI_Mrecv[c](buffer: Address, count: Count, datatype: Type, message: Out<i32>, status: StatusOut) {
         let (buffer, handle) = (buffer.buffer(count, datatype)?, message.get()?);
         let outcome = point::blocking(|engine| point::post_matched_receive(engine, handle, buffer))?;
         message.set(point::MESSAGE_NULL)?;
         deliver(outcome, status)
     }
 
-    fn Imrecv[c](buffer: Address, count: Count, datatype: Type, message: Out<i32>, request: Out<i32>) {
+    fn MPI_Imrecv[c](buffer: Address, count: Count, datatype: Type, message: Out<i32>, request: Out<i32>) {
         let (buffer, handle) = (buffer.buffer(count, datatype)?, message.get()?);
         request.checked()?.set(request::post(|engine| point::post_matched_receive(engine, handle, buffer))?)?;
         message.set(point::MESSAGE_NULL)
     }
 
-    fn Buffer_attach[c](address: isize, size: Count) {
+    fn MPI_Buffer_attach[c](address: isize, size: Count) {
         buffered::attach(buffered::PROCESS, address, items(size)?)
     }
 
-    fn Buffer_detach[c](address: Out<isize>, size: Out<Count>) {
+    fn MPI_Buffer_detach[c](address: Out<isize>, size: Out<Count>) {
         detach(buffered::PROCESS, address, size)
     }
 
-    fn Buffer_flush() {
+    fn MPI_Buffer_flush() {
         buffered::flush(buffered::PROCESS)
     }
 
-    fn Comm_attach_buffer[c](comm: Comm, address: isize, size: Count) on comm {
+    fn MPI_Comm_attach_buffer[c](comm: Comm, address: isize, size: Count) on comm {
         buffered::attach(comm.get()?.handle(), address, items(size)?)
     }
 
-    fn Comm_detach_buffer[c](comm: Comm, address: Out<isize>, size: Out<Count>) on comm {
+    fn MPI_Comm_detach_buffer[c](comm: Comm, address: Out<isize>, size: Out<Count>) on comm {
         detach(comm.get()?.handle(), address, size)
     }
 
-    fn Buffer_iflush(request: Out<i32>) {
+    fn MPI_Buffer_iflush(request: Out<i32>) {
         start_flush(request)
     }
 
-    fn Comm_iflush_buffer(comm: Comm, request: Out<i32>) on comm {
+    fn MPI_Comm_iflush_buffer(comm: Comm, request: Out<i32>) on comm {
         comm.get().and_then(|_| start_flush(request))
     }
 
-    fn Comm_flush_buffer(comm: Comm) on comm {
+    fn MPI_Comm_flush_buffer(comm: Comm) on comm {
         buffered::flush(comm.get()?.handle())
     }
 }

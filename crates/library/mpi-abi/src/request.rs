@@ -172,73 +172,73 @@ impl Out<Status> {
 }
 
 calls! {
-    fn Wait(request: Out<i32>, status: StatusOut) {
+    fn MPI_Wait(request: Out<i32>, status: StatusOut) {
         request.with(1, |handles| one(handles, Manner::Wait, None, None, status))
     }
 
-    fn Test(request: Out<i32>, flag: Out<i32>, status: StatusOut) {
+    fn MPI_Test(request: Out<i32>, flag: Out<i32>, status: StatusOut) {
         request.with(1, |handles| one(handles, Manner::Test, None, Some(flag), status))
     }
 
-    fn Request_get_status(request: i32, flag: Out<i32>, status: StatusOut) {
+    fn MPI_Request_get_status(request: i32, flag: Out<i32>, status: StatusOut) {
         one(&mut [request], Manner::Look, None, Some(flag), status)
     }
 
-    fn Waitany(count: i32, requests: Out<i32>, index: Out<i32>, status: StatusOut) {
+    fn MPI_Waitany(count: i32, requests: Out<i32>, index: Out<i32>, status: StatusOut) {
         requests.with(length(count)?, |handles| one(handles, Manner::Wait, Some(index), None, status))
     }
 
-    fn Testany(count: i32, requests: Out<i32>, index: Out<i32>, flag: Out<i32>, status: StatusOut) {
+    fn MPI_Testany(count: i32, requests: Out<i32>, index: Out<i32>, flag: Out<i32>, status: StatusOut) {
         requests.with(length(count)?, |handles| one(handles, Manner::Test, Some(index), Some(flag), status))
     }
 
-    fn Request_get_status_any(count: i32, requests: Out<i32>, index: Out<i32>, flag: Out<i32>, status: StatusOut) {
+    fn MPI_Request_get_status_any(count: i32, requests: Out<i32>, index: Out<i32>, flag: Out<i32>, status: StatusOut) {
         requests.with(length(count)?, |handles| one(handles, Manner::Look, Some(index), Some(flag), status))
     }
 
-    fn Waitall(count: i32, requests: Out<i32>, statuses: StatusOut) {
+    fn MPI_Waitall(count: i32, requests: Out<i32>, statuses: StatusOut) {
         requests.with(length(count)?, |handles| all(handles, Manner::Wait, None, statuses))
     }
 
-    fn Testall(count: i32, requests: Out<i32>, flag: Out<i32>, statuses: StatusOut) {
+    fn MPI_Testall(count: i32, requests: Out<i32>, flag: Out<i32>, statuses: StatusOut) {
         requests.with(length(count)?, |handles| all(handles, Manner::Test, Some(flag), statuses))
     }
 
-    fn Request_get_status_all(count: i32, requests: Out<i32>, flag: Out<i32>, statuses: StatusOut) {
+    fn MPI_Request_get_status_all(count: i32, requests: Out<i32>, flag: Out<i32>, statuses: StatusOut) {
         requests.with(length(count)?, |handles| all(handles, Manner::Look, Some(flag), statuses))
     }
 
-    fn Waitsome(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
+    fn MPI_Waitsome(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
         requests.with(length(count)?, |handles| some(handles, Manner::Wait, done, indices, statuses))
     }
 
-    fn Testsome(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
+    fn MPI_Testsome(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
         requests.with(length(count)?, |handles| some(handles, Manner::Test, done, indices, statuses))
     }
 
-    fn Request_get_status_some(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
+    fn MPI_Request_get_status_some(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
         requests.with(length(count)?, |handles| some(handles, Manner::Look, done, indices, statuses))
     }
 
-    fn Start(request: In<i32>) {
+    fn MPI_Start(request: In<i32>) {
         request::start(request.slice(1)?)
     }
 
-    fn Startall(count: i32, requests: In<i32>) {
+    fn MPI_Startall(count: i32, requests: In<i32>) {
         request::start(requests.slice(length(count)?)?)
     }
 
-    fn Cancel(request: In<i32>) {
+    fn MPI_Cancel(request: In<i32>) {
         request::cancel(request.get()?)
     }
 
-    fn Request_free(request: Out<i32>) {
+    fn MPI_Request_free(request: Out<i32>) {
         let timed_out = request::free(request.get()?)?;
         request.set(request::NULL)?;
         timed_out.map_or(Ok(()), Err)
     }
 
-    fn Grequest_start(
+    fn MPI_Grequest_start(
         query: Option<unsafe extern "C" fn(usize, *mut Status, *mut i32) -> i32>,
         free: Option<unsafe extern "C" fn(usize, *mut i32) -> i32>,
         cancel: Option<unsafe extern "C" fn(usize, usize, *mut i32) -> i32>,
@@ -252,39 +252,39 @@ calls! {
         request.checked()?.set(request::start_generalized(Arc::new(callbacks))?)
     }
 
-    fn Grequest_complete(request: i32) {
+    fn MPI_Grequest_complete(request: i32) {
         request::complete_generalized(request)
     }
 
-    fn Test_cancelled(status: Out<Status>, flag: Out<i32>) {
+    fn MPI_Test_cancelled(status: Out<Status>, flag: Out<i32>) {
         flag.set(status.status()?.cancelled().into())
     }
 
-    fn Status_set_cancelled(status: Out<Status>, flag: i32) {
+    fn MPI_Status_set_cancelled(status: Out<Status>, flag: i32) {
         change(status, |status| status.set_cancelled(flag != 0))
     }
 
-    fn Status_get_source(status: Out<Status>, source: Out<i32>) {
+    fn MPI_Status_get_source(status: Out<Status>, source: Out<i32>) {
         source.set(status.status()?.source)
     }
 
-    fn Status_get_tag(status: Out<Status>, tag: Out<i32>) {
+    fn MPI_Status_get_tag(status: Out<Status>, tag: Out<i32>) {
         tag.set(status.status()?.tag)
     }
 
-    fn Status_get_error(status: Out<Status>, error: Out<i32>) {
+    fn MPI_Status_get_error(status: Out<Status>, error: Out<i32>) {
         error.set(status.status()?.error)
     }
 
-    fn Status_set_source(status: Out<Status>, source: i32) {
+    fn MPI_Status_set_source(status: Out<Status>, source: i32) {
         change(status, |status| status.source = source)
     }
 
-    fn Status_set_tag(status: Out<Status>, tag: i32) {
+    fn MPI_Status_set_tag(status: Out<Status>, tag: i32) {
         change(status, |status| status.tag = tag)
     }
 
-    fn Status_set_error(status: Out<Status>, error: i32) {
+    fn MPI_Status_set_error(status: Out<Status>, error: i32) {
         change(status, |status| status.error = error)
     }
 }

@@ -8,26 +8,25 @@ use causeway_mpi::{Result, returned};
 /// A table of calls. This entry exports `MPI_Send`, `PMPI_Send`, `MPI_Send_c` and `PMPI_Send_c`:
 ///
 /// ```text
-/// fn Send[c](buffer: Address, count: Count, ..., comm: Comm) on comm { ... }
+/// fn MPI_Send[c](buffer: Address, count: Count, ..., comm: Comm) on comm { ... }
 /// ```
 ///
 /// - The body gives a `Result<()>`. An error or a panic goes to the handler of the argument after
 ///   `on`, which is a [`Handled`]; without one it goes to the world's.
 /// - With `[c]` the body is compiled twice. `Count` and `Displacement` are `int` in the classic call,
 ///   and `MPI_Count` and `MPI_Aint` in the large one. `LARGE` tells which it is.
-/// - A table that starts with `prefix "MPIX_";` uses that instead of `MPI_`.
 macro_rules! calls {
-    (prefix $prefix:literal; $(
+    ($(
         $(#[$meta:meta])* fn $name:ident $([$large:ident])? ($($arguments:tt)*) $(on $object:ident)? $body:block
     )*) => {$(
-        calls!(@sizes [$($large)?] $prefix $name ($($arguments)*) [$($object)?] $body);
+        calls!(@sizes [$($large)?] $name ($($arguments)*) [$($object)?] $body);
     )*};
-    (@sizes [] $prefix:literal $name:ident $($rest:tt)*) => {
-        calls!(@one i32, i32, concat!($prefix, stringify!($name)), $($rest)*);
+    (@sizes [] $name:ident $($rest:tt)*) => {
+        calls!(@one i32, i32, stringify!($name), $($rest)*);
     };
-    (@sizes [c] $prefix:literal $name:ident $($rest:tt)*) => {
-        calls!(@sizes [] $prefix $name $($rest)*);
-        calls!(@one i64, isize, concat!($prefix, stringify!($name), "_c"), $($rest)*);
+    (@sizes [c] $name:ident $($rest:tt)*) => {
+        calls!(@sizes [] $name $($rest)*);
+        calls!(@one i64, isize, concat!(stringify!($name), "_c"), $($rest)*);
     };
     (@one $count:ty, $displacement:ty, $symbol:expr,
         ($($argument:ident: $type:ty),* $(,)?) [$($object:ident)?] $body:block
@@ -49,9 +48,6 @@ macro_rules! calls {
             }
             twins!($symbol, fn($($argument: $type),*) -> i32 { call($($argument),*) });
         };
-    };
-    ($($entries:tt)*) => {
-        calls!(prefix "MPI_"; $($entries)*);
     };
 }
 

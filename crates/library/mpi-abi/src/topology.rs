@@ -90,7 +90,7 @@ fn store_first(list: &[i32], room: i32, array: Out<i32>) -> Result<()> {
 }
 
 calls! {
-    fn Topo_test(comm: Comm, kind: Out<i32>) on comm {
+    fn MPI_Topo_test(comm: Comm, kind: Out<i32>) on comm {
         kind.set(match comm.get()?.topology.as_deref() {
             Some(Topology::Graph(_)) => 1,
             Some(Topology::Cartesian(_)) => 2,
@@ -99,32 +99,32 @@ calls! {
         })
     }
 
-    fn Dims_create(nodes: i32, count: i32, lengths: Out<i32>) {
+    fn MPI_Dims_create(nodes: i32, count: i32, lengths: Out<i32>) {
         lengths.with(dimensions(count)?, |lengths| topology::balance(nodes, lengths))
     }
 
-    fn Cart_create(comm: Comm, count: i32, lengths: In<i32>, periodic: In<i32>, _reorder: i32, new: Out<Comm>) on comm {
+    fn MPI_Cart_create(comm: Comm, count: i32, lengths: In<i32>, periodic: In<i32>, _reorder: i32, new: Out<Comm>) on comm {
         let comm = comm.get()?;
         store(new, || construct::cartesian(&comm, grid(&comm, count, lengths, periodic)?))
     }
 
-    fn Cart_map(comm: Comm, count: i32, lengths: In<i32>, periodic: In<i32>, rank: Out<i32>) on comm {
+    fn MPI_Cart_map(comm: Comm, count: i32, lengths: In<i32>, periodic: In<i32>, rank: Out<i32>) on comm {
         let comm = comm.get()?;
         rank.set(rank_among(&comm, grid(&comm, count, lengths, periodic)?.size()))
     }
 
-    fn Cart_sub(comm: Comm, kept: In<i32>, new: Out<Comm>) on comm {
+    fn MPI_Cart_sub(comm: Comm, kept: In<i32>, new: Out<Comm>) on comm {
         with_grid(comm, |comm, grid| {
             let kept: Vec<_> = kept.slice(grid.axes.len())?.iter().map(|&flag| flag != 0).collect();
             store(new, || construct::cartesian_slice(comm, grid, &kept))
         })
     }
 
-    fn Cartdim_get(comm: Comm, count: Out<i32>) on comm {
+    fn MPI_Cartdim_get(comm: Comm, count: Out<i32>) on comm {
         with_grid(comm, |_, grid| count.set(grid.axes.len() as i32))
     }
 
-    fn Cart_get(comm: Comm, room: i32, lengths: Out<i32>, periodic: Out<i32>, coordinates: Out<i32>) on comm {
+    fn MPI_Cart_get(comm: Comm, room: i32, lengths: Out<i32>, periodic: Out<i32>, coordinates: Out<i32>) on comm {
         with_grid(comm, |comm, grid| {
             ensure!(items(room)? >= grid.axes.len(), Arg, "the grid has more than {room} dimensions");
             lengths.fill(grid.axes.iter().map(|axis| axis.length))?;
@@ -133,14 +133,14 @@ calls! {
         })
     }
 
-    fn Cart_coords(comm: Comm, rank: i32, room: i32, coordinates: Out<i32>) on comm {
+    fn MPI_Cart_coords(comm: Comm, rank: i32, room: i32, coordinates: Out<i32>) on comm {
         with_grid(comm, |_, grid| {
             ensure!(items(room)? >= grid.axes.len(), Arg, "the grid has more than {room} dimensions");
             coordinates.fill(grid.coordinates(rank as usize)?)
         })
     }
 
-    fn Cart_rank(comm: Comm, coordinates: In<i32>, rank: Out<i32>) on comm {
+    fn MPI_Cart_rank(comm: Comm, coordinates: In<i32>, rank: Out<i32>) on comm {
         with_grid(comm, |_, grid| {
             let coordinates = coordinates.slice(grid.axes.len())?;
             let found = grid.rank(coordinates.iter().map(|&coordinate| coordinate.into()));
@@ -148,7 +148,7 @@ calls! {
         })
     }
 
-    fn Cart_shift(comm: Comm, axis: i32, distance: i32, source: Out<i32>, destination: Out<i32>) on comm {
+    fn MPI_Cart_shift(comm: Comm, axis: i32, distance: i32, source: Out<i32>, destination: Out<i32>) on comm {
         with_grid(comm, |comm, grid| {
             let ends = grid.shift(comm.rank, axis as usize, distance)?;
             source.set(ends[0])?;
@@ -156,36 +156,36 @@ calls! {
         })
     }
 
-    fn Graph_create(comm: Comm, count: i32, index: In<i32>, edges: In<i32>, _reorder: i32, new: Out<Comm>) on comm {
+    fn MPI_Graph_create(comm: Comm, count: i32, index: In<i32>, edges: In<i32>, _reorder: i32, new: Out<Comm>) on comm {
         let comm = comm.get()?;
         store(new, || construct::graph(&comm, graph(&comm, count, index, edges)?))
     }
 
-    fn Graph_map(comm: Comm, count: i32, index: In<i32>, edges: In<i32>, rank: Out<i32>) on comm {
+    fn MPI_Graph_map(comm: Comm, count: i32, index: In<i32>, edges: In<i32>, rank: Out<i32>) on comm {
         let comm = comm.get()?;
         rank.set(rank_among(&comm, graph(&comm, count, index, edges)?.index.len()))
     }
 
-    fn Graphdims_get(comm: Comm, nodes: Out<i32>, edges: Out<i32>) on comm {
+    fn MPI_Graphdims_get(comm: Comm, nodes: Out<i32>, edges: Out<i32>) on comm {
         with_graph(comm, |graph| nodes.set(graph.index.len() as i32).and(edges.set(graph.edges.len() as i32)))
     }
 
-    fn Graph_get(comm: Comm, index_room: i32, edges_room: i32, index: Out<i32>, edges: Out<i32>) on comm {
+    fn MPI_Graph_get(comm: Comm, index_room: i32, edges_room: i32, index: Out<i32>, edges: Out<i32>) on comm {
         with_graph(comm, |graph| {
             store_first(&graph.index, index_room, index)?;
             store_first(&graph.edges, edges_room, edges)
         })
     }
 
-    fn Graph_neighbors_count(comm: Comm, rank: i32, count: Out<i32>) on comm {
+    fn MPI_Graph_neighbors_count(comm: Comm, rank: i32, count: Out<i32>) on comm {
         with_graph(comm, |graph| count.set(graph.neighbours(rank)?.len() as i32))
     }
 
-    fn Graph_neighbors(comm: Comm, rank: i32, room: i32, neighbours: Out<i32>) on comm {
+    fn MPI_Graph_neighbors(comm: Comm, rank: i32, room: i32, neighbours: Out<i32>) on comm {
         with_graph(comm, |graph| store_first(graph.neighbours(rank)?, room, neighbours))
     }
 
-    fn Dist_graph_create_adjacent(
+    fn MPI_Dist_graph_create_adjacent(
         comm: Comm,
         inward: i32, sources: In<i32>, source_weights: In<i32>,
         outward: i32, destinations: In<i32>, destination_weights: In<i32>,
@@ -201,7 +201,7 @@ calls! {
         store(new, || construct::adjacent_graph(&*comm.get()?, sources, destinations, weighted))
     }
 
-    fn Dist_graph_create(
+    fn MPI_Dist_graph_create(
         comm: Comm, count: i32, sources: In<i32>, degrees: In<i32>, destinations: In<i32>, list: In<i32>,
         _info: i32, _reorder: i32, new: Out<Comm>,
     ) on comm {
@@ -214,7 +214,7 @@ calls! {
         store(new, || construct::scattered_graph(&comm.get()?, &edges, !is_unweighted(list.address())))
     }
 
-    fn Dist_graph_neighbors_count(comm: Comm, inward: Out<i32>, outward: Out<i32>, flag: Out<i32>) on comm {
+    fn MPI_Dist_graph_neighbors_count(comm: Comm, inward: Out<i32>, outward: Out<i32>, flag: Out<i32>) on comm {
         with_edges(comm, |[sources, destinations], weighted| {
             inward.set(sources.ranks.len() as i32)?;
             outward.set(destinations.ranks.len() as i32)?;
@@ -222,7 +222,7 @@ calls! {
         })
     }
 
-    fn Dist_graph_neighbors(
+    fn MPI_Dist_graph_neighbors(
         comm: Comm,
         inward: i32, sources: Out<i32>, source_weights: Out<i32>,
         outward: i32, destinations: Out<i32>, destination_weights: Out<i32>,

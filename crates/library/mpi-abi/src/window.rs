@@ -102,17 +102,17 @@ macro_rules! accesses {
 }
 
 accesses! {
-    Put Rput(data: Address, count: Count, datatype: Type, rank: i32, at: i64, far_count: Count, far_type: Type)
+    MPI_Put MPI_Rput(data: Address, count: Count, datatype: Type, rank: i32, at: i64, far_count: Count, far_type: Type)
         place(rank, at, far_count, far_type), Action::Put(data.buffer(count, datatype)?);
 
-    Get Rget(data: Address, count: Count, datatype: Type, rank: i32, at: i64, far_count: Count, far_type: Type)
+    MPI_Get MPI_Rget(data: Address, count: Count, datatype: Type, rank: i32, at: i64, far_count: Count, far_type: Type)
         place(rank, at, far_count, far_type), Action::Get(data.buffer(count, datatype)?);
 
-    Accumulate Raccumulate(
+    MPI_Accumulate MPI_Raccumulate(
         data: Address, count: Count, datatype: Type, rank: i32, at: i64, far_count: Count, far_type: Type, op: i32,
     ) place(rank, at, far_count, far_type), Action::Accumulate { op, data: data.buffer(count, datatype)?, result: None };
 
-    Get_accumulate Rget_accumulate(
+    MPI_Get_accumulate MPI_Rget_accumulate(
         data: Address, count: Count, datatype: Type, result: Address, result_count: Count, result_type: Type,
         rank: i32, at: i64, far_count: Count, far_type: Type, op: i32,
     ) place(rank, at, far_count, far_type), Action::Accumulate {
@@ -123,13 +123,13 @@ accesses! {
 }
 
 calls! {
-    fn Fetch_and_op(data: Address, result: Address, datatype: Type, rank: i32, at: i64, op: i32, win: Win) on win {
+    fn MPI_Fetch_and_op(data: Address, result: Address, datatype: Type, rank: i32, at: i64, op: i32, win: Win) on win {
         let count = i32::from(rank != PROC_NULL);
         let (data, result) = (operand(data, count, datatype, op)?, Some(result.buffer(count, datatype)?));
         win.get()?.access(place(rank, at, 1, datatype)?, Action::Accumulate { op, data, result })
     }
 
-    fn Compare_and_swap(
+    fn MPI_Compare_and_swap(
         data: Address, compare: Address, result: Address, datatype: Type, rank: i32, at: i64, win: Win,
     ) on win {
         let [data, compare, result] = [data, compare, result].map(|one| one.buffer(rank != PROC_NULL, datatype));
@@ -137,124 +137,124 @@ calls! {
         win.get()?.access(place(rank, at, 1, datatype)?, action)
     }
 
-    fn Win_create[c](base: usize, size: i64, unit: Count, hints: i32, comm: Comm, new: Out<Win>) on comm {
+    fn MPI_Win_create[c](base: usize, size: i64, unit: Count, hints: i32, comm: Comm, new: Out<Win>) on comm {
         ensure!(base != 0 || size <= 0, Base, "the memory is null");
         create(comm, hints, new, |_| Ok(Memory::given(Flavour::Created, segment(base, size, wide(unit))?))).map(drop)
     }
 
-    fn Win_create_dynamic(hints: i32, comm: Comm, new: Out<Win>) on comm {
+    fn MPI_Win_create_dynamic(hints: i32, comm: Comm, new: Out<Win>) on comm {
         create(comm, hints, new, |_| Ok(Memory::given(Flavour::Dynamic, segment(0, 0, 1)?))).map(drop)
     }
 
-    fn Win_allocate[c](size: i64, unit: Count, hints: i32, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
+    fn MPI_Win_allocate[c](size: i64, unit: Count, hints: i32, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
         let wanted = segment(0, size, wide(unit))?;
         base.checked()?.set(create(comm, hints, new, |_| Memory::allocate(Flavour::Allocated, wanted))?)
     }
 
-    fn Win_allocate_shared[c](size: i64, unit: Count, hints: i32, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
+    fn MPI_Win_allocate_shared[c](size: i64, unit: Count, hints: i32, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
         let wanted = segment(0, size, wide(unit))?;
         base.checked()?.set(create(comm, hints, new, |communicator| Memory::share(communicator, wanted))?)
     }
 
-    fn Win_shared_query[c](win: Win, rank: i32, size: Out<i64>, unit: Out<Count>, base: Out<usize>) on win {
+    fn MPI_Win_shared_query[c](win: Win, rank: i32, size: Out<i64>, unit: Out<Count>, base: Out<usize>) on win {
         let segment = win.get()?.segment((rank != PROC_NULL).then_some(rank))?;
         size.set_number(segment.size)?;
         unit.set_number(segment.unit)?;
         base.set(segment.address)
     }
 
-    fn Win_attach(win: Win, base: Address, size: i64) on win {
+    fn MPI_Win_attach(win: Win, base: Address, size: i64) on win {
         win.get()?.attach(base.value(), base.buffer_at(0, size_of_memory(size)?, &Datatype::byte())?)
     }
 
-    fn Win_detach(win: Win, base: usize) on win {
+    fn MPI_Win_detach(win: Win, base: usize) on win {
         win.get()?.detach(base)
     }
 
-    fn Win_free(win: Out<Win>) on win {
+    fn MPI_Win_free(win: Out<Win>) on win {
         let ended = window::free(win.get()?.0)?;
         win.set(Win(window::NULL)).and(ended)
     }
 
-    fn Win_get_group(win: Win, members: Out<i32>) on win {
+    fn MPI_Win_get_group(win: Win, members: Out<i32>) on win {
         members.checked()?.set(group::register(win.get()?.communicator.local.clone()))
     }
 
-    fn Win_get_info(win: Win, hints: Out<i32>) on win {
+    fn MPI_Win_get_info(win: Win, hints: Out<i32>) on win {
         hints.checked()?.set(info::register(win.get()?.hints()))
     }
 
-    fn Win_set_info(win: Win, hints: i32) on win {
+    fn MPI_Win_set_info(win: Win, hints: i32) on win {
         win.get()?.set_hints(&info::hints(hints)?)
     }
 
-    fn Win_get_name(win: Win, name: Out<c_char>, length: Out<i32>) on win {
+    fn MPI_Win_get_name(win: Win, name: Out<c_char>, length: Out<i32>) on win {
         let text = if win.0 == window::NULL { "MPI_WIN_NULL".into() } else { win.get()?.name.get() };
         length.set(name.set_text(&text, Name::BYTES)?)
     }
 
-    fn Win_set_name(win: Win, name: Text) on win {
+    fn MPI_Win_set_name(win: Win, name: Text) on win {
         win.get()?.name.set(name.bytes()?);
         Ok(())
     }
 
-    fn Win_fence(assertions: i32, win: Win) on win {
+    fn MPI_Win_fence(assertions: i32, win: Win) on win {
         win.get()?.fence(assertions)
     }
 
-    fn Win_post(origins: i32, assertions: i32, win: Win) on win {
+    fn MPI_Win_post(origins: i32, assertions: i32, win: Win) on win {
         win.get()?.post(group::get(origins)?, assertions)
     }
 
-    fn Win_start(targets: i32, assertions: i32, win: Win) on win {
+    fn MPI_Win_start(targets: i32, assertions: i32, win: Win) on win {
         win.get()?.start_group(group::get(targets)?, assertions)
     }
 
-    fn Win_complete(win: Win) on win {
+    fn MPI_Win_complete(win: Win) on win {
         win.get()?.complete()
     }
 
-    fn Win_wait(win: Win) on win {
+    fn MPI_Win_wait(win: Win) on win {
         win.get()?.end_exposure(true).map(drop)
     }
 
-    fn Win_test(win: Win, ended: Out<i32>) on win {
+    fn MPI_Win_test(win: Win, ended: Out<i32>) on win {
         ended.checked()?.set(win.get()?.end_exposure(false)?.into())
     }
 
-    fn Win_lock(kind: i32, rank: i32, assertions: i32, win: Win) on win {
+    fn MPI_Win_lock(kind: i32, rank: i32, assertions: i32, win: Win) on win {
         win.get()?.lock(kind, rank, assertions)
     }
 
-    fn Win_unlock(rank: i32, win: Win) on win {
+    fn MPI_Win_unlock(rank: i32, win: Win) on win {
         win.get()?.unlock(rank)
     }
 
-    fn Win_lock_all(assertions: i32, win: Win) on win {
+    fn MPI_Win_lock_all(assertions: i32, win: Win) on win {
         win.get()?.lock_all(assertions)
     }
 
-    fn Win_unlock_all(win: Win) on win {
+    fn MPI_Win_unlock_all(win: Win) on win {
         win.get()?.unlock_all()
     }
 
-    fn Win_flush(rank: i32, win: Win) on win {
+    fn MPI_Win_flush(rank: i32, win: Win) on win {
         win.get()?.flush(Some(rank), true)
     }
 
-    fn Win_flush_all(win: Win) on win {
+    fn MPI_Win_flush_all(win: Win) on win {
         win.get()?.flush(None, true)
     }
 
-    fn Win_flush_local(rank: i32, win: Win) on win {
+    fn MPI_Win_flush_local(rank: i32, win: Win) on win {
         win.get()?.flush(Some(rank), false)
     }
 
-    fn Win_flush_local_all(win: Win) on win {
+    fn MPI_Win_flush_local_all(win: Win) on win {
         win.get()?.flush(None, false)
     }
 
-    fn Win_sync(win: Win) on win {
+    fn MPI_Win_sync(win: Win) on win {
         win.get()?.synchronise()
     }
 }
