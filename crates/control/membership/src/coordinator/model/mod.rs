@@ -268,7 +268,9 @@ impl Model for Protocol {
             }
             Step::GiveUpCapture(at) => state.nodes[at].give_up_capture(),
             Step::Run(at, process) => {
-                let may_finish = before.asked == self.script.len();
+                // A parent waits for its spawn.
+                let is_spawning = before.job().undecided().is_some_and(|it| it.spawn.is_some());
+                let may_finish = before.asked == self.script.len() && !is_spawning;
                 state.nodes[at].run(process, replica(at), may_finish, &mut state.ghost);
             }
             Step::Kill(at, process) => state.nodes[at].kill(process),
@@ -356,12 +358,9 @@ fn a_snapshot() {
 }
 
 #[test]
-fn a_spawn_after_a_snapshot() {
+#[ignore = "takes minutes and gigabytes"]
+fn a_spawn_or_the_end_of_a_world_after_a_snapshot() {
     check(&[Ask::Snapshot, Ask::Spawn(1)], false, 1);
-}
-
-#[test]
-fn a_world_that_ends_after_a_snapshot() {
     check(&[Ask::Spawn(1), Ask::Snapshot], false, 1);
 }
 

@@ -25,6 +25,8 @@ pub struct Images {
     torn: BTreeSet<SnapshotId>,
     /// Those of which some rank has run on.
     thawed: BTreeSet<SnapshotId>,
+    /// The members and joiners that the last rollback found.
+    taken_back: BTreeSet<MemberId>,
 }
 
 impl Images {
@@ -154,14 +156,17 @@ impl State {
             }
             (Protect::RollBack(plan), _) => {
                 self.ghost.lost.extend(&plan.lost);
+                let seats = job.map().seats().iter().chain(job.joiners());
+                self.ghost.images.taken_back = seats.map(|seat| seat.member).collect();
                 self.judge_rollback(after, plan.snapshot);
             }
             (Protect::Stopped, _) => {
                 let mut live = self.nodes.iter().filter(|node| !self.ghost.lost.contains(&node.id));
-                // The new copies of an aborted move never run.
+                // Nobody waits for the copies and children of an attempt that was refused before.
+                let is_old = |member| self.ghost.images.taken_back.contains(&member);
                 let is_quiet = live.all(|node| match job.hosts().contains(&node.id) {
                     true => node.processes.iter().all(|at| at.exit.is_some()),
-                    false => node.running().next().is_none(),
+                    false => !node.running().any(is_old),
                 });
                 self.ghost.require(is_quiet, "files go back when no old rank can write");
             }
