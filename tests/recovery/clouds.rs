@@ -19,6 +19,23 @@ fn homes_copy_is_used_when_too_many_nodes_go_at_once() {
 }
 
 #[test]
+fn homes_copy_is_refreshed_by_the_clock_and_a_lost_cloud_goes_back_to_the_new_one() {
+    let lab = lab();
+    let chain = Chain::start(&lab, "--snapshots 1000", 5);
+    chain.is_protected();
+    lab.resize("move job 1-4:east").done();
+    lab.causeway("snapshot job").succeeded();
+    let newest = chain.status()["snapshots"]["safe"].clone();
+    // The budget's wait is twenty times the move's, and so has no bound but the test runner's.
+    while chain.status()["snapshots"]["at_home"] != newest {
+        chain.progresses();
+    }
+    EAST.iter().for_each(|node| lab.kill(node));
+    chain.goes_on_without(&EAST);
+    chain.finish().said(&format!("rolls back to snapshot {newest}"));
+}
+
+#[test]
 fn a_cut_is_waited_for_until_the_cloud_is_abandoned_and_its_return_does_no_harm() {
     let lab = lab();
     let chain = Chain::start(&lab, "--snapshots auto", 7);

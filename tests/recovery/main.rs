@@ -3,6 +3,7 @@
 mod chain;
 mod clouds;
 mod losses;
+mod parity;
 mod snapshots;
 mod spawns;
 

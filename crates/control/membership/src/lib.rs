@@ -67,4 +67,4 @@ pub use registry::{Position, Record, Registry, name_taken};
 pub use replica::{Bookmark, Feed, Item, Jobs, Rejection};
 pub use report::{Finding, Report};
 pub use requester::{Requester, RequesterOutput, Unanswered};
-pub use snapshot::{HomeCopy, ImageId, ImageSet, Snapshot, SnapshotStep, Supplier};
+pub use snapshot::{HomeCopy, ImageId, ImageSet, Redundancy, Snapshot, SnapshotStep, Supplier};

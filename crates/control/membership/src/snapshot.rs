@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use causeway_wire::{DomainId, Epoch, MemberId, NodeId, SnapshotId};
+use causeway_wire::{DomainId, Epoch, MemberId, NodeId, Shard, SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Token};
@@ -53,6 +53,20 @@ pub struct ImageSet {
     pub holders: Vec<NodeId>,
     /// For a set with no holder at home. The first takes the images across the link, and passes them on.
     pub home_holders: Vec<NodeId>,
+    /// For a parity group, the holders that the set began with, in the order of their shards. The owner keeps
+    /// the whole images in place of the first. Without a group every holder has them whole.
+    #[serde(deserialize_with = "stored::since_5")]
+    pub group: Vec<NodeId>,
+}
+
+/// How the images of a domain's ranks outlive any two of its nodes. `journal/replicas-or-parity.md` compares the two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Redundancy {
+    /// Two other nodes have each image whole.
+    #[default]
+    Replicas,
+    /// Up to five other nodes have a shard each.
+    Parity,
 }
 
 /// One rank's image in one snapshot.
@@ -73,6 +87,21 @@ pub struct Supplier {
 impl ImageSet {
     pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.holders.iter().chain(&self.home_holders).copied()
+    }
+
+    /// The part of each image that a node holds, unless it holds them whole.
+    fn shard(&self, node: NodeId) -> Option<Shard> {
+        let position =
+            self.group.iter().position(|&at| at == node).filter(|_| node != self.owner)?;
+        Some(Shard { position, data_shards: self.group.len() - Shard::CHECKS })
+    }
+
+    /// How many of these holders must be lost before the images are.
+    pub(crate) fn fatal_losses(&self, holders: impl Iterator<Item = NodeId> + Clone) -> usize {
+        let shards = holders.clone().filter_map(|node| self.shard(node));
+        // The first few shards only add up to the images, and each further one can be spared.
+        let spare = shards.enumerate().filter(|(at, shard)| at + 1 >= shard.data_shards);
+        holders.filter(|&node| self.shard(node).is_none()).count() + spare.count()
     }
 
     pub(crate) fn is_at_home(&self) -> bool {
@@ -96,14 +125,24 @@ impl Snapshot {
     }
 
     /// The nodes that are known to have a set's images.
-    pub(crate) fn confirmed<'a>(&self, set: &'a ImageSet) -> impl Iterator<Item = NodeId> + 'a {
+    pub(crate) fn confirmed<'a>(
+        &self,
+        set: &'a ImageSet,
+    ) -> impl Iterator<Item = NodeId> + Clone + 'a {
         let at_home = if self.home == HomeCopy::Held { &set.home_holders[..] } else { &[] };
         set.holders.iter().chain(at_home).copied()
     }
 
     /// Whether a job could go back to it without the nodes that are `gone`.
     pub(crate) fn survives(&self, gone: impl Fn(NodeId) -> bool) -> bool {
-        self.is_safe() && self.sets.iter().all(|set| self.confirmed(set).any(|node| !gone(node)))
+        let left = |set| self.confirmed(set).filter(|&node| !gone(node));
+        self.is_safe() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
+    }
+
+    /// The part of a member's image that `node` is to hold, unless it needs the whole.
+    pub fn shard(&self, member: MemberId, node: NodeId) -> Option<Shard> {
+        let set = self.sets.iter().find(|set| set.members.contains(&member))?;
+        set.shard(node).filter(|_| set.holders.contains(&node))
     }
 
     /// Where `node` should ask for a member's image, best first.
@@ -158,6 +197,32 @@ impl Snapshot {
         if self.sets.iter().any(|set| set.holders.iter().any(|&node| is_spare(set, node))) {
             for set in Arc::make_mut(&mut self.sets).iter_mut().filter(|set| !set.is_at_home()) {
                 set.holders.retain(|&node| node == set.owner);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_schemes_outlive_any_two_holders_and_not_the_owner_with_two_others() {
+        for (count, is_parity) in [(3, false), (4, true), (6, true)] {
+            let node = |at: usize| NodeId::new(DomainId(1), &at.to_string());
+            let holders = Vec::from_iter((0..count).map(node));
+            let set = ImageSet {
+                members: vec![MemberId(0)],
+                owner: holders[0],
+                incarnation: Incarnation(1),
+                group: if is_parity { holders.clone() } else { Vec::new() },
+                holders,
+                home_holders: Vec::new(),
+            };
+            for lost in 0..1_u32 << count {
+                let left = (0..count).filter(|at| lost >> at & 1 == 0).map(node);
+                let outlives = lost & 1 == 0 || lost.count_ones() <= 2;
+                assert_eq!(set.fatal_losses(left) > 0, outlives, "{lost:b} of {count}");
             }
         }
     }

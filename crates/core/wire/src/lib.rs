@@ -10,6 +10,7 @@ mod identity;
 pub mod inquiry;
 mod job;
 pub mod local;
+mod shard;
 pub mod socket;
 pub mod stored;
 
@@ -19,6 +20,7 @@ pub use identity::{
     Timeline, WorldId,
 };
 pub use job::{JobSpec, NODE_RANKS_MAX, Program, RankSettings, SendMode, SnapshotPolicy};
+pub use shard::Shard;
 
 /// The version of every protocol between two Causeway processes. Peers must match exactly.
 pub const PROTOCOL_VERSION: u32 = 4;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use causeway_membership::messages::{Link, Post};
-use causeway_membership::{Settings, WallTime};
+use causeway_membership::{Redundancy, Settings, WallTime};
 use causeway_membership_driver::{COMMAND_SERVICE, Clock, HERALD_SERVICE, Links};
 use causeway_mesh::Mesh;
 use causeway_wire::{DomainId, HostId, Role};
@@ -37,6 +37,7 @@ pub async fn serve(
     mesh: Mesh,
     state: &Path,
     timeouts: Timeouts,
+    redundancy: Redundancy,
     gauges: watch::Sender<Gauges>,
 ) -> anyhow::Result<Infallible> {
     let mut clock = Clock::new(RAFT_TICK);
@@ -47,6 +48,7 @@ pub async fn serve(
             domain_names: domain_names(&mesh),
             node_timeout: timeouts.node,
             console_timeout: timeouts.console,
+            redundancy,
             clock_origin: WallTime(std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64),
         },
         entries_max: ENTRIES_MAX,

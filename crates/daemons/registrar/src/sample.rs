@@ -198,6 +198,7 @@ fn protected_life(id: JobId) -> Vec<Record> {
         incarnation: Incarnation(5),
         holders: vec![east],
         home_holders: vec![],
+        group: vec![],
     };
     let plan = RollbackPlan {
         snapshot: SnapshotId(1),

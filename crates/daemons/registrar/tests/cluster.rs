@@ -61,10 +61,9 @@ impl Site {
             let timeouts =
                 Timeouts { node: Duration::from_secs(600), console: Duration::from_secs(600) };
             let gauges = tokio::sync::watch::Sender::new(Gauges::default());
-            let task =
-                tokio::spawn(
-                    async move { match serve(own, &disk, timeouts, gauges).await.unwrap() {} },
-                );
+            let task = tokio::spawn(async move {
+                match serve(own, &disk, timeouts, Default::default(), gauges).await.unwrap() {}
+            });
             self.registrars.push((mesh, task));
         }
     }

@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use causeway_program_store::Content;
-use causeway_wire::{AttemptId, JobId, MemberId, codec};
+use causeway_wire::{AttemptId, JobId, MemberId, Shard, codec};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -25,6 +25,10 @@ pub struct Label {
     /// The owner's [`Source::note`](crate::Source::note).
     pub note: Vec<u8>,
     pub image: Content,
+    /// Present if the file is only this part of the image.
+    pub shard: Option<Shard>,
+    /// The file's own content.
+    pub stored: Content,
 }
 
 pub struct Archive {
@@ -49,7 +53,7 @@ impl Archive {
         let is_whole = |&image: &Passage| {
             let content =
                 self.open(image).and_then(|(label, file)| Ok((label, Content::of(&file)?)));
-            content.is_ok_and(|(label, content)| label.image == content)
+            content.is_ok_and(|(label, content)| label.stored == content)
         };
         let labels =
             paths.iter().filter(|path| path.extension().is_some_and(|kind| kind == "label"));
@@ -128,7 +132,13 @@ mod tests {
             file.write_all(b"image").unwrap();
             let manifest = Manifest::describe(&Survey::default(), &Store::new("/none".into()));
             let content = Content::of(&file.reopen().unwrap()).unwrap();
-            let label = Label { manifest: manifest.unwrap(), note: vec![], image: content };
+            let label = Label {
+                manifest: manifest.unwrap(),
+                note: vec![],
+                image: content,
+                shard: None,
+                stored: content,
+            };
             archive.keep(image, file, &label).unwrap();
             image
         });

@@ -1,12 +1,4 @@
-//! A rank's image for a snapshot: taking it, passing it between nodes, and restoring from it.
-//!
-//! | The node that fetches | Its supplier |
-//! |---|---|
-//! | | The image's label, or why it has none |
-//! | The positions of the mapped files that it lacks | |
-//! | | Each of those and then the image, as transfers |
-//!
-//! Every holder has the rank's mapped files in its store, since the originals may go with their node.
+//! A rank's image for a snapshot: taking it, and restoring from it.
 
 use std::fs::File;
 use std::io;
@@ -15,12 +7,12 @@ use causeway_checkpoint::Survey;
 use causeway_program_store::{Content, Store};
 use causeway_wire::codec;
 use tempfile::NamedTempFile;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::AsyncReadExt;
 
 use crate::archive::Label;
 use crate::capture::Capture;
 use crate::manifest::{Entry, Manifest};
-use crate::{Mover, Passage, Refusal, Source, Target, memory, protocol, source, transfer};
+use crate::{Mover, Passage, Refusal, Source, Target, memory, source};
 
 /// Memory and a file for one rank's image.
 pub struct Room(Capture<NamedTempFile>);
@@ -106,54 +98,8 @@ impl Mover {
             Ok(manifest)
         });
         let manifest = stocked.await.map_err(cannot_copy)?;
-        self.0.archive.keep(id, file, &Label { manifest, note, image }).map_err(cannot_copy)
-    }
-
-    /// Answers a node that fetches an image, or tells it why this one will not.
-    pub async fn supply_image(
-        &self,
-        image: Result<Passage, String>,
-        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<()> {
-        let open = |image| self.0.archive.open(image).map_err(|error| error.to_string());
-        let opened = image.and_then(open);
-        protocol::write(stream, &opened.as_ref().map(|(label, _)| label)).await?;
-        let Ok((label, file)) = opened else { return Ok(()) };
-        for position in protocol::read::<Vec<usize>>(stream).await? {
-            let entry = label.manifest.mapped.get(position);
-            let place = entry.and_then(|at| self.0.store.place(at.path.as_ref(), at.content?));
-            transfer::send_whole(File::open(place.ok_or(io::ErrorKind::InvalidData)?)?, stream)
-                .await?;
-        }
-        transfer::send_whole(file, stream).await.map(drop)
-    }
-
-    pub async fn fetch_image(
-        &self,
-        image: Passage,
-        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> Result<(), Refusal> {
-        let label = protocol::read::<Result<Label, String>>(stream).await?.map_err(Refusal::new)?;
-        let size = label.image.size;
-        let file = self.blocking(move |shared| shared.archive.incoming(size)).await;
-        let file = file.map_err(Refusal::new)?;
-        {
-            let _alone = self.0.archive.stocking.lock().await;
-            let entries = label.manifest.mapped.iter().enumerate();
-            let (positions, missing): (Vec<_>, Vec<_>) =
-                entries.filter(|(_, entry)| !is_stocked(entry, &self.0.store)).unzip();
-            protocol::write(stream, &positions).await?;
-            for entry in missing {
-                self.fetch(entry.clone(), stream).await?;
-            }
-        }
-        let file = transfer::receive(stream, Default::default(), file, size).await?;
-        let (file, content) =
-            self.blocking(|_| Content::of(&file.reopen()?).map(|content| (file, content))).await?;
-        if content != label.image {
-            return Err(Refusal::new("its copy is damaged"));
-        }
-        Ok(self.0.archive.keep(image, file, &label)?)
+        let label = Label { manifest, note, image, shard: None, stored: image };
+        self.0.archive.keep(id, file, &label).map_err(cannot_copy)
     }
 
     /// Starts a new copy from an image that is here. It waits to be released with the image's attempt.
@@ -167,7 +113,7 @@ impl Mover {
     }
 }
 
-fn is_stocked(entry: &Entry, store: &Store) -> bool {
+pub fn is_stocked(entry: &Entry, store: &Store) -> bool {
     entry.content.is_none_or(|content| {
         store.place(entry.path.as_ref(), content).is_some_and(|place| store.holds(&place, content))
     })

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use causeway_membership::Redundancy;
 use causeway_membership::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT};
 use causeway_mesh::{Cluster, Mesh};
 use causeway_registrar::{Gauges, Timeouts};
@@ -37,13 +38,24 @@ pub enum Command {
         #[arg(long, value_name = "SECONDS", default_value_t = CONSOLE_TIMEOUT.as_secs())]
         #[arg(value_parser = value_parser!(u64).range(5..=86_400))]
         run_timeout: u64,
+        /// Keep snapshots in parity groups, which take less room than replicas and make a rollback slower
+        #[arg(long, env = "CAUSEWAY_PARITY_GROUPS")]
+        parity_groups: bool,
         #[command(flatten)]
         metrics: MetricsOption,
     },
 }
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
-    let Command::Registrar { domain, name, state, node_timeout, run_timeout, metrics } = command;
+    let Command::Registrar {
+        domain,
+        name,
+        state,
+        node_timeout,
+        run_timeout,
+        parity_groups,
+        metrics,
+    } = command;
     let cluster = Cluster::load(globals.cluster_file()?)?;
     let home = cluster.home();
     ensure!(
@@ -52,6 +64,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         home.name
     );
     let [node, console] = [node_timeout, run_timeout].map(Duration::from_secs);
+    let redundancy = if parity_groups { Redundancy::Parity } else { Redundancy::Replicas };
     crate::raise_descriptor_limit()?;
     std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
     // The mesh runs on the worker, so that this thread may wait for the disk.
@@ -64,7 +77,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         let own = mesh.clone();
         metrics.serve(&mesh, &state, move || std::future::ready(gauges.borrow().metrics(&own.cluster()))).await?;
         tokio::select! {
-            Err(error) = causeway_registrar::serve(mesh, &state, Timeouts { node, console }, publisher) => Err(error),
+            Err(error) = causeway_registrar::serve(mesh, &state, Timeouts { node, console }, redundancy, publisher) => Err(error),
             _ = terminate.recv() => Ok(ExitCode::SUCCESS),
         }
     })

@@ -32,8 +32,6 @@ pub(super) struct Timers {
 #[derive(Debug)]
 pub(super) struct AttemptTimers {
     id: AttemptId,
-    /// A spawn sends no image, so a loop of them must not put home's copy off.
-    is_spawn: bool,
     pub since: Duration,
     /// When each domain said that its ranks stood still, and that they ran again. Both words take
     /// the same path, so its delay cancels.
@@ -46,19 +44,9 @@ impl Timers {
     }
 
     fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
-        if let Some(ended) =
-            self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id))
-            && !ended.is_spawn
-        {
-            self.snapshots.count_transfer(ended.since, now);
-        }
+        self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id));
         let Some(attempt) = attempt else { return };
-        let fresh = AttemptTimers {
-            id: attempt.id,
-            is_spawn: attempt.spawn.is_some(),
-            since: now,
-            stalls: BTreeMap::new(),
-        };
+        let fresh = AttemptTimers { id: attempt.id, since: now, stalls: BTreeMap::new() };
         let stalls = &mut self.attempt.get_or_insert(fresh).stalls;
         for (domain, _) in ballot.findings().filter(|(_, finding)| **finding == Finding::Stalled) {
             stalls.entry(domain).or_insert((now, None));

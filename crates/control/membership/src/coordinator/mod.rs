@@ -7,6 +7,7 @@ mod consoles;
 mod decide;
 mod domains;
 mod draining;
+mod home_budget;
 #[cfg(test)]
 mod model;
 mod nodes;
@@ -30,7 +31,7 @@ use self::requests::Held;
 use crate::messages::{FromCommand, FromHerald, Link, ToCommand, ToHerald};
 use crate::planted::{Bug, planted};
 use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, Vigil};
-use crate::{Event, Item, Job, Record, Registry, WallTime};
+use crate::{Event, Item, Job, Record, Redundancy, Registry, WallTime};
 
 /// The most jobs that a cluster holds at once, ended ones apart.
 pub(crate) const JOBS_MAX: usize = 1024;
@@ -40,6 +41,7 @@ pub struct Settings {
     pub domain_names: BTreeMap<DomainId, String>,
     pub node_timeout: Duration,
     pub console_timeout: Duration,
+    pub redundancy: Redundancy,
     /// The time of day at which the clock that the coordinator is given read zero.
     pub clock_origin: WallTime,
 }
@@ -50,6 +52,7 @@ impl Settings {
             domain_names,
             node_timeout: NODE_TIMEOUT,
             console_timeout: CONSOLE_TIMEOUT,
+            redundancy: Redundancy::default(),
             clock_origin: WallTime(1),
         }
     }

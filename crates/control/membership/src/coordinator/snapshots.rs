@@ -1,22 +1,27 @@
 //! When a job's next snapshot is taken, who holds it, and its steps.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{DomainId, MemberId, NodeId, SnapshotId, SnapshotPolicy};
+use causeway_wire::{Change, DomainId, MemberId, NodeId, SnapshotId, SnapshotPolicy};
 
 use super::Coordinator;
 use super::ballot::Ballot;
 use super::decide::clip;
+use super::home_budget::HomeBudget;
 use crate::timing::FREEZE_TIME_MAX;
 use crate::{
-    Finding, HomeCopy, ImageSet, Job, NodeEntry, NodeInfo, Phase, Protect, Snapshot, SnapshotStep,
-    Token,
+    Finding, HomeCopy, ImageSet, Job, NodeEntry, NodeInfo, Phase, Protect, Redundancy, Snapshot,
+    SnapshotStep, Token,
 };
 
 /// An image is on its owner and two neighbours, so that it outlives any two nodes.
 const HOLDERS: usize = 3;
+/// A smaller parity group would only hold replicas. A larger one would save little more, and would be
+/// likelier to lose three nodes at once.
+const GROUP_SIZES: RangeInclusive<usize> = 4..=6;
 /// Home's copy is the second line of defence, and outlives one of home's nodes.
 const HOME_HOLDERS: usize = 2;
 /// Home gives more nodes to a job that has fewer than one there for this many in the clouds.
@@ -30,8 +35,6 @@ const BACKGROUND_PER_COST: u32 = 4;
 const PERIOD_PER_FAILED_PAUSE: u32 = 20;
 /// More frequent snapshots of a small job would save it next to nothing.
 const PERIOD_MIN: Duration = Duration::from_secs(15);
-/// Home's copy has the link for one part of the time in this many, which is 5%.
-const TIME_PER_HOME_TRANSFER: u32 = 20;
 
 /// What the leader times of one job's snapshots.
 #[derive(Debug)]
@@ -39,8 +42,9 @@ pub(super) struct Schedule {
     taking: Option<Taking>,
     /// When the last one ended, and how long the next waits by default.
     last: (Duration, Duration),
-    sending_since: Option<Duration>,
-    next_sending: Duration,
+    budget: HomeBudget,
+    /// When a refresh of home's copy was last seen in progress.
+    last_sending: Option<Duration>,
     /// Ranks are frozen only while the console, whose word they then wait for, is heard.
     pub has_console: bool,
 }
@@ -59,16 +63,10 @@ impl Schedule {
         Self {
             taking: None,
             last: (now, PERIOD_MIN),
-            sending_since: None,
-            next_sending: now,
+            budget: HomeBudget::default(),
+            last_sending: None,
             has_console: true,
         }
-    }
-
-    /// A move takes about as long as sending the images that it moves.
-    pub fn count_transfer(&mut self, began: Duration, now: Duration) {
-        let due = began + now.saturating_sub(began) * TIME_PER_HOME_TRANSFER;
-        self.next_sending = self.next_sending.max(due);
     }
 
     pub fn observe(&mut self, job: &Job, now: Duration) {
@@ -89,12 +87,12 @@ impl Schedule {
             taking.frozen = taking.frozen.or((step >= SnapshotStep::Freezing).then_some(now));
             taking.thawed = taking.thawed.or((step >= SnapshotStep::Copying).then_some(now));
         }
-        if sending(job).is_some() {
-            self.sending_since.get_or_insert(now);
-        } else if let Some(began) = self.sending_since.take() {
-            self.count_transfer(began, now);
-            self.next_sending = self.next_sending.max(now + PERIOD_MIN);
-        }
+        self.last_sending = sending(job).map(|_| now).or(self.last_sending);
+        self.budget.observe(sending(job).is_some() || is_moving_out(job), now);
+    }
+
+    fn may_refresh(&self, now: Duration) -> bool {
+        self.budget.allows(now) && self.last_sending.is_none_or(|last| now >= last + PERIOD_MIN)
     }
 
     pub fn is_due(&self, job: &Job, now: Duration) -> bool {
@@ -108,6 +106,17 @@ impl Schedule {
 
 fn sending(job: &Job) -> Option<&Snapshot> {
     job.snapshots().iter().find(|snapshot| snapshot.home == HomeCopy::Sending)
+}
+
+/// Whether the images of a move are leaving home. No other resize says what a refresh would cost.
+fn is_moving_out(job: &Job) -> bool {
+    let preparing = job.attempt().filter(|attempt| matches!(attempt.phase, Phase::Preparing(_)));
+    let Some(Change::Move(moves)) = preparing.map(|attempt| &attempt.resize.change) else {
+        return false;
+    };
+    let is_home = |node: NodeId| node.domain() == DomainId::HOME;
+    let is_at_home = |member| job.seat(member).is_some_and(|seat| is_home(seat.node));
+    moves.iter().any(|&(member, target)| !is_home(target) && is_at_home(member))
 }
 
 fn spoilt(ballot: &Ballot, snapshot: &Snapshot) -> Option<String> {
@@ -184,15 +193,16 @@ impl Coordinator {
         }
         let newest = job.safe_snapshot().filter(|snapshot| snapshot.home == HomeCopy::Absent)?;
         let is_urgent = || job.snapshot_trouble().is_none() && !self.is_home_covered(job);
-        let is_due = sending(job).is_none() && (now >= schedule.next_sending || is_urgent());
+        let is_due = sending(job).is_none() && (schedule.may_refresh(now) || is_urgent());
         self.send_home(job, is_due.then_some(newest)?)
     }
 
     /// Whether home has a copy, on as many of its nodes as it can.
     fn is_home_covered(&self, job: &Job) -> bool {
         let copy = job.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held);
-        let count =
-            |set: &ImageSet| set.nodes().filter(|node| node.domain() == DomainId::HOME).count();
+        let count = |set: &ImageSet| {
+            set.fatal_losses(set.nodes().filter(|node| node.domain() == DomainId::HOME))
+        };
         let fewest = copy.and_then(|snapshot| snapshot.sets.iter().map(count).min());
         fewest.is_some_and(|fewest| {
             fewest >= HOME_HOLDERS || self.usable(job, DomainId::HOME).count() <= fewest
@@ -229,14 +239,18 @@ impl Coordinator {
             let others: Vec<_> =
                 others.filter(|node| !owners.contains_key(&node.id)).take(lacking).collect();
             spares.extend(others.iter().copied().map(NodeEntry::from));
+            let is_parity = self.settings.redundancy == Redundancy::Parity
+                && ring.len() >= *GROUP_SIZES.start();
             for (at, (owner, members)) in owners.into_iter().enumerate() {
                 let incarnation = self.domains.node(owner, self.vigil.now())?.incarnation;
-                let mut holders = following(&ring, at, HOLDERS);
+                let mut holders =
+                    following(&ring, at, if is_parity { *GROUP_SIZES.end() } else { HOLDERS });
                 holders.extend(others.iter().map(|node| node.id));
                 sets.push(ImageSet {
                     members,
                     owner,
                     incarnation,
+                    group: if is_parity { holders.clone() } else { Vec::new() },
                     holders,
                     home_holders: Vec::new(),
                 });

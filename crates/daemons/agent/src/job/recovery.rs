@@ -184,9 +184,12 @@ impl LocalJob {
         let target = Restoring { job: self.clone(), copy };
         self.spawn(async move {
             let job = &target.job;
-            let restored = job.node.mover.restore_image(&target, passage(job.id, image)).await;
-            let progress =
-                restored.map_or_else(|cause| Progress::Failed(cause.0), |()| Progress::Done);
+            let restored = async {
+                job.node.complete_image(job.id, image).await?;
+                let restored = job.node.mover.restore_image(&target, passage(job.id, image)).await;
+                restored.map_err(|cause| cause.0)
+            };
+            let progress = restored.await.map_or_else(Progress::Failed, |()| Progress::Done);
             job.recovery.restores.borrow_mut().insert(copy.member, progress);
             job.touch();
         });

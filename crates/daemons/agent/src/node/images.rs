@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use causeway_membership::{ImageId, Job, Jobs, Progress, Supplier};
 use causeway_mesh::Stream;
-use causeway_mover::{Passage, read_message, write_message};
-use causeway_wire::{JobId, Lane, NodeId, SnapshotId};
+use causeway_mover::{Fetch, Passage, read_message, write_message};
+use causeway_wire::{JobId, Lane, NodeId, Shard, SnapshotId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
@@ -45,6 +45,8 @@ struct Order {
     /// The version of the job in which the image is wanted.
     version: u64,
     image: ImageId,
+    /// Absent if the whole image is wanted.
+    shard: Option<Shard>,
     is_awaited: bool,
 }
 
@@ -132,54 +134,74 @@ impl Node {
         }
     }
 
+    /// Gets what the log has this node hold of an image.
     pub fn fetch_image(self: &Rc<Self>, job: JobId, image: ImageId) {
         let node = self.clone();
         self.acquire_image(job, image, async move {
-            let mut cause = "no other node has it".to_owned();
-            for round in 0..ROUNDS {
-                tokio::time::sleep(ROUND_PAUSE * round).await;
-                let replica = node.replica_when(job, |_| true).await;
-                let snapshot = replica.snapshot(image.snapshot);
-                let suppliers = snapshot.map(|at| at.suppliers(image.member, node.follower.node()));
-                for supplier in suppliers.unwrap_or_default() {
-                    match node.fetch_from(&replica, image, supplier).await {
-                        Ok(()) => return Ok(()),
-                        Err(why) => {
-                            cause = format!("from {}: {why}", replica.node_name(supplier.node))
-                        }
-                    }
-                }
-            }
-            let rank = node.replica_when(job, |_| true).await.map().rank(image.member);
-            Err(format!("cannot get the image of rank {} ({cause})", rank.unwrap_or_default()))
+            let replica = node.replica_when(job, |_| true).await;
+            let snapshot = replica.snapshot(image.snapshot);
+            let shard = snapshot.and_then(|at| at.shard(image.member, node.follower.node()));
+            node.fetch(job, image, shard).await
         });
     }
 
+    /// Turns a shard that is here into the whole image.
+    pub async fn complete_image(&self, job: JobId, image: ImageId) -> Result<(), String> {
+        self.fetch(job, image, None).await
+    }
+
+    async fn fetch(&self, job: JobId, image: ImageId, shard: Option<Shard>) -> Result<(), String> {
+        let mut cause = "too few other nodes have it".to_owned();
+        for round in 0..ROUNDS {
+            let Some(mut fetch) = self.mover.begin_fetch(passage(job, image), shard) else {
+                return Ok(());
+            };
+            if round > 0 {
+                tokio::time::sleep(ROUND_PAUSE * round).await;
+            }
+            let replica = self.replica_when(job, |_| true).await;
+            let snapshot = replica.snapshot(image.snapshot);
+            let suppliers = snapshot.map(|at| at.suppliers(image.member, self.follower.node()));
+            for supplier in suppliers.unwrap_or_default() {
+                match self.fetch_from(&replica, image, &mut fetch, supplier).await {
+                    Ok(true) => return Ok(()),
+                    Ok(false) => {}
+                    Err(why) => cause = format!("from {}: {why}", replica.node_name(supplier.node)),
+                }
+            }
+        }
+        let rank = self.replica_when(job, |_| true).await.map().rank(image.member);
+        Err(format!("cannot get the image of rank {} ({cause})", rank.unwrap_or_default()))
+    }
+
+    /// Says whether the fetch is then complete.
     async fn fetch_from(
         &self,
         job: &Job,
         image: ImageId,
+        fetch: &mut Fetch,
         supplier: Supplier,
-    ) -> Result<(), String> {
+    ) -> Result<bool, String> {
         let Supplier { node, is_awaited } = supplier;
         let mut stream = self.mesh.connect(node.0, SERVICE, Lane::Bulk);
         let unfinished = Unfinished::new(&stream);
-        let fetch = async {
-            let order = Order { job: job.id(), version: job.version(), image, is_awaited };
+        let fetching = async {
+            let (version, shard) = (job.version(), fetch.wanted);
+            let order = Order { job: job.id(), version, image, shard, is_awaited };
             write_message(&mut stream, &order).await?;
-            self.mover.fetch_image(passage(job.id(), image), &mut stream).await
+            self.mover.fetch_image(fetch, &mut stream).await
         };
         // A stream to a dead node waits for ever.
         let lost = self.replica_when(job.id(), |job| !job.hosts().contains(&node));
         tokio::select! {
-            fetched = fetch => fetched.map(|()| unfinished.finish()).map_err(|cause| cause.0),
+            fetched = fetching => fetched.inspect(|_| unfinished.finish()).map_err(|cause| cause.0),
             _ = lost => Err("it stopped answering".into()),
         }
     }
 
     /// The image, once it is here, if the job's log lets `peer` have it.
     async fn grant(&self, peer: NodeId, order: Order) -> Result<Passage, String> {
-        let Order { job, version, image, is_awaited } = order;
+        let Order { job, version, image, is_awaited, .. } = order;
         let heard = self.replica_when(job, |replica| replica.version() >= version);
         tokio::time::timeout(LOG_DELAY_MAX, heard)
             .await
@@ -206,9 +228,9 @@ impl Node {
 /// Answers one stream from a node that wants an image.
 pub async fn serve(node: Rc<Node>, mut stream: Stream) -> anyhow::Result<()> {
     let (peer, order): (_, Order) = (NodeId(stream.peer()), read_message(&mut stream).await?);
-    let (job, unfinished) = (order.job, Unfinished::new(&stream));
+    let (job, shard, unfinished) = (order.job, order.shard, Unfinished::new(&stream));
     let supply = async {
-        node.mover.supply_image(node.grant(peer, order).await, &mut stream).await?;
+        node.mover.supply_image(node.grant(peer, order).await, shard, &mut stream).await?;
         // The peer closes the stream once it has read all.
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
     };

@@ -91,7 +91,14 @@ impl State {
             let others = spare.iter().map(|spare| spare.id).filter(|&id| id != node.id);
             let holders = [node.id].into_iter().chain(others).collect();
             let (owner, incarnation) = (node.id, node.incarnation);
-            let set = ImageSet { members, owner, incarnation, holders, home_holders: vec![] };
+            let set = ImageSet {
+                members,
+                owner,
+                incarnation,
+                holders,
+                home_holders: vec![],
+                group: vec![],
+            };
             (!set.members.is_empty()).then_some(set)
         });
         let sets = Arc::new(sets.collect());
