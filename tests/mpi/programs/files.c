@@ -143,6 +143,25 @@ static void a_new_view_resets_the_shared_pointer_whoever_moved_it(void) {
     MPI_File_close(&file);
 }
 
+/* Every fourth word is nobody's, and the file is opened for writing only. */
+static void a_collective_write_leaves_its_holes_as_they_were(void) {
+    enum { COUNT = 5000 };
+    static int written[COUNT], back[4 * COUNT];
+    MPI_File file = open_new(), writer;
+    MPI_Datatype tile;
+    MPI_Type_create_resized(MPI_INT, 0, 4 * sizeof(int), &tile), MPI_Type_commit(&tile);
+    for (int at = 0; at < 4 * COUNT; at++) back[at] = -at, written[at / 4] = at / 4 * 4 + rank;
+    if (rank == size - 1) MPI_File_write_at(file, 0, back, 2 * COUNT, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_File_open(WORLD, "corner", MPI_MODE_WRONLY, MPI_INFO_NULL, &writer);
+    MPI_File_set_view(writer, rank * sizeof(int), MPI_INT, tile, "native", MPI_INFO_NULL);
+    MPI_File_write_at_all(writer, 0, written, rank < 3 ? COUNT : 0, MPI_INT, MPI_STATUS_IGNORE);
+    MPI_File_close(&writer), MPI_Type_free(&tile);
+    CHECK(length_of(file) == (4 * COUNT - 1) * sizeof(int));
+    MPI_File_read_at(file, 0, back, 4 * COUNT - 1, MPI_INT, MPI_STATUS_IGNORE);
+    for (int at = 0; at < 4 * COUNT - 1; at++) CHECK(back[at] == (at % 4 < 3 ? at : at < 2 * COUNT ? -at : 0));
+    MPI_File_close(&file);
+}
+
 int main(int count, char **words) {
     const Case cases[] = {
         CASE(every_rank_sees_a_new_size),
@@ -153,6 +172,7 @@ int main(int count, char **words) {
         CASE(a_short_read_counts_its_elements),
         CASE(interleaved_ranks_read_what_they_wrote_up_to_the_end),
         CASE(a_new_view_resets_the_shared_pointer_whoever_moved_it),
+        CASE(a_collective_write_leaves_its_holes_as_they_were),
         {0}};
     return run_cases(count, words, cases);
 }

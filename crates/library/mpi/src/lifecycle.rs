@@ -21,7 +21,7 @@ static USED_SESSIONS: AtomicBool = AtomicBool::new(false);
 thread_local!(static MAIN_THREAD: Cell<bool> = const { Cell::new(false) });
 
 pub const THREAD_SINGLE: i32 = 0;
-const THREAD_MULTIPLE: i32 = 3;
+pub const THREAD_MULTIPLE: i32 = 3;
 
 /// After this, nothing reads the ticket from the environment.
 fn join_job() -> Result<()> {

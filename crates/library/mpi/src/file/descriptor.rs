@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -18,6 +18,10 @@ use crate::{Class, Error, Result, runtime};
 /// Runs that lie this close are read in one call, gaps and all.
 const GAP_BYTES_MAX: u64 = 8 * 1024;
 const SIEVE_BYTES_MAX: u64 = 4 << 20;
+
+/// On NFS this many writes take longer than reading and writing a stripe. From a cloud they take a tenth
+/// of the round trip for that read, but may each become a write to NFS at home.
+const PATCHED_RUNS_MIN: usize = 128;
 
 /// An offset in the file, and a length.
 pub type Run = (u64, usize);
@@ -178,6 +182,27 @@ impl Descriptor {
         })
     }
 
+    /// As [`Self::write`], for ascending runs between which nobody else is writing. Where each would be
+    /// a call to a server, the bytes between them are read and written back.
+    pub fn patch(&self, runs: &[Run], mut bytes: &[u8]) -> Result<()> {
+        if runs.len() < PATCHED_RUNS_MIN || self.storage()? == Storage::Coherent {
+            return self.write(runs, bytes);
+        }
+        // The program may have opened the file for writing only, and perhaps may not read it.
+        let own = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+        let Ok(reader) = fs::File::open(own) else { return self.write(runs, bytes) };
+        let ((start, _), (last, last_bytes)) = (runs[0], runs[runs.len() - 1]);
+        let mut span = vec![0; (last - start) as usize + last_bytes];
+        let mut read = || read_fully(&reader, start, &mut span);
+        let is_nfs = self.storage()? == Storage::Nfs;
+        self.check("read", if is_nfs { uncached(&reader, read) } else { read() })?;
+        for &(offset, length) in runs {
+            let piece = bytes.split_off(..length).expect("the runs add up to the bytes");
+            span[(offset - start) as usize..][..length].copy_from_slice(piece);
+        }
+        self.write(&[(start, span.len())], &span)
+    }
+
     /// Gives the number of bytes read, which is short only at the end of the file.
     pub fn read(&self, runs: &[Run], into: &mut [u8]) -> Result<usize> {
         self.access("read", || self.read_runs(runs, into))
@@ -196,10 +221,10 @@ impl Descriptor {
             (batch, runs) = runs.split_at(1 + runs.windows(2).take_while(close).count());
             let wanted = done + batch.iter().map(|run| run.1).sum::<usize>();
             if batch.len() == 1 {
-                done += self.read_fully(start, &mut into[done..done + length])?;
+                done += read_fully(&self.file, start, &mut into[done..done + length])?;
             } else {
                 sieve.resize((end(&batch[batch.len() - 1]) - start) as usize, 0);
-                let filled = self.read_fully(start, &mut sieve)?;
+                let filled = read_fully(&self.file, start, &mut sieve)?;
                 for run in batch {
                     let piece = &sieve[filled.min((run.0 - start) as usize)
                         ..filled.min((end(run) - start) as usize)];
@@ -213,18 +238,18 @@ impl Descriptor {
         }
         Ok(done)
     }
+}
 
-    fn read_fully(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
-        let mut done = 0;
-        while done < into.len() {
-            match self.file.read_at(&mut into[done..], offset + done as u64) {
-                Ok(0) => break,
-                Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
-                result => done += result?,
-            }
+fn read_fully(file: &fs::File, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+    let mut done = 0;
+    while done < into.len() {
+        match file.read_at(&mut into[done..], offset + done as u64) {
+            Ok(0) => break,
+            Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
+            result => done += result?,
         }
-        Ok(done)
     }
+    Ok(done)
 }
 
 /// Unlike `fstatfs`, this asks no server.

@@ -7,7 +7,8 @@ use causeway_wire::DomainId;
 
 use super::Access;
 use crate::file::Direction;
-use crate::{Communicator, Result, collective};
+use crate::lifecycle::{THREAD_MULTIPLE, thread_level};
+use crate::{Communicator, Result, collective, runtime};
 
 /// When runs are short enough on average, and many enough, to repay an exchange.
 struct Threshold {
@@ -50,6 +51,8 @@ pub struct Plan {
     pub stripe_bytes: u64,
     /// The ranks that deal to this one.
     pub clients: Vec<usize>,
+    /// Nobody but a stripe's owner can be writing in it, so it may read the holes and write them back.
+    pub is_exclusive: bool,
 }
 
 /// What all ranks know after their first allreduce.
@@ -58,6 +61,8 @@ struct Survey {
     /// Of the rank that has most.
     data_bytes: usize,
     extent: u64,
+    /// All of the job's ranks are in this call, and none has a thread that could be in another.
+    is_alone: bool,
 }
 
 impl Plan {
@@ -88,33 +93,46 @@ impl Plan {
             !start,
             end,
             (!is_served).into(),
+            (direction == Direction::Write && may_have_company(communicator)?).into(),
         ];
-        let [wanted, tiny, data_bytes, not_start, end, any_unserved] =
+        let [wanted, tiny, data_bytes, not_start, end, any_unserved, company] =
             collective::maxima(communicator, own)?;
 
         let (extent, total) =
             (end.saturating_sub(!not_start), data_bytes.saturating_mul(communicator.size() as u64));
+        let survey = Survey {
+            has_tiny_runs: tiny != 0,
+            data_bytes: data_bytes as usize,
+            extent,
+            is_alone: company == 0,
+        };
         if direction == Direction::Write
             && any_unserved == 0
             && (1..=GATHERED_BYTES_MAX).contains(&total)
         {
             let domains = collective::domains(communicator);
             if domains.iter().all(|&domain| domain == domains[0]) {
-                return Ok(Some(Plan::gather(communicator, data_bytes as usize)));
+                return Ok(Some(Plan::gather(communicator, &survey)));
             }
         }
         let is_dense = extent / SPARSENESS_MAX <= total;
         let is_repeated = direction == Direction::Read && total / OVERLAP_MAX > extent;
-        let survey = Survey { has_tiny_runs: tiny != 0, data_bytes: data_bytes as usize, extent };
         Ok((wanted != 0 && is_dense && !is_repeated)
             .then(|| Plan::new(communicator, direction, &survey)))
     }
 
     /// A node's messages wait a round trip for its writes, unless it alone uses the file and so has a lease.
     /// A record of many variables would pay that for each, so rank 0 makes all the writes.
-    fn gather(communicator: &Communicator, chunk_bytes: usize) -> Plan {
+    fn gather(communicator: &Communicator, survey: &Survey) -> Plan {
         let clients = (0..if communicator.rank == 0 { communicator.size() } else { 0 }).collect();
-        Plan { chunk_bytes, rounds: 1, owners: vec![0], stripe_bytes: STRIPE_BYTES_MIN, clients }
+        Plan {
+            chunk_bytes: survey.data_bytes,
+            rounds: 1,
+            owners: vec![0],
+            stripe_bytes: STRIPE_BYTES_MIN,
+            clients,
+            is_exclusive: survey.is_alone,
+        }
     }
 
     fn new(communicator: &Arc<Communicator>, direction: Direction, survey: &Survey) -> Plan {
@@ -122,6 +140,7 @@ impl Plan {
         let share = |group: &Group| ROUND_BYTES * group.candidates.len() / group.clients.len();
         let chunk_bytes = groups.iter().map(share).min().unwrap_or_default().max(CHUNK_BYTES_MIN);
         let rounds = survey.data_bytes.div_ceil(chunk_bytes);
+        let is_exclusive = survey.is_alone && groups.len() == 1;
         let own = groups.into_iter().find(|group| group.clients.contains(&communicator.rank));
         let Group { clients, candidates } = own.expect("every rank is in a group");
 
@@ -137,13 +156,22 @@ impl Plan {
         let owners: Vec<_> =
             (0..count).map(|owner| candidates[owner * candidates.len() / count]).collect();
         let clients = if owners.contains(&communicator.rank) { clients } else { Vec::new() };
-        Plan { chunk_bytes, rounds, owners, stripe_bytes, clients }
+        Plan { chunk_bytes, rounds, owners, stripe_bytes, clients, is_exclusive }
     }
 
     /// The position among the owners of the one that has this byte.
     pub fn owner_of(&self, offset: u64) -> usize {
         (offset / self.stripe_bytes % self.owners.len() as u64) as usize
     }
+}
+
+/// Whether another rank or thread could write to the file during a collective call.
+fn may_have_company(communicator: &Communicator) -> Result<bool> {
+    let ranks = runtime::lock()?.endpoint().map().map(|map| map.seats().len());
+    // A directory has two links of its own, and the library has one thread.
+    let is_threaded =
+        || rustix::fs::stat("/proc/self/task").map_or(true, |all| all.st_nlink > 2 + 2);
+    Ok(ranks != Some(communicator.size()) || thread_level() == THREAD_MULTIPLE && is_threaded())
 }
 
 /// Ranks that exchange data, and those of them that may own stripes.
