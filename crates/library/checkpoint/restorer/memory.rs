@@ -2,7 +2,7 @@
 
 use crate::linux;
 use crate::shared::address::RESTORER;
-use crate::shared::errand::Errand;
+use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::{
     ADDRESS_END, Fingerprint, Index, Mapping, READ, Record, STREAM_DESCRIPTOR, Span, WRITE,
 };
@@ -159,15 +159,15 @@ fn read_into(mut span: Span, stream: &mut Stream) -> Result<(), Failure> {
     stream.read(unsafe { core::slice::from_raw_parts_mut(span.start as *mut u8, early) })?;
     span.start += early;
 
-    let errands: [Errand; Index::BYTES_MAX / STRIPE_BYTES] = Default::default();
+    let syscalls: [AsyncSyscall; Index::BYTES_MAX / STRIPE_BYTES] = Default::default();
     let starts = span.range().step_by(STRIPE_BYTES);
-    let stripes = starts.map(|start| (start, STRIPE_BYTES.min(span.end - start))).zip(&errands);
+    let stripes = starts.map(|start| (start, STRIPE_BYTES.min(span.end - start))).zip(&syscalls);
     let populate = |(start, length)| [start, length, linux::MADV_POPULATE_WRITE];
     // SAFETY: the calls only fault pages in, and where they fail the reads do the same. Signals are
-    // blocked, and each errand is finished below.
+    // blocked, and each call is finished below.
     unsafe {
-        for (stripe, errand) in stripes.clone().skip(1) {
-            errand.start(linux::MADVISE, populate(stripe));
+        for (stripe, syscall) in stripes.clone().skip(1) {
+            syscall.start(linux::MADVISE, populate(stripe));
         }
         if span.length() >= PREFAULT_BYTES_MIN {
             let _ =
@@ -175,8 +175,8 @@ fn read_into(mut span: Span, stream: &mut Stream) -> Result<(), Failure> {
         }
     }
     let mut read = Ok(());
-    for ((start, length), errand) in stripes {
-        let _ = errand.finish();
+    for ((start, length), syscall) in stripes {
+        let _ = syscall.finish();
         // SAFETY: the stripe is clear of the restorer, and only the kernel touches it.
         let stripe = unsafe { core::slice::from_raw_parts_mut(start as *mut u8, length) };
         read = read.and_then(|()| stream.read(stripe));

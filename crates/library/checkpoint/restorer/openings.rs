@@ -3,14 +3,14 @@
 
 use crate::linux;
 use crate::memory::Stream;
-use crate::shared::errand::Errand;
+use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::{OPENINGS_MAX, Opening, Record};
 use crate::shared::sys::{Attempt, PAGE};
 use crate::shared::text::{Failure, Lossy};
 
-/// The directory comes first. These outlast a failure, which the errands do not wait for.
+/// The directory comes first. These outlast a failure, which the calls do not wait for.
 static mut PATHS: [[u8; PAGE]; 1 + OPENINGS_MAX] = [[0; PAGE]; 1 + OPENINGS_MAX];
-static ERRANDS: [Errand; 1 + OPENINGS_MAX] = [const { Errand::new() }; 1 + OPENINGS_MAX];
+static SYSCALLS: [AsyncSyscall; 1 + OPENINGS_MAX] = [const { AsyncSyscall::new() }; 1 + OPENINGS_MAX];
 
 pub struct Openings {
     directory: &'static [u8],
@@ -23,14 +23,14 @@ pub fn start(stream: &mut Stream) -> Result<Openings, Failure> {
     let [directory, paths @ ..] = unsafe { &mut *&raw mut PATHS };
     let (_, directory) = read(stream, directory)?;
     // SAFETY: the path ends in a zero and stays in place, and signals are blocked.
-    unsafe { ERRANDS[0].start(linux::CHDIR, [directory.as_ptr() as usize, 0, 0]) };
+    unsafe { SYSCALLS[0].start(linux::CHDIR, [directory.as_ptr() as usize, 0, 0]) };
     let mut is_started = [false; OPENINGS_MAX];
     for (at, path) in paths.iter_mut().enumerate() {
         let (flags, path) = read(stream, path)?;
         let arguments = [path.as_ptr() as usize, flags, 0];
         // SAFETY: as above.
         is_started[at] =
-            !path.is_empty() && unsafe { ERRANDS[1 + at].try_start(linux::OPEN, arguments) }.is_ok();
+            !path.is_empty() && unsafe { SYSCALLS[1 + at].try_start(linux::OPEN, arguments) }.is_ok();
     }
     Ok(Openings { directory, is_started })
 }
@@ -48,9 +48,9 @@ fn read<'a>(stream: &mut Stream, room: &'a mut [u8; PAGE]) -> Result<(usize, &'a
 impl Openings {
     /// Each file's descriptor, or -1. The image's own code tries the others again, and says why they fail.
     pub fn finish(self) -> Result<[i32; OPENINGS_MAX], Failure> {
-        ERRANDS[0].finish().or_cannot(format_args!("enter {} on the target", Lossy(self.directory)))?;
+        SYSCALLS[0].finish().or_cannot(format_args!("enter {} on the target", Lossy(self.directory)))?;
         Ok(core::array::from_fn(|at| {
-            let opened = ERRANDS[1 + at].finish().ok().filter(|_| self.is_started[at]);
+            let opened = SYSCALLS[1 + at].finish().ok().filter(|_| self.is_started[at]);
             opened.map_or(-1, |number| number as i32)
         }))
     }

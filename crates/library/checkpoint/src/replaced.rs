@@ -9,7 +9,7 @@ use std::sync::Mutex;
 
 use crate::birth::Inode;
 use crate::mappings::{self, Kind};
-use crate::shared::errand::Errand;
+use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::sys::{self, Errno};
 use crate::shared::text::Failure;
 
@@ -62,14 +62,14 @@ pub fn review() -> Result<(), Failure> {
 fn look_up(files: &[(Inode, CString)]) -> Vec<Result<u64, Errno>> {
     // SAFETY: the structure is plain numbers.
     let mut statuses = vec![unsafe { std::mem::zeroed::<libc::stat>() }; files.len()];
-    let errands: Vec<Errand> = files.iter().map(|_| Errand::new()).collect();
+    let syscalls: Vec<AsyncSyscall> = files.iter().map(|_| AsyncSyscall::new()).collect();
     let mask = sys::set_signal_mask(!0);
-    for (((_, name), status), errand) in files.iter().zip(&mut statuses).zip(&errands) {
+    for (((_, name), status), syscall) in files.iter().zip(&mut statuses).zip(&syscalls) {
         let arguments = [name.as_ptr() as usize, &raw mut *status as usize, 0];
         // SAFETY: signals are blocked, and the name and status stay in place until it is finished below.
-        unsafe { errand.start(libc::SYS_stat, arguments) };
+        unsafe { syscall.start(libc::SYS_stat, arguments) };
     }
-    let outcomes: Vec<_> = errands.iter().map(Errand::finish).collect();
+    let outcomes: Vec<_> = syscalls.iter().map(AsyncSyscall::finish).collect();
     sys::set_signal_mask(mask);
     outcomes.into_iter().zip(statuses).map(|(found, status)| found.map(|_| status.st_ino)).collect()
 }

@@ -120,7 +120,7 @@ impl Thread {
                 context::clone_and_resume(flags, stack, place, place, self.tls, libc::SYS_clone)
             }
         };
-        // One of the restorer's errands may have had this id, and keeps it for a moment after its end.
+        // One of the restorer's helper threads may have had this id, and keeps it for a moment after its end.
         let mut result = sys::outcome(start());
         while result == Err(Errno(libc::EEXIST)) {
             rustix::thread::sched_yield();

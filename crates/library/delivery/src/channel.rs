@@ -11,7 +11,7 @@ use std::time::Duration;
 use crate::frame::widen;
 use crate::limits::{PROBE_GAP_MAX, PROBE_GAP_MIN};
 use crate::planted::{Bug, planted};
-use crate::ration::Ration;
+use crate::probe_budget::ProbeBudget;
 
 /// The most gaps in one status. The next round finds the rest.
 const GAPS_MAX: usize = 64;
@@ -129,7 +129,12 @@ impl<T> Outgoing<T> {
         Some((self.confirmed - 1, self.kept.pop_front()?))
     }
 
-    pub fn on_status(&mut self, round: u32, missing: Vec<Range<u64>>, ration: &mut Ration) {
+    pub fn on_status(
+        &mut self,
+        round: u32,
+        missing: Vec<Range<u64>>,
+        probe_budget: &mut ProbeBudget,
+    ) {
         let floor = match round {
             0 => self.confirmed.max(self.reported_before),
             _ if round == self.round => self.confirmed,
@@ -137,7 +142,7 @@ impl<T> Outgoing<T> {
         };
         let clip = |range: Range<u64>| range.start.max(floor)..range.end.min(self.sent);
         let missing: Vec<_> = missing.into_iter().map(clip).filter(|gap| !gap.is_empty()).collect();
-        ration.on_answer(!missing.is_empty());
+        probe_budget.on_answer(!missing.is_empty());
         if !missing.is_empty() {
             self.resend(missing);
         }
@@ -158,12 +163,12 @@ impl<T> Outgoing<T> {
         (self.watch, self.probe_before) = (None, None);
     }
 
-    pub fn tick(&mut self, now: Duration, probe_after: Duration, ration: &mut Ration) {
+    pub fn tick(&mut self, now: Duration, probe_after: Duration, probe_budget: &mut ProbeBudget) {
         let (confirmed, sent) = (self.confirmed, self.sent);
         match &mut self.watch {
             _ if confirmed == sent => (self.watch, self.probe_before) = (None, None),
             Some(watch) if watch.confirmed == confirmed => {
-                if now >= watch.probe_at && self.probe_before.is_none() && ration.take() {
+                if now >= watch.probe_at && self.probe_before.is_none() && probe_budget.take() {
                     let gap = (now - watch.since) / 8;
                     watch.probe_at = now + gap.clamp(PROBE_GAP_MIN, PROBE_GAP_MAX);
                     self.probe_before = Some(watch.sent);

@@ -9,7 +9,7 @@ use crate::credit::{Pool, units};
 use crate::limits::Limits;
 use crate::matching::Matcher;
 use crate::message::{Completion, Envelope, Failure, Lost, Returned, Token};
-use crate::ration::Ration;
+use crate::probe_budget::ProbeBudget;
 
 /// The most credit that a receiver keeps to itself until it has something else to say.
 const TELL_BYTES_MAX: usize = 32 << 10;
@@ -39,7 +39,7 @@ pub struct Common<B> {
     pub limits: Limits,
     pub matcher: Matcher<B>,
     pub pool: Pool,
-    pub ration: Ration,
+    pub probe_budget: ProbeBudget,
     /// The credit that each pair starts with, and how much freed credit is worth a frame.
     pub base_units: u64,
     pub tell_units: u64,
@@ -71,7 +71,7 @@ impl<B> Common<B> {
             matcher: Matcher::new(limits.read_ahead_bytes),
             pool: Pool::new(limits.pool_bytes),
             limits,
-            ration: Ration::default(),
+            probe_budget: ProbeBudget::default(),
             base_units: 0,
             tell_units: 0,
             copies_bytes: 0,

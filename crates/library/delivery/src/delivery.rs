@@ -354,9 +354,10 @@ impl<B: Buffer> Delivery<B> {
     /// Sends delayed confirmations, probes silent channels and times sends out.
     pub fn tick(&mut self, now: Duration) {
         let mut ticking = std::mem::take(&mut self.common.ticking);
-        self.common.ration.refill(now, ticking.len());
-        let is_crowded = std::mem::take(&mut self.common.has_sent) && ticking.len() > MANY_PAIRS;
-        self.common.ticks_a_visit = if is_crowded { TICKS_A_RARE_VISIT } else { 1 };
+        self.common.probe_budget.refill(now, ticking.len());
+        let has_many_peers =
+            std::mem::take(&mut self.common.has_sent) && ticking.len() > MANY_PAIRS;
+        self.common.ticks_a_visit = if has_many_peers { TICKS_A_RARE_VISIT } else { 1 };
         let mut visits = ticking.len().div_ceil(self.common.ticks_a_visit as usize);
         let mut served = 0;
         ticking.retain(|peer| {
@@ -364,7 +365,9 @@ impl<B: Buffer> Delivery<B> {
             visits = left;
             let Some(pair) = self.pairs.get_mut(peer) else { return false };
             pair.ticking = pair.tick(now, &mut self.common);
-            served += usize::from(pair.ticking && (is_crowded || !self.common.ration.has_denied()));
+            served += usize::from(
+                pair.ticking && (has_many_peers || !self.common.probe_budget.has_denied()),
+            );
             pair.ticking
         });
         // The first pair that was not visited, or else was denied a probe, goes first next time.
@@ -378,7 +381,7 @@ impl<B: Buffer> Delivery<B> {
 
     /// This rank has a new agent, or `peer` has: frames between them were probably lost.
     pub fn on_new_path(&mut self, now: Duration, peer: Option<MemberId>) {
-        self.common.ration.restore();
+        self.common.probe_budget.restore();
         match peer {
             None => self.pairs.values_mut().for_each(|pair| pair.suspect(now, &mut self.common)),
             Some(peer) => {

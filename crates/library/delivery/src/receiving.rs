@@ -109,10 +109,10 @@ impl<B: Buffer> Pair<B> {
             }
             Signal::Probe { round, before, .. } => self.records_in.on_probe(round, before),
             Signal::Status { lane: Lane::Bulk, round, missing } => {
-                self.chunks.on_status(round, missing, &mut common.ration)
+                self.chunks.on_status(round, missing, &mut common.probe_budget)
             }
             Signal::Status { round, missing, .. } => {
-                self.records.channel.on_status(round, missing, &mut common.ration)
+                self.records.channel.on_status(round, missing, &mut common.probe_budget)
             }
         }
         self.make_ready(common);

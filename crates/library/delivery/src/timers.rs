@@ -46,8 +46,8 @@ impl<B: Buffer> Pair<B> {
             let usual = if self.far { PROBE_AFTER_FAR } else { PROBE_AFTER_NEAR };
             let lazy =
                 if self.is_lazy { LAZINESS + TICK * TICKS_A_RARE_VISIT } else { Duration::ZERO };
-            self.records.channel.tick(now, usual + lazy, &mut common.ration);
-            self.chunks.tick(now, usual, &mut common.ration);
+            self.records.channel.tick(now, usual + lazy, &mut common.probe_budget);
+            self.chunks.tick(now, usual, &mut common.probe_budget);
         }
         let has_gaps = self.records_in.tick() | self.chunks_in.tick();
         let is_timing = self.time_out(now, common) | self.tick_receipts(now, common);

@@ -8,13 +8,13 @@ use causeway_wire::MemberId;
 use rustc_hash::FxHashMap;
 
 use crate::bell::Bell;
-use crate::desk::{Desks, Sleeper};
-use crate::layout::{AGENT, File, PARTIES, RingId};
+use crate::control::{ControlBlocks, Sleeper};
+use crate::layout::{AGENT, File, RingId, SLOTS};
 use crate::parcel::Parcel;
-use crate::party::{Inlets, Outlets};
+use crate::ring_sets::{Inlets, Outlets};
 
 /// The most ranks of one job on one node.
-pub const RANKS_MAX: usize = PARTIES - 1;
+pub const RANKS_MAX: usize = SLOTS - 1;
 
 /// What may wait in the agent for all full inboxes of a segment. One inbox gets half of what is free.
 const OVERFLOW_BYTES_MAX: usize = 32 << 20;
@@ -27,7 +27,7 @@ const UNCLAIMED_BYTES_MAX: usize = 4 << 20;
 /// until `doorbell` is readable or the network has news.
 pub struct Hub {
     file: File,
-    desks: Desks,
+    control: ControlBlocks,
     bell: Bell,
     outboxes: Inlets,
     inboxes: Inboxes,
@@ -59,7 +59,7 @@ impl Hub {
     pub fn create() -> io::Result<Self> {
         let file = File::create()?;
         Ok(Self {
-            desks: Desks::new(&file)?,
+            control: ControlBlocks::new(&file)?,
             file,
             bell: Bell::new()?,
             outboxes: Inlets::new(AGENT),
@@ -90,7 +90,7 @@ impl Hub {
             return Err(io::Error::other(cause));
         }
         self.holders.resize(self.holders.len().max(slot + 1), None);
-        self.desks.set_parties_used(self.holders.len());
+        self.control.set_slots_used(self.holders.len());
         self.holders[slot] = Some(member);
         self.inboxes.slots.insert(member, slot);
         for parcel in Parcel::split(&std::mem::take(&mut self.unclaimed)) {
@@ -118,13 +118,13 @@ impl Hub {
     /// the parcel stays, and holds back only its rank's parcels for the same domain and lane. Parcels
     /// for attached members are delivered here and never offered.
     pub fn drain(&mut self, mut forward: impl FnMut(Parcel<'_>) -> bool) -> usize {
-        let Self { file, desks, outboxes, inboxes, .. } = self;
-        desks.disarm(AGENT, Sleeper::Waiter);
+        let Self { file, control, outboxes, inboxes, .. } = self;
+        control.disarm(AGENT, Sleeper::Waiter);
         let mut parcels = inboxes.refill(file);
         outboxes.rotate();
         for lane in 0..2 {
             let take = |parcel: Parcel<'_>| inboxes.deliver(file, parcel) || forward(parcel);
-            parcels += outboxes.drain(file, desks, |number| number % 2 == lane, take);
+            parcels += outboxes.drain(file, control, |number| number % 2 == lane, take);
         }
         parcels
     }
@@ -152,12 +152,12 @@ impl Hub {
 
     /// Whether any attached rank is in a blocking call.
     pub fn is_anyone_waiting(&self) -> bool {
-        self.inboxes.slots.values().any(|&slot| self.desks.is_attended(slot))
+        self.inboxes.slots.values().any(|&slot| self.control.is_attended(slot))
     }
 
     /// The attached ranks that have begun a wait since this was last asked.
     pub fn take_waits(&self) -> impl Iterator<Item = MemberId> {
-        let waited = self.inboxes.slots.iter().filter(|(_, slot)| self.desks.take_wait(**slot));
+        let waited = self.inboxes.slots.iter().filter(|(_, slot)| self.control.take_wait(**slot));
         waited.map(|(member, _)| *member)
     }
 
@@ -168,17 +168,17 @@ impl Hub {
 
     /// Wakes the receivers of what was delivered. Call it after each batch.
     pub fn flush(&mut self) {
-        self.inboxes.outlets.flush(&mut self.desks);
-        self.inboxes.outlets.nudge(&mut self.desks);
+        self.inboxes.outlets.flush(&mut self.control);
+        self.inboxes.outlets.nudge(&mut self.control);
         for slot in self.due.drain(..) {
-            if !self.desks.is_ticking(slot) {
-                self.desks.wake(slot, true);
+            if !self.control.is_ticking(slot) {
+                self.control.wake(slot, true);
             }
         }
         while !self.inboxes.outlets.stall() {
             self.inboxes.refill(&self.file);
-            self.inboxes.outlets.flush(&mut self.desks);
-            self.inboxes.outlets.nudge(&mut self.desks);
+            self.inboxes.outlets.flush(&mut self.control);
+            self.inboxes.outlets.nudge(&mut self.control);
         }
     }
 
@@ -186,11 +186,11 @@ impl Hub {
     /// Parcels that `forward` refused do not count: call `drain` again when the network has room.
     pub fn rest(&mut self) -> bool {
         self.bell.clear(true);
-        self.desks.arm(AGENT, Sleeper::Waiter, &self.bell);
+        self.control.arm(AGENT, Sleeper::Waiter, &self.bell);
         // An inbox that made room while the bell was not armed woke nobody.
         self.inboxes.refill(&self.file);
         self.flush();
-        self.outboxes.are_quiet(&self.file, &self.desks)
+        self.outboxes.are_quiet(&self.file, &self.control)
     }
 }
 

@@ -17,27 +17,27 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::ring::{LINE_BYTES, Memory, STAMP_BYTES, Word};
 
-/// The agent's party number. A rank's is its slot.
+/// The agent's slot. Ranks have the others.
 pub const AGENT: usize = 0;
-pub const PARTIES: usize = 2048;
+pub const SLOTS: usize = 2048;
 /// A rank has an outbox for each of two lanes to each of eight domains.
 pub const OUTBOXES: usize = 16;
 
 const PAGE_BYTES: usize = 4096;
-pub const DESK_BYTES: usize = 2 * PAGE_BYTES;
+pub const CONTROL_BLOCK_BYTES: usize = 2 * PAGE_BYTES;
 /// The head and the stalled flag have a pair of cache lines to themselves.
 const RING_HEADER_BYTES: usize = 2 * LINE_BYTES;
 const RING_BYTES: usize = 256 << 10;
 /// An inbox takes whatever the network brings, so it is deeper.
 const INBOX_BYTES: usize = 1 << 20;
 
-const INBOXES_AT: usize = PARTIES * DESK_BYTES;
-const OUTBOXES_AT: usize = INBOXES_AT + PARTIES * (PAGE_BYTES + INBOX_BYTES);
-const PAIRS_AT: usize = OUTBOXES_AT + PARTIES * OUTBOXES * (PAGE_BYTES + RING_BYTES);
-const FILE_BYTES: usize = PAIRS_AT + PARTIES * PARTIES * (PAGE_BYTES + RING_BYTES);
+const INBOXES_AT: usize = SLOTS * CONTROL_BLOCK_BYTES;
+const OUTBOXES_AT: usize = INBOXES_AT + SLOTS * (PAGE_BYTES + INBOX_BYTES);
+const PAIRS_AT: usize = OUTBOXES_AT + SLOTS * OUTBOXES * (PAGE_BYTES + RING_BYTES);
+const FILE_BYTES: usize = PAIRS_AT + SLOTS * SLOTS * (PAGE_BYTES + RING_BYTES);
 
 /// A ring, named by its reader and by its number among that reader's rings. The agent's rings are
-/// the outboxes, rank by rank. A rank's rings are numbered by the party that writes them.
+/// the outboxes, rank by rank. A rank's rings are numbered by the process that writes them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RingId {
     pub reader: usize,
@@ -74,15 +74,15 @@ impl File {
         self.0.as_fd()
     }
 
-    pub fn desks(&self) -> io::Result<Mapping> {
-        Mapping::new(self, 0, PARTIES * DESK_BYTES)
+    pub fn control_blocks(&self) -> io::Result<Mapping> {
+        Mapping::new(self, 0, SLOTS * CONTROL_BLOCK_BYTES)
     }
 
     pub fn ring(&self, RingId { reader, number }: RingId) -> io::Result<RingMemory> {
         let (area, index, bytes) = match (reader, number) {
             (AGENT, _) => (OUTBOXES_AT, number, RING_BYTES),
             (_, AGENT) => (INBOXES_AT, reader, INBOX_BYTES),
-            _ => (PAIRS_AT, reader * PARTIES + number, RING_BYTES),
+            _ => (PAIRS_AT, reader * SLOTS + number, RING_BYTES),
         };
         let stride = PAGE_BYTES + bytes;
         let mapping = Mapping::new(self, area + index * stride, stride)?;

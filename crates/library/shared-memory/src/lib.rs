@@ -5,18 +5,18 @@
 //! only its own traffic.
 
 mod bell;
-mod desk;
+mod control;
 mod hub;
 mod layout;
 mod parcel;
-mod party;
 mod port;
 mod ring;
+mod ring_sets;
 mod scatter;
 mod stream;
 
 pub use bell::Bell;
-pub use desk::Sleeper;
+pub use control::Sleeper;
 pub use hub::{Hub, RANKS_MAX};
 pub use parcel::{Address, HEADER_BYTES, PARCEL_BYTES_MAX, Parcel};
 pub use port::{Hop, Port};

@@ -7,10 +7,10 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use causeway_wire::{DomainId, Lane, MemberId};
 
 use crate::bell::Bell;
-use crate::desk::{Desks, Sleeper};
-use crate::layout::{AGENT, File, OUTBOXES, PARTIES, RingId};
+use crate::control::{ControlBlocks, Sleeper};
+use crate::layout::{AGENT, File, OUTBOXES, RingId, SLOTS};
 use crate::parcel::{Address, HEADER_BYTES, Parcel};
-use crate::party::{Inlets, Outlets};
+use crate::ring_sets::{Inlets, Outlets};
 use crate::scatter::Scatter;
 
 /// The next hop of a parcel.
@@ -24,7 +24,7 @@ pub enum Hop {
 
 pub struct Port {
     slot: usize,
-    desks: Desks,
+    control: ControlBlocks,
     inlets: Inlets,
     outlets: Outlets,
     scatter: Scatter,
@@ -35,18 +35,18 @@ pub struct Port {
 impl Port {
     pub fn attach(descriptor: OwnedFd, slot: u32) -> io::Result<Self> {
         let slot = slot as usize;
-        if !(AGENT + 1..PARTIES).contains(&slot) {
+        if !(AGENT + 1..SLOTS).contains(&slot) {
             return Err(io::Error::other(format!("the segment has no slot {slot}")));
         }
         let file = File::open(descriptor)?;
         file.occupy(slot)?;
-        let desks = Desks::new(&file)?;
-        desks.disarm(slot, Sleeper::Waiter);
-        desks.set_attended(slot, false);
-        desks.set_ticking(slot, false);
+        let control = ControlBlocks::new(&file)?;
+        control.disarm(slot, Sleeper::Waiter);
+        control.set_attended(slot, false);
+        control.set_ticking(slot, false);
         Ok(Self {
             slot,
-            desks,
+            control,
             inlets: Inlets::new(slot),
             outlets: Outlets::default(),
             scatter: Scatter::default(),
@@ -56,8 +56,8 @@ impl Port {
 
     /// The descriptors and mapped addresses that this port holds, which a move leaves behind.
     pub fn footprint(&self) -> (Vec<RawFd>, Vec<Range<usize>>) {
-        let (ringer, desks) = self.desks.footprint();
-        let ranges = self.inlets.ranges().chain(self.outlets.ranges()).chain([desks]).collect();
+        let (ringer, control) = self.control.footprint();
+        let ranges = self.inlets.ranges().chain(self.outlets.ranges()).chain([control]).collect();
         (vec![self.file.descriptor().as_raw_fd(), ringer.as_raw_fd()], ranges)
     }
 
@@ -72,20 +72,20 @@ impl Port {
         const LOOKS: u32 = 64;
         let polls = |_| {
             std::hint::spin_loop();
-            self.desks.is_polling(slot as usize % PARTIES)
+            self.control.is_polling(slot as usize % SLOTS)
         };
         self.outlets.streams() && (0..LOOKS).any(polls)
     }
 
     /// Whether the neighbour in `slot` sleeps in a blocking call, and has not been rung.
     pub fn is_asleep(&self, slot: u32) -> bool {
-        self.desks.is_asleep(slot as usize % PARTIES)
+        self.control.is_asleep(slot as usize % SLOTS)
     }
 
     /// Counts a frame for another node, and says whether nobody waits for it.
     #[inline]
     pub fn defers(&mut self, to: MemberId, length: usize) -> bool {
-        self.scatter.defers(to, length, self.desks.is_attended(self.slot))
+        self.scatter.defers(to, length, self.control.is_attended(self.slot))
     }
 
     /// Has `write` fill a frame of `length` bytes in place, unless the ring is full.
@@ -100,7 +100,7 @@ impl Port {
     ) -> bool {
         let (outlet, urgent) = match hop {
             Hop::Neighbour(slot) => {
-                let reader = slot as usize % PARTIES;
+                let reader = slot as usize % SLOTS;
                 ((OUTBOXES + reader, RingId { reader, number: self.slot }), address.urgent)
             }
             Hop::Agent(domain) => {
@@ -126,7 +126,7 @@ impl Port {
 
     #[inline]
     pub fn flush(&mut self) {
-        self.outlets.flush(&mut self.desks);
+        self.outlets.flush(&mut self.control);
     }
 
     /// Passes a share of each ring to `take`, and counts the parcels. A slot's earlier holder may have
@@ -137,7 +137,7 @@ impl Port {
             take(parcel);
             true
         };
-        self.inlets.drain(&self.file, &mut self.desks, |_| true, take)
+        self.inlets.drain(&self.file, &mut self.control, |_| true, take)
     }
 
     /// As [`Port::receive`], for the next parcel of the neighbour in `slot` alone. It spins until that
@@ -149,13 +149,13 @@ impl Port {
         looks: &mut u32,
         take: impl FnMut(Parcel<'_>),
     ) -> Option<()> {
-        self.inlets.take_one(&mut self.desks, slot as usize, looks, take)
+        self.inlets.take_one(&mut self.control, slot as usize, looks, take)
     }
 
     /// Says that a thread of the program polls, so that nobody wakes the background thread.
     #[inline]
     pub fn attend(&mut self) {
-        self.desks.set_attended(self.slot, true);
+        self.control.set_attended(self.slot, true);
         self.note_wait();
     }
 
@@ -163,20 +163,20 @@ impl Port {
     #[inline]
     pub fn note_wait(&self) {
         self.scatter.note_wait();
-        self.desks.note_wait(self.slot);
+        self.control.note_wait(self.slot);
     }
 
     /// Says that the background thread will wake within a tick, so that no deferred parcel wakes it.
     /// The thread takes that back before it next looks at its rings.
     pub fn set_ticking(&self, ticking: bool) {
-        self.desks.set_ticking(self.slot, ticking);
+        self.control.set_ticking(self.slot, ticking);
     }
 
     /// Hands over to the background thread. Returns `false` if parcels came first, which woke nobody.
     #[inline]
     pub fn depart(&mut self) -> bool {
-        self.desks.set_attended(self.slot, false);
-        self.inlets.are_quiet(&self.file, &self.desks)
+        self.control.set_attended(self.slot, false);
+        self.inlets.are_quiet(&self.file, &self.control)
     }
 
     /// Asks to be woken when a full ring has room. Returns `false` if one has room already.
@@ -190,13 +190,13 @@ impl Port {
     /// Neighbours that compute are woken only here, when this rank has nothing left to do but wait for
     /// them. Busy ranks therefore make no system calls, and leave each other's background threads asleep.
     pub fn rest(&mut self, sleeper: Sleeper, bell: &Bell) -> bool {
-        self.outlets.nudge(&mut self.desks);
-        self.desks.arm(self.slot, sleeper, bell);
-        self.outlets.stall() & self.inlets.are_quiet(&self.file, &self.desks)
+        self.outlets.nudge(&mut self.control);
+        self.control.arm(self.slot, sleeper, bell);
+        self.outlets.stall() & self.inlets.are_quiet(&self.file, &self.control)
     }
 
     /// Takes back the request that [`Port::rest`] made.
     pub fn rise(&mut self, sleeper: Sleeper) {
-        self.desks.disarm(self.slot, sleeper);
+        self.control.disarm(self.slot, sleeper);
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::borrow;
 use crate::list::List;
-use crate::shared::errand::Errand;
+use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::sys::{self, Attempt, Errno, MONOTONIC, PAGE, each_line, syscall};
 use crate::shared::text::{Failure, PathText, failure, words};
 use crate::{clock, procfs};
@@ -94,8 +94,8 @@ pub fn is_hdf5(number: RawFd) -> bool {
 struct Held {
     number: RawFd,
     lock: Lock,
-    errand: Errand,
-    /// What an errand reads or fills in.
+    syscall: AsyncSyscall,
+    /// What a call reads or fills in.
     range: Cell<libc::flock>,
     status: Cell<libc::stat>,
     /// The file's size and time of change, while the old copy still had it.
@@ -144,8 +144,8 @@ impl Locks {
     pub fn add(&mut self, number: RawFd, lock: Lock) -> Result<(), Failure> {
         // SAFETY: both are plain numbers.
         let (range, status) = unsafe { (std::mem::zeroed(), std::mem::zeroed()) };
-        let (errand, version) = Default::default();
-        self.held.push(Held { number, lock, errand, range, status, version })
+        let (syscall, version) = Default::default();
+        self.held.push(Held { number, lock, syscall, range, status, version })
     }
 
     /// In the old copy, before it is copied.
@@ -163,16 +163,16 @@ impl Locks {
         self.on_markers(Owner::New, libc::F_OFD_SETLK, libc::F_RDLCK);
         on_each(self.exclusive(), Held::stat);
         for held in self.exclusive() {
-            held.errand.finish().or_cannot(format_args!("examine {}", held.path()))?;
+            held.syscall.finish().or_cannot(format_args!("examine {}", held.path()))?;
             held.version.set(held.present_version());
         }
         on_each(self.held.iter(), |held| held.flock(libc::LOCK_NB));
         for held in self.held.iter() {
-            let claimed = match held.errand.finish() {
+            let claimed = match held.syscall.finish() {
                 Err(Errno(libc::EWOULDBLOCK)) if held.lock == Lock::Exclusive => {
                     let (call, arguments) = held.flock(0);
                     // SAFETY: the call takes no pointer, and the list stays until `take_over`.
-                    unsafe { held.errand.try_start(call, arguments) }
+                    unsafe { held.syscall.try_start(call, arguments) }
                 }
                 other => other.map(drop),
             };
@@ -184,11 +184,11 @@ impl Locks {
     /// In the new copy, if it is to run.
     pub fn take_over(&self) -> Result<(), Failure> {
         for held in self.exclusive() {
-            held.errand.finish().or_cannot(format_args!("lock {} again", held.path()))?;
+            held.syscall.finish().or_cannot(format_args!("lock {} again", held.path()))?;
         }
         on_each(self.exclusive(), Held::stat);
         for held in self.exclusive() {
-            if held.errand.finish().is_err() || held.present_version() != held.version.get() {
+            if held.syscall.finish().is_err() || held.present_version() != held.version.get() {
                 return Err(failure!(
                     "another process changed {}, which it had locked",
                     held.path()
@@ -203,7 +203,7 @@ impl Locks {
     fn outlive(&self, own: Owner, other: Owner) {
         let is_marked = |held: &Held| {
             let range = held.range.get();
-            held.errand.finish().is_ok()
+            held.syscall.finish().is_ok()
                 && (range.l_type, range.l_start)
                     == (libc::F_RDLCK as i16, self.markers + other as i64)
         };
@@ -236,7 +236,7 @@ impl Locks {
     }
 }
 
-/// Makes one call for each lock, all at once, and leaves the results in their errands.
+/// Makes one call for each lock, all at once, and leaves the results in their calls.
 fn on_each<'a>(
     locks: impl Iterator<Item = &'a Held> + Clone,
     call: impl Fn(&Held) -> (i64, [usize; 3]),
@@ -244,7 +244,7 @@ fn on_each<'a>(
     for held in locks.clone() {
         let (call, arguments) = call(held);
         // SAFETY: the calls above point only into `held`, and each is finished below.
-        unsafe { held.errand.start(call, arguments) };
+        unsafe { held.syscall.start(call, arguments) };
     }
-    locks.for_each(|held| _ = held.errand.finish());
+    locks.for_each(|held| _ = held.syscall.finish());
 }

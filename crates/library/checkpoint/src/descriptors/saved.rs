@@ -16,7 +16,7 @@ use crate::birth;
 use crate::birth::Inode;
 use crate::list::List;
 use crate::procfs::{DELETED, MEMFD};
-use crate::shared::errand::Errand;
+use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::OPENINGS_MAX;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
@@ -140,7 +140,7 @@ impl Descriptors {
     /// Network file systems send their buffered writes when any copy of a descriptor is closed. And
     /// this node is not told when another renames a file, whose old name may now be a new file's.
     fn flush_and_check_names(&self, batch: &[Saved]) -> Result<(), Failure> {
-        let closings: [Errand; OPENINGS_MAX] = Default::default();
+        let closings: [AsyncSyscall; OPENINGS_MAX] = Default::default();
         let mut copied = Ok(());
         for (saved, closing) in batch.iter().zip(&closings) {
             if self.name(saved).is_some() && saved.flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
@@ -151,7 +151,7 @@ impl Descriptors {
             }
         }
         let found = self.open_named(batch, |_| Some(OFlags::PATH));
-        let closed = closings.each_ref().map(Errand::finish);
+        let closed = closings.each_ref().map(AsyncSyscall::finish);
         copied.or_cannot("copy a descriptor")?;
         for ((saved, found), closed) in batch.iter().zip(found).zip(closed) {
             let Some((path, found)) = found else { continue };
@@ -301,7 +301,7 @@ impl Descriptors {
         flags: impl Fn(usize) -> Option<OFlags>,
     ) -> [Option<Found<'_>>; OPENINGS_MAX] {
         let wanted = |at: usize| Some((self.name(batch.get(at)?)?, flags(at)?));
-        let openings: [Errand; OPENINGS_MAX] = Default::default();
+        let openings: [AsyncSyscall; OPENINGS_MAX] = Default::default();
         for (at, opening) in openings.iter().enumerate() {
             let Some((path, flags)) = wanted(at) else { continue };
             let arguments = [path.as_ptr() as usize, flags.bits() as usize, 0];

@@ -3,7 +3,7 @@
 #![allow(dead_code)]
 
 pub mod address;
-pub mod errand;
+pub mod async_syscall;
 pub mod image;
 pub mod sys;
 pub mod text;

@@ -1,7 +1,7 @@
 //! Groups of ranks on a network that misbehaves, in virtual time.
 
 mod backlog;
-mod crowd;
 mod group;
+mod many_peers;
 mod pairs;
 mod seeded;

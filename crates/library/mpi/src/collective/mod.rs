@@ -5,9 +5,9 @@
 
 mod call;
 mod discard;
+mod epoch_poll;
 mod execute;
 mod flow;
-mod lookout;
 mod prepare;
 mod segments;
 mod state;
@@ -19,8 +19,8 @@ use causeway_wire::DomainId;
 
 pub use self::call::{Call, Reach, Root};
 pub(crate) use self::discard::discard_messages;
+use self::epoch_poll::EpochPoller;
 use self::execute::Execution;
-use self::lookout::Lookout;
 use self::prepare::{Manner, Prepared, Turn};
 pub use self::state::State;
 use crate::communicator::{self, Context};
@@ -62,10 +62,10 @@ pub fn start(
 ) -> Result<RequestId> {
     call.check(communicator)?;
     let turn = Turn::next(communicator, Manner::Immediate);
-    let mut outlook = communicator.collective.pass(&call);
-    outlook.open_poll(engine, communicator, turn)?;
-    let Some(map) = outlook.map() else {
-        return Ok(outlook.defer(engine, communicator.clone(), call, turn));
+    let mut choice = communicator.collective.pass(&call);
+    choice.open_poll(engine, communicator, turn)?;
+    let Some(map) = choice.map() else {
+        return Ok(choice.defer(engine, communicator.clone(), call, turn));
     };
     let prepared = Prepared::new(communicator, call, Turn { map: Some(map), ..turn })?;
     Ok(launch(engine, communicator, prepared))
@@ -76,7 +76,7 @@ pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
     call.check(&communicator)?;
     let turn = Turn::next(&communicator, Manner::Persistent);
     let mut prepared = Prepared::new(&communicator, call.clone(), turn)?;
-    let mut lookout = Lookout::new(communicator.collective.map());
+    let mut poller = EpochPoller::new(communicator.collective.map());
     let is_world = communicator.handle() == communicator::WORLD;
     request::persistent(move |engine| {
         // It would leave the joiners out, and give a result that looks like the whole world's.
@@ -85,10 +85,10 @@ pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
             Request,
             "MPI_COMM_WORLD has changed since this collective request was made; make it again"
         );
-        let mut outlook = lookout.pass(&call);
-        outlook.open_poll(engine, &communicator, turn)?;
-        let Some(map) = outlook.map() else {
-            return Ok(outlook.defer(engine, communicator.clone(), call.clone(), turn));
+        let mut choice = poller.pass(&call);
+        choice.open_poll(engine, &communicator, turn)?;
+        let Some(map) = choice.map() else {
+            return Ok(choice.defer(engine, communicator.clone(), call.clone(), turn));
         };
         if map.epoch() != prepared.epoch {
             prepared = Prepared::new(&communicator, call.clone(), Turn { map: Some(map), ..turn })?;

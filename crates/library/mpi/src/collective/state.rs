@@ -9,8 +9,8 @@ use causeway_collective::{Hierarchy, Order, Plan};
 use causeway_wire::{Epoch, HostId, MemberId, NodeId, RankMap};
 use rustc_hash::FxHashMap;
 
+use super::epoch_poll::{EpochChoice, EpochPoller};
 use super::flow::Spread;
-use super::lookout::{Lookout, Outlook};
 use super::{Call, Reach, Root};
 use crate::Communicator;
 use crate::handle::locked;
@@ -30,7 +30,7 @@ pub(super) struct Agreed {
     planner: Planner,
     /// For the last other epoch that a non-blocking or persistent call has planned from.
     other: Option<Box<Planner>>,
-    lookout: Lookout,
+    poller: EpochPoller,
     /// The calls made so far in each manner.
     pub sequences: [u32; 3],
     pub calls_without_ballot: u32,
@@ -92,7 +92,7 @@ impl State {
         Self(Mutex::new(Agreed {
             planner: Planner::new(map.clone()),
             other: None,
-            lookout: Lookout::new(map),
+            poller: EpochPoller::new(map),
             sequences: [0; 3],
             calls_without_ballot: 0,
             joined: None,
@@ -121,8 +121,8 @@ impl State {
     }
 
     /// Counts a non-blocking call.
-    pub(super) fn pass(&self, call: &Call) -> Outlook {
-        self.lock().lookout.pass(call)
+    pub(super) fn pass(&self, call: &Call) -> EpochChoice {
+        self.lock().poller.pass(call)
     }
 
     /// Counts a blocking call, and says whether a barrier must come before it.

@@ -118,7 +118,7 @@ fn a_stalled_writer_sees_room_or_is_woken() {
         let (mut writer, mut reader) = (Writer::resume(memory.clone()), Reader::resume(memory));
         while writer.push(100, |bytes| bytes.fill(1)) {}
         let stalling = thread::spawn(move || {
-            // A party looks at the head here, to decide whether to nudge the reader.
+            // A process looks at the head here, to decide whether to nudge the reader.
             writer.is_empty();
             writer.stall()
         });

@@ -1,7 +1,7 @@
 //! How many probes a rank's timers may send.
 //!
 //! In an overloaded job every pair is slow, and a rank with many peers would add a dozen probes to each
-//! message, which slows it further. So all pairs share one ration. It shrinks when a probe finds
+//! message, which slows it further. So all pairs share one budget. It shrinks when a probe finds
 //! nothing lost, and grows when one finds a loss, since losses come together.
 
 use std::time::Duration;
@@ -16,13 +16,13 @@ const COST_IN_VAIN: isize = 3;
 const TURN_TICKS: isize = 160;
 
 #[derive(Clone, Default)]
-pub struct Ration {
+pub struct ProbeBudget {
     probes: isize,
     refilled_at: Duration,
     denied: bool,
 }
 
-impl Ration {
+impl ProbeBudget {
     /// Starts a tick in which `pairs` may want to probe.
     pub fn refill(&mut self, now: Duration, pairs: usize) {
         let idle = now.saturating_sub(std::mem::replace(&mut self.refilled_at, now));

@@ -1,11 +1,11 @@
-//! What the agent and a rank have in common: rings to read, rings to write, and a desk.
+//! What the agent and a rank have in common: rings to read, rings to write, and a control block.
 
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
 use std::sync::atomic::fence;
 
-use crate::desk::Desks;
+use crate::control::ControlBlocks;
 use crate::layout::{AGENT, File, OUTBOXES, RingId, RingMemory};
 use crate::parcel::Parcel;
 use crate::ring::{Reader, Writer};
@@ -23,10 +23,10 @@ struct Inlet {
     refused: bool,
 }
 
-/// The rings that a party reads. It polls those whose bit is set in its desk. Writers set bits, and
-/// the party clears those of quiet rings, so a poll costs as much as its busy peers and not as all.
+/// The rings that a process reads. It polls those whose bit is set in its control block. Writers set bits, and
+/// the process clears those of quiet rings, so a poll costs as much as its busy peers and not as all.
 pub struct Inlets {
-    party: usize,
+    slot: usize,
     rings: Vec<Option<Box<Inlet>>>,
     /// The bits that `watched` lists.
     known: Vec<u64>,
@@ -34,8 +34,8 @@ pub struct Inlets {
 }
 
 impl Inlets {
-    pub fn new(party: usize) -> Self {
-        Self { party, rings: Vec::new(), known: Vec::new(), watched: Vec::new() }
+    pub fn new(slot: usize) -> Self {
+        Self { slot, rings: Vec::new(), known: Vec::new(), watched: Vec::new() }
     }
 
     pub fn ranges(&self) -> impl Iterator<Item = Range<usize>> {
@@ -53,11 +53,11 @@ impl Inlets {
     pub fn drain(
         &mut self,
         file: &File,
-        desks: &mut Desks,
+        control: &mut ControlBlocks,
         chosen: impl Fn(usize) -> bool,
         mut take: impl FnMut(Parcel<'_>) -> bool,
     ) -> usize {
-        self.discover(file, desks);
+        self.discover(file, control);
         let crowded = self.watched.len() > WATCHED_FREELY;
         let (mut parcels, mut at) = (0, 0);
         while let Some(&number) = self.watched.get(at) {
@@ -69,7 +69,7 @@ impl Inlets {
                 inlet.idle_rounds += u32::from(crowded);
                 if inlet.idle_rounds > IDLE_ROUNDS_MAX {
                     at -= 1;
-                    self.unwatch(desks, at);
+                    self.unwatch(control, at);
                 }
                 continue;
             }
@@ -79,7 +79,7 @@ impl Inlets {
             (inlet.idle_rounds, inlet.refused) = (0, drained.refused);
             parcels += drained.records;
             if drained.wake_writer {
-                desks.wake(RingId { reader: self.party, number }.writer(), true);
+                control.wake(RingId { reader: self.slot, number }.writer(), true);
             }
         }
         parcels
@@ -96,7 +96,7 @@ impl Inlets {
     #[inline]
     pub fn take_one(
         &mut self,
-        desks: &mut Desks,
+        control: &mut ControlBlocks,
         number: usize,
         looks: &mut u32,
         mut take: impl FnMut(Parcel<'_>),
@@ -113,30 +113,30 @@ impl Inlets {
             true
         });
         if drained.wake_writer {
-            desks.wake(number, true);
+            control.wake(number, true);
         }
         Some(())
     }
 
     /// Whether no ring holds a parcel, other than one that was refused. This begins with the fence that
-    /// pairs with the one in [`Outlets::flush`]: either a writer sees the desk or this sees the parcel.
+    /// pairs with the one in [`Outlets::flush`]: either a writer sees the control block or this sees the parcel.
     #[inline]
-    pub fn are_quiet(&mut self, file: &File, desks: &Desks) -> bool {
+    pub fn are_quiet(&mut self, file: &File, control: &ControlBlocks) -> bool {
         fence(SeqCst);
-        self.discover(file, desks);
+        self.discover(file, control);
         let mut inlets = self.watched.iter().filter_map(|&number| self.rings[number].as_ref());
         inlets.all(|inlet| inlet.refused || inlet.reader.is_empty())
     }
 
     #[inline]
-    fn discover(&mut self, file: &File, desks: &Desks) {
-        let rings = desks.parties_used() * if self.party == AGENT { OUTBOXES } else { 1 };
+    fn discover(&mut self, file: &File, control: &ControlBlocks) {
+        let rings = control.slots_used() * if self.slot == AGENT { OUTBOXES } else { 1 };
         if self.known.len() * 64 < rings {
             self.known.resize(rings.div_ceil(64), 0);
             self.rings.resize_with(self.known.len() * 64, || None);
         }
         for index in 0..self.known.len() {
-            let mut fresh = desks.watched(self.party, index).load(Acquire) & !self.known[index];
+            let mut fresh = control.watched(self.slot, index).load(Acquire) & !self.known[index];
             while fresh != 0 {
                 // A ring that cannot be mapped now is tried again in the next round.
                 let _ = self.watch(file, index * 64 + fresh.trailing_zeros() as usize);
@@ -148,7 +148,7 @@ impl Inlets {
     #[cold]
     fn watch(&mut self, file: &File, number: usize) -> io::Result<()> {
         if self.rings[number].is_none() {
-            let reader = Reader::resume(file.ring(RingId { reader: self.party, number })?);
+            let reader = Reader::resume(file.ring(RingId { reader: self.slot, number })?);
             self.rings[number] = Some(Box::new(Inlet { reader, idle_rounds: 0, refused: false }));
         }
         self.known[number / 64] |= 1 << (number % 64);
@@ -157,17 +157,17 @@ impl Inlets {
     }
 
     #[cold]
-    fn unwatch(&mut self, desks: &Desks, at: usize) {
+    fn unwatch(&mut self, control: &ControlBlocks, at: usize) {
         let number = self.watched.swap_remove(at);
         let bit = 1 << (number % 64);
         self.known[number / 64] &= !bit;
-        desks.watched(self.party, number / 64).fetch_and(!bit, SeqCst);
+        control.watched(self.slot, number / 64).fetch_and(!bit, SeqCst);
         fence(SeqCst);
         // A writer may have pushed, and seen the bit still set.
         if let Some(inlet) = &mut self.rings[number] {
             inlet.idle_rounds = 0;
             if !inlet.reader.is_empty() {
-                desks.watch(RingId { reader: self.party, number });
+                control.watch(RingId { reader: self.slot, number });
             }
         }
     }
@@ -187,7 +187,7 @@ const URGENT: usize = 1;
 /// Outlets that refused a parcel.
 const FULL: usize = 2;
 
-/// The rings that a party writes, by keys of its own choice.
+/// The rings that a process writes, by keys of its own choice.
 #[derive(Default)]
 pub struct Outlets {
     rings: Vec<Option<Box<Outlet>>>,
@@ -245,23 +245,23 @@ impl Outlets {
 
     /// Tells the readers of new parcels, and wakes those that sleep in a wait.
     #[inline]
-    pub fn flush(&mut self, desks: &mut Desks) {
+    pub fn flush(&mut self, control: &mut ControlBlocks) {
         if !self.lists[WRITTEN].is_empty() {
             fence(SeqCst);
             self.take_list(WRITTEN, |outlet| {
-                desks.watch(outlet.ring);
-                desks.wake(outlet.ring.reader, false);
+                control.watch(outlet.ring);
+                control.wake(outlet.ring.reader, false);
             });
         }
     }
 
     /// Wakes the readers, even those that compute, that have left an urgent parcel or a full ring unread.
-    pub fn nudge(&mut self, desks: &mut Desks) {
+    pub fn nudge(&mut self, control: &mut ControlBlocks) {
         self.take_list(URGENT, |outlet| {
             if !outlet.writer.is_empty() {
                 // The parcels may be those of a writer that died before it could say so.
-                desks.watch(outlet.ring);
-                desks.wake(outlet.ring.reader, true);
+                control.watch(outlet.ring);
+                control.wake(outlet.ring.reader, true);
             }
         });
     }

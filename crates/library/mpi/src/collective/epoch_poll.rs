@@ -30,7 +30,7 @@ struct Poll {
 }
 
 /// The polls of a communicator's non-blocking calls, or of one persistent request.
-pub(super) struct Lookout {
+pub(super) struct EpochPoller {
     /// The epoch that holds unless a poll names a newer one.
     first: Arc<RankMap>,
     calls: u32,
@@ -39,34 +39,34 @@ pub(super) struct Lookout {
 }
 
 /// What a call is to plan from.
-pub(super) struct Outlook {
+pub(super) struct EpochChoice {
     first: Arc<RankMap>,
     due: Option<Arc<Poll>>,
     /// The poll that this call must start, and its number.
     opened: Option<(Arc<Poll>, u32)>,
 }
 
-impl Lookout {
+impl EpochPoller {
     pub fn new(first: Arc<RankMap>) -> Self {
         Self { first, calls: 0, due: None, next: None }
     }
 
     /// Counts a call.
-    pub fn pass(&mut self, call: &Call) -> Outlook {
+    pub fn pass(&mut self, call: &Call) -> EpochChoice {
         let first = self.first.clone();
         if !call.follows_placement() {
-            return Outlook { first, due: None, opened: None };
+            return EpochChoice { first, due: None, opened: None };
         }
         self.calls = self.calls.wrapping_add(1);
         let opened = self.calls.is_multiple_of(CALLS_A_POLL).then(|| {
             self.due = self.next.take();
             (self.next.insert(Arc::default()).clone(), self.calls / CALLS_A_POLL)
         });
-        Outlook { first, due: self.due.clone(), opened }
+        EpochChoice { first, due: self.due.clone(), opened }
     }
 }
 
-impl Outlook {
+impl EpochChoice {
     /// The same on all members, once it is known.
     pub fn map(&self) -> Option<&Arc<RankMap>> {
         let Some(due) = &self.due else { return Some(&self.first) };
@@ -114,7 +114,7 @@ impl Outlook {
         turn: Turn<'static>,
     ) -> RequestId {
         let waiting = Some((call, turn));
-        engine.start(Deferred { outlook: self, communicator, waiting, execution: None })
+        engine.start(Deferred { choice: self, communicator, waiting, execution: None })
     }
 }
 
@@ -137,7 +137,7 @@ impl Task for Polling {
 }
 
 struct Deferred {
-    outlook: Outlook,
+    choice: EpochChoice,
     communicator: Arc<Communicator>,
     waiting: Option<(Call, Turn<'static>)>,
     execution: Option<Execution>,
@@ -145,8 +145,8 @@ struct Deferred {
 
 impl Task for Deferred {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
-        let Some(map) = self.outlook.map() else {
-            let waiting = &mut locked(&self.outlook.due.as_ref()?.waiting);
+        let Some(map) = self.choice.map() else {
+            let waiting = &mut locked(&self.choice.due.as_ref()?.waiting);
             if !waiting.contains(&io.id()) {
                 waiting.push(io.id());
             }

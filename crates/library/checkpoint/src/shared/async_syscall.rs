@@ -15,13 +15,13 @@ const AS_THREAD: usize = 0x21_0f00;
 
 /// A system call that runs on a thread of its own, which needs neither a stack nor the C library.
 #[derive(Default)]
-pub struct Errand {
+pub struct AsyncSyscall {
     /// The kernel clears this when the thread has ended.
     running: AtomicU32,
     result: AtomicIsize,
 }
 
-impl Errand {
+impl AsyncSyscall {
     pub const fn new() -> Self {
         Self { running: AtomicU32::new(0), result: AtomicIsize::new(0) }
     }
@@ -30,7 +30,7 @@ impl Errand {
     ///
     /// # Safety
     /// The arguments must suit the call. The caller must block every signal, and must keep this
-    /// value and all that they point to in place until [`Errand::finish`] has returned.
+    /// value and all that they point to in place until [`AsyncSyscall::finish`] has returned.
     pub unsafe fn try_start(&self, call: i64, arguments: [usize; 3]) -> Result<(), Errno> {
         self.running.store(1, Ordering::SeqCst);
         let thread: isize;
@@ -57,7 +57,7 @@ impl Errand {
     /// The same for a call that ends by itself, which the caller makes if no thread can be had.
     ///
     /// # Safety
-    /// As for [`Errand::try_start`].
+    /// As for [`AsyncSyscall::try_start`].
     pub unsafe fn start(&self, call: i64, arguments: [usize; 3]) {
         // SAFETY: the caller vouches for the call.
         unsafe {
