@@ -6,6 +6,7 @@
  * counts against the result. It is read from the wall clock: on several machines, use --clock-probes. */
 #include <signal.h>
 
+#include "causeway.h"
 #include "common.h"
 #include "latency.h"
 
@@ -26,6 +27,8 @@ static double probed = 0.25;
 static uint64_t start_us;
 /* For each peer and each of the first two tags. */
 static uint64_t (*sent_to)[2], (*received_from)[2], received;
+/* Messages of earlier epochs, and those left out. Rank 0 takes them over before others leave. */
+static uint64_t settled, shed;
 
 /* Latencies, by the second in which the message or step was due. */
 static Histogram (*latencies)[KINDS];
@@ -80,7 +83,7 @@ static uint64_t key_of(int sender, uint64_t sequence) { return mix((uint64_t)sen
 /* Sends and receives each wait in a ring, and are collected oldest first. */
 static uint64_t outgoing[SENDS][WORDS_MAX], *outgoing_long[SENDS], incoming[RECEIVES][WORDS_MAX];
 static MPI_Request sends[SENDS], receives[RECEIVES];
-static uint64_t posted, completed;
+static uint64_t posted, completed, taken;
 
 static void send_one(int peer, uint64_t due_us, int crosses) {
     int words = WORDS_MIN + draw() % (WORDS_MAX - WORDS_MIN + 1), tag = happens(probed) ? PROBED : POSTED;
@@ -122,7 +125,6 @@ static void check_message(const uint64_t *message, const MPI_Status *status) {
 
 /* Each of these takes one message, if one has come. */
 static int take_posted(void) {
-    static uint64_t taken;
     int slot = taken % RECEIVES, done;
     MPI_Status status;
     MPI_Test(&receives[slot], &done, &status);
@@ -224,14 +226,20 @@ static void print_quantiles(const char *name, const uint64_t *sum) {
            quantile_ms(sum, 0.999), quantile_ms(sum, 1));
 }
 
-static void report(double seconds, int warm_up, uint64_t shed) {
+/* Moves every rank's counts and latencies to rank 0. */
+static void gather_figures(void) {
     int end;
-    uint64_t counts[2] = {received, shed}, totals[2];
+    uint64_t counts[2] = {settled, shed}, totals[2] = {0};
     MPI_Allreduce(&seconds_held, &end, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     hold_seconds(end);
     MPI_Reduce(rank ? latencies : MPI_IN_PLACE, latencies, end * KINDS * BUCKETS, MPI_UINT32_T, MPI_SUM, 0, MPI_COMM_WORLD);
     MPI_Reduce(counts, totals, 2, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
-    if (rank) return;
+    if (rank) memset(latencies, 0, end * sizeof *latencies);
+    settled = totals[0], shed = totals[1];
+}
+
+static void report(double seconds, int warm_up) {
+    int end = seconds_held;
     while (end > 1 && !count_of(sum_of(WITHIN, ACROSS, end - 1, end))) end--;
     for (int second = 0; second < end; second++) {
         printf("due-in %d messages %lu", second, count_of(sum_of(WITHIN, ACROSS, second, second + 1)));
@@ -246,15 +254,76 @@ static void report(double seconds, int warm_up, uint64_t shed) {
     int judged = end - warm_up < 2 * JUDGED_SECONDS ? (end - warm_up + 1) / 2 : JUDGED_SECONDS;
     double first_ms = quantile_ms(sum_of(WITHIN, ACROSS, warm_up, warm_up + judged), 0.99);
     double last_ms = quantile_ms(sum_of(WITHIN, ACROSS, end - judged, end), 0.99);
-    int held = !totals[1] && last_ms <= 1.25 * first_ms + 5 && last_ms < 1000;
-    printf("verdict %s first-p99-ms %.2f last-p99-ms %.2f shed %lu\n", held ? "held" : "not-held", first_ms, last_ms, totals[1]);
-    printf("traffic: ok ranks %d messages %lu per-second %.0f\n", size, totals[0], totals[0] / seconds);
+    int held = !shed && last_ms <= 1.25 * first_ms + 5 && last_ms < 1000;
+    printf("verdict %s first-p99-ms %.2f last-p99-ms %.2f shed %lu\n", held ? "held" : "not-held", first_ms, last_ms, shed);
+    printf("traffic: ok ranks %d messages %lu per-second %.0f\n", size, settled, settled / seconds);
+}
+
+static Peers peers[2];
+
+/* Begins the traffic of an epoch. Returns whether there is another domain. */
+static int open_ledger(const char *domains, double busiest, int is_elastic) {
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    int first = 0, end = *domains ? 0 : size;
+    for (char *rest = (char *)domains; end <= rank; rest += *rest == ',') {
+        first = end;
+        end += strtol(rest, &rest, 10);
+        if (is_elastic && !*rest) end = size;
+        CHECK(end > first && end <= size, "--domains must add up to the %d ranks", size);
+    }
+    for (int outside = 0; outside < 2; outside++) peers[outside] = peers_of(first, end, outside, busiest);
+    sent_to = allocate(size, sizeof *sent_to), received_from = allocate(size, sizeof *received_from);
+    for (int slot = 0; slot < RECEIVES; slot++) post_receive(slot);
+    return end - first < size;
+}
+
+/* Takes what is still in flight, and checks that each rank got as many messages as were sent to it. */
+static void close_ledger(double tick_ms) {
+    uint64_t expected[2];
+    MPI_Request ledger;
+    MPI_Ireduce_scatter_block(sent_to, expected, 2, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD, &ledger);
+    for (int drawn = 0; !drawn || received < expected[0] + expected[1] || completed < posted; collect_sends()) {
+        if (!drawn) MPI_Test(&ledger, &drawn, MPI_STATUS_IGNORE);
+        if (!collect_receives()) pause_for(tick_ms / 1e3);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    collect_receives();
+    CHECK(received == expected[0] + expected[1], "rank %d got %lu messages, but %lu were sent to it", rank, received, expected[0] + expected[1]);
+    for (int slot = 0; slot < RECEIVES; slot++) {
+        MPI_Cancel(&receives[slot]);
+        MPI_Wait(&receives[slot], MPI_STATUS_IGNORE);
+    }
+    settled += received, received = taken = 0;
+    for (int at = 0; at < 4; at++) free(peers[at / 2].ranks[at % 2]);
+    free(sent_to), free(received_from);
+}
+
+/* Rank 0 says when the run began, and which step is next. No rank has then still to open its ledger. */
+static void share_progress(void) {
+    uint64_t progress[3] = {start_us, step.number, step.due_us};
+    if (rank) memset(progress, 0, sizeof progress);
+    MPI_Allreduce(MPI_IN_PLACE, progress, 3, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+    start_us = progress[0], step.number = progress[1], step.due_us = progress[2];
+}
+
+/* Makes a pending change of the world's size, and returns whether there was one. Messages that fall due meanwhile are late. */
+static int adopt_change(double tick_ms) {
+    int pending, new_size, adopted, *new_ranks = allocate(size, sizeof *new_ranks);
+    causeway_pending(&pending, &new_size, new_ranks);
+    CHECK(!pending || new_ranks[0] == 0, "rank 0 holds the figures, and cannot leave");
+    free(new_ranks);
+    if (!pending) return 0;
+    close_ledger(tick_ms);
+    if (new_size < size) gather_figures();
+    causeway_adopt(&adopted);
+    return 1;
 }
 
 int main(int count, char **words) {
     Ending ending = {0};
     double rate = 10000, crossing = 0.25, busiest = 8, step_ms = 200, blocks = 0, tick_ms = 0.5, warm_up = 0, clock_probes = 0;
-    double shed_ms = 0, surge_rate = 0, surge_from = 0, surge_seconds = 60, stop_at = 0;
+    double shed_ms = 0, surge_rate = 0, surge_from = 0, surge_seconds = 60, stop_at = 0, elastic = 0;
     const char *domains = "";
     MPI_Init(&count, &words);
     read_options(count, words, (Option[]){
@@ -272,33 +341,27 @@ int main(int count, char **words) {
         {"--surge-from", "S     (0)", &surge_from, NULL},
         {"--surge-seconds", "S     (60)", &surge_seconds, NULL},
         {"--stop-at", "S     stop a busy receiver for 5 s at second S (never)", &stop_at, NULL},
+        {"--elastic", "0|1   let ranks join and leave the last domain, between steps (0)", &elastic, NULL},
         {"--warm-up", "S     leave the first S seconds out of the latencies (0)", &warm_up, NULL},
         {"--clock-probes", "N     align the ranks' clocks by the best of N round trips (0)", &clock_probes, NULL},
         {0}});
     if (!ending.seconds && !ending.stop_file) ending.seconds = 60;
     CHECK(rate > 0 && step_ms >= 0.001, "--rate and --step-ms must be positive");
+    CHECK(!elastic || !clock_probes, "--elastic needs ranks that share a clock");
     setvbuf(stdout, NULL, _IOLBF, 0);
-    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    MPI_Comm_size(MPI_COMM_WORLD, &size);
 
-    int first = 0, end = *domains ? 0 : size;
-    for (char *rest = (char *)domains; end <= rank; rest += *rest == ',') {
-        first = end;
-        end += strtol(rest, &rest, 10);
-        CHECK(end > first && end <= size, "--domains must add up to the %d ranks", size);
+    int is_joiner, pending, new_size, adopted;
+    causeway_is_joiner(&is_joiner);
+    if (is_joiner) causeway_pending(&pending, &new_size, NULL), causeway_adopt(&adopted);
+    if (!open_ledger(domains, busiest, elastic)) crossing = 0;
+    if (!is_joiner) {
+        align_clocks(rank, size, clock_probes);
+        MPI_Barrier(MPI_COMM_WORLD);
+        step.due_us = start_us = wall_us() + 300000;
     }
-    if (end - first == size) crossing = 0;
-    Peers peers[2] = {peers_of(first, end, 0, busiest), peers_of(first, end, 1, busiest)};
-    sent_to = allocate(size, sizeof *sent_to), received_from = allocate(size, sizeof *received_from);
-    for (int slot = 0; slot < RECEIVES; slot++) post_receive(slot);
-
-    align_clocks(rank, size, clock_probes);
-    MPI_Barrier(MPI_COMM_WORLD);
-    start_us = wall_us() + 300000;
-    MPI_Bcast(&start_us, 1, MPI_UINT64_T, 0, MPI_COMM_WORLD);
-    step.due_us = start_us;
-    uint64_t shed = 0;
+    share_progress();
     double due = draw() % 1000 / 1000.0 / rate, sent_until = ending.seconds ? ending.seconds : 1e9;
+    if (is_joiner) due += (wall_us() - start_us) / 1e6;
     for (int printed = 0, stop = 0; step.phase != ENDED || due < sent_until;) {
         double seconds = (int64_t)(wall_us() - start_us) / 1e6;
         if (rank == 0 && seconds >= printed) printf("second %d sent %lu received %lu\n", printed++, posted, received);
@@ -313,26 +376,19 @@ int main(int count, char **words) {
             else send_one(draw_peer(&peers[crosses]), start_us + (uint64_t)(due * 1e6), crosses);
             due += 1 / (surge_rate && due >= surge_from && due < surge_from + surge_seconds ? surge_rate : rate);
         }
+        uint64_t steps_before = step.number;
         advance_step(step_ms * 1e3, blocks, stop);
+        if (elastic && step.number > steps_before && step.phase == RESTING && adopt_change(tick_ms)) {
+            open_ledger(domains, busiest, elastic);
+            share_progress();
+            if (rank == 0) printf("world of %d ranks\n", size);
+        }
         if (!collect_receives()) pause_for(tick_ms / 1e3);
     }
 
-    /* What is still in flight is timed while the ledger is drawn up. */
-    uint64_t expected[2];
-    MPI_Request ledger;
-    MPI_Ireduce_scatter_block(sent_to, expected, 2, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD, &ledger);
-    for (int drawn = 0; !drawn || received < expected[0] + expected[1] || completed < posted; collect_sends()) {
-        if (!drawn) MPI_Test(&ledger, &drawn, MPI_STATUS_IGNORE);
-        if (!collect_receives()) pause_for(tick_ms / 1e3);
-    }
-    MPI_Barrier(MPI_COMM_WORLD);
-    collect_receives();
-    CHECK(received == expected[0] + expected[1], "rank %d got %lu messages, but %lu were sent to it", rank, received, expected[0] + expected[1]);
-    for (int slot = 0; slot < RECEIVES; slot++) {
-        MPI_Cancel(&receives[slot]);
-        MPI_Wait(&receives[slot], MPI_STATUS_IGNORE);
-    }
-    report(sent_until, warm_up, shed);
+    close_ledger(tick_ms);
+    gather_figures();
+    if (rank == 0) report(sent_until, warm_up);
     MPI_Finalize();
     return 0;
 }
