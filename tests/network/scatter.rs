@@ -10,19 +10,24 @@ const NODES: usize = 36;
 fn scattered_traffic_opens_few_connections_and_outlives_relays_and_a_move() {
     let lab = Lab::up(&format!("--domain home:{NODES} --domain east:2 --rtt-ms 20"));
     let job = lab.run(&format!(
-        "--name job --history record --on home:{NODES},east:2 -n {} {} \
+        "--name job --history record --snapshots off --on home:{NODES},east:2 -n {} {} \
          --domains {NODES},2 --rate 400 --tick-ms 5 --stop-file stop",
         NODES + 2,
         example("traffic"),
     ));
     // By now each pair of nodes has passed several times the frames that would earn it a connection.
     job.wait_for("second 8 ");
-    let sockets = lab.exec("home-7", "ss -Htn state established").stdout;
     let address = |line: &str| line.split_whitespace().last()?.split(':').next().map(str::to_owned);
-    let peers = sockets.lines().filter_map(address).collect::<BTreeSet<_>>().len();
-    // Ten share its row or column. The others are relays, and those that its halos and reductions need.
-    assert!(peers <= NODES / 2 + 3, "a node is connected to {peers} hosts");
+    // The root of the collective calls, a busy receiver, and a plain rank.
+    for node in ["home-0", "home-1", "home-7"] {
+        let sockets = lab.exec(node, "ss -Htn state established").stdout;
+        let peers = sockets.lines().filter_map(address).collect::<BTreeSet<_>>().len();
+        // Five share its row, five its column, and three are relays.
+        assert!(peers <= 5 + 5 + 3, "{node} is connected to {peers} hosts");
+    }
 
+    // Images go to their holders by connections of their own.
+    lab.causeway("set job --snapshots auto").succeeded();
     lab.kill("home-relay-0");
     job.wait_for_more("second ", 2);
     lab.pause("home-relay-1");

@@ -6,8 +6,12 @@
 
 use std::time::Duration;
 
+/// Enough to keep a link busy through a time slice of its thread, and under the 10 ms that small messages may lose.
 const QUEUE_DELAY_TARGET: Duration = Duration::from_millis(6);
-const WINDOW_BYTES_FIRST: u64 = 256 << 10;
+/// What a member may send before the relay has sized its window. When 500 wake at once, theirs fill one
+/// of the relay's lanes; a busy member's doubles with each local round trip.
+const WINDOW_BYTES_FIRST: u64 = 64 << 10;
+/// The bounds are a few small packets, and what one member sends in the target delay at 5 Gbit/s.
 const WINDOW_BYTES_MIN: u64 = 1 << 10;
 const WINDOW_BYTES_MAX: u64 = 4 << 20;
 /// A member that takes longer than this over half a window has no use for a larger one.

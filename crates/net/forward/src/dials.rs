@@ -10,8 +10,9 @@ const REDIAL_DOUBLINGS_MAX: u32 = 4;
 /// that many first. A longer one counts once for each [`RELAYED_BYTES`].
 const RELAYED_MAX: usize = 32;
 const RELAYED_BYTES: usize = 4 << 10;
-/// A host that gives way lets this many times as many pass.
-const GIVING_WAY: usize = 4;
+/// A host that is in no hurry lets as many pass as a rank sends before it is known to scatter. Those
+/// frames then earn no connection off the grid, even to the busiest receiver.
+const RELAYED_MAX_WHEN_PATIENT: usize = 128;
 /// They must come within this time, or stray frames would in the end connect every pair of nodes.
 const RELAYED_WITHIN: Duration = Duration::from_secs(10);
 
@@ -27,12 +28,12 @@ pub struct Dial {
 
 impl Dial {
     /// Counts a datagram that a relay will carry, and says whether a connection would pay by now.
-    pub fn is_earned(&mut self, bytes: usize, gives_way: bool, now: Duration) -> bool {
+    pub fn is_earned(&mut self, bytes: usize, is_patient: bool, now: Duration) -> bool {
         if self.relayed == 0 || now > self.counted_from + RELAYED_WITHIN {
             (self.relayed, self.counted_from) = (0, now);
         }
         self.relayed = self.relayed.saturating_add(1 + bytes / RELAYED_BYTES);
-        self.relayed > RELAYED_MAX * if gives_way { GIVING_WAY } else { 1 }
+        self.relayed > if is_patient { RELAYED_MAX_WHEN_PATIENT } else { RELAYED_MAX }
     }
 
     pub fn is_allowed(&self, now: Duration) -> bool {

@@ -56,8 +56,8 @@ pub struct Hop {
     pub(crate) has_sent: bool,
     /// Datagrams were dropped here while the other host was late.
     pub(crate) has_dropped: bool,
-    /// It holds or has carried packets for the other host to pass on, which are not yet taken for lost.
-    pub(crate) leads_on: bool,
+    /// It has carried packets for the other host to pass on.
+    pub(crate) is_in_grid: bool,
     /// Its carrier takes round trips to speed up after a rest.
     pub(crate) starts_slowly: bool,
 }
@@ -136,7 +136,7 @@ impl Hops {
             is_wanted: false,
             has_sent: false,
             has_dropped: false,
-            leads_on: false,
+            is_in_grid: false,
             starts_slowly: false,
         })
     }

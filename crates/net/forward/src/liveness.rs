@@ -40,6 +40,9 @@ pub struct Liveness {
     round_trip_min: Duration,
     sample: Duration,
     long_answers: u32,
+    /// The other host was given packets to pass on before the unanswered ping, and since the last ping.
+    has_transit_before: bool,
+    has_transit_since: bool,
 }
 
 impl Liveness {
@@ -54,6 +57,8 @@ impl Liveness {
             round_trip_min: Duration::MAX,
             sample: Duration::ZERO,
             long_answers: 0,
+            has_transit_before: false,
+            has_transit_since: false,
         }
     }
 
@@ -62,13 +67,14 @@ impl Liveness {
         let idle = self.asked_at.is_none();
         if idle {
             (self.asked_at, self.pinged_at, self.looked_at) = (Some(now), now, now);
+            self.has_transit_before = std::mem::take(&mut self.has_transit_since);
         }
         idle
     }
 
     /// Returns whether the path has become several times as long as it has been.
     pub fn answered(&mut self, now: Duration) -> bool {
-        self.waited = Duration::ZERO;
+        (self.waited, self.has_transit_before) = (Duration::ZERO, false);
         let Some(asked_at) = self.asked_at.take() else { return false };
         // Quick to fall and slow to rise, so that one pause does not blunt the next suspicion.
         let sample = now.saturating_sub(asked_at);
@@ -82,17 +88,30 @@ impl Liveness {
 
     /// To be called every [`TICK`] while a ping is unanswered. A longer gap means that this host
     /// stood still, which is not held against the other.
-    pub fn look(&mut self, now: Duration) {
+    /// Returns whether it did.
+    pub fn look(&mut self, now: Duration) -> bool {
+        let gap = now.saturating_sub(self.looked_at);
         if self.asked_at.is_some() {
-            self.waited += now.saturating_sub(self.looked_at).min(TICK * 2);
+            self.waited += gap.min(TICK * 2);
             self.looked_at = now;
         }
+        gap > TICK * 2
     }
 
     /// Something has arrived, though not the answer: the hop is slow, and not cut. If only this
     /// direction works, the other end hears nothing and closes the hop.
     pub fn heard(&mut self) {
         self.waited = self.waited.min(self.suspect_after() + SUSPECT_AFTER);
+    }
+
+    /// Other hops like this one are prompt. A queue that grows can keep each answer just in time, so
+    /// two in a row are held to the limit of one.
+    pub fn outrun(&mut self) {
+        let lateness = |time: Duration| time.saturating_sub(self.round_trip_min);
+        let (last, next) = (lateness(self.sample), lateness(self.waited));
+        if next >= TICK && last + next >= SUSPECT_AFTER {
+            self.waited = self.waited.max(self.suspect_after());
+        }
     }
 
     /// Something has arrived that shows both directions to work: the answer is only in a queue.
@@ -116,9 +135,23 @@ impl Liveness {
         self.asked_at.is_some_and(|at| now >= at + SUSPECT_AFTER / 2)
     }
 
-    /// The age of the oldest packet that no answer vouches for: one sent just after the ping before.
-    pub fn unconfirmed_for(&self) -> Duration {
-        self.waited + self.sample.max(TICK * 2)
+    /// The other host has been given a packet to pass on. Only the next ping's answer shows that it did.
+    pub fn note_transit(&mut self) {
+        self.has_transit_since = true;
+    }
+
+    /// Gives up the packets in transit if the oldest has reached `age_max`, and says whether it did.
+    pub fn give_up_transit(&mut self, age_max: Duration) -> bool {
+        let age = match (self.has_transit_before, self.has_transit_since) {
+            // It may have left just after the ping before.
+            (true, _) => self.waited + self.sample.max(TICK * 2),
+            (false, true) => self.waited,
+            (false, false) => return false,
+        };
+        if age >= age_max {
+            (self.has_transit_before, self.has_transit_since) = (false, false);
+        }
+        age >= age_max
     }
 
     pub fn is_waiting(&self) -> bool {

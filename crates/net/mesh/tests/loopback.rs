@@ -312,7 +312,7 @@ async fn deferred_datagrams_outlive_relays() {
         near.send_batch(|sender| sender.try_send(header, &[payload])).unwrap();
     };
     // Datagrams are lost and pass each other while routes change, so each is sent until it has come.
-    let mut numbers = 0u32..;
+    let (mut numbers, mut tries) = (0u32.., std::collections::BTreeMap::new());
     for crashed in [&[][..], &[0, 4], &[1, 5]] {
         for &relay in crashed {
             relays[relay].crash().await;
@@ -321,10 +321,14 @@ async fn deferred_datagrams_outlive_relays() {
             let wanted = (near.id(), number.to_le_bytes().to_vec());
             eventually(|| {
                 send(Kind::Deferred, far, &wanted.1);
+                *tries.entry(far.id()).or_insert(0) += 1;
                 std::iter::from_fn(|| arrivals.try_recv().ok()).any(|each| each == wanted)
             })
             .await;
         }
+        // Beside the relays, only a host that took over 32 tries has earned a connection.
+        let earned = tries.values().filter(|count| **count > 32).count();
+        assert!(near.counters().connections <= 3 + earned);
     }
     // With one relay a domain there is one route. A prompt datagram takes those before it along.
     let (far, arrivals) = &mut hosts[1];

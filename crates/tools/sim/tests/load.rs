@@ -44,11 +44,10 @@ fn a_node_and_a_relay_keep_to_their_packet_budgets_however_many_they_send_to() {
     assert_eq!(periods[2].disruptions + periods[2].resent, 0);
 }
 
-#[test]
-fn a_dead_or_slow_host_delays_the_others_datagrams_by_half_a_second_at_most() {
-    let stops = |host| [Trouble::Kill(host), Trouble::Slow(host, 0.0)];
-    let slowdowns = [0.02, 0.05, 0.1].map(|share| Trouble::Slow(1, share));
-    for trouble in [1, RELAYS[0], RELAYS[1]].into_iter().flat_map(stops).chain(slowdowns) {
+/// Kills, pauses and slows a host in turn.
+fn assert_is_outlived(host: usize) {
+    let slowdowns = [0.0, 0.02, 0.05, 0.1].map(|share| Trouble::Slow(host, share));
+    for trouble in slowdowns.into_iter().chain([Trouble::Kill(host)]) {
         let periods = run(&small(vec![(500..2000, trouble)], 4));
         assert!(periods.iter().all(|period| period.worst <= 500), "{trouble:?}");
         assert!(is_calm_from(&periods, 3), "{trouble:?}");
@@ -56,25 +55,55 @@ fn a_dead_or_slow_host_delays_the_others_datagrams_by_half_a_second_at_most() {
 }
 
 #[test]
-fn overload_slows_senders_and_nothing_else() {
-    let all_crossing =
-        Load { crossing: 1.0, rate: 2000.0, link_bytes: 30e6, ..small(Vec::new(), 6) };
-    let limits = [
-        ("links", all_crossing.clone()),
-        ("relays", Load { link_bytes: 1e9, ..all_crossing.clone() }),
-        ("nodes", Load { crossing: 0.0, rate: 6000.0, busiest: 1.0, ..all_crossing }),
-    ];
-    for (limit, load) in limits {
-        let [full, overfull] = [5.0, 10.0].map(|factor| {
-            let troubles = vec![(1000..3000, Trouble::Surge(factor))];
-            let periods = run(&Load { troubles, ..load.clone() });
-            let mut later = periods[2..].iter();
-            assert!(later.all(|period| period.disruptions + period.resent == 0), "{limit}");
-            assert!(is_calm_from(&periods, 5), "{limit}");
-            periods[5].delivered
-        });
-        assert!(overfull * 10 >= full * 9, "{limit}: {overfull} against {full}");
-    }
+fn a_dead_or_slow_node_delays_the_others_datagrams_by_half_a_second_at_most() {
+    assert_is_outlived(1);
+}
+
+#[test]
+fn a_dead_or_slow_relay_of_home_delays_datagrams_by_half_a_second_at_most() {
+    assert_is_outlived(RELAYS[0]);
+}
+
+#[test]
+fn a_dead_or_slow_relay_of_the_cloud_delays_datagrams_by_half_a_second_at_most() {
+    assert_is_outlived(RELAYS[1]);
+}
+
+/// Offers five and then ten times the load for two seconds.
+fn assert_only_senders_slow_down(load: Load) {
+    let [full, overfull] = [5.0, 10.0].map(|factor| {
+        let troubles = vec![(1000..3000, Trouble::Surge(factor))];
+        let periods = run(&Load { troubles, ..load.clone() });
+        assert!(periods[2..].iter().all(|period| period.disruptions + period.resent == 0));
+        assert!(is_calm_from(&periods, 5));
+        periods[5].delivered
+    });
+    assert!(overfull * 10 >= full * 9, "{overfull} against {full}");
+}
+
+fn all_crossing() -> Load {
+    Load { crossing: 1.0, rate: 2000.0, link_bytes: 30e6, ..small(Vec::new(), 6) }
+}
+
+#[test]
+fn overloaded_links_slow_senders_and_nothing_else() {
+    assert_only_senders_slow_down(all_crossing());
+}
+
+#[test]
+fn overloaded_relays_slow_senders_and_nothing_else() {
+    assert_only_senders_slow_down(Load { link_bytes: 1e9, ..all_crossing() });
+}
+
+#[test]
+fn overloaded_nodes_slow_senders_and_nothing_else() {
+    let load = Load { crossing: 0.0, rate: 6000.0, busiest: 1.0, ..all_crossing() };
+    assert_only_senders_slow_down(load);
+}
+
+#[test]
+fn a_surge_of_mixed_and_uneven_traffic_slows_senders_and_nothing_else() {
+    assert_only_senders_slow_down(small(Vec::new(), 6));
 }
 
 /// `CAUSEWAY_SEEDS` asks for more.

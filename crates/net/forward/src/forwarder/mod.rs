@@ -81,9 +81,11 @@ pub struct Forwarder {
     dials: FxHashMap<HostId, Dial>,
     grids: FxHashMap<u64, Grid>,
     turns: Turns,
-    /// Until when bulk data counts as flowing, and the host or its domain as overloaded.
+    /// Until when bulk data counts as flowing, the host or its domain as overloaded, and the host as
+    /// short of processor time.
     bulk_until: Duration,
     overloaded_until: Duration,
+    starved_until: Duration,
     shares: FxHashMap<(DomainId, Lane), Share>,
     reach: Reach,
     /// What this host would advertise, were it a relay; the version that it last spread, and when.
@@ -105,6 +107,7 @@ impl Forwarder {
             turns: Turns::default(),
             bulk_until: Duration::ZERO,
             overloaded_until: Duration::ZERO,
+            starved_until: Duration::ZERO,
             shares: FxHashMap::default(),
             reach: Reach::default(),
             advert: Advert::default(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_wire::{HostId, Lane, codec};
+use causeway_wire::{HostId, Lane, Role, codec};
 
 use super::{Event, Forwarder, Full};
 use crate::credit;
@@ -72,7 +72,10 @@ impl Forwarder {
         hop.has_sent |= has_room;
         hop.is_wanted |= !has_room;
         let leads_on = hop.relation == Relation::Direct && header.destination != hop.peer;
-        hop.leads_on |= leads_on;
+        if leads_on && has_room {
+            hop.is_in_grid = true;
+            hop.liveness.note_transit();
+        }
         // There is no other way to a neighbour, so it matters only once it holds a sender up.
         if hop.relation != Relation::Direct || leads_on || !has_room {
             self.mark_used(id, now);
@@ -96,18 +99,26 @@ impl Forwarder {
             .or_else(|| self.routes.next(self.own, &self.hops, header))
     }
 
-    /// The hop to the first middle node that answers; or else to the destination, or a relay.
+    /// The hop to the first middle node that answers promptly, or else at all; or else to the destination, or a relay.
     fn route_by(
         &mut self,
         middles: [HostId; 2],
         header: &mut Header,
         now: Duration,
     ) -> Option<HopId> {
+        let mut slow = None;
         for middle in middles {
-            let hop = self.neighbour(middle, header, 0, now);
-            if hop.is_some_and(|hop| self.hops[hop].health == Health::Good) {
-                return hop;
+            let Some(id) = self.neighbour(middle, header, 0, now) else { continue };
+            let hop = &self.hops[id];
+            if hop.health == Health::Good && !hop.liveness.is_slow() {
+                return Some(id);
             }
+            slow = slow.or((hop.health == Health::Good).then_some(id));
+            // Only another ping can show that it has caught up.
+            self.mark_used(id, now);
+        }
+        if slow.is_some() {
+            return slow;
         }
         let straight = self.hops.to(header.destination).filter(|hop| hop.phase == Phase::Open);
         straight.map(|hop| hop.id).or_else(|| self.routes.next(self.own, &self.hops, header))
@@ -126,12 +137,16 @@ impl Forwarder {
             return (hop.phase != Phase::Bypassed).then_some(hop.id);
         }
         let dial = self.dials.get_mut(&peer)?;
-        let may_relay = header.kind.is_datagram()
-            && header.lane != Lane::Bulk
-            && self.routes.is_good(peer.domain());
-        // Neighbours in a grid begin at the same moment. The one that waits finds itself dialled.
-        let gives_way = header.kind == Kind::Deferred && self.own > peer;
-        if may_relay && !dial.is_earned(bytes, gives_way, now) || !dial.is_allowed(now) {
+        // A short stream, such as the exchange of a key, costs the relay less than a handshake would.
+        // Registrars are few, and their votes should wait on no relay.
+        let is_light = header.lane != Lane::Bulk && self.own.role() == Role::Agent;
+        let may_relay = is_light && self.routes.is_good(peer.domain());
+        let is_patient = match header.kind {
+            // Neighbours in a grid begin at the same moment. The one that waits finds itself dialled.
+            Kind::Deferred => self.own > peer,
+            _ => self.grids.get(&header.port).is_some_and(|grid| grid.middles(peer).is_some()),
+        };
+        if may_relay && !dial.is_earned(bytes, is_patient, now) || !dial.is_allowed(now) {
             return None;
         }
         let hop = self.hops.insert(peer, Relation::Direct, true, now);

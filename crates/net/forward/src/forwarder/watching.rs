@@ -25,9 +25,7 @@ impl Hop {
     fn is_in_doubt(&self, now: Duration) -> bool {
         // Wide-area hops are few, and their round trip already adds to the time to notice a pause.
         let gap = if self.relation == Relation::Wide { TICK } else { TICK * 2 };
-        // A relay that is sending is not paused, and has hundreds of members to answer.
-        let has_spoken = self.relation == Relation::Uplink && self.silence(now) < TICK;
-        !self.liveness.is_waiting() && now >= self.liveness.pinged_at() + gap && !has_spoken
+        !self.liveness.is_waiting() && now >= self.liveness.pinged_at() + gap
     }
 }
 
@@ -53,8 +51,8 @@ impl Forwarder {
     fn ping(&mut self, id: HopId, now: Duration) {
         let hop = &mut self.hops[id];
         hop.is_used = false;
-        // A ping for a middle node travels as its packets do, so it times them and costs no write.
-        let lane = if hop.leads_on { Lane::Small } else { Lane::Control };
+        // A ping for a node of the grid travels as its packets do, so it times them and costs no write.
+        let lane = if hop.is_in_grid { Lane::Small } else { Lane::Control };
         if hop.liveness.ask(now) {
             self.signal(id, lane, &Signal::Ping, now);
         }
@@ -86,35 +84,51 @@ impl Forwarder {
 
     /// Looks at a hop whose ping is unanswered.
     fn look(&mut self, id: HopId, now: Duration) -> anyhow::Result<()> {
+        let has_rivals = match self.hops[id].relation {
+            Relation::Wide | Relation::Direct => true,
+            // Each uplink may have its own thread, so on a starved host they cannot be compared.
+            Relation::Uplink => now >= self.starved_until && self.ping_other_uplinks(id, now),
+            Relation::Member | Relation::Sibling => false,
+        };
         let hop = &self.hops[id];
-        let has_rivals = matches!(hop.relation, Relation::Wide | Relation::Direct);
         if has_rivals && hop.silence(now) < OVERLOAD_SILENCE && self.are_most_slow(hop) {
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
         let (hop, is_overloaded) = (&mut self.hops[id], now < self.overloaded_until);
-        hop.liveness.look(now);
+        if hop.liveness.look(now) {
+            self.starved_until = now + OVERLOAD_MEMORY;
+        }
         // On one TCP connection, bytes keep coming only while acknowledgements go back. So a host that
         // is heard is only slow, which matters if there is a faster way.
-        let silence_max = if is_overloaded { OVERLOAD_SILENCE } else { TICK * 2 };
-        match (hop.silence(now) < silence_max, has_rivals && !is_overloaded) {
-            (true, true) => hop.liveness.heard(),
-            (true, false) => hop.liveness.excuse(),
-            (false, _) => {}
+        if hop.silence(now) < if is_overloaded { OVERLOAD_SILENCE } else { TICK * 2 } {
+            if !has_rivals || is_overloaded {
+                hop.liveness.excuse();
+            } else if hop.relation != Relation::Direct && now >= self.starved_until {
+                hop.liveness.outrun();
+            }
+            hop.liveness.heard();
         }
         let waited = hop.liveness.waited();
         anyhow::ensure!(waited < hop.relation.close_after(), "it did not answer for {waited:.1?}");
-        let is_old = hop.liveness.health() != Health::Good
-            && hop.liveness.unconfirmed_for() >= MIDDLE_LOST_AFTER;
-        if is_old && std::mem::take(&mut hop.leads_on) {
+        let is_late = hop.liveness.health() != Health::Good;
+        if is_late && hop.liveness.give_up_transit(MIDDLE_LOST_AFTER) {
             self.note_change(Relation::Direct, true);
         }
         self.judge(id);
         Ok(())
     }
 
+    /// Has the host's other relays pinged, to see whether they are as slow, and says whether it has any.
+    fn ping_other_uplinks(&mut self, late: HopId, now: Duration) -> bool {
+        let is_other = |hop: &&Hop| hop.relation == Relation::Uplink && hop.id != late;
+        let others: Vec<_> = self.hops.iter().filter(is_other).map(|hop| hop.id).collect();
+        others.iter().for_each(|other| self.mark_used(*other, now));
+        !others.is_empty()
+    }
+
     /// Whether so many hops like this one are slow that the cause is overload, and no other way is faster.
     fn are_most_slow(&self, like: &Hop) -> bool {
-        let kind = |hop: &Hop| (hop.relation, hop.peer.domain(), hop.leads_on);
+        let kind = |hop: &Hop| (hop.relation, hop.peer.domain(), hop.is_in_grid);
         let alike = self.hops.iter().filter(|hop| kind(hop) == kind(like));
         let slow = alike.clone().filter(|hop| hop.liveness.is_slow()).count();
         slow > 1 && 3 * slow > alike.count()
