@@ -73,6 +73,8 @@ would then have lost output that it wrote at home.
 The first version forgot two cases. An input that the job script had staged was absent after a move, so small files that were read now follow too. And a file made after a
 snapshot outlived the rollback, so that an append was doubled: only the abandoned copy knew its name. The agent now keeps that copy's list for the new one.
 
+Standing in for calls still left holes, which [a later design](temporary-files.md) closes.
+
 Two ranks that share such a file move only together. Copying it would serve a table that is written once, and silently go stale for any other.
 
 ## Commands in the background

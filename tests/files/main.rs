@@ -70,7 +70,7 @@ fn only_named_directories_are_served_and_programs_are_shipped() {
 #[test]
 fn output_cannot_be_left_on_a_remote_nodes_own_disk() {
     let lab = Lab::up(LAB);
-    let own = tempfile::tempdir_in("/var/tmp").unwrap();
+    let own = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     std::os::unix::fs::symlink(own.path(), lab.path("output")).unwrap();
     let (own_path, field) = (own.path().display(), own.path().join("field"));
     let run = |line: &str| lab.run(&format!("-n 1 {line}")).wait();
@@ -85,7 +85,8 @@ fn output_cannot_be_left_on_a_remote_nodes_own_disk() {
             .succeeded();
         fs::remove_file(&field).unwrap();
     }
-    run("--on east:1 sh -c 'rm $(mktemp -p /tmp) $(mktemp -p /dev/shm)'").succeeded();
+    run("--on east:1 sh -c 'rm $(mktemp -p /tmp) $(mktemp -p /var/tmp) $(mktemp -p /dev/shm)'")
+        .succeeded();
 }
 
 #[test]

@@ -244,7 +244,7 @@ fn code_that_is_opened_or_spawned_after_a_move_is_homes() {
 fn a_preloaded_library_reaches_ranks_that_start_in_a_cloud() {
     let source = "#include <stdio.h>\n__attribute__((constructor)) void hello(void) { puts(\"tool\"); fflush(0); }";
     // The second lab's clouds see the job's directory, and lack only the tool.
-    let hidden = tempfile::tempdir_in("/var/tmp").unwrap();
+    let hidden = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let temporary = tempfile::tempdir_in("/tmp").unwrap();
     for private in [".".as_ref(), hidden.path()] {
         let options = LAB.replace(

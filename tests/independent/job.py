@@ -121,8 +121,10 @@ class Job:
         (folder / "stdin").write_text(INPUT)
         for number, archive in enumerate(archives()):
             (self.work / f"archive-{number}").write_bytes(archive)
-        # Outside all that the job names, and not in /tmp, which ranks may always write.
-        self.disk = tempfile.TemporaryDirectory(prefix="independent-", dir="/var/tmp", ignore_cleanup_errors=True)
+        # Outside all that the job names, and not in /tmp or /var/tmp, which ranks may always write.
+        disks = Path(__file__).resolve().parents[2] / "target/tmp"
+        disks.mkdir(parents=True, exist_ok=True)
+        self.disk = tempfile.TemporaryDirectory(prefix="independent-", dir=disks, ignore_cleanup_errors=True)
         scratch = Path(self.disk.name) / "scratch"
         scratch.mkdir()
         # Beside the job's folder, so that it is each cloud node's own on a lab with private files.

@@ -3,6 +3,7 @@
 mod pids;
 mod refusals;
 mod teams;
+mod temporary;
 mod world;
 
 use causeway_harness::{Lab, Process, Program, compile_with, example};

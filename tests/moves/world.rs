@@ -7,14 +7,19 @@ use causeway_harness::{Lab, Process};
 use crate::program;
 
 /// A job of `world.c`, whose clouds see neither its directory nor home's `$TMPDIR`.
-struct World {
-    job: Process,
-    lab: Lab,
-    temporary: tempfile::TempDir,
+pub struct World {
+    pub job: Process,
+    pub lab: Lab,
+    pub temporary: tempfile::TempDir,
 }
 
 impl World {
-    fn start(hosts: &str, ranks: usize, part: &str) -> World {
+    pub fn start(hosts: &str, ranks: usize, part: &str) -> World {
+        World::start_after(hosts, ranks, part, "true")
+    }
+
+    /// `script` is the job script's part before the job.
+    pub fn start_after(hosts: &str, ranks: usize, part: &str, script: &str) -> World {
         let temporary = tempfile::tempdir().unwrap();
         let folder = temporary.path().display();
         let lab = Lab::up(&format!(
@@ -23,6 +28,8 @@ impl World {
         fs::write(temporary.path().join("staged"), "by the job script").unwrap();
         fs::copy(&*program("world"), lab.path("model")).unwrap();
         lab.write("table", &format!("{}old", "\0".repeat(4096)));
+        lab.write("before", script);
+        lab.exec("home-login", &format!("env TMPDIR={folder} sh -e before")).succeeded();
         let job = lab.run(&format!(
             "--name j --genv TMPDIR={folder} --hosts {hosts} -n {ranks} ./model {part}"
         ));
@@ -30,13 +37,13 @@ impl World {
         World { job, lab, temporary }
     }
 
-    fn look(&self) {
+    pub fn look(&self) {
         let looks = self.job.lines_with("ready").len();
         self.job.write_input("\n");
         self.job.wait_for_lines("ready", looks + 1);
     }
 
-    fn move_and_look(&self, moves: &str) {
+    pub fn move_and_look(&self, moves: &str) {
         self.lab.resize(&format!("move j {moves}")).done();
         self.look();
     }
@@ -52,7 +59,7 @@ impl World {
         fs::write(self.lab.path(name), bytes).unwrap();
     }
 
-    fn finish(&self) {
+    pub fn finish(&self) {
         self.job.close_input();
         self.job.wait().succeeded().said("ok");
         self.lab.assert_daemons_survived();
@@ -117,7 +124,7 @@ fn a_lost_nodes_later_temporary_folder_and_link_can_be_made_again() {
     world.lab.control("start home-1 --wipe").succeeded();
     world.job.wait_for("runs again");
     world.finish();
-    assert!(world.temporary.path().join("stage-1.rolled-back").is_dir());
+    assert!(world.temporary.path().join("link-1").is_dir());
 }
 
 #[test]

@@ -100,6 +100,34 @@ static void stages(void) {
     if (looks == 1) CHECK(chdir(getenv("TMPDIR")) == 0 && mkdir(folder, 0700) == 0 && symlink(folder, link) == 0);
 }
 
+static const char *in_temporary(const char *name) {
+    static char path[4096];
+    sprintf(path, "%s/%s", getenv("TMPDIR"), name);
+    return path;
+}
+
+/* A statically linked command adds to a file at each look. */
+static void unseen(void) {
+    char dots[64] = {0};
+    if (rank > 0) return;
+    CHECK(!strcmp(content(in_temporary("tally")), memset(dots, '.', looks)));
+    CHECK(system("./static $TMPDIR/tally") == 0);
+}
+
+/* From its second look on, the rank runs the commands in the file `orders`. */
+static void obeys(void) {
+    if (looks && rank == size - 1) CHECK(system(". ./orders") == 0);
+}
+
+/* Each rank finds no file at its second look, and makes one. */
+static void probes(void) {
+    char name[32];
+    sprintf(name, "result-%d", rank);
+    if (looks != 1) return;
+    CHECK(access(in_temporary(name), F_OK) != 0 || !strcmp(content(in_temporary(name)), "another's"));
+    put(in_temporary(name), "a", ".");
+}
+
 /* Rank 0 rewrites a temporary file, and the others read it. */
 static void common(void) {
     char path[4096], words[] = {'a' + looks, 0};
@@ -149,6 +177,9 @@ int main(int count, char **arguments) {
         PART(late);
         PART(appends);
         PART(stages);
+        PART(unseen);
+        PART(obeys);
+        PART(probes);
         PART(common);
         PART(mapped);
         PART(windows);

@@ -10,6 +10,7 @@ mod process;
 mod rank;
 mod recovery;
 mod setting;
+mod temporary;
 mod terminal;
 mod turns;
 mod view;
@@ -37,6 +38,7 @@ pub use self::process::recall_bookmarks;
 pub use self::rank::keys;
 use self::recovery::Recovery;
 use self::setting::Setting;
+use self::temporary::Temporary;
 use self::terminal::Terminal;
 pub use self::turns::SERVICE as TURN_SERVICE;
 use crate::node::Node;
@@ -61,6 +63,7 @@ pub struct LocalJob {
     pub mount: RefCell<Option<Mount>>,
     pub watchlist_version: WatchlistVersion,
     pub setting: OnceCell<Setting>,
+    temporary: Temporary,
     pub terminal: RefCell<Option<Terminal>>,
     taken_pids: TakenPids,
     changed: Notify,
@@ -81,6 +84,7 @@ impl LocalJob {
             mount: RefCell::default(),
             watchlist_version: WatchlistVersion::default(),
             setting: OnceCell::new(),
+            temporary: Temporary::default(),
             terminal: RefCell::default(),
             taken_pids: TakenPids::default(),
             changed: Notify::new(),
@@ -168,6 +172,7 @@ impl LocalJob {
             .for_each(|(&copy, process)| self.dismiss_keeper(copy, process));
         self.terminal.take();
         self.forget_leases();
+        self.discard_temporary_journal();
         self.touch();
         self.over.cancel();
     }
@@ -184,7 +189,6 @@ impl LocalJob {
 
     /// As [`Self::disown`], for a timeline that was rolled back. Its ranks will print their output again.
     pub fn abandon(&self) {
-        self.keep_ledgers();
         self.disown();
         self.processes.borrow().values().for_each(|process| process.send(ToKeeper::Quit));
     }

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
 use causeway_files::{GuardPlan, LeaseGuard};
+use causeway_temporary::{Guard, Objection};
 use causeway_undo::{Places, Recorder, Refusal};
-use causeway_watch::{Call, Watched, Watcher};
+use causeway_watch::{Call, Naming, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,7 @@ pub struct WatchPlan {
     pub places: Places,
     /// Present if the rank reaches files on which another node may have a lease.
     pub leases: Option<GuardPlan>,
+    pub temporary: causeway_temporary::Plan,
     pub timeline: Timeline,
     /// Whether to watch from the first instruction.
     pub at_once: bool,
@@ -44,8 +46,9 @@ struct Shared {
     /// Made for the first call, so that a rank that is never watched costs no look at its directories.
     recorder: Mutex<Option<Recorder>>,
     effects: Mutex<Effects>,
-    /// Until then, the programs that are tried are the rank's own, and the main thread is busy.
-    is_launched: AtomicBool,
+    /// The process that was launched. While this is zero, the programs that are tried are the rank's own, and
+    /// the main thread is busy.
+    pid: AtomicU32,
     /// Readable while some are untold.
     bell: OwnedFd,
 }
@@ -59,28 +62,26 @@ struct Effects {
 impl Witness {
     pub fn new() -> io::Result<Self> {
         let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let shared = Shared {
-            recorder: Mutex::default(),
-            effects: Mutex::default(),
-            is_launched: false.into(),
-            bell,
-        };
+        let shared =
+            Shared { recorder: Mutex::default(), effects: Mutex::default(), pid: 0.into(), bell };
         Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
     }
 
     /// Starts a thread, which must come after the keeper has entered namespaces and blocked signals.
     pub fn start(&self, plan: WatchPlan) -> io::Result<()> {
-        let (watcher, watched) =
-            (Watcher::bind(plan.name)?.hiding(plan.places.stores()), plan.watched);
+        let mut hidden = plan.places.stores();
+        hidden.0.extend(plan.temporary.directories.stores());
+        let (watcher, watched) = (Watcher::bind(plan.name)?.hiding(hidden), plan.watched);
         let guard = plan.leases.clone().map(LeaseGuard::new);
-        let mut observer = Observer { shared: self.shared.clone(), plan, guard };
+        let temporary = Guard::new(plan.temporary.clone());
+        let mut observer = Observer { shared: self.shared.clone(), plan, guard, temporary };
         let serve = move || watcher.serve(watched, move |call| observer.before(call));
         std::thread::Builder::new().spawn(serve).map(drop)
     }
 
     /// Tells the console if a rank that was to be watched from its start is not.
     pub fn check_launch(&self, plan: &WatchPlan, pid: u32) {
-        self.shared.is_launched.store(true, Ordering::Relaxed);
+        self.shared.pid.store(pid, Ordering::Relaxed);
         if plan.at_once && !causeway_watch::is_watched(pid) {
             let cause = "its node cannot watch its file calls, for want of seccomp or of the right to trace";
             self.shared.note(Channel::Irreversible, cause);
@@ -133,20 +134,31 @@ impl Shared {
     }
 }
 
+/// The call never runs.
+fn hold_caller() -> ! {
+    loop {
+        std::thread::park();
+    }
+}
+
 /// The watching thread's end.
 struct Observer {
     shared: Arc<Shared>,
     plan: WatchPlan,
     guard: Option<LeaseGuard>,
+    temporary: Guard,
 }
 
 impl Observer {
     /// The call runs when this returns.
     fn before(&mut self, call: &Call) {
-        if !self.shared.is_launched.load(Ordering::Relaxed)
+        if self.shared.pid.load(Ordering::Relaxed) == 0
             && matches!(call, Call::Execute(_) | Call::Hidden(_))
         {
             return;
+        }
+        if let Call::Name(naming) = call {
+            return self.before_naming(naming);
         }
         self.guard.iter_mut().for_each(|guard| guard.before(call));
         let (channel, text) = match call {
@@ -154,13 +166,29 @@ impl Observer {
             _ => match self.record(call) {
                 Ok(()) => return,
                 Err(Refusal::Irreversible(cause)) => (Channel::Irreversible, cause),
-                // The rank stays in this call until its agent or the keeper's patience ends it.
-                Err(Refusal::Fenced) => loop {
-                    std::thread::park();
-                },
+                // Its agent or the keeper's patience ends it.
+                Err(Refusal::Fenced) => hold_caller(),
             },
         };
-        self.shared.note(channel, &text).map(|confirmation| confirmation.recv());
+        self.tell(channel, &text);
+    }
+
+    fn before_naming(&mut self, naming: &Naming) {
+        match self.temporary.before(naming) {
+            Ok(()) => {}
+            Err(Objection::Irreversible(cause)) => self.tell(Channel::Irreversible, &cause),
+            Err(Objection::Stop(cause)) => {
+                self.tell(Channel::Error, &format!("causeway: a moved rank is stopped: {cause}\n"));
+                let pid = self.shared.pid.load(Ordering::Relaxed);
+                assert!(pid > 0, "a rank has run before it can have left anything behind");
+                crate::child::send_signal(pid as i32, libc::SIGKILL);
+                hold_caller()
+            }
+        }
+    }
+
+    fn tell(&self, channel: Channel, text: &str) {
+        self.shared.note(channel, text).map(|confirmation| confirmation.recv());
     }
 
     fn record(&self, call: &Call) -> Result<(), Refusal> {

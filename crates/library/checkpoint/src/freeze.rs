@@ -84,11 +84,12 @@ impl Carried {
     }
 
     fn restore_files(&self, handoff: &Handoff) -> Result<(), Failure> {
-        self.temporary.restore(handoff.rollback.as_c_str())?;
+        let is_rollback = !handoff.rollback.bytes().is_empty();
+        self.temporary.restore(is_rollback)?;
         if let Some(path) = self.late_directory() {
             rustix::process::chdir(path.as_c_str()).or_cannot(format_args!("enter {path}"))?;
         }
-        self.descriptors.restore(handoff.opened, !handoff.rollback.as_c_str().is_empty())?;
+        self.descriptors.restore(handoff.opened, is_rollback)?;
         self.identities.restore()
     }
 }
@@ -154,6 +155,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         }
         locks.keep();
     }
+    carried.temporary.announce(token).unwrap_or_else(|failure| end(&failure));
     written.map(|()| handoff)
 }
 

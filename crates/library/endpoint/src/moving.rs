@@ -48,6 +48,8 @@ pub(crate) fn freeze(attempt: AttemptId, image: OwnedFd) -> Option<Ticket> {
     match causeway_checkpoint::freeze(attempt.0, image) {
         Outcome::Stayed => None,
         Outcome::Moved { greeting } => {
+            // Every new copy is watched.
+            causeway_watch::shield_from_signals();
             Some(Ticket::from_text(&greeting).expect("an agent starts each copy with a ticket"))
         }
     }

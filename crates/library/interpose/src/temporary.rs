@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::atomic::AtomicPtr;
 
-use causeway_checkpoint::{clear_way, note_named, note_opened, note_renamed};
+use causeway_checkpoint::{note_named, note_opened, note_renamed};
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
 
 type Path = *const c_char;
@@ -49,50 +49,28 @@ macro_rules! wrap {
 }
 
 wrap! {
-    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { opening(AT_FDCWD, path, flags); note_opened }
-    [shm_open] (path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
-    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { opening(at, path, flags); note_opened }
+    [open open64 shm_open] (path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
+    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
     [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { {}; note_opened }
     [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { {}; note_opened }
     [mkstemp mkstemp64] (template: Path) -> c_int { {}; note_opened }
     [mkostemp mkostemp64 mkstemps mkstemps64] (template: Path, how: c_int) -> c_int { {}; note_opened }
     [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; note_opened }
-    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { opening_stream(path, mode); opened_stream }
+    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { {}; opened_stream }
     [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { {}; opened_stream }
     [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
-    [mkdir] (path: Path, mode: mode_t) -> c_int { making(AT_FDCWD, path); ignore }
-    [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { making(at, path); ignore }
+    [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
+    [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
     [truncate truncate64] (path: Path, size: off_t) -> c_int { named(AT_FDCWD, path); ignore }
-    [link symlink] (old: Path, new: Path) -> c_int { making(AT_FDCWD, new); ignore }
-    [symlinkat] (old: Path, at: c_int, new: Path) -> c_int { making(at, new); ignore }
-    [linkat] (from: c_int, old: Path, at: c_int, new: Path, flags: c_int) -> c_int { making(at, new); ignore }
+    [link symlink] (old: Path, new: Path) -> c_int { named(AT_FDCWD, new); ignore }
+    [symlinkat] (old: Path, at: c_int, new: Path) -> c_int { named(at, new); ignore }
+    [linkat] (from: c_int, old: Path, at: c_int, new: Path, flags: c_int) -> c_int { named(at, new); ignore }
     [rename] (old: Path, new: Path) -> c_int { renamed(AT_FDCWD, old, AT_FDCWD, new); ignore }
     [renameat] (from: c_int, old: Path, at: c_int, new: Path) -> c_int { renamed(from, old, at, new); ignore }
     [renameat2] (from: c_int, old: Path, at: c_int, new: Path, flags: c_uint) -> c_int { renamed(from, old, at, new); ignore }
 }
 
 fn ignore(_: c_int) {}
-
-/// # Safety
-/// `path` must be null or a C string.
-unsafe fn opening(directory: c_int, path: Path, flags: c_int) {
-    let keeps_content = flags & libc::O_TRUNC == 0 || flags & libc::O_EXCL != 0;
-    if flags & libc::O_CREAT != 0 && keeps_content && !path.is_null() {
-        // SAFETY: it is a C string.
-        clear_way(directory, unsafe { CStr::from_ptr(path) });
-    }
-}
-
-/// # Safety
-/// `path` must be null or a C string, and `mode` a C string.
-unsafe fn opening_stream(path: Path, mode: Path) {
-    // SAFETY: the caller vouches for both.
-    unsafe {
-        if CStr::from_ptr(mode).to_bytes().iter().any(|letter| b"ax".contains(letter)) {
-            opening(AT_FDCWD, path, libc::O_CREAT);
-        }
-    }
-}
 
 /// # Safety
 /// `stream` must be null or open.
@@ -109,16 +87,6 @@ unsafe fn named(directory: c_int, path: Path) {
     if !path.is_null() {
         // SAFETY: it is a C string.
         note_named(directory, unsafe { CStr::from_ptr(path) });
-    }
-}
-
-/// # Safety
-/// `path` must be null or a C string.
-unsafe fn making(directory: c_int, path: Path) {
-    // SAFETY: the caller vouches for it.
-    unsafe {
-        opening(directory, path, libc::O_CREAT);
-        named(directory, path);
     }
 }
 

@@ -5,9 +5,13 @@ use std::path::PathBuf;
 
 use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
 
+use crate::naming::Naming;
+
 /// One effect of a call, which may yet fail. A name is an absolute path with no link before its last part.
 #[derive(Debug)]
 pub enum Call {
+    /// Uses a path. This comes before the call's other effects.
+    Name(Naming),
     /// Reads a file or asks about it. The path may hold links, and may begin in `/proc`.
     Look(PathBuf),
     /// Makes something under a name, unless the name is taken.
@@ -48,6 +52,16 @@ pub enum Edit {
     },
     /// Changes its mode, times, owner or extended attributes.
     Attributes,
+}
+
+/// The types of ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS and F2FS.
+const LOCAL_FILE_SYSTEMS: [i64; 7] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0x2fc1_2fc1, 0xf2f5_2010];
+
+/// Whether one kernel serves all who use this path. It then has no stale caches, and loses no writes
+/// with a writer. Any other file system is taken to be a network's.
+pub fn is_local(path: impl rustix::path::Arg) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|system| LOCAL_FILE_SYSTEMS.contains(&system.f_type))
 }
 
 /// A file that exists.

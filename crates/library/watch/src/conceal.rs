@@ -12,9 +12,7 @@ use rustix::io::Errno;
 use crate::call::Found;
 use crate::filter::ARCHITECTURE;
 use crate::kept::{STORE_PREFIX, Stores};
-use crate::thread::Thread;
-
-const HERE: u64 = libc::AT_FDCWD as u64;
+use crate::thread::{HERE, Thread};
 
 /// A listing may always be shorter than its buffer. The C library asks for 32 KiB.
 const LISTING_BYTES_MAX: usize = 1 << 20;

@@ -5,8 +5,11 @@ use std::path::PathBuf;
 use rustix::fs::{FileType, OFlags};
 
 use crate::call::{Call, Edit, Found};
-use crate::filter::{ARCHITECTURE, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT};
-use crate::thread::{Thread, Unread, name, name_to_create};
+use crate::filter::{
+    ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
+};
+use crate::naming::Naming;
+use crate::thread::{HERE, Thread, Unread, name, name_to_create};
 
 /// Linux moves no more in one call.
 const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
@@ -14,12 +17,10 @@ const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
 /// Enough of a command line for its user to recognise it.
 const ARGUMENTS_SHOWN_MAX: u64 = 8;
 
-const HERE: u64 = libc::AT_FDCWD as u64;
-
 type Calls = Result<Vec<Call>, Unread>;
 
-#[derive(Default)]
 pub struct Decoder {
+    watched: Watched,
     last_write: Option<LastWrite>,
 }
 
@@ -32,17 +33,27 @@ struct LastWrite {
 }
 
 impl Decoder {
+    pub fn new(watched: Watched) -> Self {
+        Self { watched, last_write: None }
+    }
+
     pub fn decode(&mut self, thread: u32, data: &libc::seccomp_data) -> Vec<Call> {
         if data.arch != ARCHITECTURE || data.nr as u32 >= FOREIGN_CALLS {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
-        match self.effects(Thread(thread), data.nr.into(), data.args) {
-            Ok(calls) => calls,
-            Err(Unread::Futile) => Vec::new(),
+        let (thread, number) = (Thread(thread), data.nr.into());
+        let mut calls = Vec::from_iter(Naming::of(thread, number, data.args).map(Call::Name));
+        if self.watched == Watched::Names && !COMMANDS.contains(&number) {
+            return calls;
+        }
+        match self.effects(thread, number, data.args) {
+            Ok(effects) => calls.extend(effects),
+            Err(Unread::Futile) => {}
             Err(Unread::Forbidden) => {
-                vec![Call::Hidden("it ran a program that its user may not examine".into())]
+                calls.push(Call::Hidden("it ran a program that its user may not examine".into()))
             }
         }
+        calls
     }
 
     fn effects(&mut self, thread: Thread, number: libc::c_long, arguments: [u64; 6]) -> Calls {

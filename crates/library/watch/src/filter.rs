@@ -9,11 +9,14 @@ use libc::{
 };
 use serde::{Deserialize, Serialize};
 
-/// The calls to show. Each level has those of the one before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+use crate::unwatched::PASS;
+
+/// The calls to show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Watched {
-    Commands = 1,
-    Changes,
+    /// Commands, listings and calls with a path. The watcher looks at no file, since each look could cross a link.
+    Names = 1,
+    /// Also writes, and whatever else a descriptor can change or tell.
     Lookups,
 }
 
@@ -28,13 +31,13 @@ const NUMBER_AT: u32 = 0;
 const ARCHITECTURE_AT: u32 = 4;
 const ARGUMENTS_AT: u32 = 16;
 
-const COMMANDS: [c_long; 2] = [libc::SYS_execve, libc::SYS_execveat];
+pub const COMMANDS: [c_long; 2] = [libc::SYS_execve, libc::SYS_execveat];
 
 // These came with Linux 6.13, and the `libc` crate has no names for them.
 pub const SYS_SETXATTRAT: c_long = 463;
 pub const SYS_REMOVEXATTRAT: c_long = 466;
 
-const CHANGES: [c_long; 47] = [
+const BY_DESCRIPTOR: [c_long; 15] = [
     libc::SYS_write,
     libc::SYS_writev,
     libc::SYS_pwrite64,
@@ -44,8 +47,16 @@ const CHANGES: [c_long; 47] = [
     libc::SYS_splice,
     libc::SYS_copy_file_range,
     libc::SYS_fallocate,
-    libc::SYS_truncate,
     libc::SYS_ftruncate,
+    libc::SYS_fchmod,
+    libc::SYS_fchown,
+    libc::SYS_fsetxattr,
+    libc::SYS_fremovexattr,
+    libc::SYS_fstat,
+];
+
+const BY_NAME: &[c_long] = &[
+    libc::SYS_truncate,
     libc::SYS_creat,
     libc::SYS_openat2,
     libc::SYS_mkdir,
@@ -63,36 +74,26 @@ const CHANGES: [c_long; 47] = [
     libc::SYS_renameat,
     libc::SYS_renameat2,
     libc::SYS_chmod,
-    libc::SYS_fchmod,
     libc::SYS_fchmodat,
     libc::SYS_fchmodat2,
     libc::SYS_chown,
-    libc::SYS_fchown,
     libc::SYS_lchown,
     libc::SYS_fchownat,
     libc::SYS_setxattr,
     libc::SYS_lsetxattr,
-    libc::SYS_fsetxattr,
     libc::SYS_removexattr,
     libc::SYS_lremovexattr,
-    libc::SYS_fremovexattr,
     SYS_SETXATTRAT,
     SYS_REMOVEXATTRAT,
     libc::SYS_utime,
     libc::SYS_utimes,
     libc::SYS_futimesat,
     libc::SYS_utimensat,
-];
-
-const LOOKUPS: [c_long; 14] = [
-    libc::SYS_fstat,
     libc::SYS_getdents64,
     libc::SYS_open,
     libc::SYS_openat,
     libc::SYS_stat,
     libc::SYS_lstat,
-    libc::SYS_newfstatat,
-    libc::SYS_statx,
     libc::SYS_access,
     libc::SYS_faccessat,
     libc::SYS_faccessat2,
@@ -101,12 +102,8 @@ const LOOKUPS: [c_long; 14] = [
     libc::SYS_chdir,
 ];
 
-/// These change files only if an argument, given by its place, has one of some bits.
-const CHANGES_BY_FLAG: [(c_long, u32, i32); 3] = [
-    (libc::SYS_open, 1, libc::O_CREAT | libc::O_TRUNC),
-    (libc::SYS_openat, 2, libc::O_CREAT | libc::O_TRUNC),
-    (libc::SYS_mmap, 3, libc::MAP_SHARED),
-];
+/// With `AT_EMPTY_PATH` in the argument at this place, these are the C library's `fstat`.
+const BY_EITHER: [(c_long, u32); 2] = [(libc::SYS_newfstatat, 3), (libc::SYS_statx, 2)];
 
 /// The requests of `ioctl` that give a file another's blocks, as `cp` does on XFS and Btrfs.
 const CLONES: [libc::Ioctl; 2] = [libc::FICLONE, libc::FICLONERANGE];
@@ -128,16 +125,21 @@ fn program(watched: Watched) -> Vec<sock_filter> {
         vec![load(ARCHITECTURE_AT), step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 1, 0), show];
     program.extend([load(NUMBER_AT), unless(BPF_JGE, FOREIGN_CALLS, 1), show]);
     program.extend(each(&COMMANDS, show));
-    if watched >= Watched::Lookups {
-        program.extend(each(&LOOKUPS, show));
+    program.extend(each(BY_NAME, show));
+    let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
+        let flags = load(ARGUMENTS_AT + 8 * place);
+        [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]
+    };
+    program.extend([unless(BPF_JEQ, libc::SYS_newfstatat as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
+    program.extend([unless(BPF_JEQ, PASS, 1), allow, load(NUMBER_AT)]);
+    let on_descriptor = if watched == Watched::Lookups { show } else { allow };
+    for (call, place) in BY_EITHER {
+        program.extend(by_flag(call, place, libc::AT_EMPTY_PATH, [on_descriptor, show]));
     }
-    if watched >= Watched::Changes {
-        program.extend(each(&CHANGES, show));
+    if watched == Watched::Lookups {
+        program.extend(each(&BY_DESCRIPTOR, show));
         program.extend(each(&WITHHELD, answer(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)));
-        for (call, place, bits) in CHANGES_BY_FLAG {
-            program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * place)]);
-            program.extend([unless(BPF_JSET, bits as u32, 1), show, allow]);
-        }
+        program.extend(by_flag(libc::SYS_mmap, 3, libc::MAP_SHARED, [show, allow]));
         let by_request = each(&CLONES.map(|request| request as c_long), show);
         program.extend([
             unless(BPF_JEQ, libc::SYS_ioctl as u32, 1 + by_request.len() as u8),

@@ -29,7 +29,7 @@ pub fn submit(name: u64, installed: impl FnOnce()) -> io::Result<()> {
     let mut watcher = UnixStream::connect_addr(&address(name)?)?;
     let mut wish = [0];
     watcher.read_exact(&mut wish)?;
-    let levels = [Watched::Commands, Watched::Changes, Watched::Lookups];
+    let levels = [Watched::Names, Watched::Lookups];
     if let Some(watched) = levels.into_iter().find(|&level| wish == [level as u8]) {
         let listener = filter::install(watched).map_err(|error| {
             io::Error::other(format!(
@@ -90,7 +90,7 @@ impl Watcher {
                     let hidden = self.hidden.clone();
                     // If this fails, the listener closes and the calls fail, so none goes unseen.
                     std::thread::Builder::new()
-                        .spawn(move || listener::listen(&listener, &hidden, before))?;
+                        .spawn(move || listener::listen(&listener, watched, &hidden, before))?;
                 }
                 unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))
             };

@@ -13,11 +13,15 @@ mod filter;
 mod handover;
 mod kept;
 mod listener;
+mod naming;
 mod shield;
 mod thread;
+mod unwatched;
 
-pub use call::{Call, Edit, Found};
+pub use call::{Call, Edit, Found, is_local};
 pub use filter::Watched;
 pub use handover::{Watcher, is_watched, submit};
 pub use kept::{KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
+pub use naming::{Intent, Naming};
 pub use shield::{is_shielded, shield_from_signals};
+pub use unwatched::lstat_unwatched;

@@ -9,7 +9,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use crate::call::Call;
 use crate::conceal;
 use crate::decode::Decoder;
-use crate::filter;
+use crate::filter::{self, Watched};
 use crate::kept::Stores;
 use crate::thread::Thread;
 
@@ -24,10 +24,11 @@ const VERDICT_AGE_MAX: Duration = Duration::from_secs(2);
 #[allow(unsafe_code)]
 pub fn listen(
     listener: &OwnedFd,
+    watched: Watched,
     stores: &Stores,
     mut before: impl FnMut(&Call),
 ) -> io::Result<()> {
-    let (number, mut decoder) = (listener.as_raw_fd(), Decoder::default());
+    let (number, mut decoder) = (listener.as_raw_fd(), Decoder::new(watched));
     // A caller that a signal has taken out of its call may be using its buffer for something else.
     let may_answer = filter::can_hold_callers();
     // SAFETY: this request takes a plain number.
@@ -61,7 +62,12 @@ pub fn listen(
         // SAFETY: the kernel only reads the id. It fails if the caller has been killed.
         let is_waiting =
             || unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &notice.id) } == 0;
-        let own = may_answer.then(|| conceal::answer(stores, thread, &notice.data)).flatten();
+        // A store that keeps files is only where they are changed directly.
+        let may_differ =
+            watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
+        let own = (may_answer && may_differ)
+            .then(|| conceal::answer(stores, thread, &notice.data))
+            .flatten();
         let (val, error, flags) = match own {
             None => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
             Some(own) if is_waiting() && thread.write(own.address, &own.bytes) => {

@@ -9,6 +9,9 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+/// The descriptor that stands for the working directory.
+pub const HERE: u64 = libc::AT_FDCWD as u64;
+
 const PAGE_BYTES: u64 = 4096;
 
 /// Linux follows no more links in one path.

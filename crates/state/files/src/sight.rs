@@ -37,7 +37,7 @@ const SYSTEM: [&str; 17] = [
 pub const KERNEL: [&str; 3] = ["/dev", "/proc", "/sys"];
 
 /// Each node has its own.
-pub const TEMPORARY: &str = "/tmp";
+const TEMPORARY: [&str; 2] = ["/tmp", "/var/tmp"];
 
 /// A longer file is compared by this many blocks, evenly spread. Every node reads them.
 const COMPARED_BLOCKS_MAX: u64 = 256;
@@ -50,9 +50,10 @@ pub fn is_system(path: &Path) -> bool {
     is_under(path, &SYSTEM)
 }
 
-/// The folder in `/tmp` that holds `path`. If it holds one of the job's directories, it is seen as at home.
+/// The folder in `/tmp` or `/var/tmp` that holds `path`. If it holds one of the job's directories, it is seen as at home.
 pub fn temporary_folder(path: &Path) -> Option<PathBuf> {
-    Some(Path::new(TEMPORARY).join(path.strip_prefix(TEMPORARY).ok()?.iter().next()?))
+    let top = TEMPORARY.into_iter().find(|top| path.starts_with(top))?;
+    Some(Path::new(top).join(path.strip_prefix(top).ok()?.iter().next()?))
 }
 
 /// Paths are absolute, with no `..`, and no link before their last part.

@@ -11,10 +11,6 @@ use rustix::fs::{CWD, FileType, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
-/// ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS and F2FS, as `statfs` names them.
-const LOCAL_FILE_SYSTEMS: [i64; 7] =
-    [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0x2fc1_2fc1, 0xf2f5_2010];
-
 /// Files that are worked on at once. Each waits for a disk or a server most of the time.
 const THREADS: usize = 16;
 
@@ -36,10 +32,8 @@ pub fn in_parallel<T: Sync, R: Send>(
     })
 }
 
-/// Whether one kernel serves all who use this path. It then has no stale caches, and loses no writes
-/// with a writer. Any other file system is taken to be a network's.
 pub fn is_local(path: &Path) -> bool {
-    rustix::fs::statfs(path).is_ok_and(|system| LOCAL_FILE_SYSTEMS.contains(&system.f_type))
+    causeway_watch::is_local(path)
 }
 
 /// Takes an error of this kind for success.

@@ -144,7 +144,7 @@ impl Recorder {
 
     fn record(&mut self, call: &Call) -> Result<(), Refusal> {
         match call {
-            Call::Look(_) | Call::Execute(_) => Ok(()),
+            Call::Name(_) | Call::Look(_) | Call::Execute(_) => Ok(()),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) => self.save_name(name, |was| was.is_none()),
             Call::Remove(name) => self.save_name(name, |was| was.is_some()),

@@ -1,6 +1,5 @@
 //! What moves and snapshots share: stopping a rank for its image, and starting a copy from one.
 
-mod abandoned;
 mod ties;
 
 use std::collections::HashMap;
@@ -75,6 +74,13 @@ impl Source for Original<'_> {
     }
 
     async fn survey(&self) -> io::Result<Vec<u8>> {
+        let mut companions = Vec::new();
+        if let Some((target, moves)) = self.departure {
+            companions.extend(moves.iter().filter(|it| it.1 == target).map(|it| it.0));
+            // What it makes after the census is then known too. A move does not depend on that.
+            let _ = self.job.watch_ranks(&[self.copy]).await;
+        }
+        self.job.count_temporary_files(self.copy, self.attempt, companions).await?;
         let answer = self.job.with_process(self.copy, |process| process.ask(Question::Survey));
         let answer = answer.ok_or_else(ended)?.await.map_err(|_| ended())?;
         // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
@@ -137,6 +143,7 @@ impl LocalJob {
     pub async fn ready_for(self: &Rc<Self>, member: MemberId) -> Result<(), String> {
         let setting = self.setting().await.map_err(|error| format!("{error:#}"))?;
         self.check_mount().map_err(|error| error.to_string())?;
+        self.undo_temporary_files(setting).await.map_err(|error| error.to_string())?;
         // From the domain's cache. Whatever is still missing then comes with the image.
         if let Some(seat) = self.replica().await.seat(member) {
             let _ = self.fetch_program(setting, seat.program.index()).await;
@@ -156,13 +163,12 @@ impl LocalJob {
             return Err(io::Error::other("it has arrived already, or is no longer wanted"));
         }
         let is_rollback = taken_in != copy.made_by;
-        let ledgers = is_rollback.then(|| self.kept_ledger(copy.member));
         let secret = rand::random();
         let tag = Tag { secret, stopped_for: Some(taken_in), restored: true, ..Tag::default() };
+        let mut launch = self.bare_launch(setting, copy, &tag);
         self.processes.borrow_mut().insert(copy, Process::new(tag));
-        let mut launch = self.bare_launch(setting, copy.member, secret);
         (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
-        launch.environment.extend(ledgers.map(|path| (ROLLBACK_VARIABLE.into(), path.into())));
+        launch.environment.extend(is_rollback.then(|| (ROLLBACK_VARIABLE.into(), "1".into())));
         self.start_keeper(copy, launch, Some(restorer.image), None);
         Ok(())
     }

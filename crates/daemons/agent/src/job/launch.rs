@@ -1,7 +1,6 @@
 //! Starting a rank: its command line and environment.
 
 mod pids;
-mod temporary;
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
@@ -27,12 +26,11 @@ impl LocalJob {
     pub fn start(self: &Rc<Self>, job: &Arc<Job>, copy: CopyId, seat: Seat) {
         let secret = rand::random();
         let signals = if copy.made_by.0 == 0 { 0 } else { job.signals().len() };
-        self.processes
-            .borrow_mut()
-            .insert(copy, Process::new(Tag { secret, signals, ..Tag::default() }));
+        let tag = Tag { secret, signals, ..Tag::default() };
+        self.processes.borrow_mut().insert(copy, Process::new(tag.clone()));
         let (local, job) = (self.clone(), job.clone());
         self.spawn(async move {
-            match local.describe(&job, copy, seat, secret).await {
+            match local.describe(&job, copy, seat, &tag).await {
                 Ok(launch) => local.start_keeper(copy, launch, None, Some(0)),
                 Err(error) => drop(local.with_process(copy, |process| {
                     process.end(Exit::NotStarted(format!("{error:#}")))
@@ -42,7 +40,8 @@ impl LocalJob {
     }
 
     /// What a new rank and a restorer have in common.
-    pub fn bare_launch(&self, setting: &Setting, member: MemberId, secret: u64) -> Launch {
+    pub fn bare_launch(&self, setting: &Setting, copy: CopyId, tag: &Tag) -> Launch {
+        let (member, secret) = (copy.member, tag.secret);
         let socket = self.node.state.rank_socket().display().to_string();
         let ticket = Ticket { job: self.id, member, copy: secret, socket };
         Launch {
@@ -51,7 +50,7 @@ impl LocalJob {
             limits: setting.context.limits.clone(),
             namespaces_of: setting.mounted_by,
             reads_input: member == READER,
-            watch: self.watch_plan(setting, secret).map(Box::new),
+            watch: self.watch_plan(setting, copy, tag).map(Box::new),
             ..Launch::default()
         }
     }
@@ -61,14 +60,15 @@ impl LocalJob {
         job: &Job,
         copy: CopyId,
         seat: Seat,
-        secret: u64,
+        tag: &Tag,
     ) -> anyhow::Result<Launch> {
         let program = job.program(seat.program).context("the job has no such program")?;
         let (setting, pids) = tokio::join!(self.setting(), self.pid_rule(job, copy, seat.node));
         let (setting, pids) = (setting?, pids.context("the job's `run` command does not answer")?);
         self.check_mount()?;
+        self.undo_temporary_files(setting).await?;
         let shipment = self.land_program(setting, seat.program.index()).await?;
-        let bare = self.bare_launch(setting, seat.member, secret);
+        let bare = self.bare_launch(setting, copy, tag);
 
         let own = setting
             .context
@@ -110,7 +110,7 @@ impl LocalJob {
             variables.remove(OsStr::new(name));
             variables.extend((!value.is_empty()).then(|| (name.into(), value)));
         }
-        variables.extend(self.temporary_environment(setting));
+        variables.extend(self.temporary_directories(setting).environment(seat.member.0));
         variables.entry("GFORTRAN_UNBUFFERED_PRECONNECTED".into()).or_insert_with(|| "y".into());
         variables.extend(
             [("MPI_APPNUM", program.number.to_string().into()), ("PWD", program.directory.clone())]

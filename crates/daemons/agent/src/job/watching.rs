@@ -9,10 +9,11 @@ use causeway_wire::{Digest, DomainId, codec};
 use futures::future::try_join_all;
 
 use crate::job::LocalJob;
+use crate::job::process::Tag;
 use crate::job::setting::Setting;
 
 /// What ranks write there is their own node's, and travels in their images if it matters.
-const NODES_OWN: [&str; 5] = ["/dev", "/proc", "/sys", "/run", "/tmp"];
+const NODES_OWN: [&str; 6] = ["/dev", "/proc", "/sys", "/run", "/tmp", "/var/tmp"];
 
 /// Any user can list the names of sockets, so this must not give the ticket's secret away.
 fn watcher_name(secret: u64) -> u64 {
@@ -21,7 +22,7 @@ fn watcher_name(secret: u64) -> u64 {
 }
 
 impl LocalJob {
-    pub fn watch_plan(&self, setting: &Setting, secret: u64) -> Option<WatchPlan> {
+    pub fn watch_plan(&self, setting: &Setting, copy: CopyId, tag: &Tag) -> Option<WatchPlan> {
         let job = self.replica.borrow().clone()?;
         let mut places: Places = setting.context.places.clone();
         places.roots.retain(|root| setting.served.iter().all(|served| served != root));
@@ -33,12 +34,21 @@ impl LocalJob {
         let writes_directly =
             self.node.follower.node().domain() == DomainId::HOME || !places.roots.is_empty();
         Some(WatchPlan {
-            name: watcher_name(secret),
-            watched: if writes_directly { Watched::Lookups } else { Watched::Commands },
+            name: watcher_name(tag.secret),
+            watched: if writes_directly { Watched::Lookups } else { Watched::Names },
             places,
             leases: writes_directly.then(|| self.guard_plan()),
+            temporary: causeway_temporary::Plan {
+                directories: self.temporary_directories(setting),
+                member: copy.member.0,
+                timeline: job.timeline().0,
+                made_by: copy.made_by.0,
+                is_restored: tag.restored,
+                is_remote: setting.mounted_by.is_some(),
+            },
             timeline: job.timeline(),
-            at_once: writes_directly && self.has_leases()
+            at_once: tag.restored
+                || writes_directly && self.has_leases()
                 || job.takes_snapshots()
                 || !job.snapshots().is_empty(),
         })

@@ -29,8 +29,7 @@ pub const READY: u8 = 0;
 pub const STREAM_DESCRIPTOR: i32 = 3;
 
 /// Set in a restorer's environment if the process ran on after its image was made. Its temporary
-/// files then replace whatever has their names. The value names a file with the ledgers of the copies
-/// that ran on here, if there were any.
+/// files then replace whatever has their names.
 pub const ROLLBACK_VARIABLE: &str = "CAUSEWAY_ROLLBACK";
 /// The exit status of a restorer or new copy that has given up, and has written its reason.
 pub const ABANDONED: i32 = 125;

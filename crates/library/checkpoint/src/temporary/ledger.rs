@@ -5,7 +5,7 @@
 //! uses the heap or a lock in memory, since `open` may be called in a signal handler.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -33,7 +33,7 @@ static PLACE: OnceLock<(u32, i32)> = OnceLock::new();
 static RECENT: [AtomicU64; 256] = [const { AtomicU64::new(0) }; 256];
 
 /// Control codes, so that the tail of a path is not taken for a record.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Entry {
     /// A directory that was renamed, with all that is in it.
     Tree = 1,
@@ -42,9 +42,28 @@ pub enum Entry {
     /// A file as the rank once had it, which it may find again on a node that it comes back to. The
     /// path comes after the version's stamp.
     Version,
-    /// The same for a file that it had only read, and so never removes.
+    /// The same for a file that it had only read. It removes that only if it has a [`Entry::Removed`] too.
     Input,
+    Removed,
+    /// From the agent: a file that follows the rank in case it is wanted. The path comes after its site.
+    Offered,
+    /// From the agent: a site, and a name there that may not follow the rank.
+    Counted,
+    /// Only for the keeper: a file that the latest image holds, and that the rank has written.
+    HeldOutput,
+    HeldInput,
 }
+
+impl Entry {
+    /// The rest of a record, if it is of this kind.
+    pub fn of(self, record: &[u8]) -> Option<&[u8]> {
+        record.strip_prefix(&[self as u8])
+    }
+}
+
+/// A rank that is about to run on looks up `/proc/self/fd/N/RELEASED/TOKEN`, where N has its records. Only its
+/// keeper takes notice.
+pub const RELEASED: &str = "causeway-released";
 
 pub fn find_or_make() {
     let inherited = std::env::var(VARIABLE).ok().and_then(|text| {
@@ -125,7 +144,10 @@ fn compact(file: &OwnedFd) -> Result<(), Failure> {
     let mut kept = List::new();
     for record in old.distinct()?.iter() {
         let is_needed = record[0] >= Entry::Version as u8 || record.as_ptr() >= newest;
-        if is_needed || fs::lstat(PathText::from_bytes(&record[1..]).as_c_str()).is_ok() {
+        if is_needed
+            || causeway_watch::lstat_unwatched(PathText::from_bytes(&record[1..]).as_c_str())
+                .is_ok()
+        {
             kept.extend(record)?;
             kept.push(0)?;
         }
@@ -150,12 +172,34 @@ impl Records {
         records
     }
 
-    pub fn of(file: &OwnedFd) -> Result<Records, Failure> {
+    fn of(file: &OwnedFd) -> Result<Records, Failure> {
         let mut bytes = List::new();
         bytes.grow(fs::fstat(file).or_cannot("list temporary files")?.st_size as usize)?;
         let _ = fs::seek(file, fs::SeekFrom::Start(0));
         sys::fill(file.as_raw_fd(), &mut bytes).or_cannot("list temporary files")?;
         Ok(Records(bytes))
+    }
+
+    /// Tells the keeper, if it watches, that the rank runs on after the stop with this token.
+    pub fn announce<'a>(
+        &self,
+        token: u32,
+        held: impl Iterator<Item = (Entry, &'a [u8])>,
+    ) -> Result<(), Failure> {
+        let mut bytes = List::new();
+        bytes.extend(&self.0)?;
+        for (entry, path) in held {
+            bytes.push(entry as u8)?;
+            bytes.extend(path)?;
+            bytes.push(0)?;
+        }
+        let what = "list its temporary files for its keeper";
+        let file = fs::memfd_create(RELEASED, MemfdFlags::CLOEXEC).or_cannot(what)?;
+        crate::descriptors::write_all(file.as_fd(), &bytes).or_cannot(what)?;
+        let number = file.as_raw_fd();
+        let path = Text::<64>::format(format_args!("/proc/self/fd/{number}/{RELEASED}/{token}"));
+        let _ = fs::access(path.as_c_str(), fs::Access::EXISTS);
+        Ok(())
     }
 
     /// Each record once, sorted, with its entry as its first byte.

@@ -1,11 +1,12 @@
 //! Lets the files that a process writes in its node's temporary directories follow it.
 //!
 //! `causeway-interpose` reports each file that the process, or a command that it runs, opens or makes.
-//! Those in a temporary directory go into the [`ledger`]. An image holds the ones that were written,
-//! and small inputs.
+//! Those in a temporary directory go into the [`ledger`]. Once the process is watched, its keeper sees
+//! every such call, and writes the [`journal`]. An image holds the files that were written, and small inputs.
+//! `causeway-temporary` has the keeper's and the agent's parts.
 
+mod journal;
 mod ledger;
-mod leftovers;
 mod placing;
 mod roots;
 mod saved;
@@ -15,10 +16,9 @@ use std::os::fd::{BorrowedFd, RawFd};
 
 use rustix::fs::{FileType, OFlags};
 
-use self::ledger::Entry;
-pub use self::ledger::LEDGER_NAME;
-pub use self::leftovers::clear_way;
-pub use self::roots::temporary_environment;
+pub use self::journal::{Deed, JournalRecord, each_record};
+pub use self::ledger::{Entry, LEDGER_NAME, RELEASED};
+pub use self::roots::{Site, environment};
 pub(crate) use self::saved::TemporaryFiles;
 use crate::procfs::{self, DELETED};
 use crate::shared::text::PathText;
@@ -30,6 +30,7 @@ static AT_LOAD: extern "C" fn() = at_load;
 extern "C" fn at_load() {
     if roots::load() {
         ledger::find_or_make();
+        journal::load();
     }
 }
 

@@ -39,25 +39,15 @@ impl Stamp {
     }
 }
 
-/// Removes a version that the process left here, and has deleted since. A directory must be empty.
-pub fn remove(path: &[u8], stamp: &[u8]) {
-    let path = PathText::from_bytes(path);
-    if fs::lstat(path.as_c_str()).is_ok_and(|found| Stamp::of(&found).bytes() == stamp) {
-        let _ = fs::unlink(path.as_c_str()).or_else(|_| fs::rmdir(path.as_c_str()));
-    }
+pub fn has_stamp(path: &[u8], stamp: &[u8]) -> bool {
+    let found = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
+    found.is_ok_and(|found| Stamp::of(&found).bytes() == stamp)
 }
 
-/// Files are stamped by a clock that lags by up to a tick.
-const TICK: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
-
-/// Removes a file or an empty directory, if its file system says that it was made between these times.
-pub fn remove_if_born(path: &[u8], after: Timespec, before: Timespec) {
-    let (path, birth) = (PathText::from_bytes(path), fs::StatxFlags::BTIME);
-    let Ok(found) = fs::statx(fs::CWD, path.as_c_str(), AtFlags::SYMLINK_NOFOLLOW, birth) else {
-        return;
-    };
-    let born = Timespec { tv_sec: found.stx_btime.tv_sec, tv_nsec: found.stx_btime.tv_nsec.into() };
-    if found.stx_mask & birth.bits() != 0 && (after - TICK..=before).contains(&born) {
+/// Removes a version that the process left here, and has deleted since. A directory must be empty.
+pub fn remove(path: &[u8], stamp: &[u8]) {
+    if has_stamp(path, stamp) {
+        let path = PathText::from_bytes(path);
         let _ = fs::unlink(path.as_c_str()).or_else(|_| fs::rmdir(path.as_c_str()));
     }
 }
@@ -84,6 +74,9 @@ pub fn place(
         let stamp = Stamp::of(&found);
         let is_alike = stamp.bytes() == Stamp::of(status).bytes();
         if is_alike && (!kind(status).is_file() || holds(&path, content)) {
+            if found.st_mode != status.st_mode && kind(status).is_file() && may_replace(&stamp) {
+                fs::chmod(path.as_c_str(), mode)?;
+            }
             return Ok(());
         } else if !may_replace(&stamp) {
             return Err(Errno(libc::EEXIST));

@@ -1,11 +1,14 @@
 //! Which directories are temporary. An agent says so in a rank's environment.
 
 use std::ffi::OsString;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::sync::OnceLock;
 
-use super::ledger;
+use super::{journal, ledger};
+use crate::procfs;
+use crate::shared::text::{PathText, Text};
 
 /// A line for each directory: `+` and its path if it is temporary, or `-` if it is not.
 const VARIABLE: &str = "CAUSEWAY_TEMPORARY";
@@ -13,11 +16,12 @@ const VARIABLE: &str = "CAUSEWAY_TEMPORARY";
 static LINES: OnceLock<Vec<u8>> = OnceLock::new();
 
 /// The variables that make a process's files follow it, if they are under one of `temporary` and
-/// not under one of `lasting` that lies deeper or is the same.
-pub fn temporary_environment<'a>(
+/// not under one of `lasting` that lies deeper or is the same. `records` is the journal's path from a temporary directory.
+pub fn environment<'a>(
     temporary: impl Iterator<Item = &'a Path>,
     lasting: impl Iterator<Item = &'a Path>,
-) -> [(OsString, OsString); 2] {
+    (member, records): (u32, &Path),
+) -> [(OsString, OsString); 3] {
     let mut lines = Vec::new();
     for (sign, path) in temporary.map(|path| (b'+', path)).chain(lasting.map(|path| (b'-', path))) {
         let path = path.as_os_str().as_bytes();
@@ -26,7 +30,11 @@ pub fn temporary_environment<'a>(
         lines.extend(path.strip_suffix(b"/").unwrap_or(path).iter().map(without_break));
         lines.push(b'\n');
     }
-    [(VARIABLE.into(), OsString::from_vec(lines)), (ledger::VARIABLE.into(), OsString::new())]
+    [
+        (VARIABLE.into(), OsString::from_vec(lines)),
+        (ledger::VARIABLE.into(), OsString::new()),
+        (journal::VARIABLE.into(), format!("{member} {}", records.display()).into()),
+    ]
 }
 
 fn without_break(&byte: &u8) -> u8 {
@@ -42,19 +50,58 @@ pub fn are_known() -> bool {
     LINES.get().is_some()
 }
 
-/// Whether a path with no links in it is temporary.
-pub fn contain(path: &[u8]) -> bool {
-    LINES.get().is_some_and(|lines| is_listed(lines, path))
+pub fn all() -> impl Iterator<Item = &'static [u8]> {
+    let lines = LINES.get().into_iter().flat_map(|lines| lines.split(|&byte| byte == b'\n'));
+    lines.filter_map(|line| line.strip_prefix(b"+"))
 }
 
-fn is_listed(lines: &[u8], path: &[u8]) -> bool {
+/// Whether a path with no links in it is temporary.
+pub fn contain(path: &[u8]) -> bool {
+    LINES.get().is_some_and(|lines| root_of(lines, path).is_some())
+}
+
+fn root_of<'a>(lines: &'a [u8], path: &[u8]) -> Option<&'a [u8]> {
     let holds = |root: &[u8]| {
         let begins = path.iter().take(root.len()).map(without_break).eq(root.iter().copied());
         begins && matches!(path.get(root.len()), None | Some(b'/'))
     };
     let roots = lines.split(|&byte| byte == b'\n').filter_map(<[u8]>::split_first);
-    let deepest = roots.filter(|(_, root)| holds(root)).max_by_key(|(_, root)| root.len());
-    deepest.is_some_and(|(&sign, _)| sign == b'+')
+    let (&sign, root) = roots.filter(|(_, root)| holds(root)).max_by_key(|(_, root)| root.len())?;
+    (sign == b'+').then_some(root)
+}
+
+/// Tells one node's temporary directory from another's at the same path. Nodes that share it find the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Site([u8; 16]);
+
+impl Site {
+    pub fn of(directory: &[u8]) -> Option<Site> {
+        let path = PathText::from_bytes(directory);
+        let (status, mut hasher) = (rustix::fs::stat(path.as_c_str()).ok()?, DefaultHasher::new());
+        status.st_ino.hash(&mut hasher);
+        // Nodes that were made from one disk image agree in everything else.
+        if causeway_watch::is_local(path.as_c_str()) {
+            let boot = procfs::word(format_args!("/proc/sys/kernel/random/boot_id"), "")?;
+            (status.st_dev, boot.bytes()).hash(&mut hasher);
+        }
+        let text = Text::<17>::format(format_args!("{:016x}", hasher.finish()));
+        Some(Site::split(text.bytes())?.0)
+    }
+
+    /// That of the temporary directory which holds `path`.
+    pub(super) fn around(path: &[u8]) -> Option<Site> {
+        Site::of(&path[..root_of(LINES.get()?, path)?.len().max(1)])
+    }
+
+    /// It holds no zero.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Parts a site from what follows it.
+    pub fn split(both: &[u8]) -> Option<(Site, &[u8])> {
+        both.split_first_chunk().map(|(site, rest)| (Site(*site), rest))
+    }
 }
 
 #[cfg(test)]
@@ -65,8 +112,9 @@ mod tests {
     fn the_deepest_directory_decides() {
         let temporary = ["/tmp", "/same", "/odd\nname/"].map(Path::new);
         let lasting = ["/tmp/job", "/same"].map(Path::new);
-        let [(_, lines), _] = temporary_environment(temporary.into_iter(), lasting.into_iter());
-        let is_temporary = |path: &str| is_listed(lines.as_bytes(), path.as_bytes());
+        let [(_, lines), ..] =
+            environment(temporary.into_iter(), lasting.into_iter(), (0, Path::new("")));
+        let is_temporary = |path: &str| root_of(lines.as_bytes(), path.as_bytes()).is_some();
         assert!(["/tmp/a", "/tmp/jobs/a", "/odd\nname/a"].into_iter().all(is_temporary));
         assert!(!["/tmp2/a", "/tmp/job", "/tmp/job/a", "/same/a"].into_iter().any(is_temporary));
     }

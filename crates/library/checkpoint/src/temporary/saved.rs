@@ -1,16 +1,15 @@
 //! Carries temporary files in the process's own memory.
 
-use std::ffi::CStr;
 use std::mem::MaybeUninit;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 
 use rustix::fs::{self, FileType, Mode, OFlags, RawDir, Stat};
-use rustix::time::{ClockId, Timespec, clock_gettime};
 
+use super::journal::{self, Deed};
 use super::ledger::{self, Entry, Records};
 use super::placing::{self, Stamp};
-use super::roots;
+use super::roots::{self, Site};
 use crate::descriptors::{self, Descriptor};
 use crate::list::List;
 use crate::procfs::DELETED;
@@ -28,6 +27,14 @@ struct Name {
     content: Range<usize>,
     entry: Entry,
     status: Stat,
+    /// Where an input was found. An offered one keeps that through all moves.
+    site: Option<Site>,
+}
+
+impl Name {
+    fn is_written(&self) -> bool {
+        self.entry <= Entry::Written
+    }
 }
 
 /// The temporary files that exist, in the order of their paths. Nothing here uses the heap.
@@ -35,18 +42,12 @@ pub struct TemporaryFiles {
     names: List<Name>,
     bytes: List<u8>,
     records: Records,
-    /// By the clock that stamps files.
-    listed_at: Timespec,
 }
 
 impl TemporaryFiles {
     pub fn list() -> Result<TemporaryFiles, Failure> {
-        let mut this = TemporaryFiles {
-            names: List::new(),
-            bytes: List::new(),
-            records: Records::read()?,
-            listed_at: clock_gettime(ClockId::Realtime),
-        };
+        let mut this =
+            TemporaryFiles { names: List::new(), bytes: List::new(), records: Records::read()? };
         if !roots::are_known() {
             return Ok(this);
         }
@@ -57,17 +58,45 @@ impl TemporaryFiles {
                 this.add(Entry::Written, path.bytes())?;
             }
         }
+        this.add_journal()?;
+        this.records = Records::read()?;
         this.add_listed(&Records::read()?)?;
         this.choose_inputs();
         Ok(this)
     }
 
+    /// Adds what the keeper has seen, which covers programs that report nothing themselves.
+    fn add_journal(&mut self) -> Result<(), Failure> {
+        let mut outcome = Ok(());
+        journal::each_here(|record, is_own| {
+            if is_own && record.deed != Deed::Placed {
+                outcome = outcome.and_then(|()| self.add_deed(record.deed, record.path));
+            }
+        });
+        outcome
+    }
+
+    /// The journal stays on its node, so the ledger takes note.
+    fn add_deed(&mut self, deed: Deed, path: &[u8]) -> Result<(), Failure> {
+        let known = self.names.len();
+        self.add(Entry::Written, path)?;
+        if self.names.len() > known {
+            ledger::note(Entry::Written, path);
+        } else if deed == Deed::Changed {
+            ledger::note(Entry::Removed, path);
+        }
+        Ok(())
+    }
+
     /// Adds the names in `records`, and puts all in order.
     fn add_listed(&mut self, records: &Records) -> Result<(), Failure> {
-        for record in records.distinct()?.iter() {
+        let records = records.distinct()?;
+        for record in records.iter() {
             let kinds = [Entry::Tree, Entry::Written, Entry::Read];
             if let Some(entry) = kinds.into_iter().find(|&entry| entry as u8 == record[0]) {
                 self.add(entry, &record[1..])?;
+            } else if let Some((site, path)) = Entry::Offered.of(record).and_then(Site::split) {
+                self.add_offered(site, path, &records)?;
             }
         }
         let mut next = 0;
@@ -83,6 +112,18 @@ impl TemporaryFiles {
         Ok(())
     }
 
+    /// Away from its site, a file under this name may be a stranger's.
+    fn add_offered(&mut self, site: Site, path: &[u8], records: &[&[u8]]) -> Result<(), Failure> {
+        let status = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
+        let is_copy = |status| is_listed(records, Entry::Input, Stamp::of(&status).bytes(), path);
+        let known = self.names.len();
+        if status.is_ok_and(is_copy) || Site::around(path) == Some(site) {
+            self.add(Entry::Offered, path)?;
+        }
+        self.names[known..].iter_mut().for_each(|name| name.site = Some(site));
+        Ok(())
+    }
+
     /// A private file may be a key, such as a Kerberos ticket, and stays where it is.
     fn choose_inputs(&mut self) {
         let mut room = INPUT_BYTES_MAX;
@@ -90,8 +131,11 @@ impl TemporaryFiles {
             let is_private =
                 !Mode::from_raw_mode(name.status.st_mode).intersects(Mode::RGRP | Mode::ROTH);
             let left = room.checked_sub(name.status.st_size as u64);
-            if let Some(left) = left.filter(|_| kind(&name.status).is_file() && !is_private) {
+            let may_follow =
+                name.entry == Entry::Offered || kind(&name.status).is_file() && !is_private;
+            if let Some(left) = left.filter(|_| may_follow) {
                 (name.is_carried, room) = (true, left);
+                name.site = name.site.or_else(|| Site::around(&self.bytes[name.path.clone()]));
             }
         }
     }
@@ -100,12 +144,16 @@ impl TemporaryFiles {
         if !roots::contain(path) {
             return Ok(());
         }
-        let Ok(status) = fs::lstat(PathText::from_bytes(path).as_c_str()) else { return Ok(()) };
+        let Ok(status) = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str())
+        else {
+            return Ok(());
+        };
         if matches!(kind(&status), FileType::RegularFile | FileType::Directory | FileType::Symlink)
         {
             let path = self.bytes.extend(path)?;
             self.names.push(Name {
-                is_carried: entry != Entry::Read,
+                is_carried: entry <= Entry::Written,
+                site: None,
                 path,
                 content: 0..0,
                 entry,
@@ -136,27 +184,32 @@ impl TemporaryFiles {
         self.names.iter().filter(|name| name.is_carried)
     }
 
-    /// Whether an image holds the file or directory at this path.
+    /// Whether an image holds the file or directory at this path, and is sure to put it in place.
     pub fn carries(&self, path: &[u8]) -> bool {
+        self.find(path).is_some_and(|name| name.is_carried && name.entry != Entry::Offered)
+    }
+
+    fn find(&self, path: &[u8]) -> Option<&Name> {
         let found = self.names.binary_search_by_key(&path, |name| &self.bytes[name.path.clone()]);
-        found.is_ok_and(|at| self.names[at].is_carried)
+        found.ok().map(|at| &self.names[at])
     }
 
     pub fn carried_bytes(&self) -> u64 {
         self.carried().map(|name| name.status.st_size as u64).sum()
     }
 
-    /// Each regular file, and whether the process has written it.
+    /// Each regular file that the process has used, and whether the process has written it.
     pub fn files(&self) -> impl Iterator<Item = (&[u8], bool)> {
         let files = self.names.iter().filter(|name| kind(&name.status).is_file());
-        files.map(|name| (&self.bytes[name.path.clone()], name.entry != Entry::Read))
+        let used = files.filter(|name| name.entry != Entry::Offered);
+        used.map(|name| (&self.bytes[name.path.clone()], name.is_written()))
     }
 
     /// Notes in the ledger how the files stand. Call this before the ledger's descriptor is saved.
     pub fn note_versions(&self) -> Result<(), Failure> {
         self.carried().try_for_each(|name| {
             let stamp = Stamp::of(&name.status);
-            let entry = if name.entry == Entry::Read { Entry::Input } else { Entry::Version };
+            let entry = if name.is_written() { Entry::Version } else { Entry::Input };
             ledger::append(entry, &[stamp.bytes(), &self.bytes[name.path.clone()]])
         })
     }
@@ -174,6 +227,11 @@ impl TemporaryFiles {
                     let file = sys::File::open(path.as_c_str(), sys::File::READ_ONLY);
                     file.and_then(|file| sys::fill(file.0.as_raw_fd(), content))
                 };
+                // An offered file may be another process's, and may just have gone.
+                if name.entry == Entry::Offered && read != Ok(name.content.len()) {
+                    name.is_carried = false;
+                    continue;
+                }
                 read.or_cannot(format_args!("read its temporary file {path}"))?;
             }
         }
@@ -181,68 +239,86 @@ impl TemporaryFiles {
     }
 
     /// Makes the target's temporary directories show the files as they were. Only versions that the
-    /// process itself left there are replaced or removed, unless there is a `rollback`: then it may have gone on
+    /// process itself left there are replaced or removed, unless this `is_rollback`: then it may have gone on
     /// from this image, and left any version.
-    pub fn restore(&self, rollback: &CStr) -> Result<(), Failure> {
-        let is_rollback = !rollback.is_empty();
-        if is_rollback {
-            super::leftovers::note_rollback(self.listed_at);
-        }
-        if let Ok(file) = fs::open(rollback, OFlags::CLOEXEC, Mode::empty()) {
-            self.remove_newer(&file)?;
-            let _ = fs::unlink(rollback);
-        }
+    pub fn restore(&self, is_rollback: bool) -> Result<(), Failure> {
         let records = self.records.distinct()?;
-        let versions = records.iter().filter_map(|it| it.strip_prefix(&[Entry::Version as u8]));
+        let is_listed = |entry, stamp: &[u8], path: &[u8]| is_listed(&records, entry, stamp, path);
         // Backwards, what is in a directory comes before it.
-        for (stamp, path) in versions.rev().filter_map(Stamp::split) {
-            if !self.carries(path) {
+        for record in records.iter().rev() {
+            let version = Entry::Version.of(record).and_then(Stamp::split);
+            let input = Entry::Input.of(record).and_then(Stamp::split);
+            let removed = input.filter(|(_, path)| is_listed(Entry::Removed, b"", path));
+            if let Some((stamp, path)) = version.or(removed).filter(|it| !self.carries(it.1)) {
                 placing::remove(path, stamp);
             }
         }
+        let changed = self.changed_here()?;
         for name in self.carried() {
-            let path = &self.bytes[name.path.clone()];
-            let is_listed = |entry: Entry, stamp: &Stamp| {
-                let mut record = PathText::from_bytes(&[entry as u8]);
-                record.push(stamp.bytes());
-                record.push(path);
-                records.binary_search(&record.bytes()).is_ok()
+            let (path, content) =
+                (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
+            let is_undone = is_rollback && (name.is_written() || changed.contains(&name.path));
+            // The original of an input stays as others have left it.
+            let is_original = || {
+                let is_there = || fs::lstat(PathText::from_bytes(path).as_c_str()).is_ok();
+                let counts = if is_rollback { is_there() } else { name.entry == Entry::Offered };
+                counts && name.site == Site::around(path)
             };
-            let is_ours = |stamp: &Stamp| {
-                is_rollback || is_listed(Entry::Version, stamp) || is_listed(Entry::Input, stamp)
-            };
-            if name.entry == Entry::Read
-                && placing::holds_just(path, &self.bytes[name.content.clone()])
+            if !is_undone
+                && !name.is_written()
+                && (is_original() || placing::holds_just(path, content))
             {
                 continue;
             }
-            let content = &self.bytes[name.content.clone()];
+            let is_ours = |stamp: &Stamp| {
+                let kinds = [Entry::Version, Entry::Input];
+                is_undone || kinds.into_iter().any(|entry| is_listed(entry, stamp.bytes(), path))
+            };
             let placed = placing::place(path, &name.status, content, is_ours);
-            placed
-                .or_cannot(format_args!("put its temporary file {} on the target", Lossy(path)))?;
+            // The keeper stops a rank that comes to want an offered file that could not be put here.
+            if name.entry != Entry::Offered {
+                placed.or_cannot(format_args!(
+                    "put its temporary file {} on the target",
+                    Lossy(path)
+                ))?;
+            }
         }
         Ok(())
     }
 
-    /// Removes what is in the ledgers of abandoned copies, and was made between this image and their end.
-    fn remove_newer(&self, ledgers: &OwnedFd) -> Result<(), Failure> {
-        let status = fs::fstat(ledgers).or_cannot("read a list of temporary files")?;
-        let ended_at = Timespec { tv_sec: status.st_mtime, tv_nsec: status.st_mtime_nsec as i64 };
-        let mut later = TemporaryFiles {
-            records: Records::of(ledgers)?,
-            names: List::new(),
-            bytes: List::new(),
-            listed_at: ended_at,
-        };
-        later.add_listed(&Records::of(ledgers)?)?;
-        for name in later.carried().rev() {
-            let path = &later.bytes[name.path.clone()];
-            if !self.carries(path) {
-                placing::remove_if_born(path, self.listed_at, ended_at);
+    /// The paths of the inputs that the job has changed or removed on this node.
+    fn changed_here(&self) -> Result<List<Range<usize>>, Failure> {
+        let (mut changed, mut outcome) = (List::new(), Ok(()));
+        journal::each_here(|record, _| {
+            let input = self.find(record.path).filter(|name| !name.is_written());
+            if let Some(name) = input.filter(|_| record.deed != Deed::Placed) {
+                outcome = outcome.and_then(|()| changed.push(name.path.clone()));
             }
-        }
-        Ok(())
+        });
+        outcome.map(|()| changed)
     }
+
+    /// Tells the keeper which files the image holds. Call this last before the process runs on.
+    pub fn announce(&self, token: u32) -> Result<(), Failure> {
+        let is_in_place = |name: &&Name| {
+            let path = &self.bytes[name.path.clone()];
+            name.entry != Entry::Offered
+                || placing::has_stamp(path, Stamp::of(&name.status).bytes())
+        };
+        let held = self.carried().filter(is_in_place).map(|name| {
+            let entry = if name.is_written() { Entry::HeldOutput } else { Entry::HeldInput };
+            (entry, &self.bytes[name.path.clone()])
+        });
+        if roots::are_known() { self.records.announce(token, held) } else { Ok(()) }
+    }
+}
+
+/// `records` must be sorted.
+fn is_listed(records: &[&[u8]], entry: Entry, stamp: &[u8], path: &[u8]) -> bool {
+    let mut record = PathText::from_bytes(&[entry as u8]);
+    record.push(stamp);
+    record.push(path);
+    records.binary_search(&record.bytes()).is_ok()
 }
 
 pub fn kind(status: &Stat) -> FileType {

@@ -8,7 +8,7 @@ use rustix::fs::CWD;
 use super::namespace::{attach, copy_tree};
 
 /// Nobody expects to find these again, and programs cannot run without them.
-pub const TEMPORARY: [&str; 3] = ["/dev", "/proc", "/tmp"];
+pub const TEMPORARY: [&str; 4] = ["/dev", "/proc", "/tmp", "/var/tmp"];
 
 /// The kernel's description of the node, and the sockets of its daemons. They stay the node's own under a view.
 pub const SERVICES: [&str; 3] = ["/run", "/sys", "/var/lib/sss"];

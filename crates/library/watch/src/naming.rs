@@ -1,0 +1,117 @@
+//! Reads which name a system call uses, and for what, without looking at any file.
+
+use std::path::PathBuf;
+
+use rustix::fs::{AtFlags, OFlags};
+
+use crate::filter::{SYS_REMOVEXATTRAT, SYS_SETXATTRAT};
+use crate::thread::{HERE, Thread};
+
+/// A path as a call gives it.
+#[derive(Debug)]
+pub struct Naming {
+    pub thread: u32,
+    /// It may hold links, and begins in `/proc` if it was relative.
+    pub path: PathBuf,
+    pub intent: Intent,
+    /// Whether the call goes on through a link at the end of the path.
+    pub follows: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Intent {
+    Look,
+    List,
+    /// Changes the file, or opens it for writing, if it is there.
+    Change,
+    /// Makes something under the name, unless it is taken.
+    Make,
+    MakeOrChange,
+    /// Makes a file, or empties the one that is there.
+    Overwrite,
+    Remove,
+    RenameTo(PathBuf),
+    /// The same, unless that name is taken.
+    RenameToFree(PathBuf),
+    ExchangeWith(PathBuf),
+    LinkAs(PathBuf),
+}
+
+impl Naming {
+    pub(crate) fn of(thread: Thread, number: libc::c_long, arguments: [u64; 6]) -> Option<Self> {
+        let [first, second, third, fourth, fifth, _] = arguments;
+        let path = |directory, address| thread.path(directory, address).ok();
+        let has = |bits: u64, flag| AtFlags::from_bits_retain(bits as u32).contains(flag);
+        let follows = |bits| !has(bits, AtFlags::SYMLINK_NOFOLLOW);
+        let (plain, at) = ((HERE, first), (first, second));
+        let ((directory, address), (intent, follows)) = match number {
+            libc::SYS_open => (plain, of_open(second)),
+            libc::SYS_openat => (at, of_open(third)),
+            libc::SYS_openat2 => (at, of_open(thread.words(third, 1).ok()?[0])),
+            libc::SYS_creat => (plain, (Intent::Overwrite, true)),
+            libc::SYS_getdents64 => ((first, 0), (Intent::List, true)),
+            libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
+                (plain, (Intent::Look, true))
+            }
+            libc::SYS_lstat | libc::SYS_readlink => (plain, (Intent::Look, false)),
+            libc::SYS_readlinkat => (at, (Intent::Look, false)),
+            libc::SYS_faccessat | libc::SYS_execveat => (at, (Intent::Look, true)),
+            libc::SYS_newfstatat | libc::SYS_faccessat2 => (at, (Intent::Look, follows(fourth))),
+            libc::SYS_statx => (at, (Intent::Look, follows(third))),
+            libc::SYS_truncate
+            | libc::SYS_chmod
+            | libc::SYS_chown
+            | libc::SYS_setxattr
+            | libc::SYS_removexattr
+            | libc::SYS_utime
+            | libc::SYS_utimes => (plain, (Intent::Change, true)),
+            libc::SYS_lchown | libc::SYS_lsetxattr | libc::SYS_lremovexattr => {
+                (plain, (Intent::Change, false))
+            }
+            libc::SYS_fchmodat | libc::SYS_futimesat => (at, (Intent::Change, true)),
+            SYS_SETXATTRAT | SYS_REMOVEXATTRAT => (at, (Intent::Change, follows(third))),
+            libc::SYS_fchmodat2 | libc::SYS_utimensat => (at, (Intent::Change, follows(fourth))),
+            libc::SYS_fchownat => (at, (Intent::Change, follows(fifth))),
+            libc::SYS_mkdir | libc::SYS_mknod => (plain, (Intent::Make, false)),
+            libc::SYS_mkdirat | libc::SYS_mknodat => (at, (Intent::Make, false)),
+            libc::SYS_symlink => ((HERE, second), (Intent::Make, false)),
+            libc::SYS_symlinkat => ((second, third), (Intent::Make, false)),
+            libc::SYS_unlink | libc::SYS_rmdir => (plain, (Intent::Remove, false)),
+            libc::SYS_unlinkat => (at, (Intent::Remove, false)),
+            libc::SYS_link => (plain, (Intent::LinkAs(path(HERE, second)?), false)),
+            libc::SYS_linkat => {
+                (at, (Intent::LinkAs(path(third, fourth)?), has(fifth, AtFlags::SYMLINK_FOLLOW)))
+            }
+            libc::SYS_rename => (plain, (Intent::RenameTo(path(HERE, second)?), false)),
+            libc::SYS_renameat2 if fifth as u32 & libc::RENAME_EXCHANGE != 0 => {
+                (at, (Intent::ExchangeWith(path(third, fourth)?), false))
+            }
+            libc::SYS_renameat2 if fifth as u32 & libc::RENAME_NOREPLACE != 0 => {
+                (at, (Intent::RenameToFree(path(third, fourth)?), false))
+            }
+            libc::SYS_renameat | libc::SYS_renameat2 => {
+                (at, (Intent::RenameTo(path(third, fourth)?), false))
+            }
+            _ => return None,
+        };
+        Some(Self { thread: thread.0, path: path(directory, address)?, intent, follows })
+    }
+}
+
+fn of_open(flags: u64) -> (Intent, bool) {
+    let flags = OFlags::from_bits_retain(flags as u32);
+    let intent = if flags.contains(OFlags::CREATE | OFlags::EXCL) {
+        return (Intent::Make, false);
+    } else if flags.contains(OFlags::CREATE | OFlags::TRUNC) {
+        Intent::Overwrite
+    } else if flags.contains(OFlags::CREATE) {
+        Intent::MakeOrChange
+    } else if flags.contains(OFlags::TMPFILE) {
+        Intent::Look
+    } else if flags.intersects(OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC) {
+        Intent::Change
+    } else {
+        Intent::Look
+    };
+    (intent, !flags.contains(OFlags::NOFOLLOW))
+}

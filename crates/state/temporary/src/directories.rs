@@ -1,0 +1,59 @@
+//! Which of a node's directories are temporary for a job.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use causeway_checkpoint::temporary::{Site, environment};
+use causeway_watch::STORE_PREFIX;
+use serde::{Deserialize, Serialize};
+
+/// No path here has a link in it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directories {
+    /// Those that every process uses, such as `/tmp`.
+    pub common: Vec<OsString>,
+    /// Those that the job names, and that are not common.
+    pub named: Vec<OsString>,
+    /// What lies in one of these is not temporary, unless a temporary directory lies deeper.
+    pub lasting: Vec<OsString>,
+    /// The name of the job's hidden directory.
+    pub store: String,
+}
+
+impl Directories {
+    pub(crate) fn roots(&self) -> impl Iterator<Item = &Path> {
+        self.named.iter().chain(&self.common).map(Path::new)
+    }
+
+    /// The temporary directory that holds a path, or is that path.
+    pub(crate) fn root_of(&self, path: &Path) -> Option<&Path> {
+        let length = |place: &Path| place.as_os_str().len();
+        let root =
+            self.roots().filter(|root| path.starts_with(root)).max_by_key(|it| length(it))?;
+        let mut lasting = self.lasting.iter().map(Path::new);
+        let is_lasting = lasting.any(|it| length(it) >= length(root) && path.starts_with(it));
+        let is_hidden =
+            path.iter().any(|part| part.as_bytes().starts_with(STORE_PREFIX.as_bytes()));
+        (!is_lasting && !is_hidden).then_some(root)
+    }
+
+    pub(crate) fn sites(&self) -> Vec<Site> {
+        self.roots().filter_map(|root| Site::of(root.as_os_str().as_bytes())).collect()
+    }
+
+    /// The job's hidden directory in each of them.
+    pub fn stores(&self) -> impl Iterator<Item = PathBuf> {
+        self.roots().map(|root| root.join(&self.store))
+    }
+
+    /// The way from a temporary directory to the journal's records in it.
+    pub(crate) fn records(&self) -> PathBuf {
+        Path::new(&self.store).join("made")
+    }
+
+    /// The variables that tell a member's process all this.
+    pub fn environment(&self, member: u32) -> [(OsString, OsString); 3] {
+        environment(self.roots(), self.lasting.iter().map(Path::new), (member, &self.records()))
+    }
+}

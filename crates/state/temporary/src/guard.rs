@@ -1,0 +1,343 @@
+//! The keeper's part: looking at each path that a rank or one of its commands is about to use.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::Metadata;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use causeway_checkpoint::temporary::{Deed, Entry, JournalRecord, RELEASED};
+use causeway_watch::{Intent, Naming};
+use serde::{Deserialize, Serialize};
+
+use crate::census::{path_of, records};
+use crate::counted::{Counted, Kind, PathHash};
+use crate::journal::{UNKNOWN, identity};
+use crate::left_behind::{LeftBehind, Need};
+use crate::resolver::Resolver;
+use crate::{Directories, Journal};
+
+/// A command's last call has no next one. Past this many, the calls of ended threads are looked for.
+const UNFINISHED_MAX: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub directories: Directories,
+    pub member: u32,
+    pub timeline: u32,
+    /// The attempt that made this copy of the rank.
+    pub made_by: u32,
+    /// Whether it comes from an image.
+    pub is_restored: bool,
+    /// Whether a look at a file that is not temporary may wait for home.
+    pub is_remote: bool,
+}
+
+/// Why a call must not simply go ahead. Each is a clause about the rank.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Objection {
+    /// It would not find what it would have found, had the rank not moved.
+    Stop(String),
+    /// The call may run, but no rollback can pass over it.
+    Irreversible(String),
+}
+
+struct Unfinished {
+    name: PathBuf,
+    /// The text of its record before the call.
+    earlier: Option<Vec<u8>>,
+}
+
+pub struct Guard {
+    plan: Plan,
+    journal: Journal,
+    resolver: Resolver,
+    /// See [`JournalRecord::since`].
+    since: u32,
+    /// The rank is still being rebuilt, so its calls put its image's files in place.
+    is_arriving: bool,
+    left_behind: LeftBehind,
+    /// The files that the latest snapshot can put back because a rank has written them. An older one either
+    /// can too, or came before they were made.
+    outputs: HashSet<PathHash>,
+    /// The inputs that every image of this copy has held. Absent before the first.
+    inputs: Option<HashSet<PathHash>>,
+    /// The names that each thread's last call may have made or removed.
+    unfinished: HashMap<u32, Vec<Unfinished>>,
+    irreversible: Option<String>,
+}
+
+impl Guard {
+    pub fn new(plan: Plan) -> Self {
+        Self {
+            journal: Journal::new(plan.directories.clone()),
+            resolver: Resolver::new(plan.is_remote),
+            since: plan.made_by,
+            is_arriving: plan.is_restored,
+            left_behind: LeftBehind::default(),
+            outputs: HashSet::new(),
+            inputs: None,
+            unfinished: HashMap::new(),
+            irreversible: None,
+            plan,
+        }
+    }
+
+    pub fn before(&mut self, call: &Naming) -> Result<(), Objection> {
+        self.finish_calls(|thread| thread == call.thread);
+        if self.unfinished.len() > UNFINISHED_MAX {
+            self.finish_calls(|thread| !Path::new(&format!("/proc/{thread}")).exists());
+        }
+        if let Some((records, token)) = announcement(&call.path) {
+            let cause = |error| format!("its list of temporary files cannot be read: {error}");
+            return self.release(records, token).map_err(|error| Objection::Stop(cause(error)));
+        }
+        if matches!(call.intent, Intent::Look | Intent::List) && self.left_behind.is_empty() {
+            return Ok(());
+        }
+        let name = self.resolve(&call.path, call.follows);
+        let need = match call.intent {
+            Intent::List => Need::Listing,
+            Intent::Overwrite => Need::Way,
+            Intent::Make | Intent::MakeOrChange => Need::Vacancy,
+            _ => Need::Content,
+        };
+        self.check(&name, need)?;
+        let thread = call.thread;
+        match &call.intent {
+            Intent::Look | Intent::List => {}
+            Intent::Change => self.before_change(&name),
+            Intent::Make => self.before_making(thread, &name),
+            Intent::MakeOrChange | Intent::Overwrite => {
+                self.before_change(&name);
+                self.before_making(thread, &name);
+            }
+            Intent::Remove => self.before_removal(thread, &name),
+            Intent::LinkAs(new) => {
+                let new = self.resolve(new, false);
+                self.check(&new, Need::Vacancy)?;
+                self.before_making(thread, &new);
+                // A link has its file's time of birth, by which it would not be known.
+                let old = if call.follows { Path::metadata } else { Path::symlink_metadata };
+                if let Some(Ok(old)) = self.is_free(&new).then(|| old(&call.path)) {
+                    self.note(&new, self.making(), identity(&old));
+                }
+            }
+            Intent::RenameToFree(new) => {
+                let new = self.resolve(new, false);
+                self.check(&new, Need::Vacancy)?;
+                if !self.is_temporary(&new) || self.is_free(&new) {
+                    self.before_rename(thread, &name, &new)?;
+                }
+            }
+            Intent::RenameTo(new) | Intent::ExchangeWith(new) => {
+                let new = self.resolve(new, false);
+                let is_exchange = matches!(call.intent, Intent::ExchangeWith(_));
+                self.check(&new, if is_exchange { Need::Content } else { Need::Way })?;
+                self.before_rename(thread, &name, &new)?;
+                if is_exchange {
+                    self.before_rename(thread, &new, &name)?;
+                }
+            }
+        }
+        match &call.intent {
+            Intent::Make | Intent::Remove => self.resolver.forget(&call.path),
+            Intent::RenameTo(new) | Intent::RenameToFree(new) | Intent::ExchangeWith(new) => {
+                [&call.path, new].into_iter().for_each(|path| self.resolver.forget(path))
+            }
+            _ => {}
+        }
+        self.irreversible.take().map(Objection::Irreversible).map_or(Ok(()), Err)
+    }
+
+    fn resolve(&mut self, path: &Path, follows: bool) -> PathBuf {
+        let directories = &self.plan.directories;
+        self.resolver.resolve(path, follows, |name| directories.root_of(name).is_some())
+    }
+
+    /// The rank has been stopped, for a move or a snapshot, and is about to run on.
+    fn release(&mut self, list: &Path, token: u32) -> io::Result<()> {
+        self.finish_calls(|_| true);
+        self.resolver.forget(Path::new("/"));
+        (self.since, self.is_arriving) = (self.since.max(token), false);
+        let (bytes, sites) = (std::fs::read(list)?, self.plan.directories.sites());
+        let paths = |entry: Entry| {
+            let texts = records(&bytes).filter_map(move |record| entry.of(record));
+            // A version's stamp comes before its path.
+            let paths =
+                texts.filter_map(|text| text.get(text.iter().position(|&it| it == b'/')?..));
+            paths.map(|path| PathHash::of(path_of(path)))
+        };
+        let (here, elsewhere): (Vec<_>, Vec<_>) =
+            records(&bytes).filter_map(Counted::parse).partition(|it| sites.contains(&it.site));
+        let neighbours = here.iter().filter(|it| it.kind == Kind::NeighboursFile).map(|it| it.name);
+        self.outputs = paths(Entry::HeldOutput).chain(neighbours).collect();
+        let is_always_held =
+            |hash: &PathHash| self.inputs.as_ref().is_none_or(|it| it.contains(hash));
+        self.inputs = Some(paths(Entry::HeldInput).filter(is_always_held).collect());
+        // On the node where it began, the rank finds what it would have found anyway.
+        let origins = here.iter().filter(|it| it.kind == Kind::Origin).map(|it| it.site);
+        let origins: Vec<_> = origins.collect();
+        let native = here.iter().filter(|it| origins.contains(&it.site)).map(|it| it.name);
+        let own = [Entry::Version, Entry::Removed, Entry::HeldOutput, Entry::HeldInput];
+        let own = own.into_iter().flat_map(paths);
+        self.left_behind = LeftBehind::new(elsewhere.into_iter(), own.chain(native).collect());
+        Ok(())
+    }
+
+    fn check(&mut self, name: &Path, need: Need) -> Result<(), Objection> {
+        let root = self.plan.directories.root_of(name).filter(|_| !self.left_behind.is_empty());
+        let (Some(root), mut made) = (root, Vec::new()) else { return Ok(()) };
+        if !self.left_behind.allows(root, name, need, |directory| made.push(directory.to_owned())) {
+            let (verb, subject) = match need {
+                Need::Listing => ("listed", "part of which"),
+                _ => ("used", "which"),
+            };
+            return Err(Objection::Stop(format!(
+                "it {verb} {name:?}, {subject} stayed on a node that it has left; \
+                 put that in the job's directory"
+            )));
+        }
+        for directory in made {
+            let _ =
+                directory.metadata().map(|it| self.note(&directory, Deed::Placed, identity(&it)));
+        }
+        Ok(())
+    }
+
+    fn is_temporary(&self, name: &Path) -> bool {
+        self.plan.directories.root_of(name).is_some_and(|root| root != name)
+    }
+
+    fn is_free(&self, name: &Path) -> bool {
+        let is_absent = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
+        self.is_temporary(name) && name.symlink_metadata().is_err_and(is_absent)
+    }
+
+    fn status(&self, name: &Path) -> Option<Metadata> {
+        let status = self.is_temporary(name).then(|| name.symlink_metadata().ok()).flatten();
+        status.filter(|it| it.is_file() || it.is_dir() || it.is_symlink())
+    }
+
+    fn making(&self) -> Deed {
+        if self.is_arriving { Deed::Placed } else { Deed::Made }
+    }
+
+    fn before_making(&mut self, thread: u32, name: &Path) {
+        if self.is_free(name) {
+            self.left_behind.settle(name);
+            self.await_outcome(thread, name);
+            self.note(name, self.making(), UNKNOWN);
+        }
+    }
+
+    fn before_removal(&mut self, thread: u32, name: &Path) {
+        let is_input = self.inputs.as_ref().is_some_and(|it| it.contains(&PathHash::of(name)));
+        self.before_change(name);
+        if let Some(status) = self.status(name) {
+            // The original of an input goes too, if the rank comes back to it.
+            if is_input {
+                self.note(name, Deed::Changed, identity(&status));
+            }
+            self.await_outcome(thread, name);
+        }
+    }
+
+    fn before_change(&mut self, name: &Path) {
+        let Some(status) = self.status(name).filter(|_| !self.is_arriving) else { return };
+        self.left_behind.settle(name);
+        let (text, hash) = (self.journal.read(name), PathHash::of(name));
+        let record = text.as_deref().and_then(JournalRecord::parse);
+        let record = record.filter(|record| self.journal.describes(record, &status));
+        let is_own = |record: &JournalRecord| record.member == self.plan.member;
+        let is_held =
+            self.outputs.contains(&hash) || self.inputs.iter().any(|it| it.contains(&hash));
+        if !is_held && !record.is_some_and(|it| is_own(&it) || it.since >= self.since) {
+            self.irreversible =
+                Some(format!("it changed {name:?}, a temporary file that no snapshot holds"));
+        }
+        let deed = match record {
+            None => Deed::Changed,
+            // Removing a directory in a rollback would need all that it holds to go too.
+            Some(record) if record.deed == Deed::Changed || status.is_dir() => return,
+            Some(record)
+                if record.deed == Deed::Made
+                    && (!is_own(&record) || record.since == self.since) =>
+            {
+                return;
+            }
+            Some(_) => Deed::Made,
+        };
+        self.note(name, deed, identity(&status));
+    }
+
+    /// Records go by path, so a directory takes all that it holds from one path to another.
+    fn before_rename(&mut self, thread: u32, old: &Path, new: &Path) -> Result<(), Objection> {
+        let is_ours = self.is_temporary(old) || self.is_temporary(new);
+        let Some(Ok(status)) = (is_ours && !new.starts_with(old)).then(|| old.symlink_metadata())
+        else {
+            return Ok(());
+        };
+        self.before_removal(thread, old);
+        if self.is_temporary(new) {
+            self.before_change(new);
+            self.left_behind.settle(new);
+            self.await_outcome(thread, new);
+            self.note(new, self.making(), identity(&status));
+        }
+        if status.is_dir() {
+            self.check(old, Need::Listing)?;
+            for entry in old.read_dir().into_iter().flatten().flatten() {
+                self.before_rename(thread, &entry.path(), &new.join(entry.file_name()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, name: &Path, deed: Deed, identity: (u64, u64)) {
+        let (Plan { member, timeline, .. }, since) = (&self.plan, self.since);
+        let path = name.as_os_str().as_bytes();
+        let record =
+            JournalRecord { deed, member: *member, timeline: *timeline, since, identity, path };
+        if let Err(error) = self.journal.write(record) {
+            self.irreversible =
+                Some(format!("its change to {name:?} could not be recorded: {error}"));
+        }
+    }
+
+    fn await_outcome(&mut self, thread: u32, name: &Path) {
+        let unfinished = Unfinished { name: name.into(), earlier: self.journal.read(name) };
+        self.unfinished.entry(thread).or_default().push(unfinished);
+    }
+
+    /// Brings the records of calls that have returned up to date. A keeper is not told when that is.
+    fn finish_calls(&mut self, has_returned: impl Fn(u32) -> bool) {
+        let returned = self.unfinished.extract_if(|&thread, _| has_returned(thread));
+        for Unfinished { name, earlier } in returned.flat_map(|(_, names)| names) {
+            let text = self.journal.read(&name);
+            let Some(record) = text.as_deref().and_then(JournalRecord::parse) else { continue };
+            let status = name.symlink_metadata().ok();
+            let mended = match status.as_ref().filter(|it| self.journal.describes(&record, it)) {
+                Some(status) => Some(JournalRecord { identity: identity(status), ..record }),
+                None if record.deed == Deed::Changed => continue,
+                // The call has removed the file, or has failed.
+                None => earlier
+                    .as_deref()
+                    .and_then(JournalRecord::parse)
+                    .filter(|earlier| status.is_some() || earlier.deed == Deed::Changed),
+            };
+            match mended {
+                // If this fails, a new file is still known by its time of birth.
+                Some(mended) if mended != record => _ = self.journal.write(mended),
+                Some(_) => {}
+                None => self.journal.erase(&name),
+            }
+        }
+    }
+}
+
+/// The list and the token, if this path is a rank's word that it runs on.
+fn announcement(path: &Path) -> Option<(&Path, u32)> {
+    let parent = path.parent().filter(|it| it.ends_with(RELEASED) && it.starts_with("/proc"))?;
+    Some((parent.parent()?, path.file_name()?.to_str()?.parse().ok()?))
+}

@@ -1,0 +1,152 @@
+//! Writes the records of what a job makes in temporary directories, and undoes them in a rollback.
+//!
+//! A record lies in the same temporary directory as its file, so whoever finds the file finds the record:
+//! the node after a restart, or another node that shares the directory.
+
+use std::ffi::{CString, OsStr};
+use std::fs::{self, DirBuilder, File, Metadata};
+use std::io;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use causeway_checkpoint::temporary::{Deed, JournalRecord, each_record};
+
+use crate::Directories;
+use crate::census::path_of;
+use crate::counted::PathHash;
+
+/// A node may die between a call and its keeper's look at what it made. The name was free when the record was
+/// written, and a keeper lets a call run within this time of that.
+const CALL_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Of a file that is yet to be made.
+pub const UNKNOWN: (u64, u64) = (0, 0);
+
+/// The time of birth tells a file from a removed one that had its number. It is zero where none is kept.
+pub fn identity(status: &Metadata) -> (u64, u64) {
+    let birth = status.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    (status.ino(), birth.unwrap_or_default().as_nanos() as u64)
+}
+
+pub struct Journal {
+    directories: Directories,
+}
+
+impl Journal {
+    pub fn new(directories: Directories) -> Self {
+        Self { directories }
+    }
+
+    /// Where the record of a path is: in its own directory, or in another if the user cannot write there.
+    fn place(&self, path: &Path) -> Option<PathBuf> {
+        let name = self.directories.records().join(format!("{:016x}", PathHash::of(path).0));
+        let roots = self.directories.root_of(path).into_iter().chain(self.directories.roots());
+        let may_write =
+            |root: &&Path| rustix::fs::access(*root, rustix::fs::Access::WRITE_OK).is_ok();
+        let root = roots.filter(|root| root.parent().is_some()).find(may_write);
+        root.map(|root| root.join(name))
+    }
+
+    pub(crate) fn read(&self, path: &Path) -> Option<Vec<u8>> {
+        Some(self.place(path)?.read_link().ok()?.into_os_string().into_vec())
+    }
+
+    pub(crate) fn write(&self, record: JournalRecord) -> io::Result<()> {
+        let place = self.place(path_of(record.path)).ok_or(io::ErrorKind::PermissionDenied)?;
+        let records = place.parent().expect("a record is in a directory");
+        let store = records.parent().expect("that is in the store");
+        if !records.exists() {
+            DirBuilder::new().recursive(true).mode(0o700).create(records)?;
+        }
+        if !is_users(&store.symlink_metadata()?) {
+            return Err(io::Error::other(format!("{} is another user's", store.display())));
+        }
+        let text = record.text();
+        symlink(OsStr::from_bytes(&text), &place).or_else(|_| {
+            let draft = store.join(format!("draft-{}", record.member));
+            let _ = fs::remove_file(&draft);
+            symlink(OsStr::from_bytes(&text), &draft).and_then(|()| fs::rename(draft, &place))
+        })
+    }
+
+    pub(crate) fn erase(&self, path: &Path) {
+        let _ = self.place(path).map(fs::remove_file);
+    }
+
+    pub(crate) fn each(&self, mut visit: impl FnMut(JournalRecord)) {
+        for root in self.directories.roots() {
+            let records = root.join(self.directories.records()).into_os_string().into_vec();
+            CString::new(records).iter().for_each(|records| each_record(records, &mut visit));
+        }
+    }
+
+    /// Whether this is the very file that the record is about.
+    pub(crate) fn describes(&self, record: &JournalRecord, status: &Metadata) -> bool {
+        if record.identity != UNKNOWN {
+            return record.identity == identity(status);
+        }
+        let birth = |status: &Metadata| status.created().or_else(|_| status.modified()).ok();
+        let place = self.place(path_of(record.path));
+        let written = place.and_then(|place| birth(&place.symlink_metadata().ok()?));
+        let age = written.zip(birth(status)).and_then(|(it, born)| born.duration_since(it).ok());
+        is_users(status) && age.is_some_and(|age| age <= CALL_TIME_MAX)
+    }
+
+    /// Removes what the job has made, if `is_undone` holds for the timeline and attempt of its record.
+    /// Images bring back whatever of that was there at the snapshot.
+    pub fn undo(&self, is_undone: impl Fn(u32, u32) -> bool) -> io::Result<()> {
+        // Nodes that share a directory take turns.
+        let mut stores: Vec<_> = self.directories.stores().collect();
+        stores.retain(|store| store.symlink_metadata().is_ok_and(|status| is_users(&status)));
+        let locks: Vec<_> = stores.iter().flat_map(File::open).collect();
+        locks.iter().for_each(|lock| _ = lock.lock());
+        let mut undone = Vec::new();
+        self.each(|record| {
+            if record.deed != Deed::Changed && is_undone(record.timeline, record.since) {
+                undone.push((path_of(record.path).to_owned(), record.text()));
+            }
+        });
+        undone.sort();
+        // Backwards, what is in a directory comes before it.
+        for (path, text) in undone.iter().rev() {
+            let record = JournalRecord::parse(text).expect("it was a record");
+            if let Some(status) =
+                path.symlink_metadata().ok().filter(|it| self.describes(&record, it))
+            {
+                remove(path, &status, record.deed).map_err(|error| {
+                    io::Error::other(format!("cannot take back {}: {error}", path.display()))
+                })?;
+            }
+            self.erase(path);
+        }
+        Ok(())
+    }
+
+    /// For when the job is over.
+    pub fn discard(&self) {
+        self.directories.stores().for_each(|store| _ = fs::remove_dir_all(store));
+    }
+}
+
+fn is_users(status: &Metadata) -> bool {
+    status.uid() == rustix::process::geteuid().as_raw()
+}
+
+fn remove(path: &Path, status: &Metadata, deed: Deed) -> io::Result<()> {
+    if !status.is_dir() {
+        return fs::remove_file(path);
+    }
+    // No call that a keeper sees makes a socket.
+    let entries = path.read_dir()?.flatten();
+    let sockets = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_socket()));
+    sockets.for_each(|socket| _ = fs::remove_file(socket.path()));
+    match fs::remove_dir(path) {
+        // It was there at the snapshot, or its rank will arrive again, so that it is in nobody's way.
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty && deed == Deed::Placed => {
+            Ok(())
+        }
+        removed => removed,
+    }
+}

@@ -1,0 +1,99 @@
+//! Decides whether a call would have found something on a node that the rank has left.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{DirBuilder, Metadata};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use crate::counted::{Counted, Kind, PathHash, version};
+
+/// The names of other nodes' censuses, without those that the rank has brought or replaced.
+#[derive(Default)]
+pub struct LeftBehind {
+    names: HashMap<PathHash, Counted>,
+    /// Names whose state here is the rank's own doing.
+    settled: HashSet<PathHash>,
+}
+
+/// What a call needs of its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// Only the directories on the way, since it replaces whatever is there.
+    Way,
+    /// The same, and to be told if the name is taken.
+    Vacancy,
+    Content,
+    Listing,
+}
+
+impl LeftBehind {
+    pub fn new(names: impl Iterator<Item = Counted>, settled: HashSet<PathHash>) -> Self {
+        let names = names.filter(|it| it.kind != Kind::Origin && !settled.contains(&it.name));
+        Self { names: names.map(|it| (it.name, it)).collect(), settled }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    pub fn settle(&mut self, path: &Path) {
+        if !self.is_empty() {
+            self.names.remove(&PathHash::of(path));
+            self.settled.insert(PathHash::of(path));
+        }
+    }
+
+    /// Whether a call finds here what it would have found there. The user's directories on its way are made,
+    /// and passed to `made`.
+    pub fn allows(
+        &self,
+        root: &Path,
+        path: &Path,
+        need: Need,
+        mut made: impl FnMut(&Path),
+    ) -> bool {
+        let way: Vec<_> = path.ancestors().take_while(|it| it.starts_with(root)).collect();
+        let mut is_uncounted = false;
+        for &step in way.iter().rev() {
+            let (hash, is_last) = (PathHash::of(step), step == path);
+            let Some(counted) = self.names.get(&hash) else {
+                let is_unknown = is_uncounted && !self.settled.contains(&hash);
+                let needs_it = !is_last || matches!(need, Need::Content | Need::Listing);
+                if is_unknown && needs_it && step.symlink_metadata().is_err() {
+                    return false;
+                }
+                is_uncounted = is_unknown;
+                continue;
+            };
+            is_uncounted = counted.kind == Kind::UncountedDirectory;
+            let is_directory = is_uncounted || counted.kind == Kind::Directory;
+            let mode = counted.version as u32 & 0o777;
+            if is_directory && counted.is_users && DirBuilder::new().mode(mode).create(step).is_ok()
+            {
+                made(step);
+            }
+            let is_there = step.symlink_metadata().is_ok_and(|found| is_alike(counted, &found));
+            if !is_there && (is_directory || !is_last || need != Need::Way) {
+                return false;
+            }
+        }
+        need != Need::Listing || !is_uncounted && self.has_all_in(path)
+    }
+
+    /// Other users' names are no part of a job.
+    fn has_all_in(&self, directory: &Path) -> bool {
+        let entries = directory.read_dir().into_iter().flatten().flatten();
+        let here: HashSet<_> = entries.map(|entry| PathHash::of(&entry.path())).collect();
+        let parent = PathHash::of(directory);
+        let mut there = self.names.values().filter(|it| it.parent == parent && it.is_users);
+        there.all(|it| here.contains(&it.name))
+    }
+}
+
+fn is_alike(counted: &Counted, found: &Metadata) -> bool {
+    match counted.kind {
+        Kind::File => counted.version == version(found),
+        Kind::NeighboursFile => true,
+        _ => found.is_dir(),
+    }
+}

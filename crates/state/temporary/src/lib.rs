@@ -1,0 +1,19 @@
+//! Keeps a rank's temporary directories true across moves and rollbacks, from outside the rank.
+//!
+//! The rank carries its own files in its image. Before it is copied, its agent takes a [`Census`] of all
+//! the other names there. Its keeper's [`Guard`] then sees each path that the rank or a command uses. It stops
+//! the job if that is a name which stayed behind, and keeps a [`Journal`] of what the job makes, by which
+//! a rollback removes just that. See `journal/temporary-files.md`.
+
+mod census;
+mod counted;
+mod directories;
+mod guard;
+mod journal;
+mod left_behind;
+mod resolver;
+
+pub use census::{Census, Ledger};
+pub use directories::Directories;
+pub use guard::{Guard, Objection, Plan};
+pub use journal::Journal;

@@ -1,0 +1,142 @@
+//! Whatever a rank's temporary directories hold follows it, or the job stops with the file's name.
+
+use std::fs;
+
+use causeway_harness::eventually;
+
+use crate::world::World;
+
+const STATIC_COMMAND: &str = r#"echo '#include <stdio.h>
+int main(int n, char **words) { return fputs(".", fopen(words[1], "a")) < 0; }' | cc -static -xc - -o static"#;
+
+impl World {
+    /// Has the last rank run these commands at its next look.
+    fn order(&self, commands: &str) {
+        self.lab.write("orders", commands);
+        self.job.write_input("\n");
+    }
+
+    fn obey(&self, commands: &str) {
+        self.lab.write("orders", commands);
+        self.look();
+    }
+
+    fn restart(&self, node: &str) {
+        self.lab.kill(node);
+        self.lab.control(&format!("start {node} --wipe")).succeeded();
+    }
+
+    fn names(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.temporary.path()).unwrap().flatten();
+        let mut names: Vec<_> = entries.map(|it| it.file_name().into_string().unwrap()).collect();
+        names.sort();
+        names
+    }
+}
+
+#[test]
+fn a_static_commands_file_follows_and_goes_back() {
+    let world = World::start_after("home-0,home-1", 2, "unseen", STATIC_COMMAND);
+    ["0:east-0", "0:east-1", "0:home-0"].into_iter().for_each(|moves| world.move_and_look(moves));
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    world.restart("home-0");
+    world.job.wait_for("runs again");
+    world.finish();
+    assert_eq!(fs::read_to_string(world.temporary.path().join("tally")).unwrap(), ".....");
+}
+
+#[test]
+fn staged_files_follow_before_they_are_opened() {
+    let script = "cd $TMPDIR; mkdir -p inputs/empty; echo 1 > inputs/used; echo 2 > inputs/edited";
+    let world = World::start_after("home-0", 1, "obeys", script);
+    ["0:east-0", "0:east-1"]
+        .into_iter()
+        .for_each(|to| _ = world.lab.resize(&format!("move j {to}")).done());
+    world.obey(
+        "cd $TMPDIR/inputs; [ \"$(echo * $(cat used))\" = 'edited empty used 1' ] && rm used",
+    );
+    fs::write(world.temporary.path().join("inputs/edited"), "3\n").unwrap();
+    world.lab.resize("move j 0:home-0").done();
+    world.obey("cd $TMPDIR/inputs; [ \"$(echo * $(cat edited))\" = 'edited empty 3' ]");
+    world.finish();
+}
+
+#[test]
+fn a_rank_that_wants_what_stayed_behind_stops_the_job() {
+    let script =
+        "cd $TMPDIR; truncate -s 65M large; touch key stale; chmod 600 key stale; ln -s key link";
+    for (command, cause) in [
+        ("test -e $TMPDIR/large", "large\", which stayed"),
+        ("cat $TMPDIR/link", "key\", which stayed"),
+        ("ls $TMPDIR", "part of which stayed"),
+    ] {
+        let world = World::start_after("home-0", 1, "obeys", script);
+        world.obey("head -c 1 $TMPDIR/large $TMPDIR/key > /dev/null");
+        world.lab.resize("move j 0:east-0").done();
+        world.obey("test ! -e $TMPDIR/absent && echo new > $TMPDIR/stale && cat $TMPDIR/stale");
+        world.lab.resize("move j 0:east-1").done();
+        world.order(&format!("{command}; true"));
+        world.job.wait().failed().said(cause);
+    }
+}
+
+#[test]
+fn what_stayed_behind_is_there_again_at_home() {
+    let world = World::start_after("home-0", 1, "obeys", "truncate -s 65M $TMPDIR/large");
+    ["0:east-0", "0:home-0"]
+        .into_iter()
+        .for_each(|to| _ = world.lab.resize(&format!("move j {to}")).done());
+    world.obey("test -s $TMPDIR/large && [ \"$(ls -A $TMPDIR | xargs)\" = 'large staged' ]");
+    world.finish();
+}
+
+#[test]
+fn a_rollback_removes_a_lost_nodes_later_files_and_no_others() {
+    let world = World::start("home-0:1,home-1:2", 3, "probes");
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    let replaced = world.temporary.path().join("result-2");
+    fs::remove_file(&replaced).unwrap();
+    fs::write(&replaced, "another's").unwrap();
+    world.restart("home-1");
+    world.job.wait_for("runs again");
+    world.finish();
+    assert_eq!(fs::read_to_string(replaced).unwrap(), "another's.");
+    eventually("the journal has gone", || {
+        world.names() == ["result-0", "result-1", "result-2", "staged"]
+    });
+}
+
+#[test]
+fn a_rollback_brings_a_used_up_input_back() {
+    let world = World::start("home-0,home-1", 2, "obeys");
+    world.lab.causeway("snapshot j").succeeded();
+    world.obey("cd $TMPDIR; mkdir done && mv staged done && mv done archive");
+    world.restart("home-0");
+    world.job.wait_for("runs again");
+    world.finish();
+    assert!(world.temporary.path().join("archive/staged").is_file());
+}
+
+#[test]
+fn a_rollback_does_not_pass_over_a_change_to_a_file_that_no_snapshot_holds() {
+    let world = World::start_after("home-0,home-1", 2, "obeys", "truncate -s 65M $TMPDIR/large");
+    world.lab.causeway("snapshot j").succeeded();
+    world.obey("echo more >> $TMPDIR/large");
+    world.restart("home-0");
+    world.job.wait().failed().said("large\", a temporary file that no snapshot holds");
+}
+
+#[test]
+fn var_tmp_is_temporary_too() {
+    let world = World::start("home-0", 1, "obeys");
+    let folder = tempfile::tempdir_in("/var/tmp").unwrap();
+    let log = folder.path().join("log");
+    for moves in ["0:east-0", "0:home-0"] {
+        world.obey(&format!("printf . >> {}", log.display()));
+        world.lab.resize(&format!("move j {moves}")).done();
+    }
+    world.finish();
+    assert_eq!(fs::read_to_string(log).unwrap(), "..");
+}
