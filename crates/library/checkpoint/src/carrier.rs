@@ -8,7 +8,6 @@ pub use crate::mappings::SHIPPED_DIRECTORY;
 pub use crate::replaced::is_on_overlay;
 pub use crate::shared::image::{ABANDONED, ACCEPTED, READY, REFUSAL, ROLLBACK_VARIABLE};
 pub use crate::shared::sys::PAGE;
-pub use crate::temporary::LEDGER_NAME;
 pub use crate::verdict::{children, release};
 
 /// A static executable that reads an image from descriptor 3 and becomes that process.

@@ -44,6 +44,5 @@ pub use freeze::{Outcome, freeze};
 pub use identity::{DIRECTORIES_VARIABLE, Translation};
 pub use stacks::signal_bytes;
 pub use survey::{MappedFile, OpenFile, Survey, Usage, survey};
-pub use temporary::environment as temporary_environment;
 pub use temporary::{note_named, note_opened, note_renamed};
 pub use usage::{Account, Spent, start_thread_at_zero};
