@@ -25,7 +25,8 @@ impl<B: Buffer> Pair<B> {
         }
         let is_it =
             |source: &Source<B>| matches!(source, Source::Open(send) if send.token == token);
-        let Some((&message, outbound)) = self.outbound.iter().find(|(_, sent)| is_it(&sent.source))
+        let Some((&message, outbound)) =
+            self.payloads.outbound.iter().find(|(_, sent)| is_it(&sent.source))
         else {
             return;
         };
@@ -35,7 +36,10 @@ impl<B: Buffer> Pair<B> {
                 common.complete(token, send.buffer, Err(Failure::Cancelled));
             }
         } else if unmatched || !pushed {
-            self.outbound.entry(message).and_modify(|outbound| outbound.is_cancelling = true);
+            self.payloads
+                .outbound
+                .entry(message)
+                .and_modify(|outbound| outbound.is_cancelling = true);
             self.records.push(Record::Cancel { message, pushed }, true);
             self.make_ready(common);
         }
@@ -47,7 +51,7 @@ impl<B: Buffer> Pair<B> {
             return;
         }
         if pushed {
-            self.transfers.entry(message).or_default().cancelled = true;
+            self.payloads.transfers.entry(message).or_default().cancelled = true;
             self.finish_transfer(message, common);
         }
         self.records.push(Record::Cancelled { message }, true);
@@ -56,9 +60,9 @@ impl<B: Buffer> Pair<B> {
 
     /// The sender's side. Chunks that have their numbers must still arrive, and go on from a copy.
     pub fn on_cancelled(&mut self, message: u64, common: &mut Common<B>) {
-        let Some(outbound) = self.outbound.get_mut(&message) else { return };
+        let Some(outbound) = self.payloads.outbound.get_mut(&message) else { return };
         outbound.unmatched = false;
-        self.unreceipted.remove(&message);
+        self.receipts.awaited.remove(&message);
         let send = if outbound.pushed && !outbound.arrived {
             self.abandon(message, common)
         } else {

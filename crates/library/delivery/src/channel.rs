@@ -115,6 +115,7 @@ impl<T> Outgoing<T> {
             Some(range) => range.start += 1,
             None => self.sent += 1,
         }
+        debug_assert!(self.sent <= self.unconfirmed().end, "only a kept item is sent");
         !self.again.is_empty()
     }
 
@@ -156,6 +157,7 @@ impl<T> Outgoing<T> {
 
     fn resend(&mut self, ranges: impl IntoIterator<Item = Range<u64>>) {
         for range in ranges {
+            debug_assert!(self.confirmed <= range.start && range.end <= self.sent);
             self.reported_before = self.reported_before.max(range.end);
             self.again.push_back(range);
         }
@@ -265,6 +267,7 @@ impl<T> Incoming<T> {
     }
 
     pub fn keep(&mut self, number: u64, item: T) {
+        debug_assert!(number > self.accepted, "the next number is accepted, not kept");
         self.early.insert(number, item);
     }
 

@@ -118,6 +118,7 @@ impl Grant {
         self.extra -= reclaimed;
         pool.free += reclaimed;
         self.given += cost - reclaimed;
+        debug_assert!(pool.free <= pool.size, "the pool gets back only what it granted");
     }
 
     /// The sender lacked credit for `cost`. Its part about doubles, up to a quarter of the pool.
@@ -150,5 +151,6 @@ impl Grant {
     /// The sender has gone.
     pub fn close(&mut self, pool: &mut Pool) {
         pool.free += std::mem::take(&mut self.extra);
+        debug_assert!(pool.free <= pool.size, "the pool gets back only what it granted");
     }
 }

@@ -202,7 +202,8 @@ impl<B: Buffer> Delivery<B> {
             read_ahead(key, &mut self.pairs, &mut self.common);
         }
         let Unexpected { envelope, number, ahead, .. } = self.common.matcher.unexpected.get(key);
-        let is_here = |pair: &Pair<B>| pair.transfers.get(number).is_some_and(|it| it.complete);
+        let is_here =
+            |pair: &Pair<B>| pair.payloads.transfers.get(number).is_some_and(|it| it.complete);
         let is_coming = matches!(ahead, Ahead::Fetched(_))
             && self.pairs.get(&envelope.peer).is_some_and(|pair| !is_here(pair));
         wait == Wait::Yes || !is_coming
@@ -411,7 +412,7 @@ impl<B: Buffer> Delivery<B> {
     pub fn open_sends(&self) -> impl Iterator<Item = (Envelope, bool)> {
         self.pairs.values().flat_map(|pair| {
             let small = pair.waiting.iter().map(|waiting| waiting.envelope);
-            let open = pair.outbound.values().filter(|sent| sent.is_open());
+            let open = pair.payloads.outbound.values().filter(|sent| sent.is_open());
             small.chain(open.map(|sent| sent.envelope)).map(|envelope| (envelope, pair.cut))
         })
     }

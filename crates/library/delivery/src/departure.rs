@@ -21,7 +21,7 @@ impl<B: Buffer> Pair<B> {
         let payload = match message.content {
             Content::Whole(payload) => Some(payload),
             Content::Announced { .. } => {
-                let transfer = self.transfers.remove(&message.number);
+                let transfer = self.payloads.transfers.remove(&message.number);
                 transfer.filter(|transfer| transfer.complete).map(|transfer| transfer.heap)
             }
         };
@@ -36,13 +36,13 @@ impl<B: Buffer> Pair<B> {
     /// The leaver's side: gives back what was still arriving, writes the ledger, and pushes out every
     /// payload that it holds, whatever the credit.
     pub fn seal(&mut self, common: &mut Common<B>) {
-        for (message, transfer) in std::mem::take(&mut self.transfers) {
+        for (message, transfer) in std::mem::take(&mut self.payloads.transfers) {
             let Some(receive) = transfer.receive else { continue };
             let label = receive.envelope.label;
             self.records.push(Record::Return { message, label, length: None }, false);
             common.complete(receive.token, receive.buffer, Err(Failure::Sealed));
         }
-        self.loans.clear();
+        self.payloads.loans.clear();
         self.records.push(Record::Ledger, true);
         self.records_in.retain(
             |bytes| !matches!(Body::read(bytes), Some(Body::Record(record)) if record.is_message()),
@@ -61,24 +61,24 @@ impl<B: Buffer> Pair<B> {
         length: Option<u64>,
         common: &mut Common<B>,
     ) {
-        self.unreceipted.remove(&message);
+        self.receipts.awaited.remove(&message);
         if let Some((envelope, source)) = self.take_outbound(message, common) {
             return_to_sender(envelope, source, common);
         } else if let Some(length) = length {
             let returned =
                 Returned { from: common.member, to: self.peer, label, payload: Vec::new() };
-            self.returning = Some((returned, length));
+            self.payloads.returning = Some((returned, length));
             self.on_return_part(&[], common);
         }
     }
 
     pub fn on_return_part(&mut self, part: &[u8], common: &mut Common<B>) {
-        let Some((mut returned, length)) = self.returning.take() else { return };
+        let Some((mut returned, length)) = self.payloads.returning.take() else { return };
         returned.payload.extend_from_slice(part);
         if returned.payload.len() as u64 >= length {
             common.returned.push_back(returned);
         } else {
-            self.returning = Some((returned, length));
+            self.payloads.returning = Some((returned, length));
         }
     }
 
@@ -117,9 +117,9 @@ impl<B: Buffer> Pair<B> {
                 common.complete(send.token, send.buffer, Ok(envelope));
             }
         }
-        (self.chunks, self.pushed_bytes) = (Outgoing::default(), 0);
-        self.pushing.clear();
-        self.unreceipted.clear();
+        (self.payloads.chunks, self.payloads.pushed_bytes) = (Outgoing::default(), 0);
+        self.payloads.pushing.clear();
+        self.receipts.awaited.clear();
         self.make_ready(common);
         close(self.peer, Closed::Sealed, common);
     }
@@ -140,26 +140,27 @@ impl<B: Buffer> Pair<B> {
                 common.complete(send.token, send.buffer, unknown);
             }
         }
-        if !self.transfers.is_empty() {
+        if !self.payloads.transfers.is_empty() {
             let peer = self.peer;
             for message in
                 common.matcher.unexpected.items_mut().filter(|kept| kept.envelope.peer == peer)
             {
-                if let Some(transfer) = self.transfers.remove(&message.number)
+                if let Some(transfer) = self.payloads.transfers.remove(&message.number)
                     && transfer.complete
                 {
                     message.content = Content::Whole(transfer.heap);
                 }
             }
         }
-        for receive in self.transfers.into_values().filter_map(|transfer| transfer.receive) {
+        for receive in self.payloads.transfers.into_values().filter_map(|transfer| transfer.receive)
+        {
             common.complete(receive.token, receive.buffer, unknown);
         }
         self.grant.close(&mut common.pool);
     }
 
     fn outbound_numbers(&self) -> Vec<u64> {
-        self.outbound.keys().copied().collect()
+        self.payloads.outbound.keys().copied().collect()
     }
 }
 

@@ -16,6 +16,7 @@ mod limits;
 mod matching;
 mod message;
 mod pair;
+mod payloads;
 mod placement;
 mod planted;
 mod probe_budget;

@@ -1,20 +1,19 @@
 //! All that a rank keeps for one other rank, and how it becomes frames.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use causeway_wire::{DomainId, Lane, MemberId};
-use rustc_hash::FxHashMap;
 
-use crate::channel::{Incoming, Outgoing};
+use crate::channel::Incoming;
 use crate::common::Common;
 use crate::credit::{Allowance, Grant};
 use crate::frame::{CHUNK_PREFIX_BYTES, Haste, Head, Piece, Signal};
-use crate::message::{Buffer, Envelope, Loan, Returned};
+use crate::message::{Buffer, Loan};
+use crate::payloads::{Chunk, Payloads};
 use crate::receipts::Receipts;
-use crate::receiving::Transfer;
 use crate::records::Records;
-use crate::sending::{Outbound, Waiting};
+use crate::sending::Waiting;
 
 /// A confirmation waits for other traffic, or for a tick, until it covers this many records.
 pub const CONFIRM_AFTER_RECORDS: u64 = 64;
@@ -61,14 +60,6 @@ pub trait Network {
     }
 }
 
-/// A chunk that is not confirmed. Its bytes stay in the sender's buffer.
-#[derive(Clone, Copy)]
-pub struct Chunk {
-    pub message: u64,
-    pub offset: usize,
-    pub last: bool,
-}
-
 /// How soon the peer must hear what has been accepted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Owed {
@@ -102,28 +93,11 @@ pub struct Pair<B> {
     pub allowance: Allowance,
     /// Small sends that complete when their record is confirmed, oldest first.
     pub waiting: VecDeque<Waiting<B>>,
-    /// Announced messages, by number.
-    pub outbound: BTreeMap<u64, Outbound<B>>,
-    /// Small ones among them that lack only credit.
-    pub short: VecDeque<u64>,
-    pub copies: usize,
-    /// Payloads to cut into chunks, and how far the first has been cut.
-    pub pushing: VecDeque<u64>,
-    pub pushed_bytes: usize,
-    pub chunks: Outgoing<Chunk>,
-    /// In an elastic job, the messages that the peer has not given a receipt for.
-    pub unreceipted: BTreeMap<u64, Envelope>,
+    pub payloads: Payloads<B>,
 
     pub records_in: Incoming<Box<[u8]>>,
-    pub chunks_in: Incoming<()>,
     pub grant: Grant,
     pub receipts: Receipts,
-    /// Announced payloads that have started to arrive, or been matched.
-    pub transfers: FxHashMap<u64, Transfer<B>>,
-    /// Matched messages to read from their sender's memory.
-    pub loans: Vec<(u64, Loan)>,
-    /// A returned message whose parts are arriving, and its full length.
-    pub returning: Option<(Returned, u64)>,
     pub records_told: u64,
     pub chunks_told: u64,
     pub owed: Owed,
@@ -155,20 +129,10 @@ impl<B: Buffer> Pair<B> {
             records: Records::default(),
             allowance: Allowance::default(),
             waiting: VecDeque::new(),
-            outbound: BTreeMap::new(),
-            short: VecDeque::new(),
-            copies: 0,
-            pushing: VecDeque::new(),
-            pushed_bytes: 0,
-            chunks: Outgoing::default(),
-            unreceipted: BTreeMap::new(),
+            payloads: Payloads::default(),
             records_in: Incoming::default(),
-            chunks_in: Incoming::default(),
             grant: Grant::default(),
             receipts: Receipts::default(),
-            transfers: FxHashMap::default(),
-            loans: Vec::new(),
-            returning: None,
             records_told: 0,
             chunks_told: 0,
             owed: Owed::Nothing,
@@ -182,7 +146,24 @@ impl<B: Buffer> Pair<B> {
 
     /// Whether everything that the pair has to send is confirmed. A held payload does not count.
     pub fn is_flushed(&self) -> bool {
-        self.records.channel.is_empty() && self.chunks.is_empty() && self.pushing.is_empty()
+        self.records.channel.is_empty()
+            && self.payloads.chunks.is_empty()
+            && self.payloads.pushing.is_empty()
+    }
+
+    /// What must hold between any two calls. The simulator checks it at each tick.
+    pub fn assert_invariants(&self, common: &Common<B>) {
+        assert!(self.may_be_far || !self.far, "a far peer is never taken for near");
+        assert!(self.far || !self.cut, "no cut lies inside a domain");
+        assert!(self.records_told <= self.records_in.accepted(), "only what came is confirmed");
+        assert!(self.chunks_told <= self.payloads.chunks_in.accepted());
+        let unconfirmed = self.records.channel.unconfirmed();
+        let open = || self.waiting.iter().map(|waiting| waiting.number);
+        assert!(open().is_sorted_by(|earlier, later| earlier < later));
+        assert!(open().all(|number| unconfirmed.contains(&number)), "a confirmed send is complete");
+        let copies = self.payloads.outbound.values().filter(|sent| !sent.is_open());
+        assert_eq!(copies.clone().count(), self.payloads.copies);
+        assert!(copies.map(|copy| copy.envelope.length).sum::<usize>() <= common.copies_bytes);
     }
 
     #[inline]
@@ -214,16 +195,16 @@ impl<B: Buffer> Pair<B> {
         if self.cut {
             return;
         }
-        if !self.loans.is_empty() {
+        if !self.payloads.loans.is_empty() {
             self.collect_loans(common, network);
         }
         let mut done = self.transmit_records(common, network);
-        if !self.chunks.is_empty() || !self.pushing.is_empty() {
+        if !self.payloads.chunks.is_empty() || !self.payloads.pushing.is_empty() {
             done &= self.transmit_chunks(common, network);
         }
         if self.owed != Owed::Nothing
             || self.records_in.owes_status()
-            || self.chunks_in.owes_status()
+            || self.payloads.chunks_in.owes_status()
         {
             done &= self.transmit_answers(common, network);
         }
@@ -252,12 +233,12 @@ impl<B: Buffer> Pair<B> {
 
     pub fn has_told_all(&self) -> bool {
         (self.records_told, self.chunks_told)
-            == (self.records_in.accepted(), self.chunks_in.accepted())
+            == (self.records_in.accepted(), self.payloads.chunks_in.accepted())
     }
 
     /// Whether chunks have come that did not ask to be confirmed. No record's head can do that.
     pub fn owes_for_chunks(&self) -> bool {
-        !self.far && self.chunks_told != self.chunks_in.accepted()
+        !self.far && self.chunks_told != self.payloads.chunks_in.accepted()
     }
 
     /// A head has gone on the small lane. One on the bulk lane may be slow, and does not count.
@@ -306,12 +287,12 @@ impl<B: Buffer> Pair<B> {
         let window = if paced { window.min(LIGHT_CHUNKS) } else { window };
         let prompt_every = PROMPT_EVERY_CHUNKS.min(window.div_ceil(2));
         while let Some(number) =
-            self.chunks.due(window).or_else(|| self.cut_chunk(chunk_bytes, window))
+            self.payloads.chunks.due(window).or_else(|| self.cut_chunk(chunk_bytes, window))
         {
-            let Chunk { message, offset, last } = *self.chunks.get(number);
+            let Chunk { message, offset, last } = *self.payloads.chunks.get(number);
             // A returned message leaves chunks behind, until the ledger that follows it drops them.
-            let Some(outbound) = self.outbound.get(&message) else { break };
-            let ahead = number - self.chunks.unconfirmed().start;
+            let Some(outbound) = self.payloads.outbound.get(&message) else { break };
+            let ahead = number - self.payloads.chunks.unconfirmed().start;
             // Nobody waits for a copy's confirmation until the window fills, and it would cost a datagram.
             let awaited = self.far || outbound.is_open() || ahead >= window.min(LIGHT_CHUNKS) / 2;
             let prompt = awaited && (last || number.is_multiple_of(prompt_every));
@@ -323,38 +304,39 @@ impl<B: Buffer> Pair<B> {
             let write =
                 |frame: &mut [u8]| outbound.read(offset, piece.write(head.write(frame), prompt));
             let mut route = self.route(Lane::Bulk, awaited);
-            route.after_loss = self.chunks.was_sent(number);
+            route.after_loss = self.payloads.chunks.was_sent(number);
             let rest = if paced { 1 } else { (length - offset).div_ceil(chunk_bytes) as u64 };
             route.light = !(self.far || route.after_loss) && ahead + rest <= LIGHT_CHUNKS;
             if !network.send(route, bytes, write) {
                 return false;
             }
-            common.counters.resent += u64::from(self.chunks.advance());
+            common.counters.resent += u64::from(self.payloads.chunks.advance());
             if self.owes_for_chunks() {
                 // It shares the chunk's datagram.
                 self.owed = self.owed.max(Owed::Now);
             }
         }
-        if let Some((round, before)) = self.chunks.probe() {
+        if let Some((round, before)) = self.payloads.chunks.probe() {
             if !self.signal(Signal::Probe { lane: Lane::Bulk, round, before }, common, network) {
                 return false;
             }
-            self.chunks.probed();
+            self.payloads.chunks.probed();
         }
         true
     }
 
     /// Numbers the next chunk of the first payload, if the window has room for it.
     fn cut_chunk(&mut self, chunk_bytes: usize, window: u64) -> Option<u64> {
-        let in_flight = self.chunks.unconfirmed();
-        let message = *self.pushing.front().filter(|_| in_flight.end - in_flight.start < window)?;
-        let offset = self.pushed_bytes;
-        let last = offset + chunk_bytes >= self.outbound.get(&message)?.envelope.length;
-        self.pushed_bytes = if last { 0 } else { offset + chunk_bytes };
+        let in_flight = self.payloads.chunks.unconfirmed();
+        let message =
+            *self.payloads.pushing.front().filter(|_| in_flight.end - in_flight.start < window)?;
+        let offset = self.payloads.pushed_bytes;
+        let last = offset + chunk_bytes >= self.payloads.outbound.get(&message)?.envelope.length;
+        self.payloads.pushed_bytes = if last { 0 } else { offset + chunk_bytes };
         if last {
-            self.pushing.pop_front();
+            self.payloads.pushing.pop_front();
         }
-        Some(self.chunks.push(Chunk { message, offset, last }))
+        Some(self.payloads.chunks.push(Chunk { message, offset, last }))
     }
 
     fn transmit_answers(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {
@@ -364,11 +346,11 @@ impl<B: Buffer> Pair<B> {
             }
             self.records_in.answered();
         }
-        if let Some((round, missing)) = self.chunks_in.status() {
+        if let Some((round, missing)) = self.payloads.chunks_in.status() {
             if !self.signal(Signal::Status { lane: Lane::Bulk, round, missing }, common, network) {
                 return false;
             }
-            self.chunks_in.answered();
+            self.payloads.chunks_in.answered();
         }
         let confirmation = if common.sealed { Signal::Sealed } else { Signal::Confirm };
         self.owed == Owed::Nothing || self.signal(confirmation, common, network)
@@ -395,12 +377,12 @@ impl<B: Buffer> Pair<B> {
                 }
             }
         };
-        let head = self.head(self.chunks_in.accepted());
+        let head = self.head(self.payloads.chunks_in.accepted());
         let write = |frame: &mut [u8]| signal.write(head.write(frame));
         let sent = network.send(route, head.length() + signal.length(), write);
         if sent && route.lane == Lane::Small {
             self.told();
-            (self.chunks_told, self.owed) = (self.chunks_in.accepted(), Owed::Nothing);
+            (self.chunks_told, self.owed) = (self.payloads.chunks_in.accepted(), Owed::Nothing);
         }
         common.counters.probes += u64::from(sent && matches!(signal, Signal::Probe { .. }));
         sent

@@ -110,7 +110,8 @@ type Pairs<B> = FxHashMap<MemberId, Box<Pair<B>>>;
 pub fn read_ahead<B: Buffer>(key: usize, pairs: &mut Pairs<B>, common: &mut Common<B>) {
     let &Unexpected { envelope: Envelope { peer, label, .. }, number, ahead, .. } =
         common.matcher.unexpected.get(key);
-    let has_begun = pairs.get(&peer).is_none_or(|pair| pair.transfers.contains_key(&number));
+    let has_begun =
+        pairs.get(&peer).is_none_or(|pair| pair.payloads.transfers.contains_key(&number));
     let is_miss = matches!(ahead, Ahead::Absent(_)) && !has_begun;
     let count = if is_miss { AFTER_A_MISS } else { AFTER_A_HIT };
     let mut fetch_along = |kind: Kind, pick: Pick, common: &mut Common<B>| {
@@ -144,7 +145,8 @@ fn fetch<B: Buffer>(
     let &Absent { envelope: Envelope { peer, label, length }, message } = ahead.absent.get(key);
     let message = common.matcher.unexpected.get_mut(message);
     // Its sender may have gone, or have got credit for it.
-    let pair = pairs.get_mut(&peer).filter(|pair| !pair.transfers.contains_key(&message.number));
+    let pair =
+        pairs.get_mut(&peer).filter(|pair| !pair.payloads.transfers.contains_key(&message.number));
     if pair.is_some() && !ahead.reserve(kind.pattern(peer, label), cost(length)) {
         return None;
     }
@@ -160,7 +162,7 @@ fn fetch<B: Buffer>(
 impl<B: Buffer> Pair<B> {
     /// The sender's side. Unlike a pull, it does not say that a receive has matched the message.
     pub fn on_fetch(&mut self, message: u64, common: &mut Common<B>) {
-        if self.outbound.get(&message).is_some_and(|outbound| !outbound.is_cancelling) {
+        if self.payloads.outbound.get(&message).is_some_and(|outbound| !outbound.is_cancelling) {
             self.push_payload(message);
             self.make_ready(common);
         }

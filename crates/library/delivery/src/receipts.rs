@@ -5,6 +5,7 @@
 //! sender remembers each envelope until it has one. Any other job ends or rolls back at a death, and
 //! pays nothing for this.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,9 +21,11 @@ use crate::planted::{Bug, planted};
 const RECEIPT_MESSAGES: u32 = 64;
 const RECEIPT_AGE: Duration = Duration::from_secs(1);
 
-/// The receipt that a receiver is filling in.
 #[derive(Clone, Default)]
 pub struct Receipts {
+    /// The messages that the peer has not given a receipt for.
+    pub awaited: BTreeMap<u64, Envelope>,
+    /// The receipt that this rank is filling in.
     ranges: Vec<Range<u64>>,
     messages: u32,
     /// The first tick at which it was not empty.
@@ -35,32 +38,33 @@ impl<B: Buffer> Pair<B> {
     pub fn expect_receipt(&mut self, envelope: Envelope, mode: Mode, common: &Common<B>) {
         // A synchronous send completes only once it is matched, and a collective call fails by itself.
         if common.settings.elastic && matches!(mode, Mode::Standard | Mode::Untimed) {
-            self.unreceipted.insert(self.records.channel.unconfirmed().end, envelope);
+            self.receipts.awaited.insert(self.records.channel.unconfirmed().end, envelope);
         }
     }
 
     /// A leaver's synchronous sends are about to complete with no receive.
     pub fn expect_receipts_of_unmatched(&mut self, common: &Common<B>) {
         let unmatched =
-            self.outbound.iter().filter(|(_, it)| it.unmatched && common.settings.elastic);
-        self.unreceipted.extend(unmatched.map(|(&message, it)| (message, it.envelope)));
+            self.payloads.outbound.iter().filter(|(_, it)| it.unmatched && common.settings.elastic);
+        self.receipts.awaited.extend(unmatched.map(|(&message, it)| (message, it.envelope)));
     }
 
     pub fn on_receipt(&mut self, ranges: &[u8]) {
         for range in read_ranges(ranges).filter(|range| !range.is_empty()) {
-            self.unreceipted.extract_if(range, |_, _| true).for_each(drop);
+            self.receipts.awaited.extract_if(range, |_, _| true).for_each(drop);
         }
     }
 
     /// The peer has died. Sends that are still open fail by themselves.
     pub fn report_unreceipted(&mut self, common: &mut Common<B>) {
         for waiting in &self.waiting {
-            self.unreceipted.remove(&waiting.number);
+            self.receipts.awaited.remove(&waiting.number);
         }
-        let is_open = |message| self.outbound.get(&message).is_some_and(|sent| sent.is_open());
-        let completed = self.unreceipted.iter().filter(|&(&message, _)| !is_open(message));
+        let is_open =
+            |message| self.payloads.outbound.get(&message).is_some_and(|sent| sent.is_open());
+        let completed = self.receipts.awaited.iter().filter(|&(&message, _)| !is_open(message));
         // Its payload was on the way back.
-        let returning = self.returning.iter().map(|(returned, length)| Envelope {
+        let returning = self.payloads.returning.iter().map(|(returned, length)| Envelope {
             peer: self.peer,
             label: returned.label,
             length: *length as usize,
@@ -100,7 +104,8 @@ impl<B: Buffer> Pair<B> {
     }
 
     pub fn send_receipt(&mut self, common: &mut Common<B>) {
-        let Receipts { ranges, .. } = std::mem::take(&mut self.receipts);
+        let ranges = std::mem::take(&mut self.receipts.ranges);
+        (self.receipts.messages, self.receipts.since) = (0, None);
         // A peer that has sealed may exit without confirming anything more.
         if !ranges.is_empty() && !common.closed.contains_key(&self.peer) {
             let mut bytes = vec![0; RANGE_BYTES * ranges.len()];

@@ -105,11 +105,11 @@ impl<B: Buffer> Pair<B> {
             Signal::Confirm => return,
             Signal::Sealed => self.take_back_unaccepted(common),
             Signal::Probe { lane: Lane::Bulk, round, before } => {
-                self.chunks_in.on_probe(round, before)
+                self.payloads.chunks_in.on_probe(round, before)
             }
             Signal::Probe { round, before, .. } => self.records_in.on_probe(round, before),
             Signal::Status { lane: Lane::Bulk, round, missing } => {
-                self.chunks.on_status(round, missing, &mut common.probe_budget)
+                self.payloads.chunks.on_status(round, missing, &mut common.probe_budget)
             }
             Signal::Status { round, missing, .. } => {
                 self.records.channel.on_status(round, missing, &mut common.probe_budget)
@@ -226,24 +226,25 @@ impl<B: Buffer> Pair<B> {
         receive: Matched<B>,
         common: &mut Common<B>,
     ) -> Option<Completion<B>> {
-        let started = self.transfers.contains_key(&message);
+        let started = self.payloads.transfers.contains_key(&message);
         if let (Payload::Lent(loan), false) = (payload, started) {
-            self.loans.push((message, loan));
+            self.payloads.loans.push((message, loan));
             self.make_ready(common);
         } else if synchronous || payload != Payload::Pushed && !started {
             self.records.push(Record::Pull { message }, true);
             self.make_ready(common);
         }
-        self.transfers.entry(message).or_default().receive = Some(receive);
+        self.payloads.transfers.entry(message).or_default().receive = Some(receive);
         self.finish_transfer(message, common)
     }
 
     /// Reads lent payloads straight into their receives, and pulls those that cannot be read.
     pub fn collect_loans(&mut self, common: &mut Common<B>, network: &mut impl Network) {
-        let mut loans = std::mem::take(&mut self.loans);
+        let mut loans = std::mem::take(&mut self.payloads.loans);
         for (message, loan) in loans.drain(..) {
             // A leaver pushes even what it has lent.
-            let untouched = self.transfers.get_mut(&message).filter(|known| known.received == 0);
+            let untouched =
+                self.payloads.transfers.get_mut(&message).filter(|known| known.received == 0);
             let collected =
                 untouched.and_then(|known| known.receive.as_mut()).is_some_and(|receive| {
                     let bytes = receive.envelope.length.min(receive.buffer.length());
@@ -251,7 +252,8 @@ impl<B: Buffer> Pair<B> {
                     into.is_some_and(|into| network.collect(self.peer, loan, &mut into[..bytes]))
                 });
             if collected {
-                let receive = self.transfers.remove(&message).and_then(|known| known.receive);
+                let receive =
+                    self.payloads.transfers.remove(&message).and_then(|known| known.receive);
                 common.completions.extend(receive.map(|receive| receive.finish(&[])));
                 self.note_received(message, common);
             }
@@ -260,7 +262,7 @@ impl<B: Buffer> Pair<B> {
             self.records.push(answer, !collected);
             self.transmit_records(common, network);
         }
-        self.loans = loans;
+        self.payloads.loans = loans;
     }
 
     pub fn finish_transfer(
@@ -268,9 +270,9 @@ impl<B: Buffer> Pair<B> {
         message: u64,
         common: &mut Common<B>,
     ) -> Option<Completion<B>> {
-        let known = self.transfers.get(&message).filter(|known| known.complete);
+        let known = self.payloads.transfers.get(&message).filter(|known| known.complete);
         known.filter(|known| known.receive.is_some() || known.cancelled)?;
-        let transfer = self.transfers.remove(&message)?;
+        let transfer = self.payloads.transfers.remove(&message)?;
         if transfer.charged {
             let untold = if self.far { common.tell_units } else { common.base_units / 4 };
             self.free_and_tell_after(cost(transfer.received), untold, common);
@@ -291,13 +293,15 @@ impl<B: Buffer> Pair<B> {
             return Some(());
         }
         let window_bytes = common.limits.window_far_bytes;
-        let arrival =
-            self.chunks_in.classify(low, (window_bytes / common.limits.chunk_bytes) as u64);
+        let arrival = self
+            .payloads
+            .chunks_in
+            .classify(low, (window_bytes / common.limits.chunk_bytes) as u64);
         if let Arrival::Repeat = arrival {
             common.counters.repeats += 1;
             return Some(());
         }
-        let transfer = self.transfers.entry(piece.message).or_default();
+        let transfer = self.payloads.transfers.entry(piece.message).or_default();
         let (offset, length) = (piece.offset as usize, piece.length as usize);
         match &mut transfer.receive {
             Some(receive) if transfer.heap.is_empty() => receive.write(offset, bytes),
@@ -319,11 +323,11 @@ impl<B: Buffer> Pair<B> {
         transfer.received += bytes.len();
         (transfer.complete, transfer.charged) = (transfer.received == length, piece.charged);
         match arrival {
-            Arrival::Early(number) => self.chunks_in.keep(number, ()),
-            _ => _ = self.chunks_in.accept(),
+            Arrival::Early(number) => self.payloads.chunks_in.keep(number, ()),
+            _ => _ = self.payloads.chunks_in.accept(),
         }
-        while self.chunks_in.pop_early().is_some() {
-            self.chunks_in.accept();
+        while self.payloads.chunks_in.pop_early().is_some() {
+            self.payloads.chunks_in.accept();
             self.owe(Owed::Urgently, common);
         }
         let completion = self.finish_transfer(piece.message, common);

@@ -109,7 +109,7 @@ impl<B: Buffer> Pair<B> {
 
     /// Gives up an unconfirmed message, and the credit that it had spent.
     pub fn bury(&mut self, message: u64, spent: u64) {
-        self.unreceipted.remove(&message);
+        self.receipts.awaited.remove(&message);
         self.records.bury(message, spent as u32);
     }
 
@@ -204,10 +204,10 @@ impl<B: Buffer> Pair<B> {
             is_cancelling: false,
             arrived: false,
         };
-        self.outbound.insert(number, outbound);
+        self.payloads.outbound.insert(number, outbound);
         match payload {
             Payload::Pushed => self.push_payload(number),
-            Payload::Short if small => self.short.push_back(number),
+            Payload::Short if small => self.payloads.short.push_back(number),
             Payload::Short | Payload::Held | Payload::Lent(_) => {}
         }
         complete
@@ -221,23 +221,23 @@ impl<B: Buffer> Pair<B> {
         if payload == Payload::Pushed {
             return is_far_step || length <= limits.unasked_near_bytes.max(WHOLE_BYTES_MAX);
         }
-        let has_room = self.copies < limits.copies_a_pair
+        let has_room = self.payloads.copies < limits.copies_a_pair
             && common.copies_bytes + length <= limits.copies_bytes;
         has_room && (is_far_step || length <= WHOLE_BYTES_MAX)
     }
 
     fn count_copy(&mut self, copy: Vec<u8>, common: &mut Common<B>) -> Source<B> {
-        self.copies += 1;
+        self.payloads.copies += 1;
         common.copies_bytes += copy.len();
         Source::Copy(copy)
     }
 
     /// Starts a payload on its way, unless it has gone already.
     pub fn push_payload(&mut self, message: u64) {
-        if let Some(outbound) = self.outbound.get_mut(&message)
+        if let Some(outbound) = self.payloads.outbound.get_mut(&message)
             && !std::mem::replace(&mut outbound.pushed, true)
         {
-            self.pushing.push_back(message);
+            self.payloads.pushing.push_back(message);
         }
     }
 
@@ -252,7 +252,7 @@ impl<B: Buffer> Pair<B> {
                 self.waiting.pop_front_if(|waiting| waiting.number == number)
             {
                 common.complete(send.token, send.buffer, Ok(envelope));
-            } else if !self.outbound.is_empty() {
+            } else if !self.payloads.outbound.is_empty() {
                 self.settle(number, common);
             }
         }
@@ -260,16 +260,19 @@ impl<B: Buffer> Pair<B> {
             self.make_ready(common);
         }
         self.allowance.on_credit(head.credit);
-        if !self.short.is_empty() {
+        if !self.payloads.short.is_empty() {
             self.push_short(common);
         }
     }
 
     /// Spends new credit on the oldest payloads that lacked it.
     fn push_short(&mut self, common: &mut Common<B>) {
-        while let Some(&message) = self.short.front() {
-            if let Some(outbound) =
-                self.outbound.get_mut(&message).filter(|held| !held.pushed && !held.is_cancelling)
+        while let Some(&message) = self.payloads.short.front() {
+            if let Some(outbound) = self
+                .payloads
+                .outbound
+                .get_mut(&message)
+                .filter(|held| !held.pushed && !held.is_cancelling)
             {
                 if !self.allowance.spend(cost(outbound.envelope.length), common.base_units) {
                     break;
@@ -278,29 +281,31 @@ impl<B: Buffer> Pair<B> {
                 self.push_payload(message);
                 self.make_ready(common);
             }
-            self.short.pop_front();
+            self.payloads.short.pop_front();
         }
         // Payloads that were pulled from behind a stuck one must not pile up here.
-        if self.short.len() > 2 * self.outbound.len() + 64 {
-            self.short.retain(|message| self.outbound.contains_key(message));
+        if self.payloads.short.len() > 2 * self.payloads.outbound.len() + 64 {
+            self.payloads.short.retain(|message| self.payloads.outbound.contains_key(message));
         }
     }
 
     pub fn on_chunks_confirmed(&mut self, low: u32, common: &mut Common<B>) {
-        while let Some((_, chunk)) = self.chunks.pop_confirmed(low) {
-            if let Some(outbound) = self.outbound.get_mut(&chunk.message).filter(|_| chunk.last) {
+        while let Some((_, chunk)) = self.payloads.chunks.pop_confirmed(low) {
+            if let Some(outbound) =
+                self.payloads.outbound.get_mut(&chunk.message).filter(|_| chunk.last)
+            {
                 outbound.arrived = true;
                 self.settle(chunk.message, common);
             }
             // The window can narrow, so even a chunk that has been cut may be waiting for this room.
-            if !self.pushing.is_empty() || self.chunks.has_unsent() {
+            if !self.payloads.pushing.is_empty() || self.payloads.chunks.has_unsent() {
                 self.make_ready(common);
             }
         }
     }
 
     pub fn on_pull(&mut self, message: u64, common: &mut Common<B>) {
-        let Some(outbound) = self.outbound.get_mut(&message) else { return };
+        let Some(outbound) = self.payloads.outbound.get_mut(&message) else { return };
         outbound.unmatched = false;
         self.push_payload(message);
         self.settle(message, common);
@@ -308,7 +313,7 @@ impl<B: Buffer> Pair<B> {
     }
 
     pub fn on_collected(&mut self, message: u64, common: &mut Common<B>) {
-        let Some(outbound) = self.outbound.get_mut(&message) else { return };
+        let Some(outbound) = self.payloads.outbound.get_mut(&message) else { return };
         outbound.unmatched = false;
         // If a seal has started its chunks, they still need the buffer.
         outbound.arrived |= !std::mem::replace(&mut outbound.pushed, true);
@@ -318,7 +323,11 @@ impl<B: Buffer> Pair<B> {
     /// Ends an announced message once the receiver has its envelope and all of its payload.
     pub fn settle(&mut self, message: u64, common: &mut Common<B>) {
         if message < self.records.channel.unconfirmed().start
-            && self.outbound.get(&message).is_some_and(|sent| sent.arrived && !sent.unmatched)
+            && self
+                .payloads
+                .outbound
+                .get(&message)
+                .is_some_and(|sent| sent.arrived && !sent.unmatched)
             && let Some((envelope, Source::Open(send))) = self.take_outbound(message, common)
         {
             common.complete(send.token, send.buffer, Ok(envelope));
@@ -330,9 +339,9 @@ impl<B: Buffer> Pair<B> {
         message: u64,
         common: &mut Common<B>,
     ) -> Option<(Envelope, Source<B>)> {
-        let Outbound { envelope, source, .. } = self.outbound.remove(&message)?;
+        let Outbound { envelope, source, .. } = self.payloads.outbound.remove(&message)?;
         if let Source::Copy(copy) = &source {
-            self.copies -= 1;
+            self.payloads.copies -= 1;
             common.copies_bytes -= copy.len();
         }
         Some((envelope, source))
@@ -340,27 +349,28 @@ impl<B: Buffer> Pair<B> {
 
     /// Whether no frame of an announced message has been sent.
     pub fn has_not_left(&self, message: u64) -> bool {
-        let queued = self.pushing.iter().position(|&queued| queued == message);
-        let untouched = self.outbound.get(&message).is_some_and(|outbound| !outbound.pushed)
-            || queued.is_some_and(|at| at > 0 || self.pushed_bytes == 0);
+        let queued = self.payloads.pushing.iter().position(|&queued| queued == message);
+        let untouched =
+            self.payloads.outbound.get(&message).is_some_and(|outbound| !outbound.pushed)
+                || queued.is_some_and(|at| at > 0 || self.payloads.pushed_bytes == 0);
         untouched && !self.records.channel.was_sent(message)
     }
 
     /// Frees the buffer of an announced message. If any of it may have arrived, the receiver may be
     /// waiting for the rest, so a copy goes on in its place.
     pub fn abandon(&mut self, message: u64, common: &mut Common<B>) -> Option<Open<B>> {
-        self.outbound.get(&message).filter(|outbound| outbound.is_open())?;
+        self.payloads.outbound.get(&message).filter(|outbound| outbound.is_open())?;
         let has_not_left = self.has_not_left(message);
-        let mut outbound = self.outbound.remove(&message)?;
+        let mut outbound = self.payloads.outbound.remove(&message)?;
         let send = outbound.source.into_open()?;
-        self.unreceipted.remove(&message);
+        self.receipts.awaited.remove(&message);
         if has_not_left {
-            self.pushing.retain(|&queued| queued != message);
+            self.payloads.pushing.retain(|&queued| queued != message);
             let spent = if outbound.charged { cost(outbound.envelope.length) } else { 0 };
             self.bury(message, spent);
         } else {
             outbound.source = self.count_copy(copy_of(&send.buffer), common);
-            self.outbound.insert(message, outbound);
+            self.payloads.outbound.insert(message, outbound);
         }
         Some(send)
     }

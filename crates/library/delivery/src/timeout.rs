@@ -39,7 +39,7 @@ impl Clock {
 impl<B: Buffer> Pair<B> {
     /// Whether the pair has an open send that might time out.
     pub fn is_timed(&self, common: &Common<B>) -> bool {
-        let has_sends = !self.waiting.is_empty() || !self.outbound.is_empty();
+        let has_sends = !self.waiting.is_empty() || !self.payloads.outbound.is_empty();
         has_sends && self.may_be_far && common.settings.send_timeout.is_some()
     }
 
@@ -47,7 +47,7 @@ impl<B: Buffer> Pair<B> {
         // The newest come first, since a request is usually freed as soon as it is made.
         let small = self.waiting.iter_mut().rev().map(|waiting| &mut waiting.send);
         let announced =
-            self.outbound.values_mut().rev().filter_map(|sent| match &mut sent.source {
+            self.payloads.outbound.values_mut().rev().filter_map(|sent| match &mut sent.source {
                 Source::Open(send) => Some(send),
                 Source::Copy(_) => None,
             });
@@ -88,7 +88,7 @@ impl<B: Buffer> Pair<B> {
         }
         let mut running = !self.waiting.is_empty();
         let mut late = Vec::new();
-        for (&message, outbound) in &mut self.outbound {
+        for (&message, outbound) in &mut self.payloads.outbound {
             if let Source::Open(send) = &mut outbound.source {
                 running = true;
                 late.extend((send.clock.has_passed(now, timeout) && unheard).then_some(message));

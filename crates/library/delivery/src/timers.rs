@@ -42,14 +42,17 @@ impl<B: Buffer> Pair<B> {
 
     /// Runs the pair's timers, and returns whether it needs another tick.
     pub fn tick(&mut self, now: Duration, common: &mut Common<B>) -> bool {
+        if cfg!(debug_assertions) {
+            self.assert_invariants(common);
+        }
         if !planted(Bug::NeverProbe) {
             let usual = if self.far { PROBE_AFTER_FAR } else { PROBE_AFTER_NEAR };
             let lazy =
                 if self.is_lazy { LAZINESS + TICK * TICKS_A_RARE_VISIT } else { Duration::ZERO };
             self.records.channel.tick(now, usual + lazy, &mut common.probe_budget);
-            self.chunks.tick(now, usual, &mut common.probe_budget);
+            self.payloads.chunks.tick(now, usual, &mut common.probe_budget);
         }
-        let has_gaps = self.records_in.tick() | self.chunks_in.tick();
+        let has_gaps = self.records_in.tick() | self.payloads.chunks_in.tick();
         let is_timing = self.time_out(now, common) | self.tick_receipts(now, common);
         let is_untold = !self.has_told_all();
         if is_untold && self.must_confirm(now, common) {
@@ -68,7 +71,7 @@ impl<B: Buffer> Pair<B> {
         if !is_unsettled {
             self.silent_since = None;
             self.records.shrink();
-            self.chunks.shrink();
+            self.payloads.chunks.shrink();
             self.waiting.shrink_to(4);
         }
         is_unsettled
@@ -81,15 +84,15 @@ impl<B: Buffer> Pair<B> {
     }
 
     fn has_signal_due(&self) -> bool {
-        let has_probe = self.records.channel.probe().or(self.chunks.probe()).is_some();
-        let has_status = self.records_in.owes_status() || self.chunks_in.owes_status();
+        let has_probe = self.records.channel.probe().or(self.payloads.chunks.probe()).is_some();
+        let has_status = self.records_in.owes_status() || self.payloads.chunks_in.owes_status();
         self.owed != Owed::Nothing || has_probe || has_status
     }
 
     /// The way to the peer has changed.
     pub fn suspect(&mut self, now: Duration, common: &mut Common<B>) {
         self.records.channel.suspect(now);
-        self.chunks.suspect(now);
+        self.payloads.chunks.suspect(now);
         if !self.is_flushed() || self.owed != Owed::Nothing || !self.has_told_all() {
             self.make_ready(common);
         }

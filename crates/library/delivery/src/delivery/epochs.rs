@@ -97,7 +97,7 @@ impl<B: Buffer> Delivery<B> {
             if frozen {
                 // A frozen rank has accepted nothing for a while, so asking would only cost a round trip.
                 pair.records.channel.rewind();
-                pair.chunks.rewind();
+                pair.payloads.chunks.rewind();
                 pair.suspect(now, &mut self.common);
             }
         }
