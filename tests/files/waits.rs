@@ -1,11 +1,9 @@
-//! File calls that must not wait for home. The link is so long that each wait shows, even on a busy machine.
+//! File calls that must not wait for home. The mount counts those that do, so a busy machine adds little.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
 use causeway_harness::{Lab, compile};
-
-const ROUND_TRIP_SECONDS: f64 = 0.15;
 
 fn lab_with_program() -> Lab {
     let lab = Lab::up("--domain home:1 --domain east:2 --rtt-ms 150 --private-files .");
@@ -18,8 +16,8 @@ fn lab_with_program() -> Lab {
 fn waits_seldom(lab: &Lab, case: &str) {
     let finished =
         lab.run(&format!("--snapshots off --on east:2 -n 2 ./waits {case}")).wait().succeeded();
-    let round_trips = finished.stdout.trim().parse::<f64>().unwrap() / ROUND_TRIP_SECONDS;
-    assert!(round_trips < 40.0, "it took {round_trips:.0} round trips");
+    let waits: u64 = finished.stdout.trim().parse().unwrap();
+    assert!(waits < 40, "it waited {waits} times");
 }
 
 #[test]
@@ -69,10 +67,17 @@ fn changes_from_outside_the_job_reach_a_rank_that_hears_nothing() {
     let lab = lab_with_program();
     let job = lab.run("--on east:1 -n 1 ./waits outsider");
     job.wait_for("ready");
-    let changed = Instant::now();
     lab.exec("home-login", "sh -c 'printf g 1<> forcing; touch STOP'").succeeded();
-    job.wait_for("seen");
-    // The promise is a second. The rest is for the news to come back, on a busy machine.
-    assert!(changed.elapsed() < Duration::from_secs(4), "it took {:?}", changed.elapsed());
-    job.wait().succeeded();
+    let changed = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let said = job.wait().succeeded().stdout;
+    let missed = said.lines().find_map(|line| line.strip_prefix("seen after ")).unwrap();
+    let delay = missed.parse::<f64>().unwrap() - changed;
+    assert!(delay < 1.0, "a look that began {delay} s after the change missed it");
+}
+
+#[test]
+fn every_wait_for_home_is_counted() {
+    let lab = lab_with_program();
+    let finished = lab.run("--snapshots off --on east:2 -n 2 ./waits eager").wait().succeeded();
+    assert!(finished.stdout.trim().parse::<u64>().unwrap() >= 10, "{}", finished.stdout);
 }

@@ -1,4 +1,4 @@
-/* One habit of real models, by name. It checks all that it reads, and prints how many seconds it took. */
+/* One habit of real models, by name. It checks all that it reads, and prints how many of its calls and messages waited for home. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -6,16 +6,26 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
+#include <time.h>
 #include <unistd.h>
 
 #define REQUIRE(holds) \
     ((holds) ? 0 : (fprintf(stderr, "rank %d, line %d: %s (%m)\n", rank, __LINE__, #holds), MPI_Abort(MPI_COMM_WORLD, 1)))
 
-enum { COUNT = 200 };
+enum { COUNT = 200, CALM = 20 };
 
 static int rank, size;
-static double began;
 static MPI_Comm team = MPI_COMM_WORLD;
+
+static long waits_before;
+
+static long waits(void) {
+    char text[64] = "";
+    long calls, messages;
+    getxattr(".", "system.causeway.waits", text, sizeof text - 1);
+    return sscanf(text, "%ld %*f %ld", &calls, &messages) == 2 ? calls + messages : -1;
+}
 
 static void meet(void) { MPI_Barrier(team); }
 
@@ -57,24 +67,22 @@ static void records(void) {
     REQUIRE(ftruncate(file, 8) == 0 && lseek(file, 0, SEEK_END) == 8 && close(file) == 0);
 }
 
-/* Each step reads its forcing, also through a mapping, writes a line of its log, and exchanges messages. The clock
- * starts with the first run of steps that is quicker than the test's round trip. */
+/* Each step reads its forcing, also through a mapping, writes a line of its log, and exchanges messages. The count
+ * starts after the first run of steps in which nobody waits. */
 static void steps(void) {
     char name[32], byte;
     sprintf(name, "log.%d", rank);
     int log = open(name, O_WRONLY | O_CREAT | O_APPEND, 0644), forcing = open("forcing", O_RDWR);
     volatile char *table = mmap(NULL, 1, PROT_READ, MAP_SHARED, open("table", O_RDONLY), 0);
-    for (int quick = 0, step = 0; quick < COUNT; step++) {
-        double before = MPI_Wtime();
-        REQUIRE(step < 10 * COUNT && pread(forcing, &byte, 1, step) == 1 && byte == 'f' && *table == 't');
+    for (int calm = 0, slow = 0, step = 0; calm < CALM + COUNT; step++) {
+        long before = waits();
+        REQUIRE(pread(forcing, &byte, 1, step) == 1 && byte == 'f' && *table == 't');
         REQUIRE(write(log, "step\n", 5) == 5);
-        int is_slow = MPI_Wtime() - before > 0.1;
         meet();
-        is_slow |= MPI_Wtime() - before > 0.1;
-        MPI_Allreduce(MPI_IN_PLACE, &is_slow, 1, MPI_INT, MPI_MAX, team);
-        if (is_slow && quick < COUNT / 2) quick = 0, began = MPI_Wtime();
-        else quick++;
-        REQUIRE(!is_slow || step < 60 || quick > 0);
+        int has_waited = waits() != before;
+        MPI_Allreduce(MPI_IN_PLACE, &has_waited, 1, MPI_INT, MPI_MAX, team);
+        if (has_waited && calm < CALM) calm = 0, waits_before = waits(), REQUIRE(++slow < 60);
+        else calm++;
     }
 }
 
@@ -92,29 +100,43 @@ static void onlooker(void) {
     meet();
 }
 
-/* The test changes the forcing and makes a stop file, from outside the job. Prints when each is seen. */
+/* The test changes the forcing and makes a stop file, from outside the job. Prints the time of day at
+ * which the last look began that missed one of them. */
 static void outsider(void) {
     int forcing = open("forcing", O_RDONLY), has_changed = 0, has_stopped = 0;
+    double missed = 0;
     for (int step = 0; !has_changed || !has_stopped; step++, usleep(5000)) {
         char byte;
         if (step == 200) puts("ready"), fflush(stdout);
+        struct timespec now;
+        clock_gettime(CLOCK_REALTIME, &now);
         REQUIRE(pread(forcing, &byte, 1, 0) == 1);
         has_changed = byte != 'f', has_stopped = access("STOP", F_OK) == 0;
+        if (!has_changed || !has_stopped) missed = now.tv_sec + now.tv_nsec / 1e9;
     }
-    puts("seen"), fflush(stdout);
+    printf("seen after %f\n", missed), fflush(stdout);
+}
+
+/* Five calls that must wait, and five messages. Rank 1 only listens. */
+static void eager(void) {
+    char name[32];
+    for (int turn = 0; turn < 5; turn++, meet()) {
+        sprintf(name, "folder-%d/file", turn);
+        if (rank == 0) REQUIRE(mkdir(strndupa(name, 8), 0755) == 0 && write(creat(name, 0644), "a", 1) == 1);
+    }
 }
 
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(onlooker),
-        CASE(outsider)};
+        CASE(outsider), CASE(eager)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
-    meet(), began = MPI_Wtime();
+    meet(), waits_before = waits();
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++)
         if (!strcmp(argv[1], cases[at].name)) cases[at].run();
-    if (rank == 0) printf("%f\n", MPI_Wtime() - began);
+    if (rank == 0) printf("%ld\n", waits_before < 0 ? -1 : waits() - waits_before);
     MPI_Finalize();
     return 0;
 }

@@ -5,6 +5,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use causeway_wire::MemberId;
 
@@ -41,6 +42,22 @@ struct Seat {
     /// The session of its processes, or zero.
     session: AtomicU32,
     heard: AtomicU64,
+    waits: AtomicU64,
+    waited_nanos: AtomicU64,
+}
+
+/// The file calls of one rank, since it came to this node, that its mount could not answer by itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Waits {
+    pub count: u64,
+    pub time: Duration,
+}
+
+impl Seat {
+    fn waits(&self) -> Waits {
+        let time = Duration::from_nanos(self.waited_nanos.load(SeqCst));
+        Waits { count: self.waits.load(SeqCst), time }
+    }
 }
 
 impl Fence {
@@ -102,10 +119,29 @@ impl Fence {
 
     /// That of the processes of a session, or else of the whole node.
     pub fn horizon(&self, session: Option<u32>) -> Horizon {
-        let Horizons { heard, doubted, seats, .. } = self.horizons();
-        let own = session.filter(|&session| session != 0);
-        let seat = own.and_then(|own| seats.iter().find(|seat| seat.session.load(SeqCst) == own));
+        let (Horizons { heard, doubted, .. }, seat) = (self.horizons(), self.seat_of(session));
         Horizon(seat.map_or(heard, |seat| &seat.heard).load(SeqCst).max(doubted.load(SeqCst)))
+    }
+
+    fn seat_of(&self, session: Option<u32>) -> Option<&Seat> {
+        let own = session.filter(|&session| session != 0)?;
+        self.horizons().seats.iter().find(|seat| seat.session.load(SeqCst) == own)
+    }
+
+    pub fn count_wait(&self, session: Option<u32>, time: Duration) {
+        if let Some(seat) = self.seat_of(session) {
+            seat.waits.fetch_add(1, SeqCst);
+            seat.waited_nanos.fetch_add(time.as_nanos() as u64, SeqCst);
+        }
+    }
+
+    pub fn waits_of_session(&self, session: Option<u32>) -> Option<Waits> {
+        self.seat_of(session).map(Seat::waits)
+    }
+
+    pub fn waits(&self, member: MemberId) -> Option<Waits> {
+        let is_own = |seat: &&Seat| seat.member.load(SeqCst) == member.0 + 1;
+        self.horizons().seats.iter().find(is_own).map(Seat::waits)
     }
 
     /// Whether home's answer to a question of that time holds all that this node can have been told of.
@@ -132,6 +168,8 @@ impl Fence {
             else {
                 continue;
             };
+            seat.waits.store(0, SeqCst);
+            seat.waited_nanos.store(0, SeqCst);
             // In this order, the seat has all that its rank acquired before it could find the seat.
             seat.member.store(member.0 + 1, SeqCst);
             seat.heard.fetch_max(heard.load(SeqCst), SeqCst);

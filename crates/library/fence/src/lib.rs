@@ -21,12 +21,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use causeway_wire::JobId;
-pub use horizons::Horizon;
 use horizons::Horizons;
+pub use horizons::{Horizon, Waits};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
 
-const PAGE_BYTES: usize = 4096;
+/// Two of the kernel's pages.
+const PAGE_BYTES: usize = 8192;
 const _: () = assert!(size_of::<Words>() <= PAGE_BYTES);
 
 /// A count of the node's changes to files.
@@ -43,6 +44,7 @@ struct Words {
     settled: AtomicU64,
     /// The highest mark that somebody waits for.
     wanted: AtomicU64,
+    holds: AtomicU64,
     failed: AtomicU32,
     has_mappings: AtomicU32,
     refreshes_asked: AtomicU32,
@@ -115,7 +117,15 @@ impl Fence {
     }
 
     pub fn settle(&self, mark: Mark) {
-        self.words().settled.fetch_max(mark.0, SeqCst);
+        let Words { settled, wanted, holds, .. } = self.words();
+        let before = settled.load(SeqCst);
+        holds.fetch_add((before < wanted.load(SeqCst).min(mark.0)).into(), SeqCst);
+        settled.fetch_max(mark.0, SeqCst);
+    }
+
+    /// How often something that was to leave the node has waited for its changes to be home.
+    pub fn holds(&self) -> u64 {
+        self.words().holds.load(SeqCst)
     }
 
     #[inline]

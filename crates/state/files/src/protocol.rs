@@ -271,6 +271,10 @@ pub enum Request {
 }
 
 impl Request {
+    pub fn written_bytes(&self) -> usize {
+        if let Request::Write { bytes, .. } = self { bytes.len() } else { 0 }
+    }
+
     pub fn is_deferred(&self) -> bool {
         matches!(self, Request::Deferred(_) | Request::Write { deferred: true, .. })
     }
@@ -447,9 +451,14 @@ impl Stat {
 
     /// Whether its last change is so old that another could not leave its times as they are. Ask at home.
     pub fn has_settled(&self) -> bool {
+        self.had_settled(now_since_1970())
+    }
+
+    /// As [`Self::has_settled`], at a time by home's clock.
+    pub fn had_settled(&self, then: Duration) -> bool {
         let whole_seconds = self.changed.subsec_nanos() == 0;
         let clock_step = Duration::from_millis(if whole_seconds { 2000 } else { 20 });
-        now_since_1970().saturating_sub(self.changed) > clock_step
+        then.saturating_sub(self.changed) > clock_step
     }
 
     /// What tells this file from every other that exists now.

@@ -13,6 +13,7 @@ mod open_file;
 mod outside;
 mod recalling;
 mod room;
+mod running;
 mod session;
 mod share;
 mod tree;
@@ -29,11 +30,11 @@ use causeway_wire::{NodeId, Role, Timeline};
 use rustix::fs::{Mode, OFlags};
 pub use share::{Marker, MountTable, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::{Semaphore, SetOnce, mpsc};
 
 use crate::blocks::{BLOCK_SERVICE, Counter};
 use crate::programs::Cargo;
-use crate::protocol::{Call, Delivery, Request, now_since_1970};
+use crate::protocol::{Call, Delivery, now_since_1970};
 use blobs::Blobs;
 use censuses::Censuses;
 use directories::Directories;
@@ -41,12 +42,14 @@ use leases::Leases;
 use links::Targets;
 use outside::Outside;
 use room::Rooms;
+use running::Runner;
 use session::Session;
 pub use tree::Scope;
 use tree::Tree;
 use undoing::Undo;
 
-const CALLS_AHEAD_MAX: usize = 2;
+/// What a session's writes may hold while they wait to run: two of the longest.
+const BYTES_AHEAD_MAX: u32 = 2 << 20;
 
 /// On the way to all relays. It fills 10 Gbit/s over a round trip of 200 ms.
 const BLOCK_BYTES_AT_ONCE: usize = 256 << 20;
@@ -193,37 +196,20 @@ impl Server {
             session
         };
         // The next calls arrive and are decoded while one runs.
-        let (arrived, mut calls) = mpsc::channel(CALLS_AHEAD_MAX);
+        let (arrived, calls) = mpsc::channel(running::CALLS_AHEAD_MAX);
+        let room = Arc::new(Semaphore::new(BYTES_AHEAD_MAX as usize));
         let receive = async move {
             while let Some(call) = reader.receive().await? {
-                let _ = arrived.send(call).await;
+                let bytes = call.request.written_bytes().min(BYTES_AHEAD_MAX as usize);
+                let place = room.clone().acquire_many_owned(bytes as u32).await;
+                let _ = arrived.send((call, place.map_err(io::Error::other)?)).await;
             }
             Ok(())
         };
-        let (leases, (replied, mut replies)) = (&self.home.leases, mpsc::channel(CALLS_AHEAD_MAX));
-        let run = async move {
-            while let Some(call) = calls.recv().await {
-                if !admitted() {
-                    return Err(io::ErrorKind::PermissionDenied.into());
-                }
-                if is_awaited(&call.request) {
-                    *self.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
-                }
-                let call = self.clear_way((node, id), &session, call).await?;
-                let (session, home) = (session.clone(), self.home.clone());
-                let number = call.number;
-                let answer = move || {
-                    let admission = home.undo.admit(timeline, id)?;
-                    Some(session.lock().unwrap().answer(&home, &admission, call))
-                };
-                let reply = match tokio::task::spawn_blocking(answer).await? {
-                    Some(reply) => reply,
-                    None => Some(self.home.undo.refuse(number).await),
-                };
-                let _ = replied.send(reply).await;
-            }
-            Ok(())
-        };
+        let (replied, mut replies) = mpsc::channel(running::CALLS_AHEAD_MAX);
+        let runner =
+            Runner { server: self.clone(), id: (node, id), timeline, session, calls, replied };
+        let (leases, run) = (&self.home.leases, runner.run(admitted));
         let bell = leases.bell((node, id));
         let deliver = async {
             let mut reply = None;
@@ -232,7 +218,7 @@ impl Server {
                 writer.send(&Delivery { recalled, reply, sent: now_since_1970() }).await?;
                 reply = tokio::select! {
                     reply = replies.recv() => match reply {
-                        Some(reply) => reply,
+                        Some(reply) => Some(reply),
                         None => return Ok(()),
                     },
                     () = bell.notified() => None,
@@ -261,20 +247,4 @@ impl Server {
             self.home.undo.retire(session);
         }
     }
-}
-
-/// Whether a rank waits for the answer, and this is the call that counts for that wait.
-fn is_awaited(request: &Request) -> bool {
-    let is_beside = matches!(
-        request,
-        Request::Close(_)
-            | Request::FlushAll
-            | Request::Flush { .. }
-            | Request::Look(_)
-            | Request::Verify { .. }
-            | Request::Lease { .. }
-            | Request::LeaseFamily { .. }
-            | Request::Return(_)
-    );
-    !is_beside && !request.is_deferred()
 }

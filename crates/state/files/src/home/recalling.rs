@@ -1,7 +1,7 @@
 //! Holds a call back, a mount's or a direct node's, until the leases in its way have been returned.
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use causeway_wire::NodeId;
@@ -24,24 +24,16 @@ impl Server {
     pub(super) async fn clear_way(
         &self,
         id: SessionId,
-        session: &Arc<Mutex<Session>>,
+        session: &Mutex<Session>,
         call: Call,
-    ) -> io::Result<Call> {
+        touches: Vec<Touch>,
+    ) -> Call {
         let leases = &self.home.leases;
-        if leases.is_empty() {
-            return Ok(call);
-        }
-        let (home, shared) = (self.home.clone(), session.clone());
-        let resolve = move || (shared.lock().unwrap().touches(&home, &call), call);
-        let (touches, call) = tokio::task::spawn_blocking(resolve).await?;
         let holders = leases.clash(&touches, Some(id));
-        if holders.is_empty() {
-            return Ok(call);
-        }
         let returned = self.recall(&touches, Some(id));
         if !call.request.is_deferred() {
             let is_clear = tokio::time::timeout(PATIENCE, returned).await.is_ok();
-            return Ok(if is_clear { call } else { Call { request: Request::Postponed, ..call } });
+            return if is_clear { call } else { Call { request: Request::Postponed, ..call } };
         }
         // The rank has gone on, so this call must keep its place among the session's.
         if leases.stall(id, &holders) {
@@ -50,7 +42,7 @@ impl Server {
         } else {
             session.lock().unwrap().unsettled.extend(&touches);
         }
-        Ok(call)
+        call
     }
 
     async fn recall(&self, touches: &[Touch], by: Option<SessionId>) {

@@ -9,6 +9,7 @@ use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::numbers::NUMBERS_ATTRIBUTE;
 use super::volume::Volume;
+use super::waits::WAITS_ATTRIBUTE;
 use crate::protocol::{Answer, Handle, Outcome, Request, Target, Time};
 
 impl Volume {
@@ -40,6 +41,7 @@ impl Volume {
     /// With no name, it lists the names. The caller has `room` for this many bytes.
     pub fn get_attribute(
         self: &Arc<Self>,
+        thread: u32,
         number: INodeNo,
         name: Option<&OsStr>,
         room: u32,
@@ -48,6 +50,10 @@ impl Volume {
         let text = name.and_then(OsStr::to_str).unwrap_or_default();
         if let Some(Ok(first)) = text.strip_prefix(NUMBERS_ATTRIBUTE).map(str::parse) {
             return self.list_numbers(first, room, then);
+        }
+        if text == WAITS_ATTRIBUTE {
+            let waits = self.describe_waits(thread).ok_or(libc::ENODATA);
+            return then(waits.map(|text| Answer::Bytes(text.into())));
         }
         // The kernel itself asks before it cuts or writes a file. No program has capabilities on this mount.
         if text == "security.capability" {

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
+use nix::unistd::{Pid, getsid};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
 
@@ -14,6 +15,13 @@ use crate::watchlist::Touch;
 
 /// Some of `/proc` waits for a process that is inside `exec`, which waits for our answer.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Each keeper, and so each rank, has a session of its own.
+pub fn session_of(thread: u32) -> Option<u32> {
+    // Zero, as a thread or as a session, stands for one outside this process's namespace.
+    let thread = Some(thread).filter(|&thread| thread != 0)?;
+    Some(getsid(Some(Pid::from_raw(thread as i32))).ok()?.as_raw() as u32)
+}
 
 /// Whether no process of this thread's rank holds the file with this inode number in a descriptor or
 /// a mapping. In doubt, one does.

@@ -21,6 +21,7 @@ impl Volume {
     /// Makes a call that gives a name to a file, and whose answer describes it.
     pub fn add_name(
         self: &Arc<Self>,
+        thread: u32,
         (parent, name): (INodeNo, &OsStr),
         reply: ReplyEntry,
         request: impl FnOnce(std::ffi::OsString) -> Request,
@@ -28,7 +29,9 @@ impl Volume {
         let path = self.child(parent, name);
         let request = request(path.clone().into());
         let is_node = matches!(request, Request::MakeNode { .. });
+        let stopwatch = self.stopwatch(thread);
         self.change_names(request, move |volume, outcome| {
+            stopwatch.stop();
             let made = stat_in(outcome);
             let special = made.ok().filter(|stat| is_node && stat.is_special());
             volume.state().own_specials.extend(special.map(|stat| INodeNo(stat.number())));
@@ -36,13 +39,19 @@ impl Volume {
         });
     }
 
-    pub fn link(self: &Arc<Self>, number: INodeNo, name: (INodeNo, &OsStr), reply: ReplyEntry) {
+    pub fn link(
+        self: &Arc<Self>,
+        thread: u32,
+        number: INodeNo,
+        name: (INodeNo, &OsStr),
+        reply: ReplyEntry,
+    ) {
         let mut state = self.state();
         let inode = state.inodes.get(number);
         let unnamed = inode.handles.first().copied().filter(|_| inode.is_unnamed);
         let from = inode.path.clone().into();
         drop(state);
-        self.add_name(name, reply, |to| match unnamed {
+        self.add_name(thread, name, reply, |to| match unnamed {
             Some(handle) => Request::LinkUnnamed { handle, to },
             None => Request::Link { from, to },
         });
@@ -60,14 +69,16 @@ impl Volume {
             return self.enter(parent, path, Ok((stat, None)), reply);
         }
         let volume = self.clone();
-        self.look_up(self.horizon(thread), parent, path.clone(), move |found| match found {
+        let own_path = path.clone();
+        let answer = move |found: Result<(Stat, _), _>| match found {
             Ok((stat, _)) if stat.is_special() => drop(volume.runtime.clone().spawn(async move {
                 let target = Target::Path(path.clone().into());
                 let admitted = volume.admit_to_special(thread, target, stat).await;
                 volume.enter(parent, path, admitted.and(found), reply)
             })),
             _ => volume.enter(parent, path, found, reply),
-        });
+        };
+        self.look_up(self.horizon(thread), parent, own_path, self.timed(thread, answer));
     }
 
     /// With a time, what was `found` is home's word and is kept.

@@ -4,39 +4,27 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::{
-    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, Generation, INodeNo,
-    InitFlags, IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags,
-    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
-    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request as Caller, RequestId,
-    SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags,
+    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
+    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request as Caller, RequestId, SecurityContext,
+    SetAttr, WriteFlags, XattrFlags,
 };
 
 use super::numbers::NUMBER_AT_HOME;
-use super::replies::{attr, attributes, conflict, data, done, errno, extended, space};
+use super::replies::{
+    attr, conflict, created, data, done, errno, extended, opened, space, written,
+};
 use super::volume::Volume;
 use super::writing::Closer;
-use crate::protocol::{Answer, Handle, Lock, NewMode, Outcome, Records, Request, Stat};
-
-/// The kernel's page cache stays out of it, so that the volume alone decides what is current.
-const OPENED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+use crate::protocol::{Answer, Handle, Lock, NewMode, Records, Request};
 
 pub struct Filesystem(pub Arc<Volume>);
 
 fn new_mode(asked: Mode, umask: Mode) -> NewMode {
     NewMode { asked: asked.bits().into(), umask: umask.bits().into() }
-}
-
-fn created(reply: ReplyCreate, made: Result<(Stat, Generation, Handle), i32>) {
-    match made {
-        Ok((stat, generation, Handle(handle))) => {
-            let handle = FileHandle(handle);
-            reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
-        }
-        Err(number) => reply.error(Errno::from_i32(number)),
-    }
 }
 
 fn lock_of(lock: LockType) -> Lock {
@@ -48,9 +36,9 @@ fn lock_of(lock: LockType) -> Lock {
 }
 
 impl Filesystem {
-    fn call(&self, request: Request, then: impl FnOnce(&Volume, Outcome) + Send + 'static) {
-        let volume = self.0.clone();
-        self.0.session.call(request, move |outcome| then(&volume, outcome));
+    /// What answers a request with `send`, and counts its caller's wait.
+    fn reply<R, T>(&self, caller: &Caller, reply: R, send: fn(R, T)) -> impl FnOnce(T) + use<R, T> {
+        self.0.timed(caller.pid(), move |answer| send(reply, answer))
     }
 }
 
@@ -77,12 +65,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getattr(&self, caller: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.describe(self.0.horizon(caller.pid()), ino, |outcome| attr(reply, outcome));
+        self.0.describe(self.0.horizon(caller.pid()), ino, self.reply(caller, reply, attr));
     }
 
     fn setattr(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
@@ -90,20 +78,32 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyAttr,
     ) {
         let handle = handle.map(|handle| Handle(handle.0));
-        self.0.alter(ino, handle, changes, |outcome| attr(reply, outcome));
+        self.0.alter(ino, handle, changes, self.reply(caller, reply, attr));
     }
 
-    fn getxattr(&self, _: &Caller, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        self.0.get_attribute(ino, Some(name), room, move |outcome| extended(reply, room, outcome));
+    fn getxattr(&self, caller: &Caller, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        self.0.get_attribute(
+            caller.pid(),
+            ino,
+            Some(name),
+            room,
+            self.reply(caller, (reply, room), extended),
+        );
     }
 
-    fn listxattr(&self, _: &Caller, ino: INodeNo, room: u32, reply: ReplyXattr) {
-        self.0.get_attribute(ino, None, room, move |outcome| extended(reply, room, outcome));
+    fn listxattr(&self, caller: &Caller, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        self.0.get_attribute(
+            caller.pid(),
+            ino,
+            None,
+            room,
+            self.reply(caller, (reply, room), extended),
+        );
     }
 
     fn setxattr(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         name: &OsStr,
         value: &[u8],
@@ -113,11 +113,11 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let flags = flags.bits() as u32;
-        self.0.set_attribute(ino, (name, Some(value)), flags, |outcome| done(reply, outcome));
+        self.0.set_attribute(ino, (name, Some(value)), flags, self.reply(caller, reply, done));
     }
 
-    fn removexattr(&self, _: &Caller, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.0.set_attribute(ino, (name, None), 0, |outcome| done(reply, outcome));
+    fn removexattr(&self, caller: &Caller, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.0.set_attribute(ino, (name, None), 0, self.reply(caller, reply, done));
     }
 
     fn access(&self, caller: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
@@ -125,7 +125,7 @@ impl fuser::Filesystem for Filesystem {
             return reply.ok();
         }
         let request = Request::Access { target: self.0.target(ino), mask: mask.bits() as u32 };
-        self.0.call_about(ino, request, |outcome| done(reply, outcome));
+        self.0.call_about(ino, request, self.reply(caller, reply, done));
     }
 
     /// Every other call ends once home answers, as a call to a disk does.
@@ -135,12 +135,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readlink(&self, caller: &Caller, ino: INodeNo, reply: ReplyData) {
-        self.0.read_link(self.0.horizon(caller.pid()), ino, |outcome| data(reply, outcome));
+        self.0.read_link(self.0.horizon(caller.pid()), ino, self.reply(caller, reply, data));
     }
 
     fn mkdir(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -150,12 +150,15 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEntry,
     ) {
         let mode = new_mode(mode, umask);
-        self.0.add_name((parent, name), reply, |path| Request::MakeDirectory { path, mode });
+        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::MakeDirectory {
+            path,
+            mode,
+        });
     }
 
     fn mknod(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         name: &OsStr,
         kind: FileType,
@@ -173,11 +176,15 @@ impl fuser::Filesystem for Filesystem {
             _ => return reply.error(Errno::EPERM),
         };
         let mode = new_mode(mode, umask);
-        self.0.add_name((parent, name), reply, |path| Request::MakeNode { path, kind, mode });
+        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::MakeNode {
+            path,
+            kind,
+            mode,
+        });
     }
 
-    fn unlink(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.0.unlink((parent, name), |outcome| done(reply, outcome));
+    fn unlink(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.0.unlink((parent, name), self.reply(caller, reply, done));
     }
 
     fn rmdir(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -192,7 +199,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn symlink(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         name: &OsStr,
         contents: &Path,
@@ -201,7 +208,10 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEntry,
     ) {
         let contents = contents.into();
-        self.0.add_name((parent, name), reply, |path| Request::Symlink { path, contents });
+        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::Symlink {
+            path,
+            contents,
+        });
     }
 
     fn rename(
@@ -220,18 +230,22 @@ impl fuser::Filesystem for Filesystem {
         }
         self.0.session.fence.share(self.0.horizon(caller.pid()));
         let names = ((parent, name), (new_parent, new_name));
-        self.0.rename(names, flags.bits(), |outcome| done(reply, outcome));
+        self.0.rename(names, flags.bits(), self.reply(caller, reply, done));
     }
 
-    fn link(&self, _: &Caller, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.0.link(ino, (parent, name), reply);
+    fn link(
+        &self,
+        caller: &Caller,
+        ino: INodeNo,
+        parent: INodeNo,
+        name: &OsStr,
+        reply: ReplyEntry,
+    ) {
+        self.0.link(caller.pid(), ino, (parent, name), reply);
     }
 
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.0.open(caller.pid(), ino, flags.0 as u32, |opened| match opened {
-            Ok(handle) => reply.opened(FileHandle(handle.0), OPENED),
-            Err(number) => reply.error(Errno::from_i32(number)),
-        });
+        self.0.open(caller.pid(), ino, flags.0 as u32, self.reply(caller, reply, opened));
     }
 
     fn create(
@@ -248,12 +262,18 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyCreate,
     ) {
         let (horizon, mode) = (self.0.horizon(caller.pid()), new_mode(mode, umask));
-        self.0.create(horizon, (parent, name), flags.0 as u32, mode, |made| created(reply, made));
+        self.0.create(
+            horizon,
+            (parent, name),
+            flags.0 as u32,
+            mode,
+            self.reply(caller, reply, created),
+        );
     }
 
     fn tmpfile(
         &self,
-        _: &Caller,
+        caller: &Caller,
         parent: INodeNo,
         mode: Mode,
         umask: Mode,
@@ -264,7 +284,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyCreate,
     ) {
         let mode = new_mode(mode, umask);
-        self.0.create_unnamed(parent, flags.0 as u32, mode, |made| created(reply, made));
+        self.0.create_unnamed(parent, flags.0 as u32, mode, self.reply(caller, reply, created));
     }
 
     fn read(
@@ -279,19 +299,19 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyData,
     ) {
         let (volume, thread, handle) = (self.0.clone(), caller.pid(), Handle(handle.0));
-        self.0.runtime.spawn(async move {
+        let reply = self.reply(caller, reply, data);
+        self.0.run(async move {
             // The kernel names an owner for a program's own reads, and none for its page cache's.
-            let outcome = match owner {
+            reply(match owner {
                 Some(_) => volume.read(volume.horizon(thread), ino, handle, offset, length).await,
                 None => volume.read_pages(thread, ino, handle, offset, length).await,
-            };
-            data(reply, outcome)
+            })
         });
     }
 
     fn write(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -303,16 +323,14 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let is_mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         let flags = (!is_mapped).then_some(flags.0);
-        self.0.take_write(ino, Handle(handle.0), (offset, bytes), flags, |written| match written {
-            Ok(length) => reply.written(length),
-            Err(number) => reply.error(Errno::from_i32(number)),
-        });
+        let answer = self.reply(caller, reply, written);
+        self.0.take_write(ino, Handle(handle.0), (offset, bytes), flags, answer);
     }
 
     /// Left to the C library, this would write a byte to each block, and could undo another rank's write.
     fn fallocate(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -322,9 +340,8 @@ impl fuser::Filesystem for Filesystem {
     ) {
         self.0.state().inodes.get(ino).change_blindly(&self.0.session.fence);
         let (handle, flags) = (Handle(handle.0), flags.bits() as u32);
-        self.call(Request::Allocate { handle, offset, length, flags }, |_, outcome| {
-            done(reply, outcome)
-        });
+        let request = Request::Allocate { handle, offset, length, flags };
+        self.0.session.call(request, self.reply(caller, reply, done));
     }
 
     fn flush(
@@ -355,13 +372,13 @@ impl fuser::Filesystem for Filesystem {
 
     fn fsync(
         &self,
-        _: &Caller,
+        caller: &Caller,
         _: INodeNo,
         handle: FileHandle,
         data_only: bool,
         reply: ReplyEmpty,
     ) {
-        self.0.sync(Handle(handle.0), data_only, |outcome| done(reply, outcome));
+        self.0.sync(Handle(handle.0), data_only, self.reply(caller, reply, done));
     }
 
     fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -405,11 +422,11 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let request = Request::Sync { target: self.0.target(ino), data_only };
-        self.call(request, |_, outcome| done(reply, outcome));
+        self.0.session.call(request, |outcome| done(reply, outcome));
     }
 
     fn statfs(&self, _: &Caller, ino: INodeNo, reply: ReplyStatfs) {
-        self.call(Request::Space(self.0.target(ino)), |_, outcome| space(reply, outcome));
+        self.0.session.call(Request::Space(self.0.target(ino)), |outcome| space(reply, outcome));
     }
 
     fn getlk(
@@ -425,7 +442,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (handle, records) = (Handle(handle.0), Records { owner: owner.0, bytes: start..=end });
         let request = Request::FindConflict { handle, lock: lock_of(lock), records };
-        self.call(request, |_, outcome| conflict(reply, outcome));
+        self.0.session.call(request, |outcome| conflict(reply, outcome));
     }
 
     fn setlk(

@@ -70,6 +70,8 @@ impl Volume {
         self.runtime.spawn(async move {
             let (holder, lease) = (volume.clone(), move |since| Lease { handle, kind, since });
             let take = move |since| holder.take_lease(number, lease(since));
+            // A file that is closed again soon is not worth home's trouble.
+            tokio::time::sleep(PENDING_DELAY).await;
             let is_open = || volume.state().files.contains_key(&handle);
             let lease =
                 volume.negotiate(Request::Lease { handle, kind }, is_open, take).await.map(lease);
@@ -91,9 +93,8 @@ impl Volume {
         take: impl FnOnce(Stamp) + Clone + Send + 'static,
     ) -> Option<Stamp> {
         loop {
-            // A file that is closed again soon is not worth home's trouble.
-            tokio::time::sleep(PENDING_DELAY).await;
             is_wanted().then_some(())?;
+            let next = tokio::time::sleep(PENDING_DELAY);
             let (take, since) = (take.clone(), self.asking().stamp);
             let (answered, answer) = tokio::sync::oneshot::channel();
             self.session.call(request.clone(), move |outcome| {
@@ -101,7 +102,7 @@ impl Volume {
             });
             match answer.await.ok()? {
                 Ok(()) => return Some(since),
-                Err(libc::EINPROGRESS) => {}
+                Err(libc::EINPROGRESS) => next.await,
                 Err(_) => break,
             }
         }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use causeway_fence::Horizon;
 use fuser::INodeNo;
-use nix::unistd::{Pid, getsid};
 
+use super::caller::session_of;
 use super::extents::Extents;
 use super::knowledge::{Asked, Knowledge};
 use super::names::Finding;
@@ -19,8 +19,10 @@ use crate::protocol::{Answer, BlobId, Outcome, Request, Stat, Target};
 const NEWS_AGE_MAX: Duration = Duration::from_secs(10);
 
 /// How many kept files one round trip checks: at first, and at most. Home has to read each.
-pub const VERIFIED_FILES_FIRST: usize = 64;
+pub const LOOKUPS_SAVED_FIRST: usize = 64 / VERIFIED_FILES_GROWTH;
 const VERIFIED_FILES_MAX: usize = 1024;
+/// Checking a small file costs home a thousandth of the round trip that it may save.
+const VERIFIED_FILES_GROWTH: usize = 8;
 const VERIFIED_BATCH_BYTES_MAX: u64 = 32 << 20;
 
 impl Volume {
@@ -61,6 +63,19 @@ impl Volume {
         }
         drop(state);
         self.ask_for_name(parent, path, then);
+    }
+
+    /// Asks which names are free, along with a path that is about to be.
+    pub fn ask_for_census(
+        self: &Arc<Self>,
+        parent: INodeNo,
+        path: PathBuf,
+    ) -> impl Future<Output = ()> + use<> {
+        let name = path.file_name().expect("it is in a directory");
+        self.state().inodes.get(parent).names.expect(name, None);
+        let (answered, answer) = tokio::sync::oneshot::channel();
+        self.ask_for_name(parent, path, |_| _ = answered.send(()));
+        async { answer.await.unwrap_or_default() }
     }
 
     fn ask_for_name(
@@ -109,8 +124,9 @@ impl Volume {
 
     /// Has home check this file's kept contents, and those of the files that were kept after it.
     fn verify_from(self: &Arc<Self>, state: &mut State, first: INodeNo, asked: Asked) {
-        // As with reading ahead, a batch is twice what the last one turned out to save.
-        let count = (2 * std::mem::take(&mut state.lookups_saved)).clamp(2, VERIFIED_FILES_MAX);
+        // As with reading ahead, a batch grows with what the last one turned out to save.
+        let count = (VERIFIED_FILES_GROWTH * std::mem::take(&mut state.lookups_saved))
+            .clamp(2, VERIFIED_FILES_MAX);
         let numbers: Vec<_> = state.inodes.kept_from(first).take(count).collect();
         let mut bytes = 0;
         for number in numbers {
@@ -254,11 +270,9 @@ impl Volume {
         });
     }
 
-    /// What this thread can have been told of. Each keeper, and so each rank, has a session of its own.
+    /// What this thread can have been told of.
     pub fn horizon(&self, thread: u32) -> Horizon {
-        // Zero, as a thread or as a session, stands for one outside this process's namespace.
-        let session = (thread != 0).then(|| getsid(Some(Pid::from_raw(thread as i32))).ok());
-        self.session.fence.horizon(session.flatten().map(|session| session.as_raw() as u32))
+        self.session.fence.horizon(session_of(thread))
     }
 
     pub fn child(&self, parent: INodeNo, name: &OsStr) -> PathBuf {

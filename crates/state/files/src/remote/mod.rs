@@ -29,6 +29,7 @@ mod settling;
 mod special;
 mod view;
 mod volume;
+mod waits;
 mod writing;
 
 use std::io;

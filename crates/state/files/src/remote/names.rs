@@ -84,6 +84,15 @@ impl Names {
         self.is_renewing = false;
     }
 
+    /// Notes which file probably has a name now. That is never given as an answer.
+    pub fn expect(&mut self, name: &OsStr, file: Option<INodeNo>) {
+        let never = Asked { stamp: Stamp::default(), time: std::time::Instant::now() };
+        match file {
+            Some(_) => drop(self.entries.insert(name.into(), (file, never))),
+            None => drop(self.entries.remove(name)),
+        }
+    }
+
     pub fn note_absence(&mut self, name: &OsStr, absence: Absence, asked: Asked, fence: &Fence) {
         self.set(name, None, asked, fence);
         self.writable_device = absence.writable_device;

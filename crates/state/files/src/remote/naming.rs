@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use causeway_fence::{Horizon, Stamp};
 use fuser::{Generation, INodeNo};
+use tokio::sync::oneshot;
 
 use super::knowledge::Knowledge;
 use super::names::Finding;
@@ -27,9 +28,22 @@ impl Volume {
         then: impl FnOnce(&Volume, Outcome) + Send + 'static,
     ) {
         let volume = self.clone();
-        self.session.call(request, move |outcome| {
-            volume.session.fence.doubt();
-            then(&volume, outcome);
+        self.call_as_news(request, |_| true, move |outcome| then(&volume, outcome));
+    }
+
+    /// If the answer `is_news`, it puts in doubt all that was asked before the call. What is asked behind it stays good.
+    fn call_as_news(
+        self: &Arc<Self>,
+        request: Request,
+        is_news: impl FnOnce(&Outcome) -> bool + Send + 'static,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let fence = self.session.fence.clone();
+        self.session.call_stamped(request, move |queued, outcome| {
+            if is_news(&outcome) {
+                fence.doubt_before(queued);
+            }
+            then(outcome);
         });
     }
 
@@ -135,9 +149,15 @@ impl Volume {
             self.set_name(&mut state, name, None);
             return then(Ok(Answer::Done));
         }
-        let (parent, name) = (name.0, name.1.to_owned());
+        let known = self.settled_version(&mut state, name);
+        let (volume, parent, name) = (self.clone(), name.0, name.1.to_owned());
         drop(state);
-        self.change_names(request, move |volume, outcome| {
+        // To remove a file that nobody has touched since the node last looked tells nothing of others.
+        let is_news = move |outcome: &Outcome| match (outcome, known) {
+            (Ok(Answer::Stat(removed)), Some(known)) => removed.version() != known.version(),
+            _ => true,
+        };
+        self.call_as_news(request, is_news, move |outcome| {
             if outcome.is_ok() {
                 volume.set_name(&mut volume.state(), (parent, &name), None);
             }
@@ -166,13 +186,35 @@ impl Volume {
             (inode.path, inode.parent) = (to, Some(new.0));
             return then(Ok(Answer::Done));
         }
+        let moved = state.inodes.get(old.0).names.last_known(old.1);
         drop(state);
+        let (left, (parent, name)) = (from.clone(), (new.0, new.1.to_owned()));
+        let (answered, answer) = oneshot::channel();
         self.change_names(request, move |volume, outcome| {
             if outcome.is_ok() {
-                volume.state().inodes.renamed(&from, &to);
+                let mut state = volume.state();
+                state.inodes.renamed(&from, &to);
+                // The name is likely to be that file's, whose kept contents home will then check.
+                state.inodes.get(parent).names.expect(&name, moved);
+                let moved = moved.and_then(|moved| state.inodes.find(moved));
+                moved.into_iter().for_each(|inode| inode.parent = Some(parent));
             }
-            then(outcome);
+            let _ = answered.send(outcome);
         });
+        // A rank that renames one file goes on to make the next, and must then know which names are free.
+        let census = self.ask_for_census(old.0, left);
+        self.runtime.spawn(async move {
+            census.await;
+            then(answer.await.unwrap_or(Err(libc::EIO)));
+        });
+    }
+
+    /// What home said of the file of this name, if any later change must have altered its times.
+    fn settled_version(&self, state: &mut State, (parent, name): Name) -> Option<Stat> {
+        let number = state.inodes.get(parent).names.last_known(name)?;
+        let known = state.inodes.find(number)?.knowledge.as_ref()?;
+        let asked_at_home = self.session.time_at_home().saturating_sub(known.asked.time.elapsed());
+        known.stat.had_settled(asked_at_home).then_some(known.stat)
     }
 }
 

@@ -5,11 +5,11 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use fuser::{
-    Errno, FileAttr, FileType, INodeNo, LockType, ReplyAttr, ReplyData, ReplyEmpty, ReplyLock,
-    ReplyStatfs, ReplyXattr,
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyEmpty, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 
-use crate::protocol::{Answer, Lock, Outcome, Stat};
+use crate::protocol::{Answer, Handle, Lock, Outcome, Stat};
 
 /// Programs size their buffers by this, and each request costs a trip through this process.
 const BLOCK_SIZE_HINT: u32 = 128 << 10;
@@ -87,7 +87,7 @@ pub fn data(reply: ReplyData, outcome: Outcome) {
 }
 
 /// A caller with no `room` asks for the length.
-pub fn extended(reply: ReplyXattr, room: u32, outcome: Outcome) {
+pub fn extended((reply, room): (ReplyXattr, u32), outcome: Outcome) {
     match outcome {
         Ok(Answer::Bytes(bytes)) if room == 0 => reply.size(bytes.len() as u32),
         Ok(Answer::Bytes(bytes)) if bytes.len() > room as usize => reply.error(Errno::ERANGE),
@@ -124,5 +124,32 @@ pub fn conflict(reply: ReplyLock, outcome: Outcome) {
             reply.locked(*bytes.start(), *bytes.end(), lock, 0);
         }
         other => reply.error(errno(other)),
+    }
+}
+
+/// The kernel's page cache stays out of it, so that the volume alone decides what is current.
+const OPENED: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
+
+pub fn created(reply: ReplyCreate, made: Result<(Stat, Generation, Handle), i32>) {
+    match made {
+        Ok((stat, generation, Handle(handle))) => {
+            let handle = FileHandle(handle);
+            reply.created(&Duration::ZERO, &attributes(&stat), generation, handle, OPENED);
+        }
+        Err(number) => reply.error(Errno::from_i32(number)),
+    }
+}
+
+pub fn opened(reply: ReplyOpen, opened: Result<Handle, i32>) {
+    match opened {
+        Ok(Handle(handle)) => reply.opened(FileHandle(handle), OPENED),
+        Err(number) => reply.error(Errno::from_i32(number)),
+    }
+}
+
+pub fn written(reply: ReplyWrite, written: Result<u32, i32>) {
+    match written {
+        Ok(length) => reply.written(length),
+        Err(number) => reply.error(Errno::from_i32(number)),
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use causeway_fence::{Fence, Mark};
+use causeway_fence::{Fence, Mark, Stamp};
 use causeway_mesh::MessageWriter;
 use causeway_wire::Timeline;
 use tokio::io::AsyncWrite;
@@ -27,7 +27,7 @@ const CALL_BYTES: usize = 256;
 /// Marks the number of a file that home has yet to make. Home's own numbers lack it.
 const PROVISIONAL_BIT: u64 = 1 << 63;
 
-type Then = Box<dyn FnOnce(Outcome) + Send>;
+type Then = Box<dyn FnOnce(Stamp, Outcome) + Send>;
 
 pub struct Session {
     id: u64,
@@ -47,7 +47,7 @@ pub struct Session {
 struct Calls {
     /// The number of the first unanswered call.
     answered: u64,
-    unanswered: VecDeque<(Request, Then)>,
+    unanswered: VecDeque<(Request, Stamp, Then)>,
     /// Home's clock and this node's, at the last delivery.
     clocks: (Duration, Duration),
     bytes: usize,
@@ -55,7 +55,7 @@ struct Calls {
 }
 
 fn cost(request: &Request) -> usize {
-    CALL_BYTES + if let Request::Write { bytes, .. } = request { bytes.len() } else { 0 }
+    CALL_BYTES + request.written_bytes()
 }
 
 impl Session {
@@ -79,9 +79,18 @@ impl Session {
 
     /// Queues a call. The `then`s run in the order of the calls, but for one that has to wait for a lease.
     pub fn call(&self, request: Request, then: impl FnOnce(Outcome) + Send + 'static) {
+        self.call_stamped(request, |_, outcome| then(outcome));
+    }
+
+    /// `then` also learns a time such that every question with a later stamp has run after this call.
+    pub fn call_stamped(
+        &self,
+        request: Request,
+        then: impl FnOnce(Stamp, Outcome) + Send + 'static,
+    ) {
         let mut calls = self.calls.lock().unwrap();
         calls.bytes += cost(&request);
-        calls.unanswered.push_back((request, Box::new(then)));
+        calls.unanswered.push_back((request, self.fence.stamp(), Box::new(then)));
         self.called.notify_one();
     }
 
@@ -202,7 +211,7 @@ impl Session {
     fn accept(&self, reply: Reply) {
         let mut calls = self.calls.lock().unwrap();
         let is_next = reply.number == calls.answered;
-        let Some((request, then)) = calls.unanswered.pop_front_if(|_| is_next) else {
+        let Some((request, queued, then)) = calls.unanswered.pop_front_if(|_| is_next) else {
             return;
         };
         calls.answered += 1;
@@ -212,8 +221,8 @@ impl Session {
             if has_room { std::mem::take(&mut calls.waiting_for_room) } else { VecDeque::new() };
         drop(calls);
         match reply.outcome {
-            Err(POSTPONED) => self.call(request, then),
-            outcome => then(outcome),
+            Err(POSTPONED) => self.call_stamped(request, then),
+            outcome => then(queued, outcome),
         }
         waiting.into_iter().for_each(|then| then());
     }

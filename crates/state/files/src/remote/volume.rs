@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::task::{Context, Waker};
 
 use causeway_fence::Mark;
 use fuser::{INodeNo, Notifier};
@@ -11,7 +12,7 @@ use fuser::{INodeNo, Notifier};
 use super::inodes::Inodes;
 use super::knowledge::Asked;
 use super::listing::Page;
-use super::lookup::VERIFIED_FILES_FIRST;
+use super::lookup::LOOKUPS_SAVED_FIRST;
 use super::numbers::Numbers;
 use super::opening::Successor;
 use super::reader::{ReadAhead, Reader};
@@ -105,7 +106,7 @@ impl Volume {
             has_exposed_mappings: false,
             numbers: Numbers::default(),
             own_specials: HashSet::new(),
-            lookups_saved: VERIFIED_FILES_FIRST / 2,
+            lookups_saved: LOOKUPS_SAVED_FIRST,
         };
         Arc::new(Self {
             session,
@@ -120,6 +121,14 @@ impl Volume {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
+    }
+
+    /// Runs `work` on this thread until it has to wait. Most reads never do, and so wake no other thread.
+    pub fn run(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let (mut work, _inside) = (Box::pin(work), self.runtime.enter());
+        if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.runtime.spawn(work);
+        }
     }
 
     pub fn target(&self, number: INodeNo) -> Target {

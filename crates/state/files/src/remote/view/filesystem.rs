@@ -436,7 +436,7 @@ impl fuser::Filesystem for ViewFilesystem {
     fn listxattr(&self, caller: &Caller, ino: INodeNo, room: u32, reply: ReplyXattr) {
         match self.is_target(ino) {
             true => self.targets.listxattr(caller, ino, room, reply),
-            false => extended(reply, room, Ok(Answer::Bytes(Default::default()))),
+            false => extended((reply, room), Ok(Answer::Bytes(Default::default()))),
         }
     }
 

@@ -1,0 +1,114 @@
+//! Runs one connection's calls in order. A thread takes as many as have arrived, since handing each
+//! to a thread and back would cost more than most of them, and on a busy host far more.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use causeway_wire::Timeline;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::mpsc::{Receiver, Sender};
+
+use super::Server;
+use super::leases::SessionId;
+use super::session::Session;
+use crate::protocol::{Call, Reply, Request};
+use crate::watchlist::Touch;
+
+/// Also the most that run before the node's admission is checked again. They take about 10 ms.
+pub const CALLS_AHEAD_MAX: usize = 256;
+
+pub struct Runner {
+    pub server: Server,
+    pub id: SessionId,
+    pub timeline: Timeline,
+    pub session: Arc<Mutex<Session>>,
+    /// Each with its share of the memory for calls that wait.
+    pub calls: Receiver<(Call, OwnedSemaphorePermit)>,
+    pub replied: Sender<Reply>,
+}
+
+/// Why a thread has stopped running calls.
+enum Stop {
+    Idle,
+    /// A lease is in this call's way.
+    Clash(Call, Vec<Touch>),
+    /// The call of this number belongs to a timeline that is over.
+    Fenced(u64),
+    /// The mount is slow to take replies.
+    Unsent(Reply),
+}
+
+impl Runner {
+    pub async fn run(mut self, admitted: impl Fn() -> bool) -> io::Result<()> {
+        let mut cleared = None;
+        loop {
+            let is_cleared = cleared.is_some();
+            let call = match cleared.take() {
+                Some(call) => call,
+                None => match self.calls.recv().await {
+                    Some((call, _)) => call,
+                    None => return Ok(()),
+                },
+            };
+            if !admitted() {
+                return Err(io::ErrorKind::PermissionDenied.into());
+            }
+            let stop;
+            let batch = move || (self.run_batch(call, is_cleared), self);
+            (stop, self) = tokio::task::spawn_blocking(batch).await?;
+            match stop {
+                Stop::Idle => {}
+                Stop::Clash(call, touches) => {
+                    cleared =
+                        Some(self.server.clear_way(self.id, &self.session, call, touches).await)
+                }
+                Stop::Fenced(number) => {
+                    let _ = self.replied.send(self.server.home.undo.refuse(number).await).await;
+                }
+                Stop::Unsent(reply) => _ = self.replied.send(reply).await,
+            }
+        }
+    }
+
+    fn run_batch(&mut self, first: Call, is_cleared: bool) -> Stop {
+        let (home, (node, id)) = (&self.server.home, self.id);
+        let later = std::iter::from_fn(|| Some((self.calls.try_recv().ok()?.0, false)));
+        for (call, is_cleared) in
+            [(first, is_cleared)].into_iter().chain(later).take(CALLS_AHEAD_MAX)
+        {
+            if !is_cleared && is_awaited(&call.request) {
+                *self.server.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
+            }
+            if !is_cleared && !home.leases.is_empty() {
+                let touches = self.session.lock().unwrap().touches(home, &call);
+                if !home.leases.clash(&touches, Some(self.id)).is_empty() {
+                    return Stop::Clash(call, touches);
+                }
+            }
+            let Some(admission) = home.undo.admit(self.timeline, id) else {
+                return Stop::Fenced(call.number);
+            };
+            let reply = self.session.lock().unwrap().answer(home, &admission, call);
+            if let Some(Err(unsent)) = reply.map(|reply| self.replied.try_send(reply)) {
+                return Stop::Unsent(unsent.into_inner());
+            }
+        }
+        Stop::Idle
+    }
+}
+
+/// Whether a rank waits for the answer, and this is the call that counts for that wait.
+fn is_awaited(request: &Request) -> bool {
+    let is_beside = matches!(
+        request,
+        Request::Close(_)
+            | Request::FlushAll
+            | Request::Flush { .. }
+            | Request::Look(_)
+            | Request::Verify { .. }
+            | Request::Lease { .. }
+            | Request::LeaseFamily { .. }
+            | Request::Return(_)
+    );
+    !is_beside && !request.is_deferred()
+}
