@@ -37,6 +37,21 @@ checksums of the data. A dump of 24 files took 0.09 to 0.30 s, against 0.01. The
 17.0, 14.4 and 7.9 s, against 3.6, 14.3 and 7.5 s, and in the first pair the far run alone met a load of 250. A trace showed no wait for home between dumps. By arithmetic a dump and its two round trips
 are 7% of an undisturbed day of 3.3 s.
 
+## A test that failed on a busy machine
+
+200 files that are made, renamed, reread and half removed took 40 round trips of 150 ms, against a limit of 40. The guess was a starved processor. A trace of home's calls showed
+36 real waits on any machine:
+
+| Waits | Cause | Change |
+|---|---|---|
+| 8 | A rename without a lease put every answer in doubt, so the next lookup waited too. The lease came after two pauses and two round trips | Only what was asked before the rename is in doubt, and a census goes behind it. The lease is asked for at once |
+| 9 | Such a rename left the new name unknown, so the file's kept contents were dropped unchecked | The name is expected to be that file's, and home checks it |
+| 15 | Each removal without a lease put all in doubt, and the batches of checks began again at 2 and doubled | Removing a file whose settled times are as known is no news. Batches grow eightfold |
+
+That leaves 12, and 16 to 22 on two cores shared with eight busy loops, where answers outlive their second. Five of the 12 are removals of `field.1.0` to `field.9.0`, which look like tiles and so are
+each a family. A lease on all names with one last number would cover them, but needs intention locks against the tiles' own; it was not built.
+Home also handed each call to a thread and back, twice with a lease in force. A thread now takes all that have arrived. That was not timed by itself.
+
 ## Wrong guesses
 
 - **"A node may rename or remove a file that it made."** A queue of work is just that: one rank makes a task, and all race to rename it. Two won. Every call that can pick a winner now needs

@@ -89,7 +89,9 @@ impl Runner {
                 return Stop::Fenced(call.number);
             };
             let reply = self.session.lock().unwrap().answer(home, &admission, call);
-            if let Some(Err(unsent)) = reply.map(|reply| self.replied.try_send(reply)) {
+            if let Some(reply) = reply
+                && let Err(unsent) = self.replied.try_send(reply)
+            {
                 return Stop::Unsent(unsent.into_inner());
             }
         }
