@@ -91,7 +91,9 @@ fn check_resize(
         },
         ResizeOutcome::Refused => {
             let epoch = Epoch(resize.base.0.saturating_add(1));
-            let Some(next) = seen(epoch).filter(|next| next.seats == resize.seats) else { return };
+            // A rollback may leave the very seats that were asked for.
+            let is_asked = |next: &&Adoption| next.seats == resize.seats && !next.is_rollback;
+            let Some(next) = seen(epoch).filter(is_asked) else { return };
             let asked_again = history.resizes.iter().any(|other| {
                 (other.base, other.seats) == (resize.base, resize.seats) && other.outcome != ResizeOutcome::Refused
             });
