@@ -115,7 +115,10 @@ impl Daemon {
                 if only_standby.is_ok() { daemon.stand_by(client, job).await? } else { None };
             let Some(_) = inherited else { return Ok(None) };
         }
-        let writer = Writer::succeed(spool).context("cannot write in the job's directory")?;
+        let writer = Writer::succeed(spool, inherited.as_ref().map_or(0, |job| job.version()));
+        let Some(writer) = writer.context("cannot write in the job's directory")? else {
+            return Ok(None);
+        };
         ensure!(writer.is_first() || inherited.is_some(), "the job has a console already");
         let mut transcript =
             Transcript::new(Printer::new(Box::new(io::sink()), Box::new(io::sink()), false));

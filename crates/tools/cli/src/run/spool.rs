@@ -12,6 +12,9 @@ use causeway_wire::codec;
 
 use super::transcript::Entry;
 
+/// Begins the name of an empty file, which ends with the version of the job that named a console.
+const CLAIM_PREFIX: &str = "console-";
+
 pub fn input_path(directory: &Path) -> PathBuf {
     directory.join("input")
 }
@@ -38,6 +41,12 @@ fn exists(directory: &Path, generation: u32) -> bool {
     File::open(directory).is_ok() && path(directory, generation).exists()
 }
 
+fn latest_claim(directory: &Path) -> io::Result<u64> {
+    let names = std::fs::read_dir(directory)?.flatten().map(|entry| entry.file_name());
+    let claims = names.filter_map(|name| name.to_str()?.strip_prefix(CLAIM_PREFIX)?.parse().ok());
+    Ok(claims.max().unwrap_or(0))
+}
+
 pub struct Writer {
     directory: PathBuf,
     generation: u32,
@@ -46,21 +55,27 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Takes the spool over from any earlier writer.
-    pub fn succeed(directory: &Path) -> io::Result<Self> {
-        let generation =
-            (0..).find(|&generation| !exists(directory, generation)).unwrap_or(u32::MAX);
-        let file = File::options()
-            .write(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(path(directory, generation))?;
-        Ok(Self {
-            directory: directory.into(),
-            generation,
-            file,
-            is_local: causeway_undo::is_local(directory),
-        })
+    /// Takes the spool over from any earlier writer, for a console that this version of the job names.
+    /// Gives nothing if a later version's console has come first, as it does while this one is paused.
+    pub fn succeed(directory: &Path, version: u64) -> io::Result<Option<Self>> {
+        let create = |path| File::options().write(true).create_new(true).mode(0o600).open(path);
+        if version > 0 {
+            File::create(directory.join(format!("{CLAIM_PREFIX}{version}")))?;
+        }
+        loop {
+            let generation =
+                (0..).find(|&generation| !exists(directory, generation)).unwrap_or(u32::MAX);
+            // A later console's claim is there before its file, so one of the two shows.
+            if latest_claim(directory)? > version {
+                return Ok(None);
+            }
+            let file = match create(path(directory, generation)) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => continue,
+                file => file?,
+            };
+            let is_local = causeway_undo::is_local(directory);
+            return Ok(Some(Self { directory: directory.into(), generation, file, is_local }));
+        }
     }
 
     pub fn is_first(&self) -> bool {
@@ -127,15 +142,24 @@ mod tests {
             reader.read(|entry| Ok(_ = entries.push_mut(format!("{entry:?}")))).unwrap();
             entries
         };
-        let first = Writer::succeed(directory.path()).unwrap();
+        let first = Writer::succeed(directory.path(), 0).unwrap().unwrap();
         first.append(&Entry::Exit(1)).unwrap();
         (&first.file).write_all(&codec::frame(&Entry::Exit(2))[..5]).unwrap();
         assert!(first.commit().unwrap());
         assert_eq!(read(), ["Exit(1)"]);
 
-        let second = Writer::succeed(directory.path()).unwrap();
+        let second = Writer::succeed(directory.path(), 7).unwrap().unwrap();
         second.append(&Entry::Exit(3)).unwrap();
         assert!(second.commit().unwrap() && !first.commit().unwrap());
         assert_eq!(read(), ["Exit(3)"]);
+    }
+
+    #[test]
+    fn a_standby_that_wakes_late_does_not_depose_the_console_that_replaced_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let succeed = |version| Writer::succeed(directory.path(), version).unwrap();
+        let (first, third) = (succeed(0).unwrap(), succeed(12).unwrap());
+        assert!(succeed(9).is_none());
+        assert!(third.commit().unwrap() && !first.commit().unwrap());
     }
 }
