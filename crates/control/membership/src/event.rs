@@ -10,6 +10,7 @@ use causeway_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::planted::{Bug, planted};
 use crate::{
     Attempt, Cause, ConsoleSite, Death, Ending, Job, Leaver, Life, MEMBERS_MAX, NodeEntry, Phase,
     Protect, Resize, RollbackStep, Snapshot, Spawn, Token, Verdict,
@@ -280,6 +281,9 @@ impl Job {
             offered.remove(node);
         }
         if let Some(spawn) = spawn {
+            if planted(Bug::SpawnDropsSnapshots) {
+                self.drop_snapshots("a world was spawned");
+            }
             self.keep_snapshot_schedule();
             self.answer_spawn(spawn.parent, spawn.serial, Ok(self.next_world()));
             self.kept_bytes += Arc::make_mut(&mut self.greetings).extend([spawn.greeting.clone()])

@@ -306,6 +306,7 @@ impl Reviewer<'_> {
                 None if is_founder => {
                     self.actions.push(Action::Start(copy, *seat));
                     self.findings.extend([Finding::Active(seat.world), Finding::Occupied]);
+                    self.find(Finding::Unsettled, job.can_freeze());
                     self.find(Finding::Lagging, job.attempt().is_some_and(Attempt::is_decided));
                 }
                 None => self.report_death(seat.member, Cause::Exited(Exit::Vanished)),

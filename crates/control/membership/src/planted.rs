@@ -34,6 +34,16 @@ pub enum Bug {
     KeepSpawnAnswers,
     /// A restored rank adopts the epochs that its rollback abandoned.
     AdoptAbandonedEpochs,
+    /// Frames of an earlier timeline are delivered.
+    HearOldFrames,
+    /// The console takes the output of an earlier timeline.
+    HearOldOutput,
+    /// A spawn drops the job's snapshots.
+    SpawnDropsSnapshots,
+    /// Ranks run again before all of them are restored.
+    ResumeTooSoon,
+    /// A standby replaces a console that is still heard.
+    ReplaceLiveConsole,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -16,6 +16,7 @@ use causeway_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::planted::{Bug, planted};
 use crate::snapshot::{HomeCopy, ImageSet, Snapshot, SnapshotStep};
 use crate::{Ending, Job, Life, Misfit, NodeEntry, Token, Verdict};
 
@@ -195,7 +196,7 @@ impl Job {
 
     /// Whether a copy that this attempt made belongs to the present timeline.
     pub fn is_of_timeline(&self, made_by: AttemptId) -> bool {
-        made_by >= self.protection.timeline_began
+        made_by >= self.protection.timeline_began || planted(Bug::HearOldOutput)
     }
 
     pub fn rollback(&self) -> Option<&Rollback> {

@@ -6,12 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causeway_wire::{Change, Epoch, MemberId, NodeId, Seat, codec};
+use causeway_wire::{Change, Epoch, MemberId, NodeId, Seat, Timeline, codec};
 
 use crate::planted::{Bug, planted};
 use crate::{Job, Snapshot};
 
 impl Job {
+    /// Whether a node may deliver a frame. Those of an abandoned timeline have valid sequence numbers, and a
+    /// node that the job has given up may run on.
+    pub fn hears(&self, timeline: Timeline, source: NodeId) -> bool {
+        (timeline == self.timeline() && self.hosts.contains(&source)) || planted(Bug::HearOldFrames)
+    }
+
     /// The members of a snapshot, each on the node that it has now. One that has finished since is on the
     /// node that it had then, or with the ranks that it may be tied to.
     pub(crate) fn seats_of(&self, snapshot: &Snapshot) -> Vec<Seat> {

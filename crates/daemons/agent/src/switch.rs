@@ -218,11 +218,9 @@ impl Receiver for Switch {
         let mut ports = self.0.ports.lock().unwrap();
         for (header, payload) in datagrams {
             let port = ports.get_mut(&JobId(header.port as u32));
-            // This also fences a node that the job has given up.
-            if let Some(port) = port.filter(|port| {
-                port_number(&port.job) == header.port
-                    && port.job.hosts().contains(&NodeId(header.source))
-            }) {
+            let timeline = causeway_wire::Timeline((header.port >> 32) as u32);
+            if let Some(port) = port.filter(|port| port.job.hears(timeline, NodeId(header.source)))
+            {
                 let deliver = if header.kind == Kind::Deferred {
                     Hub::deliver_deferred
                 } else {

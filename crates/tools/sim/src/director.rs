@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::messages::Request;
+use causeway_membership::messages::{ProtectionRequest, Request};
 use causeway_membership::{Job, Life, Outcome, Resize};
 use causeway_wire::{
     Change, DomainId, HostId, JobSpec, MemberId, NodeId, Program, ProgramId, Role, Seat, WorldId,
@@ -29,6 +29,8 @@ pub enum Act {
     Disturbing,
     /// Waits for this command, the last of so many.
     Measuring(usize, Option<(HostId, Duration)>),
+    /// Waits for the rollback that is the last of so many errands.
+    Losing(usize),
     /// All is healed. Waits for this command, and tries again until one is done.
     Proving(Option<HostId>),
     Finishing,
@@ -50,6 +52,7 @@ impl World {
                 }
             }
             (Act::Disturbing, Script::Faults { span, size }) if now < since + span => {
+                self.recruit_standbys();
                 self.disturb(size, span);
                 self.watch_estranged(PERIOD);
                 act
@@ -63,6 +66,7 @@ impl World {
             (Act::Measuring(count, last), Script::Measure(errands)) => {
                 self.measure(&errands, count, last)
             }
+            (Act::Losing(count), _) => self.measure_rollback(count),
             (Act::Proving(command), _) => self.prove(command),
             _ => {
                 self.context.is_winding_down = true;
@@ -98,6 +102,7 @@ impl World {
         let node = self.nodes.iter().find(|(_, node)| !node.is_empty());
         let command = self.commands.keys().find(|&&id| self.context.network.runs(id));
         job.or(node.map(|(id, _)| format!("{id:?} has a process")))
+            .or((!self.context.archives.is_empty()).then(|| "a node has an image".into()))
             .or(command.map(|id| format!("{id:?} runs")))
     }
 
@@ -118,28 +123,40 @@ impl World {
         let seats = seats(nodes.iter().copied().cycle().take(ranks));
         let program =
             Program { path: "model".into(), arguments: vec![], directory: "/".into(), number: 0 };
-        let (name, programs) = (format!("job {index}"), vec![program]);
+        let (name, programs, snapshots) =
+            (format!("job {index}"), vec![program], scenario.snapshots);
         self.launch(|console| Request::Create {
             spec: JobSpec {
                 name,
                 console,
                 programs,
                 settings,
-                snapshots: Default::default(),
+                snapshots,
                 allocation: Default::default(),
             },
             seats,
         });
     }
 
+    /// Each detached job gets them once, so that enough faults can leave it with no console.
+    fn recruit_standbys(&mut self) {
+        let detached = self.context.checks.jobs().filter(|job| job.is_detached());
+        for job in Vec::from_iter(detached.map(|job| job.id())) {
+            let count =
+                if self.with_standbys.insert(job) { self.context.scenario.standbys } else { 0 };
+            (0..count).for_each(|_| _ = self.launch(|_| Request::Find(job.to_string())));
+        }
+    }
+
     fn disturb(&mut self, size: usize, span: Duration) {
+        let is_protected = self.context.scenario.is_protected();
         let agenda = &mut self.context.agenda;
         if agenda.chance(0.08) {
             agenda.within(250, Event::Strike);
         }
         // Now and then a job finishes in the midst of the faults.
         self.context.is_winding_down |= agenda.chance(0.15 * PERIOD.div_duration_f64(span));
-        if !agenda.chance(0.25) {
+        if !agenda.chance(if is_protected { 0.1 } else { 0.25 }) {
             return;
         }
         let size = agenda.random.random_range(1..=size);
@@ -148,6 +165,9 @@ impl World {
             0 => Errand::Cancel,
             1..=10 => Errand::Offer,
             11..=15 => Errand::Release,
+            16..=19 if is_protected => Errand::Abandon,
+            20..=39 if is_protected => Errand::Snapshot,
+            _ if is_protected => Errand::Move(size),
             _ => pick(&mut agenda.random, &errands),
         };
         // Most faults are aimed at the few round trips of a resize.
@@ -164,7 +184,12 @@ impl World {
             Some(None) => Act::Proving(command),
             Some(Some((Outcome::Done { .. }, _))) => Act::Finishing,
             _ => match self.running_job() {
-                Some(job) => Act::Proving(Some(self.send_on(&job, Errand::Move(1)))),
+                Some(job) => {
+                    let is_snapshot =
+                        self.context.scenario.is_protected() && self.context.agenda.chance(0.5);
+                    let errand = if is_snapshot { Errand::Snapshot } else { Errand::Move(1) };
+                    Act::Proving(Some(self.send_on(&job, errand)))
+                }
                 None => Act::Finishing,
             },
         }
@@ -176,7 +201,6 @@ impl World {
         count: usize,
         last: Option<(HostId, Duration)>,
     ) -> Act {
-        let work = self.context.network.work.replace(Default::default()).unwrap_or_default();
         if let Some((command, asked)) = last {
             let Some((Outcome::Done { .. }, ended)) = self.commands[&command].outcome else {
                 self.context
@@ -184,25 +208,52 @@ impl World {
                     .fail(format!("{:?} was not done within a second", errands[count - 1]));
                 return Act::Over;
             };
-            let mut cost =
-                Cost::new(errands[count - 1], ended - asked, self.context.scenario.round_trip);
-            work.into_iter()
-                .for_each(|(host, work)| cost.add(host, work, self.context.network.links(host)));
-            self.context.checks.summary.costs.push(cost);
+            self.record_cost(errands[count - 1], ended - asked);
         }
+        self.context.network.work = Some(Default::default());
         let (Some(&errand), Some(job)) = (errands.get(count), self.running_job()) else {
             return Act::Finishing;
         };
+        if errand == Errand::Lose {
+            let seat = job.map().seats().iter().find(|seat| seat.node.domain() != DomainId::HOME);
+            self.cut_power(seat.expect("a measured job spans the domains").node, STEP_TIME_MAX / 4);
+            return Act::Losing(count + 1);
+        }
         Act::Measuring(count + 1, Some((self.send_on(&job, errand), self.context.agenda.now)))
     }
 
-    fn send_on(&mut self, job: &Job, errand: Errand) -> HostId {
-        if errand == Errand::Cancel {
-            self.context.checks.see_cancel(job.id());
-            return self.launch(|_| Request::Cancel(job.id()));
+    fn measure_rollback(&mut self, count: usize) -> Act {
+        let rollback =
+            self.running_job().and_then(|job| self.context.checks.last_rollback(job.id()));
+        let Some(times) = rollback else { return Act::Losing(count) };
+        self.record_cost(Errand::Lose, times.end - times.start);
+        Act::Measuring(count, None)
+    }
+
+    fn record_cost(&mut self, errand: Errand, span: Duration) {
+        let mut cost = Cost::new(errand, span, self.context.scenario.round_trip);
+        for (host, work) in self.context.network.work.take().unwrap_or_default() {
+            cost.add(host, work, self.context.network.links(host));
         }
-        let resize = self.plan(job, errand);
-        let command = self.launch(|_| Request::Resize(job.id(), resize));
+        self.context.checks.summary.costs.push(cost);
+    }
+
+    fn send_on(&mut self, job: &Job, errand: Errand) -> HostId {
+        let request = match errand {
+            Errand::Cancel => {
+                self.context.checks.see_cancel(job.id());
+                Request::Cancel(job.id())
+            }
+            Errand::Snapshot => Request::Protect(job.id(), ProtectionRequest::Snapshot),
+            Errand::Abandon => {
+                let domain = DomainId(self.context.scenario.domains - 1);
+                let nodes = self.nodes.keys().copied().filter(|node| node.domain() == domain);
+                self.context.checks.see_abandon(nodes);
+                Request::Protect(job.id(), ProtectionRequest::Abandon([domain].into()))
+            }
+            _ => Request::Resize(job.id(), self.plan(job, errand)),
+        };
+        let command = self.launch(|_| request);
         self.context.trace(|| format!("{command:?} asks {} for {errand:?}", job.id()));
         command
     }
@@ -233,7 +284,10 @@ impl World {
             Errand::Move(count) => Change::Move(
                 members.iter().map(|seat| seat.member).zip(targets.skip(1)).take(count).collect(),
             ),
-            Errand::Offer | Errand::Release | Errand::Cancel => {
+            Errand::Cancel | Errand::Snapshot | Errand::Abandon | Errand::Lose => {
+                unreachable!("it is no resize")
+            }
+            Errand::Offer | Errand::Release => {
                 offer.extend(targets.take(usize::from(errand == Errand::Offer)));
                 release.extend(job.offered().iter().filter(|_| errand == Errand::Release));
                 Change::Move(Vec::new())

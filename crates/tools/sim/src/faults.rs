@@ -44,15 +44,17 @@ impl World {
         let registrar = leader.filter(|_| random.random()).unwrap_or(pick(random, &registrars));
         let mishap = pick(random, &[Fault::Crash, Fault::Pause, Fault::Isolate]);
         let everywhere = scenario.domain_ids().filter(|&other| other != domain);
-        let faults = match random.random_range(0..25) {
+        // Half of the faults of a protected job are those that it is protected from.
+        let kinds = if scenario.is_protected() { 50 } else { 25 };
+        let faults = match random.random_range(0..kinds) {
             0..=2 => vec![mishap(relay)],
             3..=4 => relays.into_iter().map(mishap).collect(),
             5..=7 => vec![mishap(registrar)],
             8 => registrars.into_iter().map(Fault::Crash).collect(),
             9..=10 => return self.give_amnesia(registrar, span),
             11 => vec![Fault::FailingDisk(registrar)],
-            12..=14 => vec![mishap(node.0)],
-            15 => return self.cut_power(node, span),
+            12..=14 | 40..=47 => vec![mishap(node.0)],
+            15 | 25..=39 => return self.cut_power(node, span),
             16 => return self.kill_process(node),
             17..=18 => {
                 everywhere.flat_map(|to| [Fault::Cut(domain, to), Fault::Cut(to, domain)]).collect()
@@ -60,6 +62,11 @@ impl World {
             19..=20 => vec![Fault::Cut(domain, other)],
             21 => vec![Fault::Cut(domain, other), Fault::Cut(other, domain)],
             22 => vec![Fault::Estrange(scenario.relay_ids(node.domain())[0], node.0)],
+            48.. if scenario.standbys > 0 => {
+                let consoles = self.commands.iter().filter(|(_, command)| command.is_console());
+                let running = consoles.filter(|&(&id, _)| context.network.runs(id));
+                running.choose(random).map(|(&id, _)| mishap(id)).into_iter().collect()
+            }
             _ => {
                 let running = self.commands.keys().filter(|&&id| context.network.runs(id));
                 running.choose(random).map(|&id| mishap(id)).into_iter().collect()
@@ -161,7 +168,7 @@ impl World {
         }
     }
 
-    fn cut_power(&mut self, id: NodeId, span: Duration) {
+    pub fn cut_power(&mut self, id: NodeId, span: Duration) {
         if self.begin(Fault::Crash(id.0), span)
             && let Some(node) = self.nodes.get_mut(&id)
         {

@@ -23,6 +23,9 @@ struct Arguments {
     /// With no faults, count the cost of a join, a leave, a move and a join on new nodes, of this many ranks
     #[arg(long, value_name = "RANKS", requires = "ranks", value_parser = clap::value_parser!(u32).range(1..=1000))]
     measure: Option<u32>,
+    /// Run fixed-size jobs with snapshots. With --measure, count the cost of a snapshot and of a rollback
+    #[arg(long)]
+    protected: bool,
     /// In place of all that, send this many small messages a second from each of 1,000 slow nodes
     #[arg(long, value_name = "RATE", conflicts_with_all = ["ranks", "count", "trace"])]
     load: Option<u32>,
@@ -37,7 +40,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, ranks, measure, load, straight, trace, threads } =
+    let Arguments { seed, count, ranks, measure, protected, load, straight, trace, threads } =
         Arguments::parse();
     if let Some(rate) = load {
         let load = Load { seed, rate: rate.into(), has_grid: !straight, ..Load::default() };
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let script = match measure.map(|size| size as usize) {
+        Some(_) if protected => Script::Measure(vec![Errand::Snapshot, Errand::Lose]),
         Some(size) => Script::Measure(vec![
             Errand::Join(size),
             Errand::Leave(size),
@@ -53,9 +57,14 @@ fn main() -> ExitCode {
         ]),
         None => Script::Faults { span: Duration::from_secs(10), size: 500 },
     };
-    let scenario = |seed| match ranks {
-        Some(ranks) => Scenario { trace, ..Scenario::large(seed, ranks as usize, script.clone()) },
-        None => Scenario { trace, ..Scenario::random(seed) },
+    let scenario = |seed| {
+        let scenario = match (ranks.map(|ranks| ranks as usize), protected) {
+            (Some(ranks), false) => Scenario::large(seed, ranks, script.clone()),
+            (Some(ranks), true) => Scenario::large_protected(seed, ranks, script.clone()),
+            (None, false) => Scenario::random(seed),
+            (None, true) => Scenario::protected(seed),
+        };
+        Scenario { trace, ..scenario }
     };
     if trace {
         println!("{:?}", scenario(seed));

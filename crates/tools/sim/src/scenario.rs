@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use causeway_delivery::Limits;
 use causeway_membership::Fanout;
-use causeway_wire::{DomainId, HostId, NodeId, RankSettings, Role, SendMode};
+use causeway_wire::{DomainId, HostId, NodeId, RankSettings, Role, SendMode, SnapshotPolicy};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -20,6 +20,10 @@ pub struct Scenario {
     pub registrars: usize,
     /// The founders and the settings of each job.
     pub jobs: Vec<(usize, RankSettings)>,
+    /// For the fixed-size jobs.
+    pub snapshots: SnapshotPolicy,
+    /// How many standbys each job's console has. With any, the job is detached.
+    pub standbys: usize,
     pub round_trip: Duration,
     /// The share of datagrams that is lost, and likewise repeated, and late. Streams are only late.
     pub loss: f64,
@@ -54,6 +58,11 @@ pub enum Errand {
     Offer,
     Release,
     Cancel,
+    Snapshot,
+    /// Gives up the last domain.
+    Abandon,
+    /// For a measured run, and no command: a node outside home loses its power.
+    Lose,
 }
 
 impl Scenario {
@@ -68,6 +77,8 @@ impl Scenario {
         Self {
             jobs,
             seed,
+            snapshots: SnapshotPolicy::Off,
+            standbys: 0,
             domains: pick(random, &[2, 3, 3, 4]),
             spares_each: 0,
             nodes_each: random.random_range(1..=3),
@@ -88,6 +99,37 @@ impl Scenario {
         }
     }
 
+    /// As [`Self::random`], with fixed-size jobs that take snapshots, and time for several rollbacks.
+    pub fn protected(seed: u64) -> Self {
+        let (mut scenario, random) = (Self::random(seed), &mut SmallRng::seed_from_u64(seed));
+        scenario.jobs.iter_mut().for_each(|(_, settings)| settings.elastic = false);
+        let period = Duration::from_millis(random.random_range(500..8000));
+        Self {
+            snapshots: pick(random, &[SnapshotPolicy::Auto, SnapshotPolicy::Every(period)]),
+            standbys: pick(random, &[0, 2]),
+            nodes_each: random.random_range(1..=4),
+            messages_each: 80,
+            script: Script::Faults {
+                span: Duration::from_secs(random.random_range(10..=40)),
+                size: 3,
+            },
+            ..scenario
+        }
+    }
+
+    /// As [`Self::large`], with a fixed-size job that takes a snapshot only when something calls for it.
+    pub fn large_protected(seed: u64, ranks: usize, script: Script) -> Self {
+        Self {
+            jobs: vec![(ranks, RankSettings::default())],
+            snapshots: SnapshotPolicy::Every(Duration::from_secs(1000)),
+            ..Self::large(seed, ranks, script)
+        }
+    }
+
+    pub(crate) fn is_protected(&self) -> bool {
+        self.snapshots != SnapshotPolicy::Off
+    }
+
     /// One elastic job in eight domains, four ranks to a node, on the reference link.
     pub fn large(seed: u64, ranks: usize, script: Script) -> Self {
         Self {
@@ -98,6 +140,8 @@ impl Scenario {
             relays_each: 3,
             registrars: 3,
             jobs: vec![(ranks, RankSettings { elastic: true, ..RankSettings::default() })],
+            snapshots: SnapshotPolicy::Off,
+            standbys: 0,
             round_trip: Duration::from_millis(60),
             loss: if matches!(script, Script::Measure(_)) { 0.0 } else { 0.001 },
             has_links: true,

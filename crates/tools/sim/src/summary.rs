@@ -36,6 +36,12 @@ pub struct Summary {
     pub pending: u64,
     pub spawns: u64,
     pub deaths: u64,
+    pub snapshots: u64,
+    pub rollbacks: u64,
+    /// Rollbacks that changed a job's members, and those that replaced another.
+    pub rollbacks_over_spawns: u64,
+    pub second_losses: u64,
+    pub consoles_replaced: u64,
     pub delivered: u64,
     pub returned: u64,
     /// Frames that a real link carried.
@@ -51,6 +57,7 @@ impl Summary {
             ($($field:ident)*) => { $(self.$field += other.$field;)* };
         }
         add!(runs events time faults done refused pending spawns deaths delivered returned linked finished ended_early);
+        add!(snapshots rollbacks rollbacks_over_spawns second_losses consoles_replaced);
         self.costs.extend(other.costs);
     }
 }

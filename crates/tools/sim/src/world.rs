@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_membership::messages::Link;
-use causeway_wire::{Epoch, HostId, JobId, MemberId, NodeId, Role};
+use causeway_wire::{Epoch, HostId, JobId, MemberId, NodeId, Role, Timeline};
 
 use crate::agenda::{Agenda, Event};
 use crate::checks::Checks;
 use crate::director::{self, Act};
 use crate::faults::Fault;
-use crate::hosts::{Command, Host, Node, NodeEvent, Rank, Registrar, Relay};
+use crate::hosts::{Archives, Command, Host, Node, NodeEvent, Rank, Registrar, Relay, Spool};
 use crate::network::Network;
 use crate::wide_area::Links;
 use crate::{Failure, Scenario, Summary};
@@ -24,8 +24,10 @@ pub struct Context {
     pub network: Network,
     pub links: Links,
     pub checks: Checks,
-    /// Each member's memory. The two copies of a mover share it, since only one of them may run.
-    pub ranks: BTreeMap<(JobId, MemberId), Rank>,
+    /// Each member's memory on each timeline. The two copies of a mover share it, since only one of them may run.
+    pub ranks: BTreeMap<(JobId, Timeline, MemberId), Rank>,
+    pub archives: Archives,
+    pub spools: BTreeMap<JobId, Spool>,
     /// The chance that a founder spawns, each second.
     pub spawn_chance: f64,
     /// Nothing more goes wrong.
@@ -48,14 +50,17 @@ impl Context {
     }
 
     pub fn see_logged(&mut self, job: &Arc<Job>) {
-        if self.checks.see_logged(job, &self.network) {
+        if self.checks.see_logged(job, &self.network, self.agenda.now) {
+            self.archives.forget_unneeded(job);
             self.trace(|| {
                 let attempt =
                     job.attempt().map(|attempt| (attempt.id, attempt.kind(), attempt.phase));
                 let change = job.changes_since(Epoch(job.epoch().0.saturating_sub(1))).last();
                 let (id, version, epoch, life) = (job.id(), job.version(), job.epoch(), job.life());
+                let snapshots = job.snapshots().iter().map(|it| (it.id.0, it.step, it.home));
+                let (snapshots, rollback) = (Vec::from_iter(snapshots), job.rollback());
                 format!(
-                    "{id} version {version}: {life:?}, {attempt:?}, epoch {epoch} by {change:?}"
+                    "{id} version {version}: {life:?}, {attempt:?}, epoch {epoch} by {change:?}, {snapshots:?}, {rollback:?}"
                 )
             });
         }
@@ -68,6 +73,7 @@ pub struct World {
     pub relays: BTreeMap<HostId, Relay>,
     pub nodes: BTreeMap<NodeId, Node>,
     pub commands: BTreeMap<HostId, Command>,
+    pub with_standbys: BTreeSet<JobId>,
     pub faults: BTreeSet<Fault>,
     /// Where the run stands, and since when.
     pub act: (Act, Duration),
@@ -105,6 +111,7 @@ impl World {
             relays: relays.map(|id| (id, Relay::new(id))).collect(),
             nodes: scenario.node_ids().into_iter().map(|id| (id, Node::new(id))).collect(),
             commands: BTreeMap::new(),
+            with_standbys: BTreeSet::new(),
             faults: BTreeSet::new(),
             act: (Act::Booting, Duration::ZERO),
             deferred: Vec::new(),
@@ -113,6 +120,8 @@ impl World {
                 links: Links::default(),
                 checks: Checks::default(),
                 ranks: BTreeMap::new(),
+                archives: Archives::default(),
+                spools: BTreeMap::new(),
                 spawn_chance: if agenda.chance(0.4) {
                     0.2 / scenario.jobs[0].0 as f64
                 } else {

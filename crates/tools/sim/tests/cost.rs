@@ -35,6 +35,23 @@ fn five_hundred_ranks_take_the_round_trips_and_messages_of_five() {
 }
 
 #[test]
+fn a_snapshot_and_a_rollback_of_two_thousand_ranks_take_the_round_trips_of_sixteen() {
+    let wide_area = |ranks, nodes_each| {
+        let script = Script::Measure(vec![Errand::Snapshot, Errand::Lose]);
+        let scenario =
+            Scenario { domains: 4, nodes_each, ..Scenario::large_protected(0, ranks, script) };
+        let costs = run(scenario).unwrap().costs.into_iter();
+        Vec::from_iter(
+            costs.map(|cost| (cost.round_trips, cost.busiest[&Role::Relay].wide_area_messages)),
+        )
+    };
+    let sixteen = wide_area(16, 4);
+    println!("{sixteen:?}");
+    assert_eq!(sixteen, wide_area(2000, 125));
+    assert_eq!(Vec::from_iter(sixteen.iter().map(|cost| cost.0)), [3, 2]);
+}
+
+#[test]
 fn a_relay_sends_its_nodes_plus_the_change_and_not_their_product() {
     const NODES: u64 = 256;
     for cost in costs(2, NODES as usize, 500, Fanout::default()) {

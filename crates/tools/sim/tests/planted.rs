@@ -6,26 +6,26 @@ use causeway_sim::{Scenario, run};
 const SEEDS_MAX: u64 = 10_000;
 
 /// `plant` switches the bug on or off.
-fn assert_caught(plant: impl Fn(bool)) {
+fn assert_caught(scenario: fn(u64) -> Scenario, plant: impl Fn(bool)) {
     plant(true);
-    let failure = (0..SEEDS_MAX).find_map(|seed| run(Scenario::random(seed)).err());
+    let failure = (0..SEEDS_MAX).find_map(|seed| run(scenario(seed)).err());
     let failure = failure.expect("no check noticed the bug");
     println!("{failure}");
     plant(false);
-    assert_eq!(run(Scenario::random(failure.seed)).err(), None);
+    assert_eq!(run(scenario(failure.seed)).err(), None);
 }
 
 macro_rules! caught {
-    ($home:path: $($test:ident = $bug:ident,)*) => {$(
+    ($scenario:ident, $home:path: $($test:ident = $bug:ident,)*) => {$(
         #[test]
         fn $test() {
             use $home as home;
-            assert_caught(|is_on| home::plant(is_on.then_some(home::Bug::$bug)));
+            assert_caught(Scenario::$scenario, |is_on| home::plant(is_on.then_some(home::Bug::$bug)));
         }
     )*};
 }
 
-caught! { causeway_delivery:
+caught! { random, causeway_delivery:
     no_duplicate_filter = NoDuplicateFilter,
     no_reordering = NoReordering,
     confirming_after_the_seal = ConfirmAfterSeal,
@@ -40,7 +40,7 @@ caught! { causeway_delivery:
     counting_silence_while_nothing_is_asked = SilenceWhileIdle,
 }
 
-caught! { causeway_membership::planted:
+caught! { random, causeway_membership::planted:
     deciding_without_one_domain = SkipOneDomain,
     deciding_without_an_offered_domain = OffersDoNotVote,
     folding_without_one_node = FoldOneShort,
@@ -52,4 +52,17 @@ caught! { causeway_membership::planted:
     evicting_on_one_relays_word = OneWitness,
     forgetting_epochs_too_soon = ForgetTooSoon,
     trusting_an_old_disk = TrustOwnDisk,
+}
+
+caught! { protected, causeway_membership::planted:
+    releasing_before_the_consoles_mark = ReleaseUndecided,
+    calling_a_snapshot_safe_too_soon = SavedTooSoon,
+    undoing_files_beside_old_ranks = UndoBesideOldRanks,
+    resuming_before_all_are_restored = ResumeTooSoon,
+    delivering_frames_of_an_old_timeline = HearOldFrames,
+    keeping_output_of_an_old_timeline = HearOldOutput,
+    dropping_snapshots_at_a_spawn = SpawnDropsSnapshots,
+    answering_a_spawn_that_was_taken_back = KeepSpawnAnswers,
+    adopting_abandoned_epochs = AdoptAbandonedEpochs,
+    replacing_a_live_console = ReplaceLiveConsole,
 }

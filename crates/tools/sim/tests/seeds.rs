@@ -15,6 +15,19 @@ fn two_thousand_seeds_keep_every_promise() {
 }
 
 #[test]
+fn two_thousand_seeds_keep_every_promise_through_rollbacks() {
+    let (summary, failures) = sweep(0..2000, 2, Scenario::protected);
+    assert_eq!(
+        failures,
+        [],
+        "replay with `cargo run -p causeway-sim -- --protected --seed N --trace`"
+    );
+    let reached = [summary.snapshots, summary.rollbacks, summary.rollbacks_over_spawns];
+    let more = [summary.second_losses, summary.consoles_replaced, summary.finished];
+    assert!(reached.iter().chain(&more).all(|&count| count > 100), "{summary:?}");
+}
+
+#[test]
 fn two_thousand_ranks_keep_every_promise() {
     let script = Script::Faults { span: Duration::from_secs(5), size: 500 };
     let summary = run(Scenario::large(1, 2000, script)).unwrap();
@@ -25,6 +38,7 @@ fn two_thousand_ranks_keep_every_promise() {
 fn a_seed_gives_the_same_run_twice() {
     for seed in 0..20 {
         assert_eq!(run(Scenario::random(seed)), run(Scenario::random(seed)));
+        assert_eq!(run(Scenario::protected(seed)), run(Scenario::protected(seed)));
     }
     assert_ne!(run(Scenario::random(0)), run(Scenario::random(1)));
 }

@@ -1,12 +1,13 @@
 //! Naming a job's console, and replacing a detached job's.
 
-use causeway_wire::{DomainId, HostId, NodeId, Timeline};
+use causeway_wire::{DomainId, HostId, NodeId};
 
 use super::Coordinator;
 use super::decide::clip;
 use super::requests::Held;
 use super::rollbacks::Loss;
 use crate::messages::{ConsoleRequest, Reply};
+use crate::planted::{Bug, planted};
 use crate::timing::CONSOLE_SUSPECT;
 use crate::{ConsoleSite, Event, Job, Life, Protect};
 
@@ -22,7 +23,8 @@ impl Coordinator {
                 .may_claim(held.command, site, job)
                 .then(|| Event::Console(held.command, site.clone())),
             ConsoleRequest::LeaveTimeline(timeline, cause) => {
-                self.leave_timeline(job, *timeline, cause)
+                let is_due = job.timeline() <= *timeline && !job.is_doomed();
+                if is_due { Some(self.leave_timeline(job, cause)?) } else { None }
             }
             ConsoleRequest::Pids(pids) => return Some(self.exchange_pids(job.id(), pids)),
         };
@@ -37,20 +39,19 @@ impl Coordinator {
         if command == job.console() {
             return job.console_site().is_none();
         }
-        let is_silent = self.vigil.watched(timers.console_heard) > CONSOLE_SUSPECT;
+        let is_silent = self.vigil.watched(timers.console_heard) > CONSOLE_SUSPECT
+            || planted(Bug::ReplaceLiveConsole);
         let is_drained = |node: NodeId| self.drain_of(node).is_some();
         let is_relief =
             job.console_node().is_some_and(is_drained) && !site.node.is_some_and(is_drained);
         job.is_detached() && (is_silent || (is_relief && can_spare_console(job)))
     }
 
-    fn leave_timeline(&self, job: &Job, timeline: Timeline, cause: &str) -> Option<Event> {
-        if job.timeline() > timeline || job.is_doomed() {
-            return None;
-        }
+    /// Nothing, while the rollback waits for a node.
+    fn leave_timeline(&self, job: &Job, cause: &str) -> Option<Event> {
         let plan = match job.life() {
             Life::Running => {
-                self.plan_rollback(job, Loss { cause: clip(cause), ..Loss::default() })
+                self.plan_rollback(job, Loss { cause: clip(cause), ..Loss::default() })?
             }
             _ => Err(format!("{}, while its ranks were finishing", clip(cause))),
         };

@@ -27,6 +27,8 @@ pub(super) struct Timers {
     snapshots: Schedule,
     /// When a rank was first seen to have died of what may be its node's shutdown.
     terminated: Option<Duration>,
+    /// Whether a rollback is due, and waits to hear a node that could take the ranks.
+    lacks_nodes: bool,
 }
 
 #[derive(Debug)]
@@ -40,7 +42,13 @@ pub(super) struct AttemptTimers {
 
 impl Timers {
     pub fn new(now: Duration) -> Self {
-        Self { console_heard: now, attempt: None, snapshots: Schedule::new(now), terminated: None }
+        Self {
+            console_heard: now,
+            attempt: None,
+            snapshots: Schedule::new(now),
+            terminated: None,
+            lacks_nodes: false,
+        }
     }
 
     fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
@@ -87,7 +95,7 @@ impl Coordinator {
             attempt.since = now;
         }
         let event = self.after_faults(job, &ballot, &mut timers).or_else(|| {
-            if timers.terminated.is_some() {
+            if timers.terminated.is_some() || timers.lacks_nodes {
                 return None;
             }
             if job.rollback().is_some() {
@@ -151,7 +159,12 @@ impl Coordinator {
         let dead = if let Some(Event::Died(dead)) = &deaths { &dead[..] } else { &[] };
         let plan =
             rollbacks::loss(job, ballot, &lost, dead).map(|loss| self.plan_rollback(job, loss));
-        let recovery = plan.map(|plan| plan.map_or_else(Protect::GiveUp, Protect::RollBack));
+        timers.lacks_nodes = plan == Some(None);
+        if timers.lacks_nodes {
+            return console_lost.then_some(Event::End(Ending::ConsoleLost));
+        }
+        let recovery =
+            plan.flatten().map(|plan| plan.map_or_else(Protect::GiveUp, Protect::RollBack));
         let may_be_shutdown = recovery.is_none() && rollbacks::may_be_shutdown(job, dead);
         timers.terminated = may_be_shutdown.then(|| timers.terminated.unwrap_or(self.vigil.now()));
         let is_awaited =

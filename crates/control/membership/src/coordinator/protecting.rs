@@ -133,6 +133,7 @@ impl Coordinator {
         }
         let cause = format!("the operator abandoned {names}");
         let loss = Loss { lost, cause, token: Some(held.token), ..Loss::default() };
-        Ok(Some(Event::Protect(Protect::RollBack(self.plan_rollback(job, loss)?))))
+        let plan = self.plan_rollback(job, loss).transpose()?;
+        Ok(plan.map(|plan| Event::Protect(Protect::RollBack(plan))))
     }
 }

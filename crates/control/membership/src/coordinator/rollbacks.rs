@@ -32,6 +32,15 @@ pub(super) struct Loss {
     pub token: Option<Token>,
 }
 
+/// Why there is no plan, with the cause of the loss.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Impasse {
+    #[error("{0}, and no snapshot is left to go back to")]
+    NoSnapshot(String),
+    #[error("{0}, and no node is left for the ranks")]
+    NoNode(String),
+}
+
 /// The step that the votes call for.
 pub(super) fn next_of_rollback(job: &Job, ballot: &Ballot) -> Option<Protect> {
     let is_clear = |blocker: Finding| ballot.is_clear(|finding| *finding == blocker);
@@ -41,7 +50,9 @@ pub(super) fn next_of_rollback(job: &Job, ballot: &Ballot) -> Option<Protect> {
         {
             Some(Protect::Stopped)
         }
-        RollbackStep::Restoring if is_clear(Finding::Unrestored) => Some(Protect::Resume),
+        RollbackStep::Restoring if is_clear(Finding::Unrestored) || planted(Bug::ResumeTooSoon) => {
+            Some(Protect::Resume)
+        }
         _ => None,
     }
 }
@@ -115,14 +126,13 @@ pub(super) fn plan<'a>(
     job: &Job,
     loss: Loss,
     usable: impl Fn(DomainId) -> Vec<&'a NodeInfo>,
-) -> Result<RollbackPlan, String> {
+) -> Result<RollbackPlan, Impasse> {
     let Loss { lost, failed, is_spent, cause, token } = loss;
     let rollback = job.rollback();
     let spent = rollback.filter(|_| is_spent).map(|rollback| rollback.snapshot);
     let mut snapshots = job.snapshots().iter().rev().filter(|at| Some(at.id) != spent);
     let snapshot = snapshots.find(|snapshot| snapshot.survives(|node| lost.contains(&node)));
-    let snapshot =
-        snapshot.ok_or_else(|| format!("{cause}, and no snapshot is left to go back to"))?;
+    let snapshot = snapshot.ok_or_else(|| Impasse::NoSnapshot(cause.clone()))?;
 
     // The node of a world that has finished may have been released.
     let occupied: BTreeSet<_> = job.map().seats().iter().map(|seat| seat.node).collect();
@@ -154,7 +164,7 @@ pub(super) fn plan<'a>(
     for (domain, groups) in groups {
         let domains = [domain, DomainId::HOME].into_iter().chain(job.domains());
         let nodes = domains.map(candidates).find(|nodes| !nodes.is_empty());
-        let nodes = nodes.ok_or_else(|| format!("{cause}, and no node is left for the ranks"))?;
+        let nodes = nodes.ok_or_else(|| Impasse::NoNode(cause.clone()))?;
         for (members, node) in groups.iter().zip(seating.place(&groups, &nodes)) {
             moves.extend(members.iter().map(|&member| (member, node.id)));
             targets.entry(node.id).or_insert_with(|| NodeEntry::from(node));
@@ -201,7 +211,19 @@ impl Seating {
 }
 
 impl Coordinator {
-    pub(super) fn plan_rollback(&self, job: &Job, loss: Loss) -> Result<RollbackPlan, String> {
-        plan(job, loss, |domain| self.usable(job, domain).collect())
+    /// Nothing yet, if the ranks' only hope is a host that is not heard now. It may be cut off, or this
+    /// leader may be new. Otherwise it will soon be lost.
+    pub(super) fn plan_rollback(
+        &self,
+        job: &Job,
+        loss: Loss,
+    ) -> Option<Result<RollbackPlan, String>> {
+        let mut survivors = job.hosts().difference(&loss.lost);
+        let is_any_unheard =
+            survivors.any(|&node| self.domains.node(node, self.vigil.now()).is_none());
+        match plan(job, loss, |domain| self.usable(job, domain).collect()) {
+            Err(Impasse::NoNode(_)) if is_any_unheard => None,
+            plan => Some(plan.map_err(|impasse| impasse.to_string())),
+        }
     }
 }

@@ -19,11 +19,14 @@ pub struct Copies {
     /// The last move that each member was frozen for, and the last that was committed.
     last_frozen: BTreeMap<(JobId, MemberId), AttemptId>,
     last_moved: BTreeMap<(JobId, MemberId), AttemptId>,
+    last_rollback: BTreeMap<JobId, AttemptId>,
 }
 
 impl Checks {
-    pub fn see_start(&mut self, job: JobId, copy: CopyId, node: NodeId) {
-        let is_first = self.copies.started.insert((job, copy.member));
+    pub fn see_start(&mut self, replica: &Job, copy: CopyId, node: NodeId) {
+        let job = replica.id();
+        let is_first = self.is_abandoned(job, replica.timeline())
+            || self.copies.started.insert((job, copy.member));
         self.require(is_first, || format!("{job}'s {} was started twice", copy.member));
         self.copies.alive.insert((job, copy), node);
     }
@@ -35,6 +38,8 @@ impl Checks {
     }
 
     pub fn see_held(&mut self, job: JobId, copy: CopyId, node: NodeId) {
+        // A node that reboots in a rollback restores the same copy again.
+        self.fates.killed.entry((job, copy)).and_modify(|was_alive| *was_alive = false);
         self.copies.held.insert((job, copy));
         self.copies.alive.insert((job, copy), node);
     }
@@ -47,6 +52,7 @@ impl Checks {
         let decided = self.latest(job).map(|job| job.decided());
         let is_decided = self.copies.last_frozen.get(&(job, copy.member)).copied() <= decided;
         let may_run = is_decided && self.is_chosen(job, copy);
+        self.judge_running(job, copy.member);
         self.require(may_run, || format!("{job}'s {copy:?} runs, and the log did not choose it"));
     }
 
@@ -54,6 +60,8 @@ impl Checks {
     pub(super) fn is_chosen(&self, job: JobId, copy: CopyId) -> bool {
         match self.copies.last_moved.get(&(job, copy.member)) {
             Some(&attempt) => copy.made_by == attempt,
+            // An abandoned timeline may have spawned another member with this number.
+            None if self.copies.last_rollback.get(&job) > Some(&copy.made_by) => false,
             None => !self.copies.held.contains(&(job, copy)),
         }
     }
@@ -68,6 +76,23 @@ impl Checks {
         self.copies.last_moved.insert((job, copy.member), copy.made_by);
     }
 
+    /// `job` has just begun a rollback, which makes a new copy of each member.
+    pub(super) fn choose_restored_copies(&mut self, job: &Job) {
+        let (id, made_by) = (job.id(), job.decided());
+        let is_kept = |&(at, member): &(JobId, MemberId)| at != id || member < job.next_member();
+        self.copies.last_rollback.insert(id, made_by);
+        self.copies.started.retain(is_kept);
+        self.copies.last_moved.retain(|key, _| is_kept(key));
+        for seat in job.map().seats() {
+            self.copies.last_moved.insert((id, seat.member), made_by);
+            self.copies.committed.insert((id, CopyId { member: seat.member, made_by }));
+        }
+    }
+
+    pub(super) fn was_restored(&self, job: &Job, member: MemberId) -> bool {
+        self.copies.held.contains(&(job.id(), CopyId { member, made_by: job.decided() }))
+    }
+
     pub(super) fn was_started(&self, job: JobId, member: MemberId) -> bool {
         self.copies.started.contains(&(job, member))
     }
@@ -75,11 +100,10 @@ impl Checks {
     /// The processes of `job` that have not exited, on nodes that were never out for long. Nobody
     /// waits for the copies that an aborted move made, and they never run.
     pub(super) fn alive(&self, job: &Job) -> impl Iterator<Item = (CopyId, NodeId)> {
-        let own = self
-            .copies
-            .alive
-            .iter()
-            .filter(|((at, _), node)| *at == job.id() && !self.may_be_lost(**node));
+        let own =
+            self.copies.alive.iter().filter(|((at, _), node)| {
+                *at == job.id() && !self.may_be_given_up(job.id(), **node)
+            });
         let is_abandoned =
             |key| self.copies.held.contains(key) && !self.copies.committed.contains(key);
         own.filter(move |(key, _)| !is_abandoned(*key)).map(|(&(_, copy), &node)| (copy, node))

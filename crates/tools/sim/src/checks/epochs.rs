@@ -16,7 +16,7 @@ pub struct Epochs {
     maps: BTreeMap<(JobId, Epoch), Arc<RankMap>>,
     adopted: BTreeMap<(JobId, MemberId), Epoch>,
     gathered: BTreeSet<(JobId, AttemptId, MemberId)>,
-    asked: BTreeMap<Token, Duration>,
+    pub(super) asked: BTreeMap<Token, Duration>,
     committed: BTreeMap<Token, (Epoch, Attempt)>,
     refused: BTreeSet<Token>,
 }
@@ -32,7 +32,7 @@ impl Checks {
     }
 
     /// A registrar's copy of a job. True if it is news.
-    pub fn see_logged(&mut self, job: &Arc<Job>, network: &Network) -> bool {
+    pub fn see_logged(&mut self, job: &Arc<Job>, network: &Network, now: Duration) -> bool {
         self.see_version(job);
         let before = self.latest(job.id()).cloned();
         if before.as_ref().is_some_and(|before| before.version() >= job.version()) {
@@ -44,6 +44,9 @@ impl Checks {
             && let Some(before) = before.as_ref().filter(|before| before.epoch() < epoch)
         {
             self.judge_commit(before, attempt, epoch, network);
+        }
+        if let Some(before) = &before {
+            self.judge_protection(before, job, now);
         }
         self.judge_fate(before.as_deref(), job);
         true
@@ -65,7 +68,8 @@ impl Checks {
             }
             Change::Leave(_) | Change::Failure(_) | Change::Rollback { .. } => {}
         }
-        if attempt.spawn.is_some() {
+        if let Some(spawn) = &attempt.spawn {
+            self.see_spawn(job, (spawn.parent, spawn.serial));
             return self.summary.spawns += 1;
         }
         let is_absent = |member: &MemberId| !self.epochs.gathered.contains(&(job, id, *member));
@@ -148,7 +152,7 @@ impl Checks {
         });
     }
 
-    /// These two give the map that every rank shares, which keeps a large run small.
+    /// These three give the map that every rank shares, which keeps a large run small.
     pub fn see_first_map(&mut self, job: JobId, member: MemberId, map: RankMap) -> Arc<RankMap> {
         self.require(map.seat(member).is_some(), || {
             format!("{job}'s {member} is not in its first map")
@@ -161,6 +165,12 @@ impl Checks {
         self.share(job, Arc::new(map))
     }
 
+    pub fn see_rollback_map(&mut self, job: JobId, member: MemberId, map: RankMap) -> Arc<RankMap> {
+        self.judge_adoption(job, member, map.epoch());
+        self.epochs.adopted.insert((job, member), map.epoch());
+        self.share(job, Arc::new(map))
+    }
+
     pub fn see_change(
         &mut self,
         job: JobId,
@@ -169,6 +179,7 @@ impl Checks {
         change: &Change,
     ) -> Arc<RankMap> {
         let epoch = map.epoch().next();
+        self.judge_adoption(job, member, epoch);
         self.epochs.adopted.insert((job, member), epoch);
         let known = self
             .epochs
@@ -178,6 +189,10 @@ impl Checks {
         known.cloned().unwrap_or_else(|| {
             self.share(job, Arc::new(map.apply(change).expect("the change fits")))
         })
+    }
+
+    pub(super) fn map_in(&self, job: JobId, epoch: Epoch) -> &RankMap {
+        &self.epochs.maps[&(job, epoch)]
     }
 
     fn share(&mut self, job: JobId, map: Arc<RankMap>) -> Arc<RankMap> {

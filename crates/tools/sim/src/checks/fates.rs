@@ -10,15 +10,18 @@ use super::Checks;
 
 /// A node is lost after 10 s, less the heartbeat before its fault and the reconnection after.
 const OUTAGE_MIN: Duration = Duration::from_secs(7);
+/// Or after 3.5 s, if its jobs can roll back.
+const PROTECTED_OUTAGE_MIN: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Fates {
     /// The time for which each node's agent has been, or will be, out.
     outages: BTreeMap<NodeId, Duration>,
     /// Members of which a fault has ended a copy, and whether that copy still lived.
-    killed: BTreeMap<(JobId, CopyId), bool>,
+    pub(super) killed: BTreeMap<(JobId, CopyId), bool>,
     dead: BTreeSet<(JobId, MemberId)>,
     cancelled: BTreeSet<JobId>,
+    pub(super) has_abandoned: bool,
     /// Whether a `run` command has been killed, or kept from the registrars for long.
     console_faults: bool,
 }
@@ -29,11 +32,17 @@ impl Checks {
     }
 
     pub fn see_killed(&mut self, job: JobId, copy: CopyId, was_alive: bool) {
-        self.fates.killed.entry((job, copy)).or_insert(was_alive);
+        *self.fates.killed.entry((job, copy)).or_default() |= was_alive;
     }
 
     pub fn see_cancel(&mut self, job: JobId) {
         self.fates.cancelled.insert(job);
+    }
+
+    /// The operator may give these nodes up from now on.
+    pub fn see_abandon(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.fates.has_abandoned = true;
+        nodes.for_each(|node| self.see_outage(node, OUTAGE_MIN));
     }
 
     pub fn see_console_fault(&mut self) {
@@ -42,6 +51,25 @@ impl Checks {
 
     pub(super) fn may_be_lost(&self, node: NodeId) -> bool {
         self.fates.outages.get(&node).is_some_and(|&span| span >= OUTAGE_MIN)
+    }
+
+    /// As [`Self::may_be_lost`], at no more cost to this job than a rollback.
+    pub(super) fn may_be_given_up(&self, job: JobId, node: NodeId) -> bool {
+        let span_min = if self.was_protected(job) { PROTECTED_OUTAGE_MIN } else { OUTAGE_MIN };
+        self.fates.outages.get(&node).is_some_and(|&span| span >= span_min)
+    }
+
+    pub(super) fn was_out(&self, node: NodeId) -> bool {
+        self.fates.outages.contains_key(&node)
+    }
+
+    pub(super) fn has_killed_in(&self, job: JobId) -> bool {
+        self.fates.killed.keys().any(|&(at, _)| at == job)
+    }
+
+    pub(super) fn forget_undone_deaths(&mut self, job: &Job) {
+        let stands = |member| job.deaths().any(|death| death.member == member);
+        self.fates.dead.retain(|&(at, member)| at != job.id() || stands(member));
     }
 
     pub(super) fn is_dead(&self, job: JobId, member: MemberId) -> bool {

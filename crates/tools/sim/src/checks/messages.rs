@@ -27,6 +27,7 @@ pub struct Terms {
     pub is_watched: bool,
 }
 
+#[derive(Clone)]
 struct Message {
     length: usize,
     sent: Duration,
@@ -38,7 +39,7 @@ struct Message {
     fate: Option<&'static str>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Messages {
     all: BTreeMap<MessageId, Message>,
     /// Neither delivered nor returned nor timed out.
@@ -46,6 +47,30 @@ pub struct Messages {
     last_received: BTreeMap<(JobId, MemberId, MemberId), u32>,
     /// When the newest frame was sent that has gone from the first member to the second.
     last_frame: BTreeMap<(JobId, MemberId, MemberId), Duration>,
+}
+
+impl Messages {
+    /// Makes one job's messages what they were in `earlier`.
+    pub(super) fn go_back(&mut self, job: JobId, earlier: &Self) {
+        fn replace<K: Ord + Copy, V: Clone>(
+            now: &mut BTreeMap<K, V>,
+            earlier: &BTreeMap<K, V>,
+            is_own: impl Fn(&K) -> bool,
+        ) {
+            now.retain(|key, _| !is_own(key));
+            now.extend(
+                earlier
+                    .iter()
+                    .filter(|(key, _)| is_own(key))
+                    .map(|(&key, value)| (key, value.clone())),
+            );
+        }
+        replace(&mut self.all, &earlier.all, |id| id.job == job);
+        replace(&mut self.last_received, &earlier.last_received, |pair| pair.0 == job);
+        replace(&mut self.last_frame, &earlier.last_frame, |pair| pair.0 == job);
+        self.unsettled.retain(|id| id.job != job);
+        self.unsettled.extend(earlier.unsettled.iter().filter(|id| id.job == job));
+    }
 }
 
 fn payload(id: MessageId, length: usize) -> Vec<u8> {

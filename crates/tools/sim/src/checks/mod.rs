@@ -4,6 +4,7 @@ mod copies;
 mod epochs;
 mod fates;
 mod messages;
+mod timelines;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub struct Checks {
     epochs: epochs::Epochs,
     fates: fates::Fates,
     messages: messages::Messages,
+    timelines: timelines::Timelines,
 }
 
 impl Checks {

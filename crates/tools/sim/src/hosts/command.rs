@@ -1,4 +1,4 @@
-//! A command: it makes one request, and exits on the answer or, for `run`, when its job is closed.
+//! A command: it makes one request, and exits on the answer or, for a console, when its job is closed.
 
 use std::time::Duration;
 
@@ -6,25 +6,41 @@ use causeway_membership::messages::{Link, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{Outcome, Requester, Token, Unanswered};
 use causeway_wire::HostId;
+use rand::Rng;
 
+use super::console::Console;
 use super::{Host, typed};
 use crate::network::Wire;
 use crate::world::Context;
+
+/// A standby asks this often whether the console has fallen silent, as the real one does.
+const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct Command {
     id: HostId,
     request: Request,
     requester: Requester,
-    /// How its resize ended, and when.
+    /// For `run` and its standbys, once they know their job.
+    console: Option<Console>,
+    /// The console's open request, and when a standby may make its next.
+    asking: Option<Token>,
+    next_claim: Duration,
+    /// How its resize, snapshot or rollback ended, and when.
     pub outcome: Option<(Outcome, Duration)>,
 }
 
 impl Command {
+    /// A command that finds a job becomes a standby for its console.
     pub fn new(id: HostId, request: Request) -> Self {
-        Self { id, request, requester: Requester::new(Duration::ZERO), outcome: None }
+        let (requester, next_claim) = (Requester::new(Duration::ZERO), Duration::ZERO);
+        Self { id, request, requester, console: None, asking: None, next_claim, outcome: None }
     }
 
-    fn flush(&mut self, context: &mut Context) {
+    pub fn is_console(&self) -> bool {
+        self.console.as_ref().is_some_and(|console| !console.is_standby())
+    }
+
+    fn flush(&mut self, context: &mut Context, now: Duration) {
         let output = self.requester.poll();
         context.network.post(self.id, output.posts, Wire::FromCommand, &mut context.agenda);
         output.jobs.iter().for_each(|job| context.checks.see_version(job));
@@ -32,31 +48,66 @@ impl Command {
             context.checks.fail(format!("the registrars have forgotten {job}"));
         }
         let mut is_over = output.jobs.iter().any(|job| job.is_closed());
+        if let (Some(console), Some(job)) = (&mut self.console, output.jobs.last()) {
+            console.job = job.clone();
+            is_over |= console.is_replaced();
+        }
         for (token, reply) in output.replies {
-            let outcome = match (reply, &self.request) {
-                (Ok(Reply::Job(job)), _) => {
+            match reply {
+                _ if self.asking.take_if(|open| *open == token).is_some() => {}
+                Ok(Reply::Job(job)) => {
                     self.requester.watch(job.id());
-                    return self.flush(context);
+                    self.console = Some(Console::new(self.id, job, context.scenario.standbys > 0));
+                    return self.flush(context, now);
                 }
-                (Ok(Reply::Outcome(outcome)), _) => Some(outcome),
-                (Err(Unanswered { was_sent: false }), Request::Resize(..)) => {
-                    Some(Outcome::Refused("no registrar leads".into()))
+                reply => {
+                    self.conclude(token, reply, context);
+                    is_over = true;
                 }
-                (Err(_), Request::Resize(..)) => {
-                    Some(Outcome::Pending { epoch: None, reason: "no registrar leads".into() })
-                }
-                _ => None,
-            };
-            if let (Some(outcome), Request::Resize(job, _)) = (outcome, &self.request) {
-                context.trace(|| format!("{:?} ends with {outcome:?}", self.id));
-                context.checks.see_outcome(*job, token, &outcome);
-                self.outcome = Some((outcome, context.agenda.now));
             }
-            is_over = true;
         }
         if is_over {
             context.network.crash(self.id, &mut context.agenda);
+        } else if self.ask_as_console(context, now) {
+            self.flush(context, now);
         }
+    }
+
+    /// Says whether it has made a request.
+    fn ask_as_console(&mut self, context: &mut Context, now: Duration) -> bool {
+        let Some(console) = &mut self.console else { return false };
+        let request = console.step(context.spools.entry(console.job.id()).or_default());
+        let may_ask = self.asking.is_none() && (!console.is_standby() || now >= self.next_claim);
+        let Some(request) = request.filter(|_| may_ask) else { return false };
+        let token = Token(context.agenda.random.random());
+        (self.asking, self.next_claim) = (Some(token), now + CLAIM_PERIOD);
+        if !console.is_standby() {
+            context.trace(|| format!("{:?} asks {request:?}", self.id));
+        }
+        self.requester.request(token, request, now);
+        true
+    }
+
+    fn conclude(&mut self, token: Token, reply: Result<Reply, Unanswered>, context: &mut Context) {
+        let outcome = match reply {
+            Ok(Reply::Outcome(outcome)) => outcome,
+            Err(Unanswered { was_sent: false }) => Outcome::Refused("no registrar leads".into()),
+            Err(_) => Outcome::Pending { epoch: None, reason: "no registrar leads".into() },
+            Ok(_) if matches!(self.request, Request::Find(_)) => {
+                return context.checks.see_console_fault();
+            }
+            Ok(_) => return,
+        };
+        match &self.request {
+            Request::Resize(job, _) => context.checks.see_outcome(*job, token, &outcome),
+            Request::Protect(job, request) => {
+                context.checks.see_protection_outcome(*job, token, request, &outcome);
+            }
+            Request::Create { .. } | Request::Find(_) => return context.checks.see_console_fault(),
+            _ => return,
+        }
+        context.trace(|| format!("{:?} ends with {outcome:?}", self.id));
+        self.outcome = Some((outcome, context.agenda.now));
     }
 }
 
@@ -75,11 +126,11 @@ impl Host for Command {
 
     fn tick(&mut self, context: &mut Context, now: Duration) {
         self.requester.tick(now);
-        self.flush(context);
+        self.flush(context, now);
     }
 
     fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration) {
         self.requester.handle(peer, typed!(link, ToCommand), now);
-        self.flush(context);
+        self.flush(context, now);
     }
 }

@@ -1,6 +1,7 @@
 //! The hosts: each wraps the real logic of its role, as its daemon does.
 
 mod command;
+mod console;
 mod node;
 mod rank;
 mod registrar;
@@ -12,7 +13,8 @@ use causeway_membership::messages::Link;
 use causeway_wire::HostId;
 
 pub use self::command::Command;
-pub use self::node::{Frame, Node, NodeEvent};
+pub use self::console::Spool;
+pub use self::node::{Archives, Frame, Node, NodeEvent};
 pub use self::rank::Rank;
 pub use self::registrar::Registrar;
 pub use self::relay::Relay;

@@ -1,5 +1,7 @@
 //! A node: an agent, which is the real follower and participant, and processes that outlive it.
 
+mod images;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +11,13 @@ use causeway_membership::messages::{BetweenAgents, Link};
 use causeway_membership::timing::BEAT;
 use causeway_membership::{
     Action, Bookmark, CopyId, Exit, Facts, Follower, Incarnation, Job, MoveStep, NodeInfo, Process,
-    Transfer, review,
+    Progress, Transfer, review,
 };
 use causeway_wire::local::ToRank;
-use causeway_wire::{AttemptId, HostId, JobId, MemberId, NodeId};
+use causeway_wire::{AttemptId, HostId, JobId, MemberId, NodeId, Timeline};
 
+pub use self::images::Archives;
+use self::images::{ImageEvent, Recovery};
 use super::rank::Outbox;
 use super::{Host, Rank, typed};
 use crate::agenda::Event;
@@ -30,6 +34,7 @@ pub enum NodeEvent {
     Staged(JobId, AttemptId),
     /// A frozen rank, from that node. It is tried again until it is taken or its move is decided.
     Image(NodeId, Key),
+    Images(JobId, ImageEvent),
     Frame(Frame),
     Agent(NodeId, BetweenAgents),
 }
@@ -40,6 +45,7 @@ pub struct Frame {
     pub target: NodeId,
     pub bytes: Vec<u8>,
     job: JobId,
+    timeline: Timeline,
     from: MemberId,
     to: MemberId,
     sent: Duration,
@@ -48,6 +54,7 @@ pub struct Frame {
 /// A process, and what its keeper holds.
 struct Local {
     facts: Process,
+    timeline: Timeline,
     has_started: bool,
     is_dying: bool,
     is_due: bool,
@@ -56,10 +63,11 @@ struct Local {
 }
 
 impl Local {
-    fn new(copy: CopyId, stopped_for: Option<AttemptId>) -> Self {
+    fn new(copy: CopyId, timeline: Timeline, stopped_for: Option<AttemptId>) -> Self {
         let facts = Process { copy, state: None, stopped_for, exit: None, spawns: Vec::new() };
         Self {
             facts,
+            timeline,
             has_started: stopped_for.is_some(),
             is_dying: false,
             is_due: false,
@@ -78,6 +86,7 @@ pub struct Node {
     follower: Option<Follower>,
     bookmark: Bookmark,
     moves: BTreeMap<JobId, (Transfer, MoveStep)>,
+    recoveries: BTreeMap<JobId, Recovery>,
     processes: BTreeMap<Key, Local>,
     is_review_due: bool,
 }
@@ -90,6 +99,7 @@ impl Node {
             follower: None,
             bookmark: Bookmark::default(),
             moves: BTreeMap::new(),
+            recoveries: BTreeMap::new(),
             processes: BTreeMap::new(),
             is_review_due: false,
         }
@@ -106,6 +116,10 @@ impl Node {
     /// Ends every process and loses every unsynced file.
     pub fn lose_power(&mut self, context: &mut Context) {
         self.bookmark = Bookmark::default();
+        // An image that was not synced is torn, unless the kernel happened to write it out.
+        if context.scenario.is_protected() && context.agenda.chance(0.7) {
+            context.archives.retain(self.id, |_, _| false);
+        }
         for ((job, copy), local) in std::mem::take(&mut self.processes) {
             context.checks.see_killed(job, copy, local.facts.exit.is_none());
             context.checks.see_exit(job, copy);
@@ -128,8 +142,10 @@ impl Node {
                     .and_modify(|local| (local.is_due, local.has_started) = (false, true));
                 return self.run(key, context, |_, _| {});
             }
-            NodeEvent::Frame(Frame { source, job, from, to, bytes, sent, .. }) => {
+            NodeEvent::Frame(Frame { source, job, timeline, from, to, bytes, sent, .. }) => {
+                let is_heard = self.replica(job).is_some_and(|job| job.hears(timeline, source));
                 let copy = self.living().find(|(at, copy)| (*at, copy.member) == (job, to));
+                let copy = copy.filter(|_| is_heard);
                 if let Some(key) = copy.filter(|_| context.network.passes(source.0, self.id.0)) {
                     self.run(key, context, |rank, context| {
                         context.checks.see_frame(job, from, to, sent);
@@ -164,6 +180,7 @@ impl Node {
                 }
             }
             NodeEvent::Image(source, key) => self.take_image(source, key, context),
+            NodeEvent::Images(job, event) => self.work_on_images(job, event, context),
         }
         self.touch(context);
     }
@@ -172,7 +189,8 @@ impl Node {
         let is_expected =
             self.moves.get(&job).is_some_and(|(transfer, _)| transfer.attempt == copy.made_by);
         if is_expected && context.network.passes(source.0, self.id.0) {
-            self.processes.insert((job, copy), Local::new(copy, Some(copy.made_by)));
+            let timeline = self.recoveries[&job].timeline;
+            self.processes.insert((job, copy), Local::new(copy, timeline, Some(copy.made_by)));
             context.checks.see_held(job, copy, self.id);
         } else if context.checks.latest(job).is_some_and(|job| job.decided() < copy.made_by) {
             context.soon(self.id, 300, NodeEvent::Image(source, (job, copy)));
@@ -201,14 +219,26 @@ impl Node {
         else {
             return;
         };
-        let Some(mut rank) = context.ranks.remove(&(job, copy.member)) else { return };
-        context.checks.see_running(job, copy);
-        input(&mut rank, context);
+        let timeline = local.timeline;
+        let Some(mut rank) = context.ranks.remove(&(job, timeline, copy.member)) else { return };
+        let is_astray = context.checks.is_abandoned(job, timeline);
+        if !is_astray {
+            context.checks.see_running(job, copy);
+            input(&mut rank, context);
+        }
         let has_agent = context.network.runs(self.id.0);
         let is_full = !has_agent || context.agenda.chance(context.scenario.loss);
         let mut outbox = Outbox { frames: Vec::new(), is_full };
-        let exit = rank.run(&mut outbox, context);
-        if rank.is_busy() && !std::mem::replace(&mut local.is_due, true) {
+        let mut exit = None;
+        match is_astray {
+            true => rank.run_astray(&mut outbox, context),
+            false => exit = rank.run(&mut outbox, context),
+        }
+        for line in rank.take_lines() {
+            let position = context.spools.entry(job).or_default().append(copy);
+            context.checks.see_line((job, timeline, copy.member), line, position);
+        }
+        if !is_astray && rank.is_busy() && !std::mem::replace(&mut local.is_due, true) {
             context.agenda.after(TICK, Event::Node(self.id, NodeEvent::Run(key)));
         }
         let state = Some(rank.state());
@@ -216,12 +246,13 @@ impl Node {
             (local.facts.state, local.facts.spawns) = (state, rank.spawns.clone());
             self.touch(context);
         }
-        context.ranks.insert((job, copy.member), rank);
+        context.ranks.insert((job, timeline, copy.member), rank);
         for (Route { to, lane, .. }, bytes) in outbox.frames {
             let Some(seat) = self.replica(job).and_then(|job| job.seat(to)) else { continue };
             let (source, target, from, sent) =
                 (self.id, seat.node, copy.member, context.agenda.now);
-            context.send_frame(lane, Frame { source, target, bytes, job, from, to, sent });
+            context
+                .send_frame(lane, Frame { source, target, bytes, job, timeline, from, to, sent });
         }
         if let Some(exit) = exit {
             self.kill(key, exit, context);
@@ -233,6 +264,8 @@ impl Node {
         let jobs = self.follower.as_ref().and_then(Follower::jobs).cloned();
         let Some(jobs) = jobs.filter(|_| context.network.runs(self.id.0)) else { return };
         self.moves.retain(|job, _| jobs.contains_key(job));
+        self.recoveries.retain(|job, _| jobs.contains_key(job));
+        context.archives.retain(self.id, |job, _| jobs.contains_key(&job));
         self.processes
             .retain(|(job, _), local| jobs.contains_key(job) || local.facts.exit.is_none());
         for key in self.living().filter(|(job, _)| !jobs.contains_key(job)).collect::<Vec<_>>() {
@@ -244,6 +277,7 @@ impl Node {
 
     fn review_job(&mut self, job: &Job, context: &mut Context) {
         let id = job.id();
+        let images = self.image_facts(job, context);
         if let Some((transfer, step @ MoveStep::Preparing)) = self.moves.get_mut(&id) {
             let copy = |member| (id, CopyId { member, made_by: transfer.attempt });
             if transfer
@@ -266,10 +300,14 @@ impl Node {
                 processes: &processes,
                 moving,
                 unwritten: false,
-                images: &Default::default(),
+                images: &images,
             },
         );
         self.follower.iter_mut().for_each(|follower| follower.report(id, review.report.clone()));
+        review
+            .image_actions
+            .into_iter()
+            .for_each(|action| self.act_on_images(job, action, context));
         review.actions.into_iter().for_each(|action| self.act(job, action, context));
         processes.iter().for_each(|process| self.inform(job, process.copy, context));
     }
@@ -280,9 +318,9 @@ impl Node {
             Action::Start(copy, _) => {
                 let origin = job.origin(copy.member).expect("a process to start has an origin");
                 let rank = Rank::new(id, copy.member, origin, &job.spec().settings, context);
-                context.checks.see_start(id, copy, self.id);
-                context.ranks.insert((id, copy.member), rank);
-                self.processes.insert((id, copy), Local::new(copy, None));
+                context.checks.see_start(job, copy, self.id);
+                context.ranks.insert((id, job.timeline(), copy.member), rank);
+                self.processes.insert((id, copy), Local::new(copy, job.timeline(), None));
                 // Now and then a program works for long before it calls `MPI_Init`.
                 let is_slow = context.agenda.chance(0.2 / context.scenario.jobs[0].0 as f64);
                 context.soon(self.id, if is_slow { 8000 } else { 200 }, NodeEvent::Run((id, copy)));
@@ -306,9 +344,10 @@ impl Node {
                 self.processes
                     .entry((id, copy))
                     .and_modify(|at| (at.facts.stopped_for, at.told) = (None, None));
-                if let Some(mut rank) = context.ranks.remove(&(id, copy.member)) {
+                let key = (id, job.timeline(), copy.member);
+                if let Some(mut rank) = context.ranks.remove(&key) {
                     rank.resume(copy.made_by, context);
-                    context.ranks.insert((id, copy.member), rank);
+                    context.ranks.insert(key, rank);
                 }
                 // Its program may get the processor before its agent's first word does.
                 let within = pick(&mut context.agenda.random, &[1, 20]);
@@ -383,6 +422,8 @@ impl Host for Node {
         };
         self.follower = Some(Follower::new(info, self.bookmark.clone()));
         self.moves.clear();
+        self.recoveries.clear();
+        context.archives.retain(self.id, |_, progress| *progress == Progress::Done);
         self.processes.values_mut().for_each(|local| local.told = None);
         context.scenario.relay_ids(self.id.domain())
     }

@@ -1,6 +1,7 @@
 //! A rank's memory: the real delivery, under a program that sends and receives at random.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use causeway_delivery::{Delivery, Failure, Label, Lost, Mode, Network, Pattern, Route};
@@ -22,6 +23,7 @@ use crate::world::Context;
 const RECEIVE: u64 = u64::MAX;
 const LENGTHS: [usize; 8] = [0, 8, 8, 100, 100, 700, 3000, 20_000];
 
+#[derive(Clone)]
 pub struct Rank {
     job: JobId,
     member: MemberId,
@@ -31,7 +33,10 @@ pub struct Rank {
     notice: Notice,
     stage: Stage,
     pub spawns: Vec<SpawnRequest>,
+    spawns_asked: u32,
     sent: u32,
+    /// The lines that it has written. It writes one for each message.
+    lines: u32,
     /// The messages that it will send before it next computes.
     burst: u32,
     open_sends: BTreeMap<u64, MessageId>,
@@ -87,7 +92,9 @@ impl Rank {
             notice: Notice::default(),
             stage: Stage::Running,
             spawns: Vec::new(),
+            spawns_asked: 0,
             sent: 0,
+            lines: 0,
             burst: 1,
             open_sends: BTreeMap::new(),
             open_pings: BTreeMap::new(),
@@ -131,6 +138,10 @@ impl Rank {
                 let Some(map) = self.delivery.map() else { return };
                 (context.checks.see_change(self.job, self.member, map, &change), Some(change))
             }
+            ToRank::RolledBack(map) => {
+                let change = self.delivery.map().map(|old| old.rollback_to(map.seats()));
+                (context.checks.see_rollback_map(self.job, self.member, map), change)
+            }
             ToRank::Notice(notice) => {
                 self.delivery.on_notice(now, &notice);
                 self.burst += u32::from(notice.offer.is_some() || notice.moving.is_some()) * 3;
@@ -140,7 +151,8 @@ impl Rank {
                 return self.delivery.set_cut(now, domains);
             }
             ToRank::Disrupted => return self.delivery.on_new_path(now, None),
-            ToRank::Spawned { serial, .. } => {
+            ToRank::Spawned { serial, outcome } => {
+                context.checks.see_spawned(self.job, (self.member, serial), outcome.is_ok());
                 return self.spawns.retain(|open| open.serial != serial);
             }
             _ => return,
@@ -181,9 +193,31 @@ impl Rank {
             };
             let count = agenda.random.random_range(1..=2);
             let part = SpawnPart { program, count, domain: Some(DomainId(domain).to_string()) };
-            let serial = agenda.now.as_millis() as u32;
+            self.spawns_asked += 1;
+            let serial = self.spawns_asked;
             self.spawns.push(SpawnRequest { serial, parts: vec![part], greeting: Vec::new() });
         }
+    }
+
+    /// Gives the numbers of the lines that it has to write since the last call.
+    pub fn take_lines(&mut self) -> RangeInclusive<u32> {
+        std::mem::replace(&mut self.lines, self.sent) + 1..=self.sent
+    }
+
+    /// Runs in a timeline that the log has abandoned, so no check sees it. Whatever it sends must be dropped.
+    pub fn run_astray(&mut self, outbox: &mut Outbox, context: &mut Context) {
+        self.delivery.tick(context.agenda.now);
+        self.delivery.unblock();
+        let seats = self.delivery.map().map(|map| map.seats());
+        if let Some(peer) = seats.and_then(|seats| seats.choose(&mut context.agenda.random))
+            && self.sent < 2 * context.scenario.messages_each
+        {
+            self.sent += 1;
+            // No message of a living timeline has this number.
+            let to = (peer.member, Label { context: 0, tag: 0 });
+            self.delivery.send(outbox, to, Vec::new(), Mode::Untimed, self.sent.into());
+        }
+        self.delivery.transmit(outbox);
     }
 
     /// Whether it has work that only time will bring on.

@@ -145,6 +145,7 @@ impl State {
         let usable = |domain: DomainId| live.iter().filter(|at| at.id.domain() == domain).collect();
         let dead = if let Some(Event::Died(dead)) = deaths { &dead[..] } else { &[] };
         let plan = plan(self.job(), loss(self.job(), ballot, lost, dead)?, usable);
+        let plan = plan.map_err(|impasse| impasse.to_string());
         Some(Event::Protect(plan.map_or_else(Protect::GiveUp, Protect::RollBack)))
     }
 

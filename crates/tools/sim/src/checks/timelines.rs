@@ -1,0 +1,293 @@
+//! The promises across a rollback: a safe snapshot is whole and of one instant, nothing of an abandoned
+//! timeline counts, and no loss of a node ends a job that has a snapshot left.
+//!
+//! A rollback also takes the other checks back, so that they judge the timeline that survives.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use causeway_membership::messages::ProtectionRequest;
+use causeway_membership::{
+    Cause, Ending, Exit, ImageId, Job, Outcome, RollbackStep, Snapshot, SnapshotStep, Token,
+};
+use causeway_wire::{DomainId, Epoch, JobId, MemberId, NodeId, SnapshotId, Timeline};
+
+use super::Checks;
+use super::messages::Messages;
+
+/// A parent, and the serial of its request.
+type SpawnId = (MemberId, u32);
+
+#[derive(Default)]
+pub struct Timelines(BTreeMap<JobId, Course>);
+
+/// What has truly happened to one job's snapshots.
+#[derive(Default)]
+struct Course {
+    cuts: BTreeMap<SnapshotId, Cut>,
+    /// The last snapshot for which each member was frozen.
+    frozen: BTreeMap<MemberId, SnapshotId>,
+    /// Each image that a node has ever had.
+    had: BTreeSet<(ImageId, NodeId)>,
+    last_saved: Option<Duration>,
+    /// The spawns of the present timeline.
+    spawns: BTreeSet<SpawnId>,
+    abandoned: Vec<Range<Epoch>>,
+    /// Where the members and joiners were when the rollback in progress began.
+    old_seats: BTreeSet<(MemberId, NodeId)>,
+    /// The last timeline for which the log says that the files have gone back.
+    undone: Timeline,
+    has_failed_restore: bool,
+    /// When the last rollback began and ended.
+    rollback_times: (Duration, Option<Duration>),
+}
+
+/// What the checks knew when all ranks stood still for a snapshot.
+#[derive(Default)]
+struct Cut {
+    members: Vec<MemberId>,
+    messages: Option<Messages>,
+    spawns: BTreeSet<SpawnId>,
+    /// A rank ran on before the console's mark was logged.
+    is_torn: bool,
+}
+
+fn members(job: &Job) -> Vec<MemberId> {
+    job.map().seats().iter().map(|seat| seat.member).collect()
+}
+
+/// The nodes that are to have a member's image in a safe snapshot.
+fn holders(snapshot: &Snapshot, member: MemberId) -> impl Iterator<Item = NodeId> {
+    let nobody = NodeId::new(DomainId::HOME, "nobody");
+    snapshot.suppliers(member, nobody).into_iter().map(|supplier| supplier.node)
+}
+
+impl Checks {
+    fn course(&mut self, job: JobId) -> &mut Course {
+        self.timelines.0.entry(job).or_default()
+    }
+
+    pub fn is_abandoned(&self, job: JobId, timeline: Timeline) -> bool {
+        self.latest(job).is_some_and(|job| timeline < job.timeline())
+    }
+
+    pub(super) fn was_protected(&self, job: JobId) -> bool {
+        self.timelines.0.get(&job).is_some_and(|course| course.last_saved.is_some())
+    }
+
+    /// From its first entry in the log to its last, if it has ended.
+    pub fn last_rollback(&mut self, job: JobId) -> Option<Range<Duration>> {
+        let (began, ended) = self.course(job).rollback_times;
+        Some(began..ended?)
+    }
+
+    pub fn see_captured(&mut self, job: JobId, image: ImageId, node: NodeId) {
+        self.course(job).frozen.insert(image.member, image.snapshot);
+        self.see_image(job, image, node);
+    }
+
+    pub fn see_image(&mut self, job: JobId, image: ImageId, node: NodeId) {
+        self.course(job).had.insert((image, node));
+    }
+
+    pub fn see_failed_restore(&mut self, job: JobId) {
+        self.course(job).has_failed_restore = true;
+    }
+
+    pub(super) fn see_spawn(&mut self, job: JobId, spawn: SpawnId) {
+        let is_first = self.course(job).spawns.insert(spawn);
+        self.require(is_first, || format!("{job}'s spawn {spawn:?} was made twice"));
+    }
+
+    pub fn see_spawned(&mut self, job: JobId, spawn: SpawnId, has_succeeded: bool) {
+        let is_true = self.course(job).spawns.contains(&spawn) == has_succeeded;
+        self.require(is_true, || format!("{job}'s spawn {spawn:?} got a false answer"));
+    }
+
+    /// A rank has written its line with this number, which got this position in its file, or none.
+    pub fn see_line(
+        &mut self,
+        (job, timeline, member): (JobId, Timeline, MemberId),
+        line: u32,
+        position: Option<u32>,
+    ) {
+        let is_right = match self.is_abandoned(job, timeline) {
+            true => position.is_none() || timeline >= self.course(job).undone,
+            false => position == Some(line),
+        };
+        self.require(is_right, || {
+            format!("line {line} of {job}'s {member} on {timeline:?} is at {position:?}")
+        });
+    }
+
+    pub fn see_protection_outcome(
+        &mut self,
+        job: JobId,
+        token: Token,
+        request: &ProtectionRequest,
+        outcome: &Outcome,
+    ) {
+        let &Outcome::Done { epoch, .. } = outcome else { return };
+        let is_true = match request {
+            ProtectionRequest::Abandon(domains) => self
+                .map_in(job, epoch)
+                .seats()
+                .iter()
+                .all(|seat| !domains.contains(&seat.node.domain())),
+            _ => Some(self.epochs.asked[&token]) < self.course(job).last_saved,
+        };
+        self.require(is_true, || format!("{request:?} of {job} is called done"));
+    }
+
+    pub(super) fn judge_running(&mut self, job: JobId, member: MemberId) {
+        let Some(latest) = self.latest(job).cloned() else { return };
+        self.require(latest.rollback().is_none(), || {
+            format!("{job}'s {member} runs in a rollback")
+        });
+        let course = self.course(job);
+        if let Some(snapshot) = latest.unsafe_snapshot().filter(|snapshot| snapshot.is_frozen())
+            && course.frozen.get(&member) == Some(&snapshot.id)
+        {
+            course.cuts.entry(snapshot.id).or_default().is_torn = true;
+        }
+    }
+
+    pub(super) fn judge_adoption(&mut self, job: JobId, member: MemberId, epoch: Epoch) {
+        let is_abandoned = self.course(job).abandoned.iter().any(|epochs| epochs.contains(&epoch));
+        self.require(!is_abandoned, || {
+            format!("{job}'s {member} adopts epoch {epoch}, which was abandoned")
+        });
+    }
+
+    /// Judges one step of a job's log.
+    pub(super) fn judge_protection(&mut self, before: &Job, job: &Job, now: Duration) {
+        let id = job.id();
+        if let Some(snapshot) = job.unsafe_snapshot().filter(|it| it.step == SnapshotStep::Marking)
+        {
+            let (messages, course) = (self.messages.clone(), self.course(id));
+            let cut = course.cuts.entry(snapshot.id).or_default();
+            (cut.members, cut.spawns, cut.messages) =
+                (members(job), course.spawns.clone(), Some(messages));
+        }
+        let was_unsafe =
+            |snapshot: &&Snapshot| before.unsafe_snapshot().is_some_and(|it| it.id == snapshot.id);
+        if let Some(snapshot) = job.safe_snapshot().filter(was_unsafe) {
+            self.judge_saved(id, snapshot, now);
+        }
+        if job.timeline() > before.timeline() {
+            self.go_back(before, job, now);
+        } else if let Some(rollback) = before.rollback().filter(|_| !job.is_doomed()) {
+            self.judge_rollback_step(job, rollback.step, now);
+        }
+        self.judge_exposure(before, job);
+        if job.console() != before.console() {
+            self.summary.consoles_replaced += 1;
+            let has_cause = self.summary.faults > 0;
+            self.require(has_cause, || format!("{id}'s console is replaced without cause"));
+        }
+        self.course(id).cuts.retain(|&snapshot, _| job.snapshot(snapshot).is_some());
+    }
+
+    fn judge_saved(&mut self, job: JobId, snapshot: &Snapshot, now: Duration) {
+        self.summary.snapshots += 1;
+        let course = self.course(job);
+        course.last_saved = Some(now);
+        let cut = &course.cuts[&snapshot.id];
+        let is_held = |&member: &MemberId| {
+            let image = ImageId { snapshot: snapshot.id, member };
+            holders(snapshot, member).all(|node| course.had.contains(&(image, node)))
+        };
+        let (is_torn, is_whole) = (cut.is_torn, cut.members.iter().all(is_held));
+        self.require(!is_torn, || {
+            format!("{job}'s {:?} is safe, and not of one instant", snapshot.id)
+        });
+        self.require(is_whole, || {
+            format!("{job}'s {:?} is safe before its holders have it", snapshot.id)
+        });
+    }
+
+    fn go_back(&mut self, before: &Job, job: &Job, now: Duration) {
+        let id = job.id();
+        let snapshot = job.rollback().and_then(|rollback| job.snapshot(rollback.snapshot));
+        let snapshot = snapshot.expect("a timeline begins with a rollback to a snapshot");
+        let course = self.timelines.0.entry(id).or_default();
+        let cut = &course.cuts[&snapshot.id];
+        self.messages.go_back(id, cut.messages.as_ref().expect("a safe snapshot was marked"));
+        course.spawns.clone_from(&cut.spawns);
+        course.abandoned.push(snapshot.epoch.next()..job.epoch());
+        let seats = before.map().seats().iter().chain(before.joiners());
+        let seats = seats.chain(before.leavers().map(|leaver| &leaver.seat));
+        course.old_seats.extend(seats.map(|seat| (seat.member, seat.node)));
+        course.rollback_times = (now, None);
+        let (is_same, has_failed_restore) =
+            (cut.members == members(job), course.has_failed_restore);
+        self.choose_restored_copies(job);
+        self.forget_undone_deaths(job);
+
+        self.summary.rollbacks += 1;
+        self.summary.second_losses += u64::from(before.rollback().is_some());
+        self.summary.rollbacks_over_spawns += u64::from(members(before) != members(job));
+        let has_cause = before.hosts().iter().any(|&node| self.was_out(node))
+            || self.has_killed_in(id)
+            || has_failed_restore
+            || self.fates.has_abandoned
+            || job.console() != job.spec().console;
+        self.require(is_same, || format!("{id} rolls back to other members than its snapshot has"));
+        self.require(has_cause, || format!("{id} rolls back without cause"));
+    }
+
+    fn judge_rollback_step(&mut self, job: &Job, before: RollbackStep, now: Duration) {
+        let id = job.id();
+        match (before, job.rollback().map(|rollback| rollback.step)) {
+            (RollbackStep::Stopping, Some(RollbackStep::Undoing)) => {
+                let old_seats = std::mem::take(&mut self.course(id).old_seats);
+                let old =
+                    self.alive(job).find(|&(copy, node)| old_seats.contains(&(copy.member, node)));
+                self.require(old.is_none(), || format!("{id}'s files go back while {old:?} lives"));
+            }
+            (RollbackStep::Undoing, Some(RollbackStep::Restoring)) => {
+                self.course(id).undone = job.timeline()
+            }
+            (_, None) => {
+                self.course(id).rollback_times.1 = Some(now);
+                let missing =
+                    members(job).into_iter().find(|&member| !self.was_restored(job, member));
+                self.require(missing.is_none(), || format!("{id} resumes without {missing:?}"));
+            }
+            _ => {}
+        }
+    }
+
+    /// A job loses its last snapshot, or its life with one, only for cause.
+    fn judge_exposure(&mut self, before: &Job, job: &Job) {
+        let (id, Some(snapshot)) = (job.id(), before.safe_snapshot()) else { return };
+        if job.safe_snapshot().is_some() || job.is_closed() {
+            return;
+        }
+        let course = &self.timelines.0[&id];
+        let is_gone = |&member: &MemberId| holders(snapshot, member).all(|node| self.was_out(node));
+        let is_spent = course.cuts[&snapshot.id].members.iter().any(is_gone);
+        let with_node =
+            |cause: &Cause| matches!(cause, Cause::NodeLost | Cause::Exited(Exit::Vanished));
+        let has_crashed =
+            job.deaths_since(before.death_count()).any(|death| !with_node(&death.cause));
+        let has_cause = match job.ending() {
+            Some(Ending::Cancelled | Ending::ConsoleLost) => true,
+            Some(Ending::Failed) => {
+                // A console that is replaced while the ranks finish cannot bring their open files back.
+                let is_too_late = before.ending().is_some() && job.console() != job.spec().console;
+                let has_failed_restore = before.rollback().is_some()
+                    && (course.has_failed_restore || self.has_killed_in(id));
+                is_spent || has_crashed || has_failed_restore || is_too_late
+            }
+            // A resize releases holders after one try at a new snapshot.
+            Some(Ending::Finished) | None => {
+                is_spent || before.attempt().is_some_and(|attempt| attempt.spawn.is_none())
+            }
+        };
+        self.require(has_cause, || {
+            format!("{id} loses its snapshots without cause: {:?}", job.failure())
+        });
+    }
+}

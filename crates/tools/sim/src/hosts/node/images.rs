@@ -1,0 +1,244 @@
+//! A node's part in snapshots and rollbacks: capturing ranks, fetching their images, and restoring them.
+
+use std::collections::BTreeMap;
+
+use causeway_membership::timing::FREEZE_TIME_MAX;
+use causeway_membership::{
+    CaptureStep, CopyId, ImageAction, ImageFacts, ImageId, Job, Progress, Snapshot,
+};
+use causeway_wire::{JobId, MemberId, NodeId, SnapshotId, Timeline};
+
+use super::{Local, Node, NodeEvent};
+use crate::agenda::Event;
+use crate::hosts::Rank;
+use crate::world::Context;
+
+/// The chance that a node cannot capture its ranks, or cannot restore one.
+const FAILURE_CHANCE: f64 = 0.02;
+/// A fetch that has to wait looks again within this many milliseconds.
+const RETRY_MS: u64 = 300;
+
+/// The end of a piece of work. One that an agent's restart or a rollback has overtaken does nothing.
+pub enum ImageEvent {
+    Staged(SnapshotId),
+    Frozen(SnapshotId),
+    GiveUp(SnapshotId),
+    Fetched(ImageId),
+    Restored(Timeline, CopyId, ImageId),
+}
+
+/// What one life of an agent has done on one timeline of a job.
+#[derive(Default)]
+pub struct Recovery {
+    pub timeline: Timeline,
+    capture: Option<(SnapshotId, CaptureStep)>,
+    staged: Vec<CopyId>,
+    restores: BTreeMap<MemberId, Progress>,
+}
+
+/// The images on all nodes' disks.
+#[derive(Default)]
+pub struct Archives {
+    holdings: BTreeMap<NodeId, BTreeMap<(JobId, ImageId), Progress>>,
+    /// All holders of an image have the same bytes.
+    contents: BTreeMap<(JobId, ImageId), Rank>,
+}
+
+impl Archives {
+    pub fn retain(&mut self, node: NodeId, is_kept: impl Fn(JobId, &Progress) -> bool) {
+        self.of(node).retain(|&(job, _), progress| is_kept(job, progress));
+    }
+
+    /// Only to keep a long run small. A node that lags may still list these images.
+    pub fn forget_unneeded(&mut self, job: &Job) {
+        self.contents
+            .retain(|&(id, image), _| id != job.id() || job.snapshot(image.snapshot).is_some());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.holdings.values().all(BTreeMap::is_empty)
+    }
+
+    fn of(&mut self, node: NodeId) -> &mut BTreeMap<(JobId, ImageId), Progress> {
+        self.holdings.entry(node).or_default()
+    }
+
+    fn progress(&self, node: NodeId, key: (JobId, ImageId)) -> Option<&Progress> {
+        self.holdings.get(&node)?.get(&key)
+    }
+}
+
+fn fails(context: &mut Context) -> bool {
+    !context.is_calm && context.agenda.chance(FAILURE_CHANCE)
+}
+
+impl Node {
+    /// Also drops the work of an earlier timeline.
+    pub(super) fn image_facts(&mut self, job: &Job, context: &mut Context) -> ImageFacts {
+        let recovery = self.recoveries.entry(job.id()).or_default();
+        if recovery.timeline != job.timeline() {
+            *recovery = Recovery { timeline: job.timeline(), ..Recovery::default() };
+            self.moves.remove(&job.id());
+            let has_failed = |progress: &Progress| matches!(progress, Progress::Failed(_));
+            context
+                .archives
+                .retain(self.id, |id, progress| id != job.id() || !has_failed(progress));
+        }
+        let own = context.archives.of(self.id).iter().filter(|((id, _), _)| *id == job.id());
+        ImageFacts {
+            capture: recovery.capture.clone(),
+            images: own.map(|(&(_, image), progress)| (image, progress.clone())).collect(),
+            restores: recovery.restores.clone(),
+            ..ImageFacts::default()
+        }
+    }
+
+    pub(super) fn act_on_images(&mut self, job: &Job, action: ImageAction, context: &mut Context) {
+        let (id, recovery) = (job.id(), self.recoveries.entry(job.id()).or_default());
+        let (milliseconds, event) = match action {
+            ImageAction::Stage(snapshot, copies) => {
+                let images =
+                    copies.iter().map(|copy| (id, ImageId { snapshot, member: copy.member }));
+                context.archives.of(self.id).extend(images.map(|key| (key, Progress::Working)));
+                (recovery.capture, recovery.staged) =
+                    (Some((snapshot, CaptureStep::Staging)), copies);
+                let give_up = NodeEvent::Images(id, ImageEvent::GiveUp(snapshot));
+                context.agenda.after(FREEZE_TIME_MAX, Event::Node(self.id, give_up));
+                (100, ImageEvent::Staged(snapshot))
+            }
+            ImageAction::Freeze => {
+                let (snapshot, step) = recovery.capture.as_mut().expect("it was staged");
+                *step = CaptureStep::Freezing;
+                (100, ImageEvent::Frozen(*snapshot))
+            }
+            ImageAction::Fetch(image) => {
+                context.archives.of(self.id).insert((id, image), Progress::Working);
+                let supplier =
+                    job.snapshot(image.snapshot).map(|it| it.suppliers(image.member, self.id));
+                let supplier =
+                    supplier.and_then(|all| all.first().map(|it| it.node)).unwrap_or(self.id);
+                let one_way = context.network.delay(self.id.0, supplier.0, &mut context.agenda);
+                let work =
+                    context.agenda.up_to(if context.scenario.is_measured() { 0 } else { 400 });
+                let fetched = NodeEvent::Images(id, ImageEvent::Fetched(image));
+                return context.agenda.after(2 * one_way + work, Event::Node(self.id, fetched));
+            }
+            ImageAction::Discard(image) => {
+                return drop(context.archives.of(self.id).remove(&(id, image)));
+            }
+            ImageAction::Restore(copy, image) => {
+                recovery.restores.insert(copy.member, Progress::Working);
+                (200, ImageEvent::Restored(job.timeline(), copy, image))
+            }
+        };
+        context.soon(self.id, milliseconds, NodeEvent::Images(id, event));
+    }
+
+    pub(super) fn work_on_images(&mut self, id: JobId, event: ImageEvent, context: &mut Context) {
+        let Some(job) = self.replica(id).cloned().filter(|_| context.network.runs(self.id.0))
+        else {
+            return;
+        };
+        let Some(recovery) = self.recoveries.get_mut(&id) else { return };
+        match (event, &mut recovery.capture) {
+            (ImageEvent::Staged(snapshot), Some((open, step @ CaptureStep::Staging)))
+                if *open == snapshot =>
+            {
+                *step = if fails(context) {
+                    CaptureStep::Failed("it cannot".into())
+                } else {
+                    CaptureStep::Staged
+                };
+            }
+            (ImageEvent::Frozen(snapshot), Some((open, CaptureStep::Freezing)))
+                if *open == snapshot =>
+            {
+                self.freeze(id, snapshot, context);
+            }
+            (ImageEvent::GiveUp(snapshot), Some((open, step)))
+                if *open == snapshot && job.snapshot(snapshot).is_some_and(Snapshot::is_frozen) =>
+            {
+                *step = CaptureStep::Failed("its ranks were let go".into());
+            }
+            (ImageEvent::Fetched(image), _) => self.fetch(&job, image, context),
+            (ImageEvent::Restored(timeline, copy, image), _)
+                if recovery.timeline == timeline
+                    && recovery.restores.get(&copy.member) == Some(&Progress::Working) =>
+            {
+                let progress = self.restore((id, timeline), copy, image, context);
+                self.recoveries.entry(id).or_default().restores.insert(copy.member, progress);
+            }
+            _ => {}
+        }
+    }
+
+    fn freeze(&mut self, job: JobId, snapshot: SnapshotId, context: &mut Context) {
+        let recovery = self.recoveries.entry(job).or_default();
+        let mut step = CaptureStep::Frozen;
+        for copy in std::mem::take(&mut recovery.staged) {
+            let image = ImageId { snapshot, member: copy.member };
+            let is_wanted = context.archives.progress(self.id, (job, image)).is_some();
+            let local =
+                self.processes.get_mut(&(job, copy)).filter(|local| local.runs() && is_wanted);
+            let Some(local) = local else {
+                step = CaptureStep::Failed("a rank has ended".into());
+                continue;
+            };
+            local.facts.stopped_for = Some(snapshot.attempt());
+            let rank = context.ranks[&(job, local.timeline, copy.member)].clone();
+            context.archives.contents.insert((job, image), rank);
+            context.archives.of(self.id).insert((job, image), Progress::Done);
+            context.checks.see_captured(job, image, self.id);
+        }
+        recovery.capture = Some((snapshot, step));
+    }
+
+    /// Asks each supplier in turn. A stream to one that does not answer waits until the job gives that up.
+    fn fetch(&mut self, job: &Job, image: ImageId, context: &mut Context) {
+        let key = (job.id(), image);
+        if context.archives.progress(self.id, key) != Some(&Progress::Working) {
+            return;
+        }
+        let suppliers = job.snapshot(image.snapshot).map(|it| it.suppliers(image.member, self.id));
+        let answer = suppliers.into_iter().flatten().find_map(|supplier| {
+            let (own, other) = (self.id.0, supplier.node.0);
+            let answers = context.network.passes(own, other) && context.network.passes(other, own);
+            match context.archives.progress(supplier.node, key) {
+                _ if !answers => Some(Progress::Working),
+                Some(Progress::Done) => Some(Progress::Done),
+                None | Some(Progress::Working) if supplier.is_awaited => Some(Progress::Working),
+                _ => None,
+            }
+        });
+        let progress = answer.unwrap_or(Progress::Failed("no other node has it".into()));
+        match progress {
+            Progress::Working => {
+                let again = NodeEvent::Images(job.id(), ImageEvent::Fetched(image));
+                context.agenda.within(RETRY_MS, Event::Node(self.id, again));
+            }
+            Progress::Done => context.checks.see_image(job.id(), image, self.id),
+            Progress::Failed(_) => {}
+        }
+        context.archives.of(self.id).insert(key, progress);
+    }
+
+    fn restore(
+        &mut self,
+        (job, timeline): (JobId, Timeline),
+        copy: CopyId,
+        image: ImageId,
+        context: &mut Context,
+    ) -> Progress {
+        let Some(rank) =
+            context.archives.contents.get(&(job, image)).cloned().filter(|_| !fails(context))
+        else {
+            context.checks.see_failed_restore(job);
+            return Progress::Failed("it cannot".into());
+        };
+        context.ranks.insert((job, timeline, copy.member), rank);
+        self.processes
+            .insert((job, copy), Local::new(copy, timeline, Some(image.snapshot.attempt())));
+        context.checks.see_held(job, copy, self.id);
+        Progress::Done
+    }
+}
