@@ -51,6 +51,10 @@ pub struct Draft(NamedTempFile);
 impl Draft {
     pub fn of(source: &Path, bytes: Range<u64>, directory: &Path) -> io::Result<Self> {
         let (mut source, mut copy) = (File::open(source)?, NamedTempFile::new_in(directory)?);
+        // An NFS client that has the file open for writing keeps pages that another host has since changed.
+        if rustix::fs::fstatfs(&source)?.f_type == rustix::fs::NFS_SUPER_MAGIC {
+            rustix::fs::fcntl_setfl(&source, OFlags::DIRECT)?;
+        }
         source.seek(SeekFrom::Start(bytes.start))?;
         // This shares blocks, or copies on the server, where the file system can.
         io::copy(&mut source.take(bytes.end.saturating_sub(bytes.start)), copy.as_file_mut())?;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use causeway_wire::codec;
 use rustix::fs::SeekFrom;
 
+use super::nfs;
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Stat};
 
 pub struct Blobs {
@@ -34,11 +35,21 @@ impl Blobs {
     /// Offers a file's present contents, unless they could still change without its times changing.
     pub fn offer(&self, file: &Arc<File>, stat: Stat) -> Option<Arc<Blob>> {
         let id = BlobId(blake3::keyed_hash(&self.secret, &codec::encode(&stat.version())).into());
-        (stat.has_settled() && stat.size > 0 && Paging::of(file) != Paging::Never).then(|| {
-            // A write sets the times first, and may go on for long. This waits for the lock that it holds.
-            let _ = rustix::fs::seek(file, SeekFrom::Data(stat.size - 1));
-            self.insert(Blob { id, file: file.clone(), stat })
-        })
+        if !stat.has_settled() || stat.size == 0 || Paging::of(file) == Paging::Never {
+            return None;
+        }
+        // A write sets the times first, and may go on for long. This waits for the lock that it holds.
+        let _ = rustix::fs::seek(file, SeekFrom::Data(stat.size - 1));
+        if let Some(known) = self.find(id) {
+            return Some(known);
+        }
+        let file =
+            if nfs::holds(file) { nfs::reopen_afresh(file).ok()?.into() } else { file.clone() };
+        Some(self.insert(Blob { id, file, stat }))
+    }
+
+    fn find(&self, id: BlobId) -> Option<Arc<Blob>> {
+        self.offered.lock().unwrap().get(&id)?.upgrade()
     }
 
     /// Offers a file under a given id, for good.
@@ -64,7 +75,7 @@ impl Blobs {
 
     /// A block, if the file still has the contents that were offered.
     pub fn read(&self, key: BlockKey) -> Option<Bytes> {
-        let blob = self.offered.lock().unwrap().get(&key.blob)?.upgrade()?;
+        let blob = self.find(key.blob)?;
         tracing::debug!("block {} of inode {} leaves home", key.index, blob.stat.inode);
         let offset = key.index.checked_mul(BLOCK_BYTES)?;
         let mut block = vec![0; blob.stat.size.checked_sub(offset)?.min(BLOCK_BYTES) as usize];

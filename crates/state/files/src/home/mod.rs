@@ -11,6 +11,7 @@ mod locks;
 mod nfs;
 mod open_file;
 mod outside;
+mod pool;
 mod recalling;
 mod room;
 mod running;
@@ -41,6 +42,7 @@ use directories::Directories;
 use leases::Leases;
 use links::Targets;
 use outside::Outside;
+use pool::Pool;
 use room::Rooms;
 use running::Runner;
 use session::Session;
@@ -80,6 +82,7 @@ struct Home {
     tree: Tree,
     blobs: Blobs,
     report: Box<dyn Fn(Trouble) + Send + Sync>,
+    pool: Pool,
     rooms: Rooms,
     censuses: Censuses,
     leases: Leases,
@@ -110,6 +113,7 @@ impl Server {
             tree: Tree::new(scope)?,
             blobs: Blobs::new(),
             report: Box::new(report),
+            pool: Pool::default(),
             rooms: Rooms::default(),
             censuses: Censuses::default(),
             leases: Leases::default(),

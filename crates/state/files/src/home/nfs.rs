@@ -12,6 +12,7 @@ use std::path::Path;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 
 use super::tree::Tree;
+use crate::descriptors::reopen;
 
 const PAGE_BYTES: u64 = 4096;
 
@@ -25,8 +26,7 @@ pub struct NfsCache {
 impl NfsCache {
     /// Nothing, for a file that is not on NFS.
     pub fn of(file: &File) -> Option<Self> {
-        let system = rustix::fs::fstatfs(file).ok()?;
-        (system.f_type == rustix::fs::NFS_SUPER_MAGIC).then(Self::default)
+        holds(file).then(Self::default)
     }
 
     pub fn write(&mut self, file: &File, bytes: &[u8], offset: u64) -> io::Result<usize> {
@@ -50,6 +50,16 @@ impl NfsCache {
     }
 }
 
+pub fn holds(file: &File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == rustix::fs::NFS_SUPER_MAGIC)
+}
+
+/// Opens a file for reading what its server has now. While anybody on this host has a file open for writing,
+/// the client takes each change for its own, and keeps its stale pages through every `stat` and `open`.
+pub fn reopen_afresh(found: &File) -> io::Result<File> {
+    reopen(found, if holds(found) { OFlags::RDONLY | OFlags::DIRECT } else { OFlags::RDONLY })
+}
+
 /// An NFS client believes its cached names, and the lack of one, for up to a minute unless it sees the directory's
 /// times change. So this asks the server about a served directory, and each on the way to it.
 pub fn refresh_names(tree: &Tree, directory: &Path) {
@@ -59,6 +69,13 @@ pub fn refresh_names(tree: &Tree, directory: &Path) {
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
         let _ = rustix::fs::statx(directory, "", flags, StatxFlags::CTIME | StatxFlags::MTIME);
     }
+}
+
+/// For a file on NFS.
+pub fn set_uncached(file: &File, is_uncached: bool) -> io::Result<()> {
+    let mut flags = fcntl_getfl(file)?;
+    flags.set(OFlags::DIRECT, is_uncached);
+    Ok(fcntl_setfl(file, flags)?)
 }
 
 /// NFS takes direct access at any alignment.

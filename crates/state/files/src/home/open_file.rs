@@ -5,10 +5,12 @@ use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use rustix::fs::OFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::blobs::Blob;
 use super::nfs::{self, NfsCache};
+use super::pool::Pooled;
 use super::tree::name_of;
 use super::{Home, calls};
 use crate::protocol::{Answer, BLOCK_BYTES, Opened, Place};
@@ -17,6 +19,8 @@ const READ_BYTES_MAX: u64 = 16 * BLOCK_BYTES;
 
 pub struct OpenFile {
     pub file: Arc<File>,
+    /// Present while others may be using the same descriptor.
+    pooled: Option<Arc<Pooled>>,
     pub number: u64,
     pub inode: u64,
     readable: bool,
@@ -40,6 +44,7 @@ impl OpenFile {
         let (nfs, file, number) = (NfsCache::of(&file), Arc::new(file), stat.number());
         Ok(Self {
             file,
+            pooled: None,
             number,
             readable,
             offered: None,
@@ -48,6 +53,20 @@ impl OpenFile {
             owes: false,
             nfs,
         })
+    }
+
+    pub fn join_pool(&mut self, home: &Home, flags: OFlags) -> io::Result<()> {
+        let pooled = home.pool.join(self.number, self.file.clone(), flags)?;
+        (self.file, self.pooled) = (pooled.file.clone(), Some(pooled));
+        Ok(())
+    }
+
+    /// Makes its descriptor its own.
+    pub fn leave_pool(&mut self, home: &Home) -> io::Result<&mut Self> {
+        if let Some(pooled) = &self.pooled {
+            (self.file, self.pooled) = (home.pool.leave(pooled)?, None);
+        }
+        Ok(self)
     }
 
     /// Describes the file, and offers its present contents to the caches.
@@ -94,6 +113,8 @@ impl OpenFile {
         bytes: &[u8],
         deferred: bool,
     ) -> io::Result<Answer> {
+        // If the file's mode no longer allows that, the common descriptor writes as well.
+        let _ = self.leave_pool(home);
         let mut written = 0;
         if deferred {
             self.owes = true;

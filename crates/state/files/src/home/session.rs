@@ -121,9 +121,11 @@ impl Session {
                 rustix::fs::fallocate(&open.get(handle)?.file, flags, offset, length)?;
             }
             Request::Lock { handle, lock, records } => {
-                locks.set(handle, open.get(handle)?, lock, records)?
+                locks.set(handle, open.get_own(home, handle)?, lock, records)?
             }
-            Request::Queue { handle, lock } => locks.queue(handle, open.get(handle)?, lock)?,
+            Request::Queue { handle, lock } => {
+                locks.queue(handle, open.get_own(home, handle)?, lock)?
+            }
             Request::FindConflict { handle, lock, records } => {
                 return locks.find_conflict(open.get(handle)?, lock, records);
             }
@@ -220,6 +222,11 @@ impl OpenFiles {
         Ok(self.0.get_mut(&handle).ok_or(Errno::STALE)?)
     }
 
+    /// For taking a lock.
+    fn get_own(&mut self, home: &Home, handle: Handle) -> io::Result<&mut OpenFile> {
+        self.get(handle)?.leave_pool(home).map_err(|_| Errno::NOLCK.into())
+    }
+
     fn find(&mut self, home: &Home, target: &Target) -> io::Result<Arc<File>> {
         match target {
             Target::Path(path) => {
@@ -237,6 +244,9 @@ impl OpenFiles {
         flags: OFlags,
     ) -> io::Result<Answer> {
         let mut file = OpenFile::new(file, !flags.contains(OFlags::WRONLY))?;
+        if !flags.intersects(OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::TMPFILE) {
+            file.join_pool(home, flags)?;
+        }
         let answer = file.look(home)?;
         self.0.insert(handle, file);
         Ok(answer)
@@ -253,8 +263,8 @@ fn error_for_node(home: &Home, error: io::Error) -> i32 {
     TOLD.call_once(|| {
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         (home.report)(Trouble::Warning(format!(
-            "the console has reached its limit of {} open files, and holds one for each that a rank \
-             outside home has open; start the job under a higher `ulimit -Hn`",
+            "the console has reached its limit of {} open files, and holds one for each file that ranks \
+             outside home read, and for each rank that writes or locks one; start the job under a higher `ulimit -Hn`",
             limit.unwrap_or(u64::MAX)
         )));
     });

@@ -2,15 +2,15 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
-use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::Session;
-use crate::descriptors::{path_of, reopen};
+use crate::descriptors::path_of;
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
 use crate::protocol::{
@@ -234,11 +234,12 @@ fn absence(home: &Home, path: &OsStr, wants_census: bool) -> io::Result<Absence>
     })
 }
 
-/// Describes the file, if it has these contents. Opening it anew makes an NFS client check its own cache.
+/// Describes the file, if it has these contents.
 fn verify(found: &File, digest: Digest) -> io::Result<Answer> {
-    let file = reopen(found, OFlags::RDONLY)?;
-    let (stat, mut contents) = (calls::stat(&file)?, Vec::new());
-    file.take(stat.size.min(VERIFIED_BYTES_MAX)).read_to_end(&mut contents)?;
+    let file = nfs::reopen_afresh(found)?;
+    let stat = calls::stat(&file)?;
+    let mut contents = vec![0; stat.size.min(VERIFIED_BYTES_MAX) as usize];
+    file.read_exact_at(&mut contents, 0)?;
     let is_same = contents.len() as u64 == stat.size && Digest::of(&contents) == digest;
     if is_same { Ok(Answer::Stat(stat)) } else { Err(Errno::STALE.into()) }
 }

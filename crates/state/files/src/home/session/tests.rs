@@ -202,3 +202,30 @@ fn a_version_is_not_offered_while_a_long_write_is_still_making_it() {
         }
     });
 }
+
+#[test]
+fn readers_share_a_descriptor_until_one_locks_or_writes() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut bench, path) = (Bench::new(root.path()), root.path().join("input"));
+    std::fs::write(&path, "old").unwrap();
+    let held = || {
+        let all = std::fs::read_dir("/proc/self/fd").unwrap();
+        all.filter(|link| link.as_ref().unwrap().path().read_link().is_ok_and(|to| to == path))
+            .count()
+    };
+    for handle in (0..2000).map(Handle) {
+        let (target, flags) = (Target::Path(path.clone().into()), libc::O_RDWR as u32);
+        bench.call(Request::Open { target, handle, flags }).unwrap();
+    }
+    assert_eq!(held(), 1);
+
+    let lock =
+        |handle| Request::Lock { handle: Handle(handle), lock: Lock::Exclusive, records: None };
+    bench.call(lock(2)).unwrap();
+    bench.call(Request::Close(Handle(4))).unwrap();
+    assert_eq!(bench.call(lock(3)).err(), Some(libc::EAGAIN));
+    bench.call(write(Some(0), "new")).unwrap();
+    let read = bench.call(Request::Read { handle: Handle(5), offset: 0, length: 9 });
+    assert!(matches!(read, Ok(Answer::Bytes(bytes)) if bytes == "new"));
+    assert_eq!(held(), 4);
+}

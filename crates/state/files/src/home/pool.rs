@@ -1,0 +1,61 @@
+//! One descriptor for all the ranks that have a file open and only read it, so that the console's count
+//! grows with the files and not with the ranks.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, Weak};
+
+use rustix::fs::OFlags;
+
+use super::nfs;
+use super::tree::name_of;
+use crate::descriptors::reopen;
+
+/// A file's number, the way it was opened, and its name then. The undo journal goes by a descriptor's name.
+type Key = (u64, OFlags, PathBuf);
+
+#[derive(Default)]
+pub struct Pool(Mutex<HashMap<Key, Weak<Pooled>>>);
+
+pub struct Pooled {
+    key: Key,
+    pub file: Arc<File>,
+}
+
+impl Pool {
+    /// Takes a file that has just been opened, which has checked the permission, and gives the one to use.
+    pub fn join(&self, number: u64, file: Arc<File>, flags: OFlags) -> io::Result<Arc<Pooled>> {
+        if nfs::holds(&file) {
+            // Its users cannot each switch that on and off.
+            nfs::set_uncached(&file, true)?;
+        }
+        let key = (number, flags & OFlags::RWMODE, name_of(&*file));
+        let mut all = self.0.lock().unwrap();
+        if let Some(known) = all.get(&key).and_then(Weak::upgrade) {
+            return Ok(known);
+        }
+        if all.len() == all.capacity() {
+            all.retain(|_, pooled| pooled.strong_count() > 0);
+        }
+        let pooled = Arc::new(Pooled { key: key.clone(), file });
+        all.insert(key, Arc::downgrade(&pooled));
+        Ok(pooled)
+    }
+
+    /// Gives a descriptor that nobody else has. Locks and the errors of writes go with a descriptor.
+    pub fn leave(&self, pooled: &Arc<Pooled>) -> io::Result<Arc<File>> {
+        let mut all = self.0.lock().unwrap();
+        if Arc::strong_count(pooled) > 1 {
+            drop(all);
+            return Ok(reopen(&pooled.file, pooled.key.1)?.into());
+        }
+        all.remove(&pooled.key);
+        drop(all);
+        if nfs::holds(&pooled.file) {
+            nfs::set_uncached(&pooled.file, false)?;
+        }
+        Ok(pooled.file.clone())
+    }
+}
