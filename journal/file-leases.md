@@ -52,6 +52,22 @@ That leaves 12, and 16 to 22 on two cores shared with eight busy loops, where an
 each a family. A lease on all names with one last number would cover them, but needs intention locks against the tiles' own; it was not built.
 Home also handed each call to a thread and back, twice with a lease in force. A thread now takes all that have arrived. That was not timed by itself.
 
+## Inputs that are opened for each record
+
+On a busy machine times say little, so each habit of `examples/coupled` ran alone with almost no compute and a round trip of 200 ms. A slow step then counts its round trips. The reference
+cycle's day of 48 steps is 73 round trips long, and the habits added:
+
+| Habit | Round trips a day | Why |
+|---|---|---|
+| Forcing, four times | 8.8 | A lookup with the open, and then the block |
+| The coupler | 4.0 | Four blocking sends, each confirmed |
+| Tile files | 3.3 | The directory, its free names, and the fence |
+| The shared record | 0.3 to 1.5 | |
+
+So the mount now keeps such an input open itself, with a shared lease, and fetches the next record at each `close`. From the fourth open on, forcing costs no wait. The lease alone
+would leave the block's round trip, and the fetch alone cannot work, since home offers a version only while somebody has it open. The first build crashed the mount: the kernel forgets a replaced file
+while the mount's own handle is still waiting for its lease.
+
 ## Wrong guesses
 
 - **"A node may rename or remove a file that it made."** A queue of work is just that: one rank makes a task, and all race to rename it. Two won. Every call that can pick a winner now needs
@@ -62,5 +78,4 @@ Home also handed each call to a thread and back, twice with a lease in force. A 
 
 ## Left undone
 
-A message between two nodes of one cloud waits for home after a `close`, although neither may ever talk to home. Closed files have no lease, so a model that reopens an input after
-each message still pays a round trip for it.
+A message between two nodes of one cloud waits for home after a `close`, although neither may ever talk to home.

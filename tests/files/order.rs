@@ -83,6 +83,11 @@ fn a_store_to_a_mapping_is_seen_after_a_barrier() {
 }
 
 #[test]
+fn an_input_that_all_keep_reopening_can_be_changed_replaced_renamed_and_removed() {
+    holds("reopened_input");
+}
+
+#[test]
 fn a_store_is_seen_on_file_systems_that_write_no_pages_back() {
     let lab = lab_with_program();
     for mount in ["tmpfs", "overlay -o lowerdir=lower,upperdir=upper,workdir=work"] {

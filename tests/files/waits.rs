@@ -49,6 +49,11 @@ fn a_log_and_an_input_that_stay_open_hold_up_no_message() {
 }
 
 #[test]
+fn an_input_that_is_opened_for_each_record_holds_up_no_step() {
+    waits_seldom(&lab_with_program(), "reopened");
+}
+
+#[test]
 fn a_lease_holds_against_a_rank_at_home_for_as_long_as_a_cut_lasts() {
     let lab = lab_with_program();
     lab.write("table", "t");
@@ -62,17 +67,26 @@ fn a_lease_holds_against_a_rank_at_home_for_as_long_as_a_cut_lasts() {
     job.wait().succeeded().said("looked");
 }
 
-#[test]
-fn changes_from_outside_the_job_reach_a_rank_that_hears_nothing() {
+fn sees_within_a_second(job: &str, change: &str) {
     let lab = lab_with_program();
-    let job = lab.run("--on east:1 -n 1 ./waits outsider");
+    let job = lab.run(job);
     job.wait_for("ready");
-    lab.exec("home-login", "sh -c 'printf g 1<> forcing; touch STOP'").succeeded();
+    lab.exec("home-login", &format!("sh -c '{change}'")).succeeded();
     let changed = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
     let said = job.wait().succeeded().stdout;
     let missed = said.lines().find_map(|line| line.strip_prefix("seen after ")).unwrap();
     let delay = missed.parse::<f64>().unwrap() - changed;
     assert!(delay < 1.0, "a look that began {delay} s after the change missed it");
+}
+
+#[test]
+fn changes_from_outside_the_job_reach_a_rank_that_hears_nothing() {
+    sees_within_a_second("--on east:1 -n 1 ./waits outsider", "printf g 1<> forcing; touch STOP");
+}
+
+#[test]
+fn a_leased_input_can_be_replaced_from_outside_the_job() {
+    sees_within_a_second("--on east:2 -n 2 ./waits replaced", "printf g > new; mv new forcing");
 }
 
 #[test]

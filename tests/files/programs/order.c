@@ -251,6 +251,27 @@ static void stores_without_faults(void) {
     }
 }
 
+/* All open an input again and again, until they hold leases on it. One rank then rewrites, replaces, renames or removes it. */
+static void reopened_input(void) {
+    for (int turn = 0; turn < 4 * 3; turn++, meet()) {
+        char name[32];
+        int changer = turn % 3, change = turn / 3, next = -turn - 2;
+        sprintf(name, "input-%d", turn);
+        if (rank == 0) put(name, &turn, sizeof turn), REQUIRE(truncate(name, 2 << 20) == 0);
+        for (int step = 0; step < 12; step++) {
+            let_files_age();
+            REQUIRE(number_in(name) == turn);
+        }
+        meet();
+        if (rank == changer && change == 0) put(name, &next, sizeof next);
+        if (rank == changer && change == 1) put("draft", &next, sizeof next), REQUIRE(rename("draft", name) == 0);
+        if (rank == changer && change == 2) REQUIRE(rename(name, "elsewhere") == 0);
+        if (rank == changer && change == 3) REQUIRE(unlink(name) == 0);
+        meet();
+        REQUIRE(number_in(name) == (change < 2 ? next : -1));
+    }
+}
+
 static char state[3 << 20];
 
 /* Rank 0 checks its writes but not its close, as gfortran does, and rank 1 trusts its word. */
@@ -305,7 +326,8 @@ int main(int argc, char **argv) {
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
         CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims), CASE(taken),
-        CASE(renamed_directory), CASE(stores_without_faults), CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
+        CASE(renamed_directory), CASE(stores_without_faults), CASE(reopened_input),
+        CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

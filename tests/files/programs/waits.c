@@ -86,6 +86,21 @@ static void steps(void) {
     }
 }
 
+/* Each step opens its forcing, reads the next record, and exchanges messages. The count starts as for `steps`. */
+static void reopened(void) {
+    for (long calm = 0, slow = 0, step = 0; calm < CALM + COUNT; step++) {
+        long before = waits();
+        char byte;
+        int forcing = open("forcing", O_RDONLY);
+        REQUIRE(pread(forcing, &byte, 1, step << 12) == 1 && byte == 'f' && close(forcing) == 0);
+        meet();
+        int has_waited = waits() != before;
+        MPI_Allreduce(MPI_IN_PLACE, &has_waited, 1, MPI_INT, MPI_MAX, team);
+        if (has_waited && calm < CALM) calm = 0, waits_before = waits(), REQUIRE(++slow < 60);
+        else calm++;
+    }
+}
+
 /* The others take steps until their logs are leased. Rank 0 then looks at one, when the test gives it a line. */
 static void onlooker(void) {
     struct stat status;
@@ -126,10 +141,26 @@ static void eager(void) {
     }
 }
 
+/* The test gives the forcing's name to another file, once that is leased. */
+static void replaced(void) {
+    double missed = 0;
+    char byte;
+    reopened();
+    if (rank == 0) puts("ready"), fflush(stdout);
+    do {
+        struct timespec now;
+        usleep(5000), clock_gettime(CLOCK_REALTIME, &now);
+        int forcing = open("forcing", O_RDONLY);
+        REQUIRE(read(forcing, &byte, 1) == 1 && close(forcing) == 0);
+        if (byte == 'f') missed = now.tv_sec + now.tv_nsec / 1e9;
+    } while (byte == 'f');
+    if (rank == 0) printf("seen after %f\n", missed), fflush(stdout);
+}
+
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
-    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(onlooker),
-        CASE(outsider), CASE(eager)};
+    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(reopened), CASE(onlooker),
+        CASE(outsider), CASE(replaced), CASE(eager)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

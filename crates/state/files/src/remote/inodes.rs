@@ -15,6 +15,7 @@ use super::leases::Leasing;
 use super::mappings::Twin;
 use super::names::Names;
 use super::opening::Reopening;
+use super::standing::StandingOpen;
 use crate::census::Family;
 use crate::protocol::{Handle, Stat, Target};
 
@@ -66,6 +67,9 @@ pub struct Inode {
     pub names: Names,
     pub families: HashMap<Family, Standing>,
     pub reopening: Reopening,
+    /// When it was last opened only to be read.
+    pub last_opened: Option<std::time::Instant>,
+    pub standing: Option<StandingOpen>,
     /// For a symbolic link, with the time of the last change that they belong to.
     pub link_contents: Option<(std::time::Duration, Bytes)>,
 }

@@ -44,6 +44,10 @@ impl Leasing {
         self.held.is_some_and(|lease| asked >= lease.since)
     }
 
+    pub fn is_held(&self) -> bool {
+        self.held.is_some()
+    }
+
     pub fn is_exclusive(&self) -> bool {
         self.held.is_some_and(|lease| lease.kind == LeaseKind::Exclusive)
     }
@@ -61,6 +65,10 @@ impl Volume {
         handle: Handle,
         kind: LeaseKind,
     ) {
+        if kind == LeaseKind::Exclusive {
+            // It must end with the writer's close.
+            self.let_go(state, number);
+        }
         let leasing = &mut state.inodes.get(number).leasing;
         if leasing.held.is_some_and(|lease| lease.kind >= kind) || leasing.is_seeking {
             return;
@@ -112,6 +120,10 @@ impl Volume {
 
     fn take_lease(self: &Arc<Self>, number: INodeNo, lease: Lease) {
         let mut state = self.state();
+        if state.inodes.find(number).is_none() {
+            // Only a standing handle can outlast the kernel's interest in its file.
+            self.let_go(&mut state, number);
+        }
         if state.files.contains_key(&lease.handle) {
             let leasing = &mut state.inodes.get(number).leasing;
             leasing.held = Some(lease);
@@ -119,7 +131,9 @@ impl Volume {
             leasing.used.take_if(|_| lease.kind == LeaseKind::Exclusive);
             let volume = self.clone();
             self.session.on_recall(lease.handle, move || {
-                volume.end_lease(&mut volume.state(), number, lease.handle);
+                let mut state = volume.state();
+                volume.let_go(&mut state, number);
+                volume.end_lease(&mut state, number, lease.handle);
                 volume.session.call(Request::Return(lease.handle), drop);
             });
         }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_fence::Horizon;
+use causeway_fence::{Horizon, Stamp};
 use fuser::INodeNo;
 
 use super::caller::session_of;
@@ -42,7 +42,12 @@ impl Volume {
                 then(stat_in(outcome).map(|stat| (stat, Some(asked))))
             });
         };
-        match state.inodes.get(parent).names.find(name, horizon) {
+        let names = &state.inodes.get(parent).names;
+        let (finding, before) = (names.find(name, horizon), names.last_found(name));
+        let is_kept = |&(number, found): &(INodeNo, Stamp)| {
+            state.inodes.find(number).is_some_and(|inode| inode.keeps_name(horizon, found))
+        };
+        match before.filter(is_kept).map_or(finding, |(number, _)| Finding::Present(number)) {
             Finding::Present(number) => {
                 let inode = state.inodes.find(number).filter(|inode| !inode.is_detached);
                 if let Some(stat) = inode.and_then(|inode| Some(inode.current(horizon)?.stat)) {
@@ -96,6 +101,7 @@ impl Volume {
                 .find(number)
                 .into_iter()
                 .for_each(|inode| self.open_ahead(inode, number, asked));
+            self.keep_open(&mut state, number, asked.stamp);
         }
         drop(state);
         let request = Request::LookUp { path: path.into(), wants_census };

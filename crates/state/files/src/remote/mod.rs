@@ -27,6 +27,7 @@ mod replies;
 mod session;
 mod settling;
 mod special;
+mod standing;
 mod view;
 mod volume;
 mod waits;

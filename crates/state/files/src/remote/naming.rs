@@ -62,6 +62,13 @@ impl Volume {
         self.has_family(state, parent, Family::of(name), found).then_some(number)
     }
 
+    /// Home recalls no lease for its holder's own change.
+    fn let_go_of_name(&self, state: &mut State, (parent, name): Name) {
+        if let Some(number) = state.inodes.get(parent).names.last_known(name) {
+            self.let_go(state, number);
+        }
+    }
+
     /// Records a change that this node makes now.
     fn set_name(&self, state: &mut State, (parent, name): Name, file: Option<INodeNo>) {
         let (fence, directory) = (&self.session.fence, state.inodes.get(parent));
@@ -143,6 +150,7 @@ impl Volume {
     pub fn unlink(self: &Arc<Self>, name: Name, then: impl FnOnce(Outcome) + Send + 'static) {
         let request = Request::Remove { path: self.child(name.0, name.1).into(), directory: false };
         let mut state = self.state();
+        self.let_go_of_name(&mut state, name);
         if self.device_for(&mut state, name).is_some() && self.own_file(&mut state, name).is_some()
         {
             self.session.defer(Request::Deferred(request.into()), drop);
@@ -174,6 +182,7 @@ impl Volume {
         let (from, to) = (self.child(old.0, old.1), self.child(new.0, new.1));
         let request = Request::Rename { from: from.clone().into(), to: to.clone().into(), flags };
         let mut state = self.state();
+        [old, new].into_iter().for_each(|name| self.let_go_of_name(&mut state, name));
         let devices = [old, new].map(|name| self.device_for(&mut state, name));
         if let Some(number) = self.own_file(&mut state, old)
             && flags == 0

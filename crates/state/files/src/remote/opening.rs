@@ -68,6 +68,9 @@ impl Volume {
             None => {}
         }
         let (inode, handle) = (state.inodes.get(number), self.session.new_handle());
+        if access_for(flags) == libc::R_OK as u32 {
+            inode.note_reader(thread, handle);
+        }
         if self.open_at_once(self.horizon(thread), inode, number, (handle, flags)) {
             state.add_file(number, handle, flags);
             return then(Ok(handle));
@@ -104,7 +107,7 @@ impl Volume {
         });
     }
 
-    /// Opens a file without waiting, if home has allowed that before and no read will need home's descriptor.
+    /// Opens a file without waiting, if home has allowed that before and either the mount holds the file or no read will need home's descriptor.
     fn open_at_once(
         self: &Arc<Self>,
         horizon: Horizon,
@@ -115,6 +118,7 @@ impl Volume {
         let (fence, (handle, flags)) = (&self.session.fence, file);
         let only_writes = flags as i32 & libc::O_ACCMODE == libc::O_WRONLY;
         let (target, is_permitted) = (inode.target(), inode.permits(access_for(flags)));
+        let standing = inode.standing_handle(horizon).map(Target::Open);
         let is_usable = is_permitted && !inode.is_detached;
         let Some(known) = inode.current(horizon).filter(|_| is_usable) else { return false };
         if truncates(flags) || only_writes {
@@ -131,9 +135,9 @@ impl Volume {
             self.session.defer(Request::Deferred(request.into()), drop);
             return true;
         }
-        if !known.extents.is_whole() {
+        let Some(target) = standing.or(known.extents.is_whole().then_some(target)) else {
             return false;
-        }
+        };
         inode.unconfirmed_opens += 1;
         let volume = self.clone();
         let request = Request::Deferred(Request::Open { target, handle, flags }.into());

@@ -37,6 +37,8 @@ pub struct Volume {
 pub struct State {
     pub inodes: Inodes,
     pub files: HashMap<Handle, OpenFile>,
+    /// The files that the mount itself keeps open.
+    pub standing: HashMap<INodeNo, Handle>,
     pub listings: HashMap<Handle, Page>,
     /// By the thread that is about to open each.
     pub successors: HashMap<u32, Successor>,
@@ -98,6 +100,7 @@ impl Volume {
         let state = State {
             inodes: Inodes::new(root),
             files: HashMap::new(),
+            standing: HashMap::new(),
             listings: HashMap::new(),
             successors: HashMap::new(),
             lock_waiters: HashSet::new(),
@@ -148,7 +151,9 @@ impl Volume {
     pub fn close(&self, number: INodeNo, handle: Handle) {
         let mut state = self.state();
         self.end_lease(&mut state, number, handle);
+        let read = state.files.remove(&handle).unwrap_or_default().read_ahead.run;
         let inode = state.inodes.get(number);
+        self.fetch_next_record(inode, handle, read);
         inode.handles.retain(|&open| open != handle);
         if inode.handles.is_empty() {
             inode.twin = None;
@@ -158,7 +163,6 @@ impl Volume {
                 self.count_mappings(&mut state);
             }
         }
-        state.files.remove(&handle);
         self.session.call(Request::Close(handle), drop);
     }
 }
