@@ -1,83 +1,119 @@
 //! Takes a stopped rank's image as fast as memory allows, and packs it once the rank may run again.
 
-use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use memmap2::{Advice, MmapMut};
+use memmap2::{Advice, MmapMut, UncheckedAdvice};
 
-use crate::chunk::{Effort, HEAD_BYTES, PLAIN_BYTES_MAX, Packer};
+use crate::chunk::{Effort, PLAIN_BYTES_MAX, Packer, last_chunk};
+use crate::parallel::map_in_order;
+use crate::transfer::read_chunk;
 
-/// Small enough that memory is given back while packing, and a whole number of chunks and huge pages.
-const SEGMENT_BYTES: usize = 64 * PLAIN_BYTES_MAX;
+/// A buffer has this much to spare, untouched, for the image's tables and for a rank that grows.
+const SPARE_BYTES: u64 = 64 << 20;
 
-/// An image that is partly in memory as it came, and partly packed into `output`.
-pub struct Capture<W> {
-    empty: Vec<MmapMut>,
-    /// Each with the number of its bytes that are used.
-    segments: VecDeque<(MmapMut, usize)>,
-    segments_max: u64,
-    packer: Packer,
-    output: W,
-}
+/// Memory for a rank's image as it comes. The first touch of a page can take thirty times as long as the
+/// copy to it, so a buffer is kept from one snapshot to the next. Meanwhile the kernel may take its pages.
+pub struct Buffer(MmapMut);
 
-impl<W: Write> Capture<W> {
-    /// Gets memory for about `bytes`, within `memory_bytes_max`. The first touch of a page can take ten
-    /// times as long as the copy to it, and so is made while the rank still runs.
-    pub fn new(bytes: u64, memory_bytes_max: u64, output: W) -> io::Result<Self> {
-        let segments_max = (memory_bytes_max / SEGMENT_BYTES as u64).max(1);
-        let count = segments_max.min(bytes / SEGMENT_BYTES as u64);
-        let empty = (0..count).map(|_| new_segment()).collect::<io::Result<Vec<_>>>()?;
-        // A kernel that lacks this faults the pages in during the copy.
-        empty.iter().for_each(|segment| drop(segment.advise(Advice::PopulateWrite)));
-        let packer = Packer::new(Arc::default())?;
-        Ok(Self { empty, segments: VecDeque::new(), segments_max, packer, output })
+impl Buffer {
+    /// Gets memory for about `bytes`, within `bytes_max`, and touches it while the rank still runs.
+    pub fn new(kept: Option<Buffer>, bytes: u64, bytes_max: u64) -> io::Result<Self> {
+        let wanted = (bytes + SPARE_BYTES).min(bytes_max).max(PLAIN_BYTES_MAX as u64) as usize;
+        let fits = |kept: &Buffer| (bytes.min(wanted as u64)..=bytes_max).contains(&kept.bytes());
+        let memory = match kept.filter(fits) {
+            Some(Buffer(memory)) => memory,
+            None => MmapMut::map_anon(wanted)?,
+        };
+        // A kernel may lack either, and then faults small pages in during the copy.
+        let _ = memory.advise(Advice::HugePage);
+        let _ = memory.advise_range(Advice::PopulateWrite, 0, memory.len().min(bytes as usize));
+        Ok(Self(memory))
     }
 
-    /// Reads all of `input`. What does not fit in memory is packed meanwhile, which is far slower.
-    pub fn read(&mut self, mut input: impl Read) -> io::Result<()> {
+    fn bytes(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    #[allow(unsafe_code)]
+    fn lend_to_kernel(&mut self) {
+        // SAFETY: nothing borrows the pages, and each is written again before it is read.
+        let _ = unsafe { self.0.unchecked_advise(UncheckedAdvice::Free) };
+    }
+}
+
+/// An image whose start is packed into `output`, and whose end is in the buffer as it came.
+pub struct Capture<W> {
+    buffer: Option<Buffer>,
+    buffered_bytes: usize,
+    /// So much of the image's start will not fit in the buffer.
+    excess_bytes: u64,
+    packed: Packed<W>,
+}
+
+struct Packed<W> {
+    output: W,
+    chunks: u64,
+}
+
+impl<W: Write + Send> Capture<W> {
+    /// For an image of about `bytes`. Without a buffer all of it is packed while the rank stands still, which
+    /// makes the pause twice as long and saves a copy.
+    pub fn new(bytes: u64, buffer: Option<Buffer>, output: W) -> Self {
+        let excess_bytes = buffer.as_ref().map_or(u64::MAX, |it| bytes.saturating_sub(it.bytes()));
+        Self { buffer, buffered_bytes: 0, excess_bytes, packed: Packed { output, chunks: 0 } }
+    }
+
+    pub fn read(&mut self, mut input: impl Read + Send) -> io::Result<()> {
+        self.packed.add((&mut input).take(self.excess_bytes))?;
+        let Some(Buffer(memory)) = &mut self.buffer else { return Ok(()) };
         loop {
-            let is_full = self.segments.len() as u64 >= self.segments_max;
-            let segment = if is_full { self.pack_oldest()? } else { self.empty.pop() };
-            let mut segment = segment.map_or_else(new_segment, Ok)?;
-            let used = fill(&mut input, &mut segment)?;
-            self.segments.push_back((segment, used));
-            if used < SEGMENT_BYTES {
+            self.buffered_bytes = fill(&mut input, memory)?;
+            if self.buffered_bytes < memory.len() {
                 return Ok(());
             }
+            self.packed.add(&memory[..])?;
         }
     }
 
     /// Packs the rest. The output then reads as one transfer.
-    pub fn finish(mut self) -> io::Result<W> {
-        self.empty.clear();
-        while self.pack_oldest()?.is_some() {}
-        self.output.write_all(&self.packer.pack(vec![0; HEAD_BYTES], Effort::None))?;
-        Ok(self.output)
-    }
-
-    fn pack_oldest(&mut self) -> io::Result<Option<MmapMut>> {
-        let Some((segment, used)) = self.segments.pop_front() else { return Ok(None) };
-        for plain in segment[..used].chunks(PLAIN_BYTES_MAX) {
-            let chunk = [&[0; HEAD_BYTES], plain].concat();
-            self.output.write_all(&self.packer.pack(chunk, Effort::Compress))?;
+    pub fn finish(mut self) -> io::Result<(W, Option<Buffer>)> {
+        if let Some(buffer) = &mut self.buffer {
+            let mut chunks = buffer.0[..self.buffered_bytes].chunks(PLAIN_BYTES_MAX);
+            self.packed.add_chunks(|| Ok(chunks.next()))?;
+            buffer.lend_to_kernel();
         }
-        Ok(Some(segment))
+        self.packed.output.write_all(&last_chunk(self.packed.chunks))?;
+        Ok((self.packed.output, self.buffer))
     }
 }
 
-fn new_segment() -> io::Result<MmapMut> {
-    let segment = MmapMut::map_anon(SEGMENT_BYTES)?;
-    // With small pages, the faults would take longer than the copy. A kernel may have no others.
-    let _ = segment.advise(Advice::HugePage);
-    Ok(segment)
+impl<W: Write + Send> Packed<W> {
+    fn add(&mut self, mut input: impl Read + Send) -> io::Result<()> {
+        self.add_chunks(|| read_chunk(&mut input))
+    }
+
+    fn add_chunks<T: AsRef<[u8]>>(
+        &mut self,
+        source: impl FnMut() -> io::Result<Option<T>> + Send,
+    ) -> io::Result<()> {
+        let first = self.chunks;
+        let new_worker = || {
+            let mut packer = Packer::new(Arc::default())?;
+            Ok(move |number, plain: T| {
+                Ok(packer.pack(first + number, plain.as_ref(), Effort::Fast))
+            })
+        };
+        self.chunks += map_in_order(source, new_worker, |chunk| self.output.write_all(&chunk))?;
+        Ok(())
+    }
 }
 
-/// Reads until `segment` is full or the input ends.
-fn fill(input: &mut impl Read, segment: &mut [u8]) -> io::Result<usize> {
+/// Reads until `memory` is full or the input ends.
+fn fill(input: &mut impl Read, memory: &mut [u8]) -> io::Result<usize> {
     let mut used = 0;
-    while used < segment.len() {
-        match input.read(&mut segment[used..]) {
+    while used < memory.len() {
+        match input.read(&mut memory[used..]) {
             Ok(0) => break,
             Ok(count) => used += count,
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -92,19 +128,24 @@ mod tests {
     use super::*;
     use crate::transfer;
 
-    #[tokio::test]
-    async fn an_image_reads_back_whatever_memory_its_capture_had() {
-        for length in [0, 5000, SEGMENT_BYTES, 2 * SEGMENT_BYTES + 4097] {
+    #[test]
+    fn an_image_reads_back_whatever_memory_its_capture_had() {
+        let mut kept = None;
+        for length in [0, 5000, 4 << 20, (9 << 20) + 4097] {
             let image: Vec<u8> = (0..length).map(|at| (at / 999) as u8).collect();
-            for (memory_bytes_max, segments_max) in [(0, 1), (u64::MAX, 3)] {
-                let mut capture =
-                    Capture::new(length as u64 / 2, memory_bytes_max, Vec::new()).unwrap();
+            for (expected, bytes_max) in
+                [(length, u64::MAX), (length, 1 << 20), (0, 1 << 20), (0, 0)]
+            {
+                let buffer =
+                    (bytes_max > 0).then(|| Buffer::new(kept.take(), expected, bytes_max).unwrap());
+                assert!(buffer.iter().all(|buffer| buffer.bytes() <= bytes_max));
+                let mut capture = Capture::new(expected, buffer, Vec::new());
                 capture.read(&image[..]).unwrap();
-                assert!(capture.segments.len() <= segments_max);
-                let packed = capture.finish().unwrap();
-                let mut packed = &packed[..];
-                let plain = transfer::receive(&mut packed, Arc::default(), Vec::new(), u64::MAX);
-                assert!(plain.await.unwrap() == image);
+                let (packed, buffer) = capture.finish().unwrap();
+                kept = buffer.or(kept);
+                let mut plain = Vec::new();
+                transfer::unpack_stored(&packed[..], &mut plain).unwrap();
+                assert!(plain == image);
             }
         }
     }

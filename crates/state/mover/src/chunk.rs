@@ -3,6 +3,7 @@
 //! A chunk is a head, the keys of the pages that the receiver already holds, and the other bytes,
 //! compressed or not. Floating-point numbers compress better once their bytes are [shuffled](crate::shuffle).
 
+use std::borrow::Cow;
 use std::io;
 use std::sync::{Arc, RwLock};
 
@@ -20,17 +21,24 @@ const SAVING_MIN_PERCENT: usize = 10;
 /// After a chunk that did not compress, up to this many are not tried.
 const SKIPS_MAX: u32 = 16;
 
-/// Whether to shuffle a chunk is tried on this much from its middle, which adds an eighth to the work.
+/// Whether to shuffle is tried on this much from the middle of a chunk, and holds for this many chunks.
 const SAMPLE_BYTES: usize = 4 * PAGE;
+const CHUNKS_PER_SAMPLE: u32 = 4;
+/// Levels of zstd. The fast one is three times as quick on real models' memory, and leaves a tenth more.
+const FAST_LEVEL: i32 = -5;
+const BEST_LEVEL: i32 = 1;
 /// In the first word of a head.
 const SHUFFLED: u64 = 1 << 63;
 
-/// How hard to try with a chunk. Shuffling saves more bytes, and on some data fewer for each second spent.
+/// How hard to try with a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effort {
+    /// For bytes that are packed already.
     None,
-    Compress,
-    Shuffle,
+    /// Takes less time than it saves in sending or storing them.
+    Fast,
+    /// For when a link is the slower part. It may shuffle.
+    Best,
 }
 
 /// A chunk with no bytes ends a transfer.
@@ -41,11 +49,17 @@ pub struct Head {
     is_shuffled: bool,
     /// A bit for each page that travels as its key.
     named: u64,
-    /// Of the plain bytes, seeded with the sum before it, so it also proves order and completeness.
+    /// Of the plain bytes, seeded with the chunk's number, so it also proves order and completeness.
     checksum: u64,
 }
 
 impl Head {
+    /// For plain bytes that have yet to be packed.
+    fn of(number: u64, plain: &[u8]) -> Head {
+        let checksum = xxh3_64_with_seed(plain, number);
+        Head { plain_bytes: plain.len(), body_bytes: 0, is_shuffled: false, named: 0, checksum }
+    }
+
     pub fn decode(bytes: [u8; HEAD_BYTES]) -> io::Result<Head> {
         let [sizes, named, checksum] =
             std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
@@ -87,85 +101,119 @@ fn damaged() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "the bytes arrived damaged")
 }
 
+/// The chunk that ends a transfer of `count` others.
+pub fn last_chunk(count: u64) -> Vec<u8> {
+    Head::of(count, &[]).encode().as_flattened().to_vec()
+}
+
+/// One thread's means of packing. Any packer can take any chunk of a transfer.
 pub struct Packer {
     known: Arc<Known>,
-    checksum: u64,
-    compressor: zstd::bulk::Compressor<'static>,
+    fast: zstd::bulk::Compressor<'static>,
+    best: zstd::bulk::Compressor<'static>,
     /// Room for a chunk's shuffled bytes.
     planes: Vec<u8>,
-    skips: u32,
-    skips_left: u32,
+    shuffles: bool,
+    chunks_until_sample: u32,
+    /// The best effort gains on fields on which the fast one does not, so each has its own.
+    fast_skips: Skips,
+    best_skips: Skips,
+}
+
+/// Passes over ever more chunks while those that are tried do not compress.
+#[derive(Default)]
+struct Skips {
+    count: u32,
+    left: u32,
+}
+
+impl Skips {
+    fn take(&mut self) -> bool {
+        let skips = self.left > 0;
+        self.left -= u32::from(skips);
+        skips
+    }
+
+    fn note(&mut self, has_compressed: bool) {
+        self.count = if has_compressed { 0 } else { (2 * self.count).clamp(1, SKIPS_MAX) };
+        self.left = self.count;
+    }
 }
 
 impl Packer {
     pub fn new(known: Arc<Known>) -> io::Result<Self> {
         Ok(Self {
             known,
-            checksum: 0,
-            compressor: zstd::bulk::Compressor::new(1)?,
+            fast: zstd::bulk::Compressor::new(FAST_LEVEL)?,
+            best: zstd::bulk::Compressor::new(BEST_LEVEL)?,
             planes: Vec::new(),
-            skips: 0,
-            skips_left: 0,
+            shuffles: false,
+            chunks_until_sample: 0,
+            fast_skips: Skips::default(),
+            best_skips: Skips::default(),
         })
     }
 
-    /// Turns room for a head followed by plain bytes into a chunk.
-    pub fn pack(&mut self, mut chunk: Vec<u8>, effort: Effort) -> Vec<u8> {
-        let plain = &chunk[HEAD_BYTES..];
-        self.checksum = xxh3_64_with_seed(plain, self.checksum);
-        let mut head = Head {
-            plain_bytes: plain.len(),
-            body_bytes: 0,
-            is_shuffled: false,
-            named: 0,
-            checksum: self.checksum,
-        };
-
-        let mut front = vec![0; HEAD_BYTES];
+    /// Makes the chunk with this number in its transfer.
+    pub fn pack(&mut self, number: u64, plain: &[u8], effort: Effort) -> Vec<u8> {
+        let mut head = Head::of(number, plain);
+        let mut chunk = Vec::with_capacity(HEAD_BYTES + plain.len());
+        chunk.resize(HEAD_BYTES, 0);
         for (at, page) in plain.as_chunks().0.iter().enumerate() {
             if let Some(key) = self.known.find(page) {
                 head.named |= 1 << at;
-                front.extend(key.0.to_le_bytes());
+                chunk.extend(key.0.to_le_bytes());
             }
         }
+        let mut literal = Cow::Borrowed(plain);
         if head.named != 0 {
-            let literal =
-                plain.chunks(PAGE).enumerate().filter(|(at, _)| head.named >> at & 1 == 0);
-            literal.for_each(|(_, bytes)| front.extend(bytes));
-            chunk = front;
+            let pages = plain.chunks(PAGE).enumerate().filter(|(at, _)| head.named >> at & 1 == 0);
+            literal = Vec::from_iter(pages.map(|(_, page)| page)).concat().into();
         }
-        if effort != Effort::None
-            && head.literal_bytes() > 0
-            && let Some(smaller) = self.compress(&chunk, HEAD_BYTES + head.key_bytes(), effort)
-        {
-            (chunk, head.is_shuffled) = smaller;
+        match self.compress(&literal, effort, &mut chunk) {
+            Some(is_shuffled) => head.is_shuffled = is_shuffled,
+            None => chunk.extend_from_slice(&literal),
         }
         head.body_bytes = chunk.len() - HEAD_BYTES;
         chunk[..HEAD_BYTES].copy_from_slice(head.encode().as_flattened());
         chunk
     }
 
-    /// The chunk with its bytes from `start` on compressed, if that pays, and whether they were shuffled.
-    fn compress(&mut self, chunk: &[u8], start: usize, effort: Effort) -> Option<(Vec<u8>, bool)> {
-        if self.skips_left > 0 {
-            self.skips_left -= 1;
+    /// Adds the bytes to `chunk` compressed, if that pays, and says whether they were shuffled.
+    fn compress(&mut self, bytes: &[u8], effort: Effort, chunk: &mut Vec<u8>) -> Option<bool> {
+        if effort == Effort::None || bytes.is_empty() || self.skips(effort).take() {
             return None;
         }
-        let (front, literal) = chunk.split_at(start);
-        let mut smaller = front.to_vec();
-        smaller.resize(start + literal.len() * (100 - SAVING_MIN_PERCENT) / 100, 0);
-        let shuffles = effort == Effort::Shuffle && self.gains_by_shuffling(literal);
-        let size = self.code(literal, shuffles, &mut smaller[start..]);
-        self.skips = if size.is_some() { 0 } else { (2 * self.skips).clamp(1, SKIPS_MAX) };
-        self.skips_left = self.skips;
-        smaller.truncate(start + size?);
-        Some((smaller, shuffles))
+        let start = chunk.len();
+        chunk.resize(start + bytes.len() * (100 - SAVING_MIN_PERCENT) / 100, 0);
+        let shuffles = effort == Effort::Best && self.should_shuffle(bytes);
+        let size = match effort {
+            Effort::Best => self.code(bytes, shuffles, &mut chunk[start..]),
+            _ => self.fast.compress_to_buffer(bytes, &mut chunk[start..]).ok(),
+        };
+        self.skips(effort).note(size.is_some());
+        chunk.truncate(start + size.unwrap_or(0));
+        size.map(|_| shuffles)
     }
 
-    fn gains_by_shuffling(&mut self, bytes: &[u8]) -> bool {
+    fn skips(&mut self, effort: Effort) -> &mut Skips {
+        if effort == Effort::Best { &mut self.best_skips } else { &mut self.fast_skips }
+    }
+
+    fn should_shuffle(&mut self, bytes: &[u8]) -> bool {
         if bytes.len() < SAMPLE_BYTES || !bytes.len().is_multiple_of(PAGE) {
             return false;
         }
+        // After a chunk that did not compress, the choice may have been wrong.
+        if self.chunks_until_sample == 0 || self.best_skips.count > 0 {
+            (self.shuffles, self.chunks_until_sample) =
+                (self.gains_by_shuffling(bytes), CHUNKS_PER_SAMPLE);
+        }
+        self.chunks_until_sample -= 1;
+        self.shuffles
+    }
+
+    fn gains_by_shuffling(&mut self, bytes: &[u8]) -> bool {
         let sample = &bytes[(bytes.len() - SAMPLE_BYTES) / 2 / WORD * WORD..][..SAMPLE_BYTES];
         let mut room = [0; SAMPLE_BYTES];
         let mut size = |shuffles| self.code(sample, shuffles, &mut room).unwrap_or(SAMPLE_BYTES);
@@ -175,28 +223,27 @@ impl Packer {
     /// How much of `room` the coded bytes take, if they fit. Each plane is a frame, and so gets its own tables.
     fn code(&mut self, bytes: &[u8], shuffles: bool, room: &mut [u8]) -> Option<usize> {
         if !shuffles {
-            return self.compressor.compress_to_buffer(bytes, room).ok();
+            return self.best.compress_to_buffer(bytes, room).ok();
         }
         shuffle::split(bytes, &mut self.planes);
         self.planes.chunks(bytes.len() / WORD).try_fold(0, |used, plane| {
-            Some(used + self.compressor.compress_to_buffer(plane, &mut room[used..]).ok()?)
+            Some(used + self.best.compress_to_buffer(plane, &mut room[used..]).ok()?)
         })
     }
 }
 
 pub struct Unpacker {
     pool: Arc<RwLock<Pool>>,
-    checksum: u64,
     decompressor: zstd::bulk::Decompressor<'static>,
 }
 
 impl Unpacker {
     pub fn new(pool: Arc<RwLock<Pool>>) -> io::Result<Self> {
-        Ok(Self { pool, checksum: 0, decompressor: zstd::bulk::Decompressor::new()? })
+        Ok(Self { pool, decompressor: zstd::bulk::Decompressor::new()? })
     }
 
     /// `body` must have the length that `head` gives.
-    pub fn unpack(&mut self, head: Head, mut body: Vec<u8>) -> io::Result<Vec<u8>> {
+    pub fn unpack(&mut self, number: u64, head: Head, mut body: Vec<u8>) -> io::Result<Vec<u8>> {
         let keys: Vec<u8> = body.drain(..head.key_bytes()).collect();
         if body.len() < head.literal_bytes() {
             body =
@@ -208,8 +255,8 @@ impl Unpacker {
         if head.named != 0 {
             body = self.merge(head, &keys, &body).ok_or_else(damaged)?;
         }
-        self.checksum = xxh3_64_with_seed(&body, self.checksum);
-        let whole = body.len() == head.plain_bytes && self.checksum == head.checksum;
+        let whole =
+            body.len() == head.plain_bytes && Head::of(number, &body).checksum == head.checksum;
         if whole { Ok(body) } else { Err(damaged()) }
     }
 
@@ -235,11 +282,10 @@ mod tests {
 
     /// The packed size, once the bytes have come back the same.
     fn round_trip(plain: &[u8]) -> usize {
-        let chunk = [&[0; HEAD_BYTES], plain].concat();
-        let chunk = Packer::new(Arc::default()).unwrap().pack(chunk, Effort::Shuffle);
+        let chunk = Packer::new(Arc::default()).unwrap().pack(7, plain, Effort::Best);
         let (head, body) = chunk.split_first_chunk().unwrap();
         let mut unpacker = Unpacker::new(Arc::default()).unwrap();
-        assert!(unpacker.unpack(Head::decode(*head).unwrap(), body.to_vec()).unwrap() == plain);
+        assert!(unpacker.unpack(7, Head::decode(*head).unwrap(), body.to_vec()).unwrap() == plain);
         body.len()
     }
 

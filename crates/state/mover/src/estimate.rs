@@ -9,7 +9,7 @@ use std::sync::Arc;
 use causeway_checkpoint::carrier::{self, PAGE};
 
 use crate::Mover;
-use crate::chunk::{Effort, HEAD_BYTES, Packer};
+use crate::chunk::{Effort, Packer};
 use crate::scan::rank_pid;
 
 /// With this many the estimate is within about a tenth, and takes a few milliseconds.
@@ -34,7 +34,7 @@ fn saved_bytes(pid: u32) -> io::Result<u64> {
     let total: u64 = regions.iter().map(|(_, bytes)| bytes).sum();
     let pagemap = File::open(format!("/proc/{pid}/pagemap"))?;
     let memory = File::open(format!("/proc/{pid}/mem"))?;
-    let (mut packer, mut passed) = (Packer::new(Arc::default())?, 0);
+    let mut passed = 0;
     let (mut plain_bytes, mut coded_bytes) = (0.0, 0.0);
     for (range, bytes) in regions {
         // Each region gets the windows that fall to its share of the bytes.
@@ -47,12 +47,13 @@ fn saved_bytes(pid: u32) -> io::Result<u64> {
             let window = start..range.end.min(start + WINDOW_PAGES * PAGE);
             // The rank may have unmapped the window since.
             let pages = written_pages(&pagemap, &memory, window).unwrap_or_default();
-            let mut chunk = vec![0; HEAD_BYTES];
-            chunk.extend(pages.iter().filter(|page| **page != [0; PAGE]).flatten());
+            let kept = Vec::from_iter(pages.iter().filter(|page| **page != [0; PAGE]).copied());
             // A sparse region's windows hold few pages, each of which stands for more.
             let weight = range.len() as f64 / bytes as f64;
             plain_bytes += weight * (pages.len() * PAGE) as f64;
-            coded_bytes += weight * packer.pack(chunk, Effort::Shuffle).len() as f64;
+            // A packer's choices for one window would not suit the next.
+            let mut packer = Packer::new(Arc::default())?;
+            coded_bytes += weight * packer.pack(0, kept.as_flattened(), Effort::Best).len() as f64;
         }
     }
     let share = if plain_bytes > 0.0 { coded_bytes / plain_bytes } else { 1.0 };

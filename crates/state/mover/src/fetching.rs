@@ -64,8 +64,8 @@ impl Mover {
                 .await?;
         }
         match cut {
-            Some(shard) => transfer::send_whole(Cutter::new(file, shard)?, stream).await.map(drop),
-            None => transfer::send_whole(file, stream).await.map(drop),
+            Some(shard) => transfer::send_packed(Cutter::new(file, shard)?, stream).await.map(drop),
+            None => transfer::send_packed(file, stream).await.map(drop),
         }
     }
 

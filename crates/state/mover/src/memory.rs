@@ -10,12 +10,13 @@ struct Controller {
     /// The controller's name in `/proc/self/cgroup`, which is also its directory's.
     name: &'static str,
     limit_file: &'static str,
-    anonymous_key: &'static str,
+    /// Of the lists of pages that cannot be dropped. A lent [`Buffer`](crate::Buffer) is on none.
+    list_prefix: &'static str,
 }
 
 const CONTROLLERS: [Controller; 2] = [
-    Controller { name: "", limit_file: "memory.max", anonymous_key: "anon " },
-    Controller { name: "memory", limit_file: "memory.limit_in_bytes", anonymous_key: "total_rss " },
+    Controller { name: "", limit_file: "memory.max", list_prefix: "" },
+    Controller { name: "memory", limit_file: "memory.limit_in_bytes", list_prefix: "total_" },
 ];
 
 impl Mover {
@@ -42,7 +43,11 @@ fn available_under(root: &Path) -> u64 {
         group.into_iter().flat_map(Path::ancestors).filter_map(|group| {
             let group = root.join("sys/fs/cgroup").join(controller.name).join(group);
             let limit = number(&group.join(controller.limit_file), "")?;
-            let used = number(&group.join("memory.stat"), controller.anonymous_key)?;
+            let list = |name| {
+                number(&group.join("memory.stat"), &format!("{}{name} ", controller.list_prefix))
+            };
+            let used: u64 =
+                ["active_anon", "inactive_anon", "unevictable"].into_iter().filter_map(list).sum();
             Some(limit.saturating_sub(used))
         })
     });
@@ -76,13 +81,16 @@ mod tests {
             ("proc/self/cgroup", "0::/slurm/job\n"),
             ("sys/fs/cgroup/slurm/job/memory.max", "max\n"),
             ("sys/fs/cgroup/slurm/memory.max", "5000\n"),
-            ("sys/fs/cgroup/slurm/memory.stat", "anon 1000\nfile 3000\n"),
+            ("sys/fs/cgroup/slurm/memory.stat", "anon 3000\ninactive_anon 300\nactive_anon 700\n"),
         ];
         assert_eq!(available_with(&second), 4000);
         let first = [
             ("proc/self/cgroup", "5:cpu,cpuacct:/\n4:memory:/slurm/job\n0::/\n"),
             ("sys/fs/cgroup/memory/slurm/job/memory.limit_in_bytes", "5000\n"),
-            ("sys/fs/cgroup/memory/slurm/job/memory.stat", "rss 1\ntotal_rss 2000\n"),
+            (
+                "sys/fs/cgroup/memory/slurm/job/memory.stat",
+                "active_anon 1\ntotal_active_anon 2000\n",
+            ),
         ];
         assert_eq!(available_with(&first), 3000);
     }

@@ -5,21 +5,30 @@ use std::io;
 
 use causeway_checkpoint::Survey;
 use causeway_program_store::{Content, Store};
-use causeway_wire::codec;
 use tempfile::NamedTempFile;
-use tokio::io::AsyncReadExt;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::archive::Label;
-use crate::capture::Capture;
+use crate::capture::{Buffer, Capture};
 use crate::manifest::{Entry, Manifest};
-use crate::{Mover, Passage, Refusal, Source, Target, memory, source};
+use crate::source::ImageSocket;
+use crate::{Mover, Passage, Refusal, Source, Target, memory, source, transfer};
 
 /// Memory and a file for one rank's image.
 pub struct Room(Capture<NamedTempFile>);
 
-/// The image of a rank that may run again, before it is packed.
+/// What a capture keeps small.
+pub enum Pause {
+    /// The pause, by copying to a buffer first. The rank's last capture may have left one.
+    Short(Option<Buffer>),
+    /// The work in all, and the time until the image is kept.
+    Long,
+}
+
+/// A rank that stands still. It runs again once it is released, and its image has been read.
 pub struct Captured {
-    image: Capture<NamedTempFile>,
+    packing: JoinHandle<io::Result<(NamedTempFile, Option<Buffer>)>>,
+    _socket: ImageSocket,
     manifest: Manifest,
     /// In the manifest's order. They stay readable if the rank moves away meanwhile.
     mapped: Vec<File>,
@@ -40,7 +49,12 @@ impl Mover {
     }
 
     /// Checks a running rank and makes room for its image, as one of `ranks` on this node.
-    pub async fn make_room(&self, source: &impl Source, ranks: usize) -> Result<Room, Refusal> {
+    pub async fn make_room(
+        &self,
+        source: &impl Source,
+        ranks: usize,
+        pause: Pause,
+    ) -> Result<Room, Refusal> {
         let survey = self.survey(source).await?;
         self.blocking(move |shared| {
             // The store remembers the hashes, which the capture would otherwise wait for.
@@ -48,13 +62,19 @@ impl Mover {
             let file = shared.archive.incoming(survey.bytes).map_err(Refusal::new)?;
             // Half of the spare memory is left for ranks that grow.
             let memory_bytes_max = memory::available_bytes() / 2 / ranks as u64;
-            Capture::new(survey.bytes, memory_bytes_max, file).map(Room).map_err(cannot_copy)
+            let buffer = match pause {
+                Pause::Short(kept) => {
+                    Some(Buffer::new(kept, survey.bytes, memory_bytes_max).map_err(cannot_copy)?)
+                }
+                Pause::Long => None,
+            };
+            Ok(Room(Capture::new(survey.bytes, buffer, file)))
         })
         .await
     }
 
-    /// Stops a rank and copies it to memory. It then waits to be [released](crate::release), as it may
-    /// after a failure.
+    /// Stops a rank and begins to copy it, so that the copy and the agreement on the cut take their time
+    /// together. The rank then waits to be [released](crate::release), as it may after a failure.
     pub async fn capture(
         &self,
         source: &impl Source,
@@ -67,25 +87,29 @@ impl Mover {
             Ok((manifest, mapped.collect::<io::Result<_>>().map_err(Refusal::new)?, survey))
         });
         let copy = async {
-            let (_socket, mut input) = source::stop(source).await?;
-            let read = self.blocking(move |_| {
+            let (socket, mut input) = source::stop(source).await?;
+            let packing = spawn_blocking(move || {
                 image.read(&mut input)?;
-                source::accept(input).map(|()| image)
+                source::accept(input)?;
+                image.finish()
             });
-            let (image, note) = tokio::join!(read, source.note());
-            Ok::<_, Refusal>((image.map_err(cannot_copy)?, note))
+            Ok::<_, Refusal>((socket, packing, source.note().await))
         };
-        let ((manifest, mapped, survey), (image, note)) = tokio::try_join!(describe, copy)?;
-        Ok(Captured { image, manifest, mapped, survey, note })
+        let ((manifest, mapped, survey), (_socket, packing, note)) =
+            tokio::try_join!(describe, copy)?;
+        Ok(Captured { packing, _socket, manifest, mapped, survey, note })
     }
 
-    pub async fn keep_image(&self, id: Passage, captured: Captured) -> Result<(), Refusal> {
-        let Captured { image, manifest, mapped, note, .. } = captured;
-        let packed = self.blocking(|_| {
-            let file = image.finish()?;
-            Content::of(&file.reopen()?).map(|content| (file, content))
-        });
-        let (file, image) = packed.await.map_err(cannot_copy)?;
+    /// Gives the buffer back, for the rank's next capture.
+    pub async fn keep_image(
+        &self,
+        id: Passage,
+        captured: Captured,
+    ) -> Result<Option<Buffer>, Refusal> {
+        let Captured { packing, _socket, manifest, mapped, note, .. } = captured;
+        let (file, buffer) = transfer::joined(packing).await.map_err(cannot_copy)?;
+        let hashed = self.blocking(|_| Content::of(&file.reopen()?).map(|content| (file, content)));
+        let (file, image) = hashed.await.map_err(cannot_copy)?;
         let _alone = self.0.archive.stocking.lock().await;
         let stocked = self.blocking(|shared| {
             for (entry, mut original) in manifest.mapped.iter().zip(mapped) {
@@ -99,7 +123,7 @@ impl Mover {
         });
         let manifest = stocked.await.map_err(cannot_copy)?;
         let label = Label { manifest, note, image, shard: None, stored: image };
-        self.0.archive.keep(id, file, &label).map_err(cannot_copy)
+        self.0.archive.keep(id, file, &label).map(|()| buffer).map_err(cannot_copy)
     }
 
     /// Starts a new copy from an image that is here. It waits to be released with the image's attempt.
@@ -107,9 +131,11 @@ impl Mover {
         let (Label { manifest, note, .. }, file) = self.0.archive.open(image)?;
         let checked = self.check(target, image, manifest).await?;
         checked.reserve(image.member, self.blocking(|_| memory::available_bytes()).await)?;
-        let (stop, note) = (codec::frame(&()), codec::frame(&note));
-        let mut stream = (&stop[..]).chain(tokio::fs::File::from_std(file)).chain(&note[..]);
-        self.restore(target, image, checked, &mut stream).await.map(drop)
+        let deliver = async |mut socket| {
+            self.blocking(move |_| transfer::unpack_stored(file, &mut socket)).await?;
+            Ok(((), note))
+        };
+        self.run_restorer(target, image, self.restorer_arguments(checked)?, deliver).await
     }
 }
 

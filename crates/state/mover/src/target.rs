@@ -1,5 +1,6 @@
 //! The half of a move that runs where the rank is going.
 
+use std::ffi::OsString;
 use std::io;
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
@@ -149,13 +150,24 @@ impl Mover {
         self.blocking(move |shared| shared.store.keep(file, entry.path.as_ref(), content)).await
     }
 
-    pub(crate) async fn restore(
+    async fn restore(
         &self,
         target: &impl Target,
         passage: Passage,
         checked: Checked,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Result<Inspector<UnixStream>, Refusal> {
+        let (pool, arguments) = (checked.arrivals.pool.clone(), self.restorer_arguments(checked)?);
+        protocol::read::<()>(stream).await?;
+        let deliver = async |socket| {
+            let inspector =
+                transfer::receive(stream, pool, Inspector::new(socket), u64::MAX).await?;
+            Ok((inspector, protocol::read(stream).await?))
+        };
+        self.run_restorer(target, passage, arguments, deliver).await
+    }
+
+    pub(crate) fn restorer_arguments(&self, checked: Checked) -> Result<Vec<OsString>, Refusal> {
         let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
             Found::Served => None,
             Found::InPlace => Some(Ok((entry.path.clone(), entry.path))),
@@ -166,9 +178,17 @@ impl Mover {
             )))),
         });
         let replacements: Vec<_> = replacements.collect::<Result<_, _>>()?;
-        let arguments =
-            carrier::restorer_arguments(self.platform().mode(), TICKET_VARIABLE, replacements);
-        protocol::read::<()>(stream).await?;
+        Ok(carrier::restorer_arguments(self.platform().mode(), TICKET_VARIABLE, replacements))
+    }
+
+    /// Makes a new copy. `deliver` writes the image to the socket, and gives the source's note too.
+    pub(crate) async fn run_restorer<T>(
+        &self,
+        target: &impl Target,
+        passage: Passage,
+        arguments: Vec<OsString>,
+        deliver: impl AsyncFnOnce(UnixStream) -> io::Result<(T, Vec<u8>)>,
+    ) -> Result<T, Refusal> {
         let (socket, theirs) = ImageSocket::pair()?;
         let restorer =
             Restorer { program: self.0.restorer.clone(), arguments, image: theirs.into() };
@@ -176,18 +196,10 @@ impl Mover {
             Refusal::new(format_args!("the target cannot start a process: {error}"))
         })?;
 
-        let received = transfer::receive(
-            stream,
-            checked.arrivals.pool.clone(),
-            Inspector::new(socket.0.try_clone()?),
-            u64::MAX,
-        )
-        .await;
-        let delivered = match received {
-            Ok(inspector) => {
-                let note = protocol::read(stream).await?;
+        let delivered = match deliver(socket.0.try_clone()?).await {
+            Ok((outcome, note)) => {
                 target.take_note(passage, note).await.map_err(Refusal::new)?;
-                socket.accept().await.map(|()| inspector)
+                socket.accept().await.map(|()| outcome)
             }
             Err(error) => Err(error),
         };
@@ -197,7 +209,7 @@ impl Mover {
             matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
         };
         match (delivered, &answer[..]) {
-            (Ok(inspector), [READY]) => Ok(inspector),
+            (Ok(outcome), [READY]) => Ok(outcome),
             (Err(error), _) if !restorer_left(&error) => Err(error.into()),
             (_, []) => {
                 Err(Refusal::new("its new copy died on the target, perhaps for lack of memory"))

@@ -1,4 +1,4 @@
-//! Moves bytes between a blocking descriptor and a stream, packed and checked on a thread of their own.
+//! Moves bytes between a blocking descriptor and a stream, packed and checked on threads of their own.
 
 use std::io::{self, Read, Write};
 use std::sync::{Arc, RwLock};
@@ -9,8 +9,9 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 
-use crate::chunk::{Effort, HEAD_BYTES, Head, PLAIN_BYTES_MAX, Packer, Unpacker};
+use crate::chunk::{Effort, HEAD_BYTES, Head, PLAIN_BYTES_MAX, Packer, Unpacker, last_chunk};
 use crate::pages::{Known, Pool};
+use crate::parallel::map_in_order;
 
 /// Chunks between the thread and the stream. With those in their hands it bounds a transfer's memory.
 const QUEUED_CHUNKS_MAX: usize = 4;
@@ -19,8 +20,8 @@ const QUEUED_CHUNKS_MAX: usize = 4;
 /// so that the stream's window opens meanwhile.
 const RECEIVED_CHUNKS_MAX: usize = 64;
 
-/// An idle link takes about this much at once, so until then an empty queue says nothing of its rate.
-const FIRST_BYTES: u64 = 8 << 20;
+/// An idle link takes about this many chunks at once, so until then an empty queue says nothing of its rate.
+const FIRST_CHUNKS: u64 = 32;
 
 /// With this much of an image a restorer can start and open its files.
 const EARLY_BYTES: usize = 128 << 10;
@@ -63,8 +64,31 @@ pub trait Turn {
 
 impl Turn for () {}
 
+/// The next chunk's plain bytes, unless the input has ended.
+pub fn read_chunk(input: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
+    let mut plain = Vec::with_capacity(PLAIN_BYTES_MAX);
+    input.take(PLAIN_BYTES_MAX as u64).read_to_end(&mut plain)?;
+    Ok((!plain.is_empty()).then_some(plain))
+}
+
 /// Sends all that `input` gives. The receiver does not learn that this was all until `at_end` has passed.
 pub async fn send<R: Read + Send + 'static>(
+    input: R,
+    known: Arc<Known>,
+    turn: &impl Turn,
+    at_end: impl FnOnce(R) -> io::Result<()> + Send + 'static,
+    stream: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<Sent> {
+    // Hard work on a chunk is free while the link has others, and would starve it otherwise.
+    let effort = |number, queued| {
+        if number < FIRST_CHUNKS || queued > 0 { Effort::Best } else { Effort::Fast }
+    };
+    send_with(effort, input, known, turn, at_end, stream).await
+}
+
+/// `effort` is given a chunk's number, and how many chunks wait for the stream.
+async fn send_with<R: Read + Send + 'static>(
+    effort: fn(u64, usize) -> Effort,
     mut input: R,
     known: Arc<Known>,
     turn: &impl Turn,
@@ -73,29 +97,22 @@ pub async fn send<R: Read + Send + 'static>(
 ) -> io::Result<Sent> {
     let (queue, mut chunks) = mpsc::channel(QUEUED_CHUNKS_MAX);
     let packing = spawn_blocking(move || {
-        let (mut packer, mut sent) = (Packer::new(known)?, Sent::default());
-        let enqueue = |chunk| queue.blocking_send(chunk).or(Err(io::ErrorKind::BrokenPipe));
-        loop {
-            let mut chunk = Vec::with_capacity(HEAD_BYTES + PLAIN_BYTES_MAX);
-            chunk.resize(HEAD_BYTES, 0);
-            let plain_bytes = (&mut input).take(PLAIN_BYTES_MAX as u64).read_to_end(&mut chunk)?;
-            if plain_bytes == 0 {
-                at_end(input)?;
-                enqueue(packer.pack(chunk, Effort::None))?;
-                return io::Result::Ok(sent);
-            }
-            // Compressing is free while the link has work, and would starve it otherwise.
-            let effort = match queue.capacity() {
-                _ if sent.plain_bytes < FIRST_BYTES => Effort::Shuffle,
-                QUEUED_CHUNKS_MAX => Effort::None,
-                0 | 1 => Effort::Shuffle,
-                _ => Effort::Compress,
-            };
-            let chunk = packer.pack(chunk, effort);
-            sent.plain_bytes += plain_bytes as u64;
-            sent.packed_bytes += chunk.len() as u64;
-            enqueue(chunk)?;
-        }
+        let (queue, mut sent) = (&queue, Sent::default());
+        let enqueue = |chunk| queue.blocking_send(chunk).or(Err(io::ErrorKind::BrokenPipe.into()));
+        let new_worker = || {
+            let mut packer = Packer::new(known.clone())?;
+            Ok(move |number, plain: Vec<u8>| {
+                let effort = effort(number, QUEUED_CHUNKS_MAX - queue.capacity());
+                Ok((plain.len(), packer.pack(number, &plain, effort)))
+            })
+        };
+        let drain = |(plain_bytes, chunk): (usize, Vec<u8>)| {
+            sent += Sent { plain_bytes: plain_bytes as u64, packed_bytes: chunk.len() as u64 };
+            enqueue(chunk)
+        };
+        let count = map_in_order(|| read_chunk(&mut input), new_worker, drain)?;
+        at_end(input)?;
+        enqueue(last_chunk(count)).map(|()| sent)
     });
     let (mut awaited, mut held) = (Some(turn), Some(turn));
     let (mut written, mut idle, mut idle_since) = (0, Duration::ZERO, Instant::now());
@@ -122,23 +139,63 @@ pub async fn send_whole(
     send(input, Arc::default(), &(), |_| Ok(()), stream).await
 }
 
+/// Sends bytes that are packed already.
+pub async fn send_packed(
+    input: impl Read + Send + 'static,
+    stream: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<Sent> {
+    send_with(|_, _| Effort::None, input, Arc::default(), &(), |_| Ok(()), stream).await
+}
+
+/// Checks each chunk that `source` gives, and writes its plain bytes, up to `bytes_max` in all.
+fn unpack(
+    source: impl FnMut() -> io::Result<Option<(Head, Vec<u8>)>> + Send,
+    pool: Arc<RwLock<Pool>>,
+    output: &mut (impl Write + Send),
+    mut bytes_max: u64,
+) -> io::Result<()> {
+    let new_worker = || {
+        let mut unpacker = Unpacker::new(pool.clone())?;
+        Ok(move |number, (head, body)| unpacker.unpack(number, head, body))
+    };
+    let drain = |plain: Vec<u8>| {
+        bytes_max = bytes_max.checked_sub(plain.len() as u64).ok_or(io::ErrorKind::FileTooLarge)?;
+        output.write_all(&plain)
+    };
+    map_in_order(source, new_worker, drain).map(drop)
+}
+
+/// Writes the plain bytes of a transfer that was kept.
+pub fn unpack_stored(
+    mut input: impl Read + Send,
+    output: &mut (impl Write + Send),
+) -> io::Result<()> {
+    let mut has_ended = false;
+    let source = || {
+        if has_ended {
+            return Ok(None);
+        }
+        let mut head = [0; HEAD_BYTES];
+        input.read_exact(&mut head)?;
+        let head = Head::decode(head)?;
+        let mut body = vec![0; head.body_bytes];
+        input.read_exact(&mut body)?;
+        has_ended = head.is_last();
+        Ok(Some((head, body)))
+    };
+    unpack(source, Arc::default(), output, u64::MAX)
+}
+
 /// Writes one transfer of at most `bytes_max` to `output`, and returns that once all has been checked.
 pub async fn receive<W: Write + Send + 'static>(
     stream: &mut (impl AsyncRead + Unpin),
     pool: Arc<RwLock<Pool>>,
     mut output: W,
-    mut bytes_max: u64,
+    bytes_max: u64,
 ) -> io::Result<W> {
     let (queue, mut chunks) = mpsc::channel::<(Head, Vec<u8>)>(RECEIVED_CHUNKS_MAX);
     let unpacking = spawn_blocking(move || {
-        let mut unpacker = Unpacker::new(pool)?;
-        while let Some((head, body)) = chunks.blocking_recv() {
-            let plain = unpacker.unpack(head, body)?;
-            bytes_max =
-                bytes_max.checked_sub(plain.len() as u64).ok_or(io::ErrorKind::FileTooLarge)?;
-            output.write_all(&plain)?;
-        }
-        Ok(output)
+        unpack(|| Ok(chunks.blocking_recv()), pool, &mut output, bytes_max).map(|()| output)
     });
     loop {
         let mut head = [0; HEAD_BYTES];

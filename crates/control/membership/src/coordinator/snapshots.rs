@@ -29,8 +29,8 @@ const SETS_PER_HOME_NODE: usize = 4;
 
 /// The next snapshot waits this many times the cost of the last, which keeps that cost under 1%.
 const PERIOD_PER_COST: u32 = 125;
-/// The ranks run while room is made and images are copied, and lose about this part of that time to it.
-const BACKGROUND_PER_COST: u32 = 4;
+/// The ranks run while room is made and images are copied. On busy cores they lose this part of that time.
+const BACKGROUND_PER_COST: u32 = 2;
 /// A snapshot that keeps failing with its ranks frozen takes at most 5% of their time.
 const PERIOD_PER_FAILED_PAUSE: u32 = 20;
 /// More frequent snapshots of a small job would save it next to nothing.

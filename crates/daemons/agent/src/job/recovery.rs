@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use causeway_membership::timing::FREEZE_TIME_MAX;
 use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
-use causeway_mover::{Arrivals, Passage, Restorer, Survey, Target};
+use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target};
 use causeway_program_store::Shown;
-use causeway_wire::{JobId, MemberId, SnapshotId};
+use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
 
 use crate::job::LocalJob;
 use crate::job::copying::{Note, Original, tie};
@@ -22,6 +22,8 @@ use crate::node::images::passage;
 #[derive(Default)]
 pub struct Recovery {
     capture: RefCell<Option<Capture>>,
+    /// The epoch of the last capture, and the buffers that it left.
+    buffers: RefCell<(Option<Epoch>, BTreeMap<MemberId, Buffer>)>,
     restores: RefCell<BTreeMap<MemberId, Progress>>,
     arrivals: RefCell<Option<Arc<Arrivals>>>,
     /// The job's earlier timelines here, until nothing of them runs.
@@ -114,10 +116,21 @@ impl LocalJob {
             frozen,
             is_tied: false,
         }));
+        let epoch = self.replica.borrow().as_ref().map(|job| job.epoch());
+        let (last_epoch, mut buffers) = self.recovery.buffers.replace((epoch, BTreeMap::new()));
         for copy in copies {
+            // An epoch's first snapshot comes with a resize or rollback, which wants it soon more than it
+            // wants a short pause. The one before a move out is the last for which its buffers would serve.
+            let pause = if last_epoch == epoch {
+                Pause::Short(buffers.remove(&copy.member))
+            } else {
+                Pause::Long
+            };
             let (job, image) = (self.clone(), ImageId { snapshot, member: copy.member });
             self.node.acquire_image(self.id, image, async move {
-                let Err(cause) = job.capture_rank(copy, image, ranks).await else { return Ok(()) };
+                let Err(cause) = job.capture_rank(copy, image, ranks, pause).await else {
+                    return Ok(());
+                };
                 let rank = job.replica().await.map().rank(copy.member).unwrap_or_default();
                 let cause = format!("rank {rank} cannot be copied: {cause}");
                 job.with_capture(snapshot, |capture| {
@@ -152,13 +165,14 @@ impl LocalJob {
         copy: CopyId,
         image: ImageId,
         ranks: usize,
+        pause: Pause,
     ) -> Result<(), String> {
         let (mover, snapshot) = (&self.node.mover, image.snapshot);
         // After a restart of the agent, it says which files the job's own service supplies.
         self.setting().await.map_err(|error| format!("{error:#}"))?;
         self.watch_ranks(&[copy]).await?;
         let source = Original { job: self, copy, attempt: snapshot.attempt(), departure: None };
-        let room = mover.make_room(&source, ranks).await.map_err(|cause| cause.0)?;
+        let room = mover.make_room(&source, ranks, pause).await.map_err(|cause| cause.0)?;
         self.with_capture(snapshot, Capture::count_staged);
 
         let is_due = |it: &Capture| it.snapshot == snapshot && it.step == CaptureStep::Freezing;
@@ -167,7 +181,10 @@ impl LocalJob {
         let captured = mover.capture(&source, room).await.map_err(|cause| cause.0)?;
         Note::decode(&captured.note)?;
         self.with_capture(snapshot, |capture| capture.count_frozen(copy.member, &captured.survey));
-        mover.keep_image(passage(self.id, image), captured).await.map_err(|cause| cause.0)
+        let kept = mover.keep_image(passage(self.id, image), captured).await;
+        let buffer = kept.map_err(|cause| cause.0)?;
+        self.recovery.buffers.borrow_mut().1.extend(buffer.map(|buffer| (copy.member, buffer)));
+        Ok(())
     }
 
     /// A capture that has failed stays so.
