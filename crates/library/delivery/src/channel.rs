@@ -68,12 +68,12 @@ impl<T> Outgoing<T> {
         self.confirmed..self.confirmed + self.kept.len() as u64
     }
 
-    pub fn was_sent(&self, number: u64) -> bool {
-        number < self.sent
+    pub fn oldest(&self) -> Option<&T> {
+        self.kept.front()
     }
 
-    pub fn has_unsent(&self) -> bool {
-        self.sent < self.unconfirmed().end
+    pub fn was_sent(&self, number: u64) -> bool {
+        number < self.sent
     }
 
     #[inline]

@@ -56,3 +56,10 @@ impl Default for Limits {
         }
     }
 }
+
+impl Limits {
+    /// How many chunks a pair may have sent and not confirmed, however small they are.
+    pub(crate) fn window_chunks(&self) -> u64 {
+        (self.window_far_bytes / self.chunk_bytes) as u64
+    }
+}

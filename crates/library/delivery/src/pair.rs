@@ -286,10 +286,9 @@ impl<B: Buffer> Pair<B> {
         let paced = !self.far && network.has_short_cut(self.peer);
         let window = if paced { window.min(LIGHT_CHUNKS) } else { window };
         let prompt_every = PROMPT_EVERY_CHUNKS.min(window.div_ceil(2));
-        while let Some(number) =
-            self.payloads.chunks.due(window).or_else(|| self.cut_chunk(chunk_bytes, window))
-        {
-            let Chunk { message, offset, last } = *self.payloads.chunks.get(number);
+        let window_bytes = window as usize * chunk_bytes;
+        while let Some(number) = self.payloads.next_chunk(window_bytes, &common.limits) {
+            let Chunk { message, offset, last, .. } = *self.payloads.chunks.get(number);
             // A returned message leaves chunks behind, until the ledger that follows it drops them.
             let Some(outbound) = self.payloads.outbound.get(&message) else { break };
             let ahead = number - self.payloads.chunks.unconfirmed().start;
@@ -323,20 +322,6 @@ impl<B: Buffer> Pair<B> {
             self.payloads.chunks.probed();
         }
         true
-    }
-
-    /// Numbers the next chunk of the first payload, if the window has room for it.
-    fn cut_chunk(&mut self, chunk_bytes: usize, window: u64) -> Option<u64> {
-        let in_flight = self.payloads.chunks.unconfirmed();
-        let message =
-            *self.payloads.pushing.front().filter(|_| in_flight.end - in_flight.start < window)?;
-        let offset = self.payloads.pushed_bytes;
-        let last = offset + chunk_bytes >= self.payloads.outbound.get(&message)?.envelope.length;
-        self.payloads.pushed_bytes = if last { 0 } else { offset + chunk_bytes };
-        if last {
-            self.payloads.pushing.pop_front();
-        }
-        Some(self.payloads.chunks.push(Chunk { message, offset, last }))
     }
 
     fn transmit_answers(&mut self, common: &mut Common<B>, network: &mut impl Network) -> bool {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rustc_hash::FxHashMap;
 
 use crate::channel::{Incoming, Outgoing};
+use crate::limits::Limits;
 use crate::message::{Loan, Returned};
 use crate::receiving::Transfer;
 use crate::sending::Outbound;
@@ -15,6 +16,8 @@ pub struct Chunk {
     pub message: u64,
     pub offset: usize,
     pub last: bool,
+    /// Counts the bytes of all earlier chunks.
+    position: u64,
 }
 
 #[derive(Clone)]
@@ -28,6 +31,8 @@ pub struct Payloads<B> {
     /// Payloads to cut into chunks, and how far the first has been cut.
     pub pushing: VecDeque<u64>,
     pub pushed_bytes: usize,
+    /// The bytes of all chunks so far.
+    cut_bytes: u64,
     pub chunks: Outgoing<Chunk>,
 
     pub chunks_in: Incoming<()>,
@@ -47,11 +52,40 @@ impl<B> Default for Payloads<B> {
             copies: 0,
             pushing: VecDeque::new(),
             pushed_bytes: 0,
+            cut_bytes: 0,
             chunks: Outgoing::default(),
             chunks_in: Incoming::default(),
             transfers: FxHashMap::default(),
             loans: Vec::new(),
             returning: None,
         }
+    }
+}
+
+impl<B> Payloads<B> {
+    /// The number of the chunk to send: one that is due, or else a new one if the window has room.
+    ///
+    /// The window counts bytes. Small payloads that lacked credit are a chunk each, and a window of so
+    /// many chunks would hold them to fewer than a busy pair sends, so that it never caught up.
+    pub fn next_chunk(&mut self, window_bytes: usize, limits: &Limits) -> Option<u64> {
+        if let Some(number) = self.chunks.due(limits.window_chunks()) {
+            return Some(number);
+        }
+        let (message, offset, position) =
+            (*self.pushing.front()?, self.pushed_bytes, self.cut_bytes);
+        let left = self.outbound.get(&message)?.envelope.length - offset;
+        let bytes = left.min(limits.chunk_bytes);
+        let oldest = self.chunks.oldest().map_or(position, |chunk| chunk.position);
+        let has_room = (position - oldest) as usize + bytes <= window_bytes;
+        if !has_room || self.chunks.caught_up(limits.window_chunks()).is_none() {
+            return None;
+        }
+        let last = bytes == left;
+        self.cut_bytes += bytes as u64;
+        self.pushed_bytes = if last { 0 } else { offset + bytes };
+        if last {
+            self.pushing.pop_front();
+        }
+        Some(self.chunks.push(Chunk { message, offset, last, position }))
     }
 }

@@ -293,10 +293,7 @@ impl<B: Buffer> Pair<B> {
             return Some(());
         }
         let window_bytes = common.limits.window_far_bytes;
-        let arrival = self
-            .payloads
-            .chunks_in
-            .classify(low, (window_bytes / common.limits.chunk_bytes) as u64);
+        let arrival = self.payloads.chunks_in.classify(low, common.limits.window_chunks());
         if let Arrival::Repeat = arrival {
             common.counters.repeats += 1;
             return Some(());

@@ -297,8 +297,7 @@ impl<B: Buffer> Pair<B> {
                 outbound.arrived = true;
                 self.settle(chunk.message, common);
             }
-            // The window can narrow, so even a chunk that has been cut may be waiting for this room.
-            if !self.payloads.pushing.is_empty() || self.payloads.chunks.has_unsent() {
+            if !self.payloads.pushing.is_empty() {
                 self.make_ready(common);
             }
         }

@@ -3,5 +3,6 @@
 mod backlog;
 mod group;
 mod many_peers;
+mod overload;
 mod pairs;
 mod seeded;

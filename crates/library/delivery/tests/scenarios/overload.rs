@@ -1,0 +1,91 @@
+//! Steady traffic that meets a stopped receiver or a network that pushes back, and what follows.
+
+use std::collections::VecDeque;
+
+use causeway_delivery::{Mode, Pattern, Token, Wait};
+use rand::Rng;
+
+use crate::group::{Group, member};
+
+const SENDERS: usize = 63;
+/// These are in the receiver's domain, and send three quarters of its messages.
+const NEAR: usize = 15;
+const MESSAGES_A_MS: usize = 24;
+const POSTED: usize = 64;
+const BYTES: usize = 150;
+
+/// Rank 0 takes what all others send, as `examples/traffic.c` does: tag 0 by a ring of receives, and tag 1 by probes.
+struct Sink {
+    group: Group,
+    receives: VecDeque<Token>,
+    backlog: usize,
+}
+
+impl Sink {
+    fn new() -> Self {
+        let domains: Vec<u8> = (0..=SENDERS).map(|rank| u8::from(rank > NEAR)).collect();
+        let mut group = Group::plain(&domains);
+        let receives = (0..POSTED).map(|_| group.receive(0, None, Some(0), BYTES)).collect();
+        Self { group, receives, backlog: 0 }
+    }
+
+    fn send_for_a_ms(&mut self) {
+        for _ in 0..MESSAGES_A_MS {
+            let random = &mut self.group.wire.random;
+            let senders = if random.random_bool(0.25) { NEAR + 1..=SENDERS } else { 1..=NEAR };
+            let (from, tag) = (random.random_range(senders), random.random_bool(0.25).into());
+            self.group.send_at_once(from, 0, tag, vec![0; BYTES], Mode::Standard);
+        }
+        self.backlog += MESSAGES_A_MS;
+        self.group.run(1);
+    }
+
+    /// Takes what has come, up to a million messages a second.
+    fn receive_for_a_ms(&mut self) {
+        let probed = Pattern { source: None, context: 7, tag: Some(1) };
+        for _ in 0..500 {
+            if self.group.ranks[0].completions.remove(&self.receives[0]).is_some() {
+                self.receives.pop_front();
+                self.receives.push_back(self.group.receive(0, None, Some(0), BYTES));
+                self.backlog -= 1;
+            }
+            if let Ok(Some(found)) = self.group.ranks[0].delivery.probe(probed, Wait::No) {
+                let token = self.group.receive(0, Some(found.peer.index()), Some(1), BYTES);
+                while self.group.ranks[0].completions.remove(&token).is_none() {
+                    self.send_for_a_ms();
+                }
+                self.backlog -= 1;
+            }
+        }
+    }
+
+    /// Rank 0's frames wait for it, as they do in its agent.
+    fn stop_for(&mut self, milliseconds: u64) {
+        self.group.ranks[0].alive = false;
+        let mut held = Vec::new();
+        for _ in 0..milliseconds {
+            held.extend(self.group.wire.flying.extract_if(.., |_, (_, to, _)| *to == member(0)));
+            self.send_for_a_ms();
+        }
+        self.group.wire.flying.extend(held);
+        self.group.ranks[0].alive = true;
+    }
+}
+
+#[test]
+fn a_receiver_that_was_stopped_catches_up_in_a_few_round_trips() {
+    for (stop_ms, has_short_cuts) in [(5000, false), (5000, true), (12_000, false)] {
+        let mut sink = Sink::new();
+        sink.group.wire.short_cuts = has_short_cuts;
+        sink.stop_for(stop_ms);
+        let (resumed, frames, backlog) =
+            (sink.group.wire.now, sink.group.wire.frames, sink.backlog);
+        while sink.backlog > 100 * MESSAGES_A_MS && sink.group.wire.now < resumed + 8000 {
+            sink.send_for_a_ms();
+            sink.receive_for_a_ms();
+        }
+        let (took_ms, frames) = (sink.group.wire.now - resumed, sink.group.wire.frames - frames);
+        println!("{backlog} messages took {took_ms} ms and {frames} frames");
+        assert!(took_ms < 600);
+    }
+}
