@@ -21,7 +21,7 @@ impl<B: Buffer> Pair<B> {
         common: &mut Common<B>,
         network: &mut impl Network,
     ) -> bool {
-        if !self.spend_on_whole(bytes.len(), common) {
+        if common.is_congested() || !self.spend_on_whole(bytes.len(), common) {
             return false;
         }
         self.expect_receipt(Envelope { peer: self.peer, label, length: bytes.len() }, mode, common);
@@ -39,6 +39,7 @@ impl<B: Buffer> Pair<B> {
             self.make_ticking(common);
         } else {
             self.transmit(common, network);
+            self.count_backlog(bytes.len(), common, network);
         }
         true
     }

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use causeway_wire::{MemberId, RankSettings};
 use rustc_hash::FxHashMap;
 
+use crate::back_pressure::BackPressure;
 use crate::credit::{Pool, units};
 use crate::limits::Limits;
 use crate::matching::Matcher;
@@ -48,10 +49,10 @@ pub struct Common<B> {
     pub unallocated_bytes: Option<usize>,
     /// This rank is a leaver, and has sealed.
     pub sealed: bool,
+    pub back_pressure: BackPressure,
     pub closed: FxHashMap<MemberId, Closed>,
-    /// Pairs with something to send, pairs that the network pushed back, and pairs with a timer.
+    /// Pairs with something to send, and pairs with a timer.
     pub ready: VecDeque<MemberId>,
-    pub blocked: VecDeque<MemberId>,
     pub ticking: Vec<MemberId>,
     /// Each of those is visited once in this many ticks.
     pub ticks_a_visit: u32,
@@ -79,7 +80,7 @@ impl<B> Common<B> {
             sealed: false,
             closed: FxHashMap::default(),
             ready: VecDeque::new(),
-            blocked: VecDeque::new(),
+            back_pressure: BackPressure::default(),
             ticking: Vec::new(),
             ticks_a_visit: 1,
             has_sent: false,

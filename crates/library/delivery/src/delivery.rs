@@ -6,8 +6,8 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use causeway_wire::{MemberId, RankSettings};
-use rustc_hash::FxHashMap;
 
+use crate::back_pressure;
 use crate::common::{Common, Counters};
 use crate::credit::cost;
 use crate::limits::Limits;
@@ -16,7 +16,7 @@ use crate::message::{
     Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Lost, Mode, Overrun, Pattern,
     Returned, Token, Wait,
 };
-use crate::pair::{Network, Pair};
+use crate::pair::{Network, Pair, Pairs};
 use crate::placement::Placement;
 use crate::read_ahead::{Ahead, read_ahead};
 use crate::receiving::Matched;
@@ -26,7 +26,7 @@ use crate::timers::{MANY_PAIRS, TICKS_A_RARE_VISIT};
 /// when the network may have room again, and calls `tick` every [`TICK`](crate::TICK) while `needs_tick`.
 #[derive(Clone)]
 pub struct Delivery<B> {
-    pairs: FxHashMap<MemberId, Box<Pair<B>>>,
+    pairs: Pairs<B>,
     placement: Placement,
     common: Common<B>,
     leaving: bool,
@@ -35,12 +35,7 @@ pub struct Delivery<B> {
 impl<B: Buffer> Delivery<B> {
     pub fn new(member: MemberId, settings: RankSettings, limits: Limits) -> Self {
         let common = Common::new(member, settings, limits);
-        Self {
-            pairs: FxHashMap::default(),
-            placement: Placement::default(),
-            common,
-            leaving: false,
-        }
+        Self { pairs: Pairs::default(), placement: Placement::default(), common, leaving: false }
     }
 
     /// The pair with a member, which is made on first use, unless the member is gone.
@@ -70,6 +65,11 @@ impl<B: Buffer> Delivery<B> {
         let (pair, common) = self.pair(to).expect("a member that takes messages is not gone");
         let completion = pair.send(label, buffer, mode, token, common, network);
         pair.transmit(common, network);
+        match &completion {
+            Some(sent) => pair.count_backlog(sent.buffer.length(), common, network),
+            None if common.is_congested() => pair.complete_departed(common),
+            None => {}
+        }
         completion
     }
 
@@ -307,7 +307,7 @@ impl<B: Buffer> Delivery<B> {
     /// Sends what has become due. Returns whether any pair had something.
     #[inline(always)]
     pub fn transmit(&mut self, network: &mut impl Network) -> bool {
-        let any = !self.common.ready.is_empty();
+        let any = !self.common.ready.is_empty() || self.common.back_pressure.is_retry_due;
         if any {
             self.transmit_ready(network);
         }
@@ -315,6 +315,9 @@ impl<B: Buffer> Delivery<B> {
     }
 
     fn transmit_ready(&mut self, network: &mut impl Network) {
+        if self.common.back_pressure.is_retry_due {
+            back_pressure::retry(&mut self.pairs, &mut self.common, network);
+        }
         while let Some(peer) = self.common.ready.pop_front() {
             if let Some(pair) = self.pairs.get_mut(&peer) {
                 pair.ready = false;
@@ -326,25 +329,19 @@ impl<B: Buffer> Delivery<B> {
     /// Whether the network has pushed back something that is still to send.
     #[inline]
     pub fn is_blocked(&self) -> bool {
-        !self.common.blocked.is_empty()
+        self.common.back_pressure.is_blocked()
     }
 
-    /// Has the next `transmit` try the blocked pairs again, with a different one first each time.
+    /// Whether it has pushed back so much that small sends wait until they have left.
+    #[inline]
+    pub fn is_congested(&self) -> bool {
+        self.common.is_congested()
+    }
+
+    /// Has the next `transmit` try the blocked pairs again.
     #[inline(always)]
     pub fn unblock(&mut self) {
-        if self.is_blocked() {
-            self.retry_blocked();
-        }
-    }
-
-    fn retry_blocked(&mut self) {
-        self.common.blocked.rotate_left(1);
-        while let Some(peer) = self.common.blocked.pop_front() {
-            if let Some(pair) = self.pairs.get_mut(&peer) {
-                pair.blocked = false;
-                pair.make_ready(&mut self.common);
-            }
-        }
+        self.common.back_pressure.is_retry_due = self.is_blocked();
     }
 
     #[inline]

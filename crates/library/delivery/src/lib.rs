@@ -5,6 +5,7 @@
 //! and through `receiving` and `matching` at its receiver.
 
 mod at_once;
+mod back_pressure;
 mod cancelling;
 mod channel;
 mod common;

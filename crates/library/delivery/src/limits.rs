@@ -27,6 +27,8 @@ pub struct Limits {
     /// Payloads that a sender copies so that a send can complete although it has no credit.
     pub copies_bytes: usize,
     pub copies_a_pair: usize,
+    /// Small sends that may complete while the network has no room for them.
+    pub backlog_bytes: usize,
     /// Inside a domain, a larger payload waits for its receive, and so is never copied twice.
     pub unasked_near_bytes: usize,
     pub chunk_bytes: usize,
@@ -47,6 +49,8 @@ impl Default for Limits {
             envelopes: 4 << 20,
             copies_bytes: 16 << 20,
             copies_a_pair: 1024,
+            // As much again as an outbox holds: a sixth of a second at 10,000 messages a second.
+            backlog_bytes: 256 << 10,
             unasked_near_bytes: 64 << 10,
             // Two of them fit the longest burst of datagrams that a kernel takes in one call.
             chunk_bytes: 31_200,

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use causeway_wire::{DomainId, Lane, MemberId};
+use rustc_hash::FxHashMap;
 
 use crate::channel::Incoming;
 use crate::common::Common;
@@ -44,6 +45,11 @@ pub trait Network {
     /// Has `write` fill a frame of `length` bytes, or returns `false` to push back.
     fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool;
 
+    /// Whether frames for this member are pushed back by themselves, and not with all for its domain.
+    fn has_own_outlet(&self, _to: MemberId) -> bool {
+        false
+    }
+
     /// Whether light chunks for this member take a faster way than others do.
     fn has_short_cut(&self, _to: MemberId) -> bool {
         false
@@ -70,6 +76,8 @@ pub enum Owed {
     Urgently,
 }
 
+pub type Pairs<B> = FxHashMap<MemberId, Box<Pair<B>>>;
+
 #[derive(Clone)]
 pub struct Pair<B> {
     pub peer: MemberId,
@@ -86,8 +94,9 @@ pub struct Pair<B> {
     pub unreachable: bool,
     /// Whether `Common`'s lists of the same names hold this pair.
     pub ready: bool,
-    pub blocked: bool,
     pub ticking: bool,
+    /// Whether it waits for room on the small lane, and on the bulk one.
+    pub blocked: [bool; 2],
 
     pub records: Records,
     pub allowance: Allowance,
@@ -124,7 +133,7 @@ impl<B: Buffer> Pair<B> {
             may_be_frozen: false,
             unreachable: false,
             ready: false,
-            blocked: false,
+            blocked: [false; 2],
             ticking: false,
             records: Records::default(),
             allowance: Allowance::default(),
@@ -146,9 +155,7 @@ impl<B: Buffer> Pair<B> {
 
     /// Whether everything that the pair has to send is confirmed. A held payload does not count.
     pub fn is_flushed(&self) -> bool {
-        self.records.channel.is_empty()
-            && self.payloads.chunks.is_empty()
-            && self.payloads.pushing.is_empty()
+        self.records.channel.is_empty() && !self.payloads.has_chunks()
     }
 
     /// What must hold between any two calls. The simulator checks it at each tick.
@@ -198,19 +205,20 @@ impl<B: Buffer> Pair<B> {
         if !self.payloads.loans.is_empty() {
             self.collect_loans(common, network);
         }
-        let mut done = self.transmit_records(common, network);
-        if !self.payloads.chunks.is_empty() || !self.payloads.pushing.is_empty() {
-            done &= self.transmit_chunks(common, network);
+        if !self.transmit_records(common, network) {
+            self.block(Lane::Small, common, network);
         }
-        if self.owed != Owed::Nothing
-            || self.records_in.owes_status()
-            || self.payloads.chunks_in.owes_status()
-        {
-            done &= self.transmit_answers(common, network);
+        if self.payloads.has_chunks() && !self.transmit_chunks(common, network) {
+            self.block(Lane::Bulk, common, network);
         }
-        if !done && !std::mem::replace(&mut self.blocked, true) {
-            common.blocked.push_back(self.peer);
+        if self.owes_answer() && !self.transmit_answers(common, network) {
+            self.block(Lane::Small, common, network);
         }
+    }
+
+    #[inline]
+    pub fn owes_answer(&self) -> bool {
+        self.owed != Owed::Nothing || self.records_in.owes_status() || self.payloads.owes_status()
     }
 
     #[inline]

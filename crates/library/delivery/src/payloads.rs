@@ -63,6 +63,17 @@ impl<B> Default for Payloads<B> {
 }
 
 impl<B> Payloads<B> {
+    /// Whether any are unconfirmed, or still to cut.
+    #[inline]
+    pub fn has_chunks(&self) -> bool {
+        !self.chunks.is_empty() || !self.pushing.is_empty()
+    }
+
+    #[inline]
+    pub fn owes_status(&self) -> bool {
+        self.chunks_in.owes_status()
+    }
+
     /// The number of the chunk to send: one that is due, or else a new one if the window has room.
     ///
     /// The window counts bytes. Small payloads that lacked credit are a chunk each, and a window of so

@@ -4,7 +4,6 @@
 //! first, would pay a round trip for each message, and so fall further behind. Here each such message
 //! that is received or probed fetches several more like it, as a file system reads ahead.
 
-use causeway_wire::MemberId;
 use rustc_hash::FxHashMap;
 
 use crate::common::Common;
@@ -12,7 +11,7 @@ use crate::credit::{cost, units};
 use crate::frame::Record;
 use crate::matching::Unexpected;
 use crate::message::{Buffer, Envelope, Pattern};
-use crate::pair::Pair;
+use crate::pair::{Pair, Pairs};
 use crate::queue::{Item, Kind, Queue};
 
 /// How many messages one that had to be waited for fetches along each guess.
@@ -104,7 +103,6 @@ impl ReadAhead {
 }
 
 type Pick = fn(&mut Queue<Absent>, Pattern) -> Option<usize>;
-type Pairs<B> = FxHashMap<MemberId, Box<Pair<B>>>;
 
 /// The program has found the unexpected message with this key. Fetches those that it may want next.
 pub fn read_ahead<B: Buffer>(key: usize, pairs: &mut Pairs<B>, common: &mut Common<B>) {

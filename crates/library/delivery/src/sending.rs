@@ -19,11 +19,12 @@ pub struct Open<B> {
     pub clock: Clock,
 }
 
-/// A small message whose send completes when its record is confirmed.
+/// A small message whose send completes when its record is confirmed or, if its mode allows, has left.
 #[derive(Clone)]
 pub struct Waiting<B> {
     pub number: u64,
     pub envelope: Envelope,
+    pub mode: Mode,
     pub send: Open<B>,
 }
 
@@ -104,7 +105,7 @@ impl<B: Buffer> Pair<B> {
         let number = self.records.push(Record::Tombstone { credit: 0 }, true);
         let envelope = Envelope { peer: self.peer, ..Envelope::default() };
         let send = Open { token, buffer, clock: Clock::Off };
-        self.waiting.push_back(Waiting { number, envelope, send });
+        self.waiting.push_back(Waiting { number, envelope, mode: Mode::Synchronous, send });
     }
 
     /// Gives up an unconfirmed message, and the credit that it had spent.
@@ -155,9 +156,9 @@ impl<B: Buffer> Pair<B> {
         };
         let send = Open { token, buffer, clock: Clock::of(mode) };
         let Open { token, buffer, .. } = match whole {
-            Some(_) if buffers => send,
+            Some(_) if buffers && !common.is_congested() => send,
             Some(number) => {
-                self.waiting.push_back(Waiting { number, envelope, send });
+                self.waiting.push_back(Waiting { number, envelope, mode, send });
                 return None;
             }
             None => self.announce(envelope, send, mode, common, network)?,

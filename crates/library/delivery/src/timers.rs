@@ -85,8 +85,7 @@ impl<B: Buffer> Pair<B> {
 
     fn has_signal_due(&self) -> bool {
         let has_probe = self.records.channel.probe().or(self.payloads.chunks.probe()).is_some();
-        let has_status = self.records_in.owes_status() || self.payloads.chunks_in.owes_status();
-        self.owed != Owed::Nothing || has_probe || has_status
+        has_probe || self.owes_answer()
     }
 
     /// The way to the peer has changed.

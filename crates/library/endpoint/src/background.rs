@@ -151,7 +151,7 @@ impl<L: Layer> Background<L> {
         let endpoint = &mut locked.endpoint;
         if let Some(port) = endpoint.paths.port.as_mut().filter(|_| endpoint.threads.led) {
             // The port may be new.
-            port.attend();
+            port.attend(endpoint.delivery.is_congested());
         }
     }
 

@@ -210,6 +210,10 @@ impl Network for Paths {
         self.port.as_mut().is_some_and(|port| port.send(hop, address, length, write))
     }
 
+    fn has_own_outlet(&self, to: MemberId) -> bool {
+        to == self.member || self.neighbours.contains_key(&to)
+    }
+
     fn has_short_cut(&self, to: MemberId) -> bool {
         !self.neighbours.contains_key(&to) && self.direct.takes_chunks(to)
     }

@@ -157,7 +157,7 @@ impl<L: Layer> Guard<'_, L> {
         if empty_polls == POLLS_A_WAIT {
             self.locked.endpoint.paths.direct.turn();
         }
-        if empty_polls == POLLS_A_SPIN {
+        if empty_polls == POLLS_A_SPIN && !self.endpoint.delivery.is_congested() {
             self.endpoint.paths.port.iter().for_each(Port::note_wait);
         }
         // A loop that tests a few things in turn, and then works or sleeps, is no wait.
@@ -198,11 +198,11 @@ impl<L: Layer> Guard<'_, L> {
             self.locked.wake_waiters(self.turn);
             causeway_cores::tune_from_program();
         }
-        let Endpoint { threads, paths, .. } = &mut self.locked.endpoint;
+        let Endpoint { threads, paths, delivery, .. } = &mut self.locked.endpoint;
         paths.direct.turn();
         if !wait.leading && !threads.led {
             (wait.leading, threads.led) = (true, true);
-            paths.port.iter_mut().for_each(Port::attend);
+            paths.port.iter_mut().for_each(|port| port.attend(delivery.is_congested()));
         }
         let spins = wait.leading && !self.endpoint.paths.shares_cores;
         loop {

@@ -28,6 +28,8 @@ pub struct Port {
     inlets: Inlets,
     outlets: Outlets,
     scatter: Scatter,
+    /// A thread waits, and not just because the outboxes are full.
+    is_hurried: bool,
     /// Last, so that the slot is given up only when nothing is mapped.
     file: File,
 }
@@ -50,6 +52,7 @@ impl Port {
             inlets: Inlets::new(slot),
             outlets: Outlets::default(),
             scatter: Scatter::default(),
+            is_hurried: false,
             file,
         })
     }
@@ -85,7 +88,7 @@ impl Port {
     /// Counts a frame for another node, and says whether nobody waits for it.
     #[inline]
     pub fn defers(&mut self, to: MemberId, length: usize) -> bool {
-        self.scatter.defers(to, length, self.control.is_attended(self.slot))
+        self.scatter.defers(to, length, self.is_hurried)
     }
 
     /// Has `write` fill a frame of `length` bytes in place, unless the ring is full.
@@ -152,11 +155,15 @@ impl Port {
         self.inlets.take_one(&mut self.control, slot as usize, looks, take)
     }
 
-    /// Says that a thread of the program polls, so that nobody wakes the background thread.
+    /// Says that a thread of the program polls, so that nobody wakes the background thread. A rank that
+    /// `is_congested` goes on deferring its frames, or overload would cost a packet for each.
     #[inline]
-    pub fn attend(&mut self) {
+    pub fn attend(&mut self, is_congested: bool) {
         self.control.set_attended(self.slot, true);
-        self.note_wait();
+        self.is_hurried = !is_congested;
+        if self.is_hurried {
+            self.note_wait();
+        }
     }
 
     /// Tells the agent that delay matters to this rank.
@@ -176,6 +183,7 @@ impl Port {
     #[inline]
     pub fn depart(&mut self) -> bool {
         self.control.set_attended(self.slot, false);
+        self.is_hurried = false;
         self.inlets.are_quiet(&self.file, &self.control)
     }
 

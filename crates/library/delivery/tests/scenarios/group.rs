@@ -32,6 +32,7 @@ pub struct Wire {
     pub frames: u64,
     /// The network pushes back once it has carried this many frames.
     pub frames_max: u64,
+    pub refusals: u64,
     pub bytes: usize,
     pub from: MemberId,
     /// Whether chunks inside a domain have a faster way while they are few.
@@ -46,6 +47,7 @@ impl Network for Wire {
     fn send(&mut self, route: Route, length: usize, write: impl FnOnce(&mut [u8])) -> bool {
         assert!(length <= causeway_wire::FRAME_BYTES_MAX);
         if self.random.random_bool(self.weather.refusals) || self.frames >= self.frames_max {
+            self.refusals += 1;
             return false;
         }
         let mut frame = vec![0xee; length];
@@ -125,6 +127,7 @@ impl Group {
             now: 0,
             frames: 0,
             frames_max: u64::MAX,
+            refusals: 0,
             bytes: 0,
             from: member(0),
             short_cuts: false,

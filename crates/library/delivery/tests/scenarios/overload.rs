@@ -89,3 +89,27 @@ fn a_receiver_that_was_stopped_catches_up_in_a_few_round_trips() {
         assert!(took_ms < 600);
     }
 }
+
+#[test]
+fn a_full_network_slows_a_sender_and_costs_it_nothing_else() {
+    const PEERS: usize = 500;
+    const MESSAGES: usize = 20_000;
+    let mut group = Group::plain(&[0; PEERS + 1]);
+    group.wire.frames_max = 0;
+    let send = |at| group.send_at_once(0, 1 + at % PEERS, 0, vec![0; BYTES], Mode::Standard);
+    let tokens: Vec<_> = (0..MESSAGES).map(send).collect();
+    let completed = |group: &Group| group.ranks[0].completions.len();
+    assert!((1000..2000).contains(&completed(&group)), "{}", completed(&group));
+
+    let refusals = group.wire.refusals;
+    group.run(100);
+    assert_eq!(group.wire.refusals - refusals, 100, "one for each look, and not for each pair");
+
+    // A send completes when it has left, and needs no confirmation for that.
+    group.wire.frames_max = u64::MAX;
+    group.run(1);
+    assert_eq!((completed(&group), group.wire.frames), (MESSAGES, MESSAGES as u64));
+    assert!(tokens.iter().all(|token| group.ranks[0].completions[token].outcome.is_ok()));
+    let next = group.send_at_once(0, 1, 0, vec![0; BYTES], Mode::Standard);
+    assert!(group.completion(next).is_some());
+}

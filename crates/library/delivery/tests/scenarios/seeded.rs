@@ -59,6 +59,7 @@ impl Run {
             base_bytes: 0..=random.random_range(0..20_000),
             copies_bytes: 20_000,
             copies_a_pair: 4,
+            backlog_bytes: 200,
             unasked_near_bytes: 20_000,
             chunk_bytes: 4000,
             window_records: random.random_range(2..40),
