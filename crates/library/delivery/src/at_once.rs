@@ -32,7 +32,7 @@ impl<B: Buffer> Pair<B> {
             let (head, route) = (self.head(number), self.record_route(self.records.unconfirmed()));
             network.send(route, head.length() + length, |frame| write(head.write(frame)))
         });
-        self.records.push_with(length, haste, write);
+        self.records.push_with(length, write);
         if sent {
             self.records.channel.advance();
             self.told();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use crate::frame::widen;
 use crate::limits::{PROBE_GAP_MAX, PROBE_GAP_MIN};
 use crate::planted::{Bug, planted};
+use crate::prefetch::prefetch;
 use crate::probe_budget::ProbeBudget;
 
 /// The most gaps in one status. The next round finds the rest.
@@ -119,6 +120,22 @@ impl<T> Outgoing<T> {
         !self.again.is_empty()
     }
 
+    /// Gives up all items, and says so, if the count whose low half is `low` confirms them.
+    #[inline]
+    pub fn clear_if_confirmed(&mut self, low: u32) -> bool {
+        let is_all = low == self.sent as u32 && self.sent == self.unconfirmed().end;
+        if is_all {
+            self.confirmed = self.sent;
+            self.kept.clear();
+        }
+        is_all
+    }
+
+    #[inline(always)]
+    pub fn prefetch_room(&self) {
+        prefetch(self.kept.as_slices().0.as_ptr_range().end, 1);
+    }
+
     /// Gives up the oldest item if the count whose low half is `low` confirms it.
     #[inline]
     pub fn pop_confirmed(&mut self, low: u32) -> Option<(u64, T)> {
@@ -168,6 +185,7 @@ impl<T> Outgoing<T> {
     pub fn tick(&mut self, now: Duration, probe_after: Duration, probe_budget: &mut ProbeBudget) {
         let (confirmed, sent) = (self.confirmed, self.sent);
         match &mut self.watch {
+            _ if planted(Bug::NeverProbe) => {}
             _ if confirmed == sent => (self.watch, self.probe_before) = (None, None),
             Some(watch) if watch.confirmed == confirmed => {
                 if now >= watch.probe_at && self.probe_before.is_none() && probe_budget.take() {

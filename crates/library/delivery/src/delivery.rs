@@ -104,6 +104,8 @@ impl<B: Buffer> Delivery<B> {
             return false;
         }
         let Some((pair, common)) = self.pair(to) else { return false };
+        pair.prefetch();
+        pair.records.prefetch_room();
         pair.buffers(mode, common) && pair.send_at_once(label, bytes, mode, common, network)
     }
 
@@ -290,6 +292,12 @@ impl<B: Buffer> Delivery<B> {
         !self.common.completions.is_empty()
     }
 
+    /// Says that a frame of `from` is about to be passed in, so that the cache misses of a batch overlap.
+    #[inline]
+    pub fn foresee_frame(&self, from: MemberId) {
+        self.pairs.get(&from).inspect(|pair| pair.prefetch());
+    }
+
     /// Acts on a frame. Frames of a member that has left or died are dropped.
     #[inline]
     pub fn on_frame(&mut self, from: MemberId, frame: &[u8]) -> Result<(), Overrun> {
@@ -362,6 +370,7 @@ impl<B: Buffer> Delivery<B> {
             let Some(left) = visits.checked_sub(1) else { return true };
             visits = left;
             let Some(pair) = self.pairs.get_mut(peer) else { return false };
+            pair.prefetch();
             pair.ticking = pair.tick(now, &mut self.common);
             served += usize::from(
                 pair.ticking && (has_many_peers || !self.common.probe_budget.has_denied()),
@@ -425,8 +434,8 @@ impl<B: Buffer> Delivery<B> {
 }
 
 #[cold]
-fn open<B: Buffer>(peer: MemberId, placement: &Placement, common: &mut Common<B>) -> Box<Pair<B>> {
-    let mut pair = Box::new(Pair::new(peer));
+fn open<B: Buffer>(peer: MemberId, placement: &Placement, common: &mut Common<B>) -> Pair<B> {
+    let mut pair = Pair::new(peer);
     placement.locate(&mut pair, common.member);
     if common.sealed {
         pair.seal(common);

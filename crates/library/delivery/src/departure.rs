@@ -152,8 +152,8 @@ impl<B: Buffer> Pair<B> {
                 }
             }
         }
-        for receive in self.payloads.transfers.into_values().filter_map(|transfer| transfer.receive)
-        {
+        let transfers = std::mem::take(&mut self.payloads.transfers);
+        for receive in transfers.into_values().filter_map(|transfer| transfer.receive) {
             common.complete(receive.token, receive.buffer, unknown);
         }
         self.grant.close(&mut common.pool);

@@ -20,6 +20,7 @@ mod pair;
 mod payloads;
 mod placement;
 mod planted;
+mod prefetch;
 mod probe_budget;
 mod queue;
 mod read_ahead;

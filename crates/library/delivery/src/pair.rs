@@ -11,7 +11,8 @@ use crate::common::Common;
 use crate::credit::{Allowance, Grant};
 use crate::frame::{CHUNK_PREFIX_BYTES, Haste, Head, Piece, Signal};
 use crate::message::{Buffer, Loan};
-use crate::payloads::{Chunk, Payloads};
+use crate::payloads::{BoxedPayloads, Chunk};
+use crate::prefetch::prefetch;
 use crate::receipts::Receipts;
 use crate::records::Records;
 use crate::sending::Waiting;
@@ -76,7 +77,8 @@ pub enum Owed {
     Urgently,
 }
 
-pub type Pairs<B> = FxHashMap<MemberId, Box<Pair<B>>>;
+/// Pairs lie in the table itself, which spares each message a cache miss.
+pub type Pairs<B> = FxHashMap<MemberId, Pair<B>>;
 
 #[derive(Clone)]
 pub struct Pair<B> {
@@ -102,11 +104,11 @@ pub struct Pair<B> {
     pub allowance: Allowance,
     /// Small sends that complete when their record is confirmed, oldest first.
     pub waiting: VecDeque<Waiting<B>>,
-    pub payloads: Payloads<B>,
+    pub payloads: BoxedPayloads<B>,
 
     pub records_in: Incoming<Box<[u8]>>,
     pub grant: Grant,
-    pub receipts: Receipts,
+    pub receipts: Box<Receipts>,
     pub records_told: u64,
     pub chunks_told: u64,
     pub owed: Owed,
@@ -138,10 +140,10 @@ impl<B: Buffer> Pair<B> {
             records: Records::default(),
             allowance: Allowance::default(),
             waiting: VecDeque::new(),
-            payloads: Payloads::default(),
+            payloads: BoxedPayloads::default(),
             records_in: Incoming::default(),
             grant: Grant::default(),
-            receipts: Receipts::default(),
+            receipts: Box::default(),
             records_told: 0,
             chunks_told: 0,
             owed: Owed::Nothing,
@@ -151,6 +153,11 @@ impl<B: Buffer> Pair<B> {
             silent_since: None,
             traffic_at_tick: 0,
         }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(self, size_of::<Self>());
     }
 
     /// Whether everything that the pair has to send is confirmed. A held payload does not count.
@@ -163,7 +170,8 @@ impl<B: Buffer> Pair<B> {
         assert!(self.may_be_far || !self.far, "a far peer is never taken for near");
         assert!(self.far || !self.cut, "no cut lies inside a domain");
         assert!(self.records_told <= self.records_in.accepted(), "only what came is confirmed");
-        assert!(self.chunks_told <= self.payloads.chunks_in.accepted());
+        assert_eq!(self.chunks_accepted(), self.payloads.chunks_in.accepted());
+        assert!(self.chunks_told <= self.chunks_accepted());
         let unconfirmed = self.records.channel.unconfirmed();
         let open = || self.waiting.iter().map(|waiting| waiting.number);
         assert!(open().is_sorted_by(|earlier, later| earlier < later));
@@ -202,7 +210,7 @@ impl<B: Buffer> Pair<B> {
         if self.cut {
             return;
         }
-        if !self.payloads.loans.is_empty() {
+        if self.payloads.in_use().is_some_and(|payloads| !payloads.loans.is_empty()) {
             self.collect_loans(common, network);
         }
         if !self.transmit_records(common, network) {
@@ -239,14 +247,19 @@ impl<B: Buffer> Pair<B> {
         Route { light, ..self.route(Lane::Small, false) }
     }
 
+    #[inline]
+    fn chunks_accepted(&self) -> u64 {
+        self.payloads.in_use().map_or(self.chunks_told, |payloads| payloads.chunks_in.accepted())
+    }
+
     pub fn has_told_all(&self) -> bool {
         (self.records_told, self.chunks_told)
-            == (self.records_in.accepted(), self.payloads.chunks_in.accepted())
+            == (self.records_in.accepted(), self.chunks_accepted())
     }
 
     /// Whether chunks have come that did not ask to be confirmed. No record's head can do that.
     pub fn owes_for_chunks(&self) -> bool {
-        !self.far && self.chunks_told != self.payloads.chunks_in.accepted()
+        !self.far && self.chunks_told != self.chunks_accepted()
     }
 
     /// A head has gone on the small lane. One on the bulk lane may be slow, and does not count.
@@ -339,7 +352,8 @@ impl<B: Buffer> Pair<B> {
             }
             self.records_in.answered();
         }
-        if let Some((round, missing)) = self.payloads.chunks_in.status() {
+        if let Some((round, missing)) = self.payloads.in_use().and_then(|it| it.chunks_in.status())
+        {
             if !self.signal(Signal::Status { lane: Lane::Bulk, round, missing }, common, network) {
                 return false;
             }
@@ -370,12 +384,12 @@ impl<B: Buffer> Pair<B> {
                 }
             }
         };
-        let head = self.head(self.payloads.chunks_in.accepted());
+        let head = self.head(self.chunks_accepted());
         let write = |frame: &mut [u8]| signal.write(head.write(frame));
         let sent = network.send(route, head.length() + signal.length(), write);
         if sent && route.lane == Lane::Small {
             self.told();
-            (self.chunks_told, self.owed) = (self.payloads.chunks_in.accepted(), Owed::Nothing);
+            (self.chunks_told, self.owed) = (self.chunks_accepted(), Owed::Nothing);
         }
         common.counters.probes += u64::from(sent && matches!(signal, Signal::Probe { .. }));
         sent

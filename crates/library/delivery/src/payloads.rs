@@ -1,6 +1,7 @@
 //! The part of a pair that only announced messages need. Most pairs of a large job never use it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, DerefMut};
 
 use rustc_hash::FxHashMap;
 
@@ -44,6 +45,67 @@ pub struct Payloads<B> {
     pub returning: Option<(Returned, u64)>,
 }
 
+/// A pair's [`Payloads`], which a small message passes without reading them. Any change ends their
+/// rest, and only [`Self::rest_if_empty`] begins it again.
+#[derive(Clone)]
+pub struct BoxedPayloads<B> {
+    is_at_rest: bool,
+    inner: Box<Payloads<B>>,
+}
+
+impl<B> Default for BoxedPayloads<B> {
+    fn default() -> Self {
+        Self { is_at_rest: true, inner: Box::default() }
+    }
+}
+
+impl<B> Deref for BoxedPayloads<B> {
+    type Target = Payloads<B>;
+
+    #[inline]
+    fn deref(&self) -> &Payloads<B> {
+        &self.inner
+    }
+}
+
+impl<B> DerefMut for BoxedPayloads<B> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut Payloads<B> {
+        self.is_at_rest = false;
+        &mut self.inner
+    }
+}
+
+impl<B> BoxedPayloads<B> {
+    /// At rest there is nothing to send, to confirm or to report.
+    #[inline]
+    pub fn in_use(&self) -> Option<&Payloads<B>> {
+        (!self.is_at_rest).then_some(&self.inner)
+    }
+
+    /// Whether any are unconfirmed, or still to cut.
+    #[inline]
+    pub fn has_chunks(&self) -> bool {
+        self.in_use().is_some_and(|it| !it.chunks.is_empty() || !it.pushing.is_empty())
+    }
+
+    #[inline]
+    pub fn owes_status(&self) -> bool {
+        self.in_use().is_some_and(|it| it.chunks_in.owes_status())
+    }
+
+    /// `told` is the count of chunks that the peer has heard.
+    pub fn rest_if_empty(&mut self, told: u64) {
+        let sends = self.has_chunks() || !self.outbound.is_empty() || !self.short.is_empty();
+        let owes = self.owes_status() || self.chunks_in.accepted() != told;
+        let receives = self.chunks_in.has_gap() || !self.loans.is_empty();
+        if !(sends || owes || receives) {
+            self.inner.chunks.shrink();
+            self.is_at_rest = true;
+        }
+    }
+}
+
 impl<B> Default for Payloads<B> {
     fn default() -> Self {
         Self {
@@ -63,17 +125,6 @@ impl<B> Default for Payloads<B> {
 }
 
 impl<B> Payloads<B> {
-    /// Whether any are unconfirmed, or still to cut.
-    #[inline]
-    pub fn has_chunks(&self) -> bool {
-        !self.chunks.is_empty() || !self.pushing.is_empty()
-    }
-
-    #[inline]
-    pub fn owes_status(&self) -> bool {
-        self.chunks_in.owes_status()
-    }
-
     /// The number of the chunk to send: one that is due, or else a new one if the window has room.
     ///
     /// The window counts bytes. Small payloads that lacked credit are a chunk each, and a window of so

@@ -111,7 +111,7 @@ impl<B: Buffer> Pair<B> {
             let mut bytes = vec![0; RANGE_BYTES * ranges.len()];
             write_ranges(&ranges, &mut bytes);
             let (receipt, haste) = (Record::Receipt(&bytes), self.choose_haste(false, common));
-            self.records.push_with(receipt.length(), haste, |body| receipt.write(body));
+            self.records.push_in_haste(receipt, haste);
             self.make_ready(common);
         }
     }

@@ -100,7 +100,9 @@ impl<B: Buffer> Pair<B> {
     }
 
     fn on_signal(&mut self, chunks_confirmed: u32, signal: Signal, common: &mut Common<B>) {
-        self.on_chunks_confirmed(chunks_confirmed, common);
+        if self.payloads.has_chunks() {
+            self.on_chunks_confirmed(chunks_confirmed, common);
+        }
         match signal {
             Signal::Confirm => return,
             Signal::Sealed => self.take_back_unaccepted(common),

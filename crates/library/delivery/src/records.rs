@@ -2,9 +2,12 @@
 
 use crate::channel::Outgoing;
 use crate::frame::{Body, Haste, Record};
+use crate::prefetch::prefetch;
 
 /// An idle pair keeps this much room.
 const IDLE_BYTES: usize = 512;
+/// Past this, the processor sees a run of lines and fetches the rest by itself.
+const USUAL_BYTES: usize = 192;
 /// Each record has room for this to take its place.
 const TOMBSTONE: Record = Record::Tombstone { credit: 0 };
 
@@ -30,21 +33,34 @@ pub struct Records {
 impl Records {
     /// Numbers a record that `write` fills in.
     #[inline(always)]
-    pub fn push_with(&mut self, length: usize, haste: Haste, write: impl FnOnce(&mut [u8])) -> u64 {
+    pub fn push_with(&mut self, length: usize, write: impl FnOnce(&mut [u8])) -> u64 {
         let room = length.max(TOMBSTONE.length());
         if (self.end - self.origin) as usize + room > self.bytes.len() {
             self.make_room(room);
         }
         let body = &mut self.bytes[(self.end - self.origin) as usize..][..length];
         write(body);
-        body[0] |= haste as u8;
         let kept = Kept { position: self.end, length: length as u32, room: room as u32 };
         self.end += room as u64;
         self.channel.push(kept)
     }
 
     pub fn push(&mut self, record: Record<'_>, prompt: bool) -> u64 {
-        self.push_with(record.length(), Haste::prompt_if(prompt), |body| record.write(body))
+        self.push_in_haste(record, Haste::prompt_if(prompt))
+    }
+
+    pub fn push_in_haste(&mut self, record: Record<'_>, haste: Haste) -> u64 {
+        self.push_with(record.length(), |body| {
+            record.write(body);
+            body[0] |= haste as u8;
+        })
+    }
+
+    /// Starts to fetch what the next record will be written to.
+    #[inline(always)]
+    pub fn prefetch_room(&self) {
+        prefetch(self.bytes.as_ptr().wrapping_add((self.end - self.origin) as usize), USUAL_BYTES);
+        self.channel.prefetch_room();
     }
 
     #[inline]
@@ -78,6 +94,14 @@ impl Records {
         let tombstone = Record::Tombstone { credit };
         self.channel.get(number).length = tombstone.length() as u32;
         tombstone.write(self.body(number));
+    }
+
+    /// Drops all records without reading any, if the count whose low half is `low` confirms them.
+    #[inline]
+    pub fn clear_if_confirmed(&mut self, low: u32) {
+        if self.channel.clear_if_confirmed(low) {
+            (self.origin, self.start) = (self.end, self.end);
+        }
     }
 
     /// Drops the oldest record if the count whose low half is `low` confirms it, and gives its number.

@@ -8,6 +8,7 @@ use crate::frame::{Head, Payload, Record, whole_bytes, write_whole};
 use crate::limits::WHOLE_BYTES_MAX;
 use crate::message::{Buffer, Completion, Envelope, Label, Mode, Token};
 use crate::pair::{Network, Pair};
+use crate::payloads::Payloads;
 use crate::planted::{Bug, planted};
 use crate::timeout::Clock;
 
@@ -133,7 +134,7 @@ impl<B: Buffer> Pair<B> {
         let fits = self.spend_on_whole(length, common);
         let haste = self.choose_haste(prompt, common);
         let write = |body: &mut [u8]| read(write_whole(body, label, haste));
-        fits.then(|| self.records.push_with(whole_bytes(label, length), haste, write))
+        fits.then(|| self.records.push_with(whole_bytes(label, length), write))
     }
 
     #[inline]
@@ -248,12 +249,15 @@ impl<B: Buffer> Pair<B> {
         self.silent_since = None;
         self.make_ticking(common);
         let in_flight = self.records.channel.unconfirmed();
+        if self.waiting.is_empty() && self.payloads.in_use().is_none() {
+            self.records.clear_if_confirmed(head.confirmed);
+        }
         while let Some(number) = self.records.pop_confirmed(head.confirmed) {
             if let Some(Waiting { envelope, send, .. }) =
                 self.waiting.pop_front_if(|waiting| waiting.number == number)
             {
                 common.complete(send.token, send.buffer, Ok(envelope));
-            } else if !self.payloads.outbound.is_empty() {
+            } else if self.payloads.in_use().is_some_and(|it| !it.outbound.is_empty()) {
                 self.settle(number, common);
             }
         }
@@ -261,7 +265,7 @@ impl<B: Buffer> Pair<B> {
             self.make_ready(common);
         }
         self.allowance.on_credit(head.credit);
-        if !self.payloads.short.is_empty() {
+        if self.payloads.in_use().is_some_and(|payloads| !payloads.short.is_empty()) {
             self.push_short(common);
         }
     }
@@ -286,7 +290,8 @@ impl<B: Buffer> Pair<B> {
         }
         // Payloads that were pulled from behind a stuck one must not pile up here.
         if self.payloads.short.len() > 2 * self.payloads.outbound.len() + 64 {
-            self.payloads.short.retain(|message| self.payloads.outbound.contains_key(message));
+            let Payloads { short, outbound, .. } = &mut *self.payloads;
+            short.retain(|message| outbound.contains_key(message));
         }
     }
 

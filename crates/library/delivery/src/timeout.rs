@@ -39,8 +39,8 @@ impl Clock {
 impl<B: Buffer> Pair<B> {
     /// Whether the pair has an open send that might time out.
     pub fn is_timed(&self, common: &Common<B>) -> bool {
-        let has_sends = !self.waiting.is_empty() || !self.payloads.outbound.is_empty();
-        has_sends && self.may_be_far && common.settings.send_timeout.is_some()
+        let has_sends = || !self.waiting.is_empty() || !self.payloads.outbound.is_empty();
+        common.settings.send_timeout.is_some() && self.may_be_far && has_sends()
     }
 
     pub fn stop_clock(&mut self, token: Token) {

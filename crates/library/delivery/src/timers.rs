@@ -11,7 +11,6 @@ use crate::frame::Haste;
 use crate::limits::TICK;
 use crate::message::Buffer;
 use crate::pair::{Owed, Pair};
-use crate::planted::{Bug, planted};
 
 /// A halo in three dimensions and a reduction's tree stay below this many busy pairs.
 pub const MANY_PAIRS: usize = 64;
@@ -45,15 +44,17 @@ impl<B: Buffer> Pair<B> {
         if cfg!(debug_assertions) {
             self.assert_invariants(common);
         }
-        if !planted(Bug::NeverProbe) {
-            let usual = if self.far { PROBE_AFTER_FAR } else { PROBE_AFTER_NEAR };
-            let lazy =
-                if self.is_lazy { LAZINESS + TICK * TICKS_A_RARE_VISIT } else { Duration::ZERO };
-            self.records.channel.tick(now, usual + lazy, &mut common.probe_budget);
+        let usual = if self.far { PROBE_AFTER_FAR } else { PROBE_AFTER_NEAR };
+        let lazy = if self.is_lazy { LAZINESS + TICK * TICKS_A_RARE_VISIT } else { Duration::ZERO };
+        self.records.channel.tick(now, usual + lazy, &mut common.probe_budget);
+        let mut has_gaps = self.records_in.tick();
+        if self.payloads.in_use().is_some() {
             self.payloads.chunks.tick(now, usual, &mut common.probe_budget);
+            has_gaps |= self.payloads.chunks_in.tick();
+            self.payloads.rest_if_empty(self.chunks_told);
         }
-        let has_gaps = self.records_in.tick() | self.payloads.chunks_in.tick();
-        let is_timing = self.time_out(now, common) | self.tick_receipts(now, common);
+        let awaits_receipt = common.settings.elastic && self.tick_receipts(now, common);
+        let is_timing = self.time_out(now, common) || awaits_receipt;
         let is_untold = !self.has_told_all();
         if is_untold && self.must_confirm(now, common) {
             self.owed = self.owed.max(Owed::Now);
@@ -71,7 +72,6 @@ impl<B: Buffer> Pair<B> {
         if !is_unsettled {
             self.silent_since = None;
             self.records.shrink();
-            self.payloads.chunks.shrink();
             self.waiting.shrink_to(4);
         }
         is_unsettled
@@ -84,7 +84,8 @@ impl<B: Buffer> Pair<B> {
     }
 
     fn has_signal_due(&self) -> bool {
-        let has_probe = self.records.channel.probe().or(self.payloads.chunks.probe()).is_some();
+        let chunks_probe = self.payloads.in_use().and_then(|payloads| payloads.chunks.probe());
+        let has_probe = self.records.channel.probe().or(chunks_probe).is_some();
         has_probe || self.owes_answer()
     }
 

@@ -264,6 +264,9 @@ impl<B: Buffer> Endpoint<B> {
     pub(crate) fn pump(&mut self) {
         self.unpolled_sends = 0;
         let (delivery, mut overrun) = (&mut self.delivery, None);
+        if let Some(port) = &self.paths.port {
+            port.preview_senders(|from| delivery.foresee_frame(from));
+        }
         let frames = self.paths.receive(|from, frame| {
             overrun = delivery.on_frame(from, frame).err().or(overrun);
         });

@@ -132,6 +132,12 @@ impl Port {
         self.outlets.flush(&mut self.control);
     }
 
+    /// Shows `look` the senders of the parcels that have come through the agent.
+    #[inline]
+    pub fn preview_senders(&self, mut look: impl FnMut(MemberId)) {
+        self.inlets.preview(AGENT, |parcel| look(parcel.address.from));
+    }
+
     /// Passes a share of each ring to `take`, and counts the parcels. A slot's earlier holder may have
     /// left some, so the caller checks each address.
     #[inline]

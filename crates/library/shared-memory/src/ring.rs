@@ -19,6 +19,9 @@ const SKIP: usize = (1 << LENGTH_BITS) - 1;
 const EARLY_LAP_LINES: u64 = 256;
 const PAGE_LINES: u64 = 64;
 const PREFETCHED_LINES_MAX: u64 = 8;
+/// A preview covers what one round takes from a ring, and keeps as many misses open as a core can.
+const PREVIEWED_LINES_MAX: u64 = 1024;
+const PREVIEW_LEAD_LINES: u64 = 16;
 
 /// The words that a ring shares.
 #[derive(Clone, Copy)]
@@ -214,6 +217,27 @@ impl<M: Memory> Reader<M> {
     #[inline]
     pub fn foresee(&self, length: usize) {
         prefetch(&self.memory, self.head, length, false);
+    }
+
+    /// Shows `look` the first few records, and takes none. Each record's stamp leads to the next, so
+    /// their lines are fetched well ahead: they are in the writer's cache, or in none.
+    #[inline]
+    pub fn preview(&self, mut look: impl FnMut(&[u8])) {
+        let (mut position, mut fetched) = (self.head, self.head);
+        while let Some((length, next)) = committed(&self.memory, position) {
+            if length != SKIP {
+                self.memory.view(line_of(&self.memory, position), length, &mut look);
+            }
+            if next.wrapping_sub(self.head) > PREVIEWED_LINES_MAX {
+                return;
+            }
+            fetched = fetched.max(next);
+            while fetched.wrapping_sub(next) < PREVIEW_LEAD_LINES {
+                self.memory.prefetch(line_of(&self.memory, fetched), false);
+                fetched = fetched.wrapping_add(1);
+            }
+            position = next;
+        }
     }
 
     /// Offers records to `take` until it refuses one, or has had about `bytes_max`.

@@ -92,6 +92,14 @@ impl Inlets {
         }
     }
 
+    /// Shows `look` the parcels that one ring is about to give.
+    #[inline]
+    pub fn preview(&self, number: usize, mut look: impl FnMut(Parcel<'_>)) {
+        if let Some(Some(inlet)) = self.rings.get(number) {
+            inlet.reader.preview(|record| _ = Parcel::first(record).map(&mut look));
+        }
+    }
+
     /// Looks at one ring up to `looks` times, counting them down, and passes on its first parcel.
     #[inline]
     pub fn take_one(
