@@ -35,6 +35,16 @@ pub(crate) fn partitions(
     labels.iter().rev().map(clusters).collect()
 }
 
+/// For each of `size` ranks that is in one of `pairs`, the lowest rank to which a chain of them leads.
+pub fn ties(size: usize, pairs: impl IntoIterator<Item = (usize, usize)>) -> Vec<Option<usize>> {
+    let (mut sets, mut is_tied) = (Sets((0..size).collect()), vec![false; size]);
+    for (a, b) in pairs {
+        sets.unite(a, b);
+        (is_tied[a], is_tied[b]) = (true, true);
+    }
+    (0..size).map(|rank| is_tied[rank].then(|| sets.lowest(rank))).collect()
+}
+
 /// Disjoint sets, each known by its lowest rank.
 struct Sets(Vec<usize>);
 

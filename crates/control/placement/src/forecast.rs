@@ -6,10 +6,20 @@ use std::time::Duration;
 use causeway_wire::{DomainId, NodeId};
 use rustc_hash::FxHashMap;
 
-use crate::{Pool, Workload};
+use crate::workload::Work;
+use crate::{Cargo, Pool, Workload};
 
 /// What one node's memory copy and sockets are taken to carry.
 const NODE_BYTES_PER_SECOND: f64 = 1e9;
+
+/// What one core compresses of a real model's memory.
+const CORE_BYTES_PER_SECOND: f64 = 5e8;
+
+/// The processor time of sending or receiving one message through the kernel's network stack.
+const MESSAGE_SECONDS: f64 = 10e-6;
+
+/// A turn to the files waits for home once to open or look, and once before the next message may leave.
+const FILE_TURN_ROUND_TRIPS: f64 = 2.0;
 
 /// From the order to stop until the movers run again: the order, the copy's end, the vote, the decision.
 const STALL_ROUND_TRIPS: f64 = 2.0;
@@ -58,17 +68,47 @@ pub(crate) struct Pace {
 }
 
 impl Workload {
-    /// The slowest rank sets the pace. It waits for its peers all at once, as in a halo exchange, and
-    /// for its communicators and its blocking sends one after another.
-    pub(crate) fn pace(&self, pool: &Pool, links: &Links, nodes: &[NodeId]) -> Pace {
-        let mut loads: FxHashMap<NodeId, f64> = FxHashMap::default();
-        for (node, work) in nodes.iter().zip(&self.work) {
-            *loads.entry(*node).or_default() += work.core_seconds;
+    pub(crate) fn file_stall(&self, rank: usize, round_trip: f64) -> f64 {
+        self.work[rank].file_turns * FILE_TURN_ROUND_TRIPS * round_trip
+    }
+
+    /// How long each rank's work takes, its messages to other nodes included, on the cores that it shares.
+    fn compute_seconds(&self, pool: &Pool, nodes: &[NodeId]) -> Vec<f64> {
+        let messaging = self.messaging_seconds(nodes);
+        let mut loads: FxHashMap<NodeId, (f64, u32)> = FxHashMap::default();
+        for ((node, work), messaging) in nodes.iter().zip(&self.work).zip(&messaging) {
+            let (core_seconds, threads) = loads.entry(*node).or_default();
+            *core_seconds += work.core_seconds + messaging;
+            *threads += work.threads;
         }
-        let cores = |node| f64::from(pool.node(node).map_or(1, |node| node.cores.max(1)));
-        let compute: Vec<f64> = (nodes.iter().zip(&self.work))
-            .map(|(&node, work)| (loads[&node] / cores(node)).max(work.seconds_min))
-            .collect();
+        let seconds = |((&node, work), messaging): ((_, &Work), f64)| {
+            let (cores, condition) = (pool.cores(node), pool.condition(node));
+            let (core_seconds, threads) = loads[&node];
+            let alone = (core_seconds / f64::from(cores)).max(work.seconds_min + messaging);
+            alone * condition.stretch(cores, threads) / condition.speed
+        };
+        nodes.iter().zip(&self.work).zip(messaging).map(seconds).collect()
+    }
+
+    /// What each rank spends on messages that leave its node, beyond what shared memory would cost.
+    pub(crate) fn messaging_seconds(&self, nodes: &[NodeId]) -> Vec<f64> {
+        let mut seconds = vec![0.0; nodes.len()];
+        for bond in &self.bonds {
+            let mut spanned = Vec::from_iter(bond.ranks.iter().map(|&rank| nodes[rank]));
+            spanned.sort_unstable();
+            spanned.dedup();
+            // A collective call takes a round for each doubling of its nodes.
+            let rounds = (spanned.len() as f64).log2().ceil();
+            let cost = bond.messages * rounds * MESSAGE_SECONDS;
+            bond.ranks.iter().for_each(|&rank| seconds[rank] += cost);
+        }
+        seconds
+    }
+
+    /// The slowest rank sets the pace. It waits for its peers all at once, as in a halo exchange, and
+    /// for its communicators, its blocking sends and its files one after another.
+    pub(crate) fn pace(&self, pool: &Pool, links: &Links, nodes: &[NodeId]) -> Pace {
+        let compute = self.compute_seconds(pool, nodes);
 
         let (mut for_peers, mut for_groups) = (vec![0.0; nodes.len()], vec![0.0; nodes.len()]);
         let mut traffic: BTreeMap<_, f64> = BTreeMap::new();
@@ -104,7 +144,13 @@ impl Workload {
                 for_sends[sends.rank] += sends.stall(round_trip, compute[sends.rank]);
             }
         }
-        let waited = |rank: usize| f64::max(for_peers[rank], for_sends[rank]) + for_groups[rank];
+        let for_files = |rank: usize| {
+            let round_trip = links.round_trip(&[DomainId::HOME, nodes[rank].domain()]);
+            self.file_stall(rank, round_trip)
+        };
+        let waited = |rank: usize| {
+            f64::max(for_peers[rank], for_sends[rank]) + for_groups[rank] + for_files(rank)
+        };
         let ranks = (0..nodes.len()).map(|rank| compute[rank] + waited(rank));
         let wires =
             traffic.iter().map(|(&(a, b), bytes)| bytes / links.between(a, b).bytes_per_second);
@@ -119,30 +165,37 @@ impl Workload {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Transfer {
     pub bytes: u64,
+    /// After compression.
     pub wide_area_bytes: u64,
     pub stall: Duration,
 }
 
 impl Transfer {
-    /// `moves` gives each mover's old node, new node and bytes.
-    pub fn of(moves: impl IntoIterator<Item = (NodeId, NodeId, u64)>, links: &Links) -> Self {
+    /// `moves` gives each mover's old node, new node and cargo.
+    pub(crate) fn of(
+        moves: impl IntoIterator<Item = (NodeId, NodeId, Cargo)>,
+        pool: &Pool,
+        links: &Links,
+    ) -> Self {
         let mut transfer = Self::default();
         let mut by_link: BTreeMap<_, u64> = BTreeMap::new();
         let mut by_node: BTreeMap<_, u64> = BTreeMap::new();
-        for (from, to, bytes) in moves {
+        for (from, to, Cargo { bytes, coded_bytes, .. }) in moves {
             transfer.bytes += bytes;
             *by_node.entry(from).or_default() += bytes;
             *by_node.entry(to).or_default() += bytes;
             if from.domain() != to.domain() {
-                transfer.wide_area_bytes += bytes;
-                *by_link.entry((from.domain(), to.domain())).or_default() += bytes;
+                transfer.wide_area_bytes += coded_bytes;
+                *by_link.entry((from.domain(), to.domain())).or_default() += coded_bytes;
             }
         }
         let links = by_link.iter().map(|(&(from, to), &bytes)| {
             let link = links.between(from, to);
             bytes as f64 / link.bytes_per_second + STALL_ROUND_TRIPS * link.round_trip.as_secs_f64()
         });
-        let nodes = by_node.values().map(|&bytes| bytes as f64 / NODE_BYTES_PER_SECOND);
+        let nodes = by_node.iter().map(|(&node, &bytes)| {
+            bytes as f64 / NODE_BYTES_PER_SECOND.min(pool.power(node) * CORE_BYTES_PER_SECOND)
+        });
         if let Some(seconds) = links.chain(nodes).reduce(f64::max) {
             transfer.stall = Duration::from_secs_f64(STALL_SECONDS_MIN + seconds);
         }

@@ -5,6 +5,7 @@
 //! of those make a [`Workload`], and [`Situation::plan`] searches for the placement that runs it fastest.
 
 mod clusters;
+mod condition;
 mod forecast;
 mod names;
 mod packing;
@@ -13,17 +14,21 @@ mod pool;
 mod profile;
 mod refit;
 mod request;
+mod review;
 mod seating;
 #[cfg(test)]
 mod testing;
 mod workload;
 
+pub use clusters::ties;
+pub use condition::NodeReading;
 pub use forecast::{Forecast, Link, Links, Transfer};
 pub use names::Place;
 pub use planner::{BURST_USUAL, Cargo, GAIN_MIN, Situation};
 pub use pool::{Node, Pool, Standing};
 pub use profile::{Group, Peer, Profile, Profiler, READING_GAP_MAX, Tally};
 pub use request::{Leaver, Ranks, Relocation, Share};
+pub use review::{Expectation, Speed};
 pub use workload::{Observation, Workload};
 
 /// The most ranks that one request may name.

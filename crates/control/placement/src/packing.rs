@@ -106,7 +106,8 @@ impl<'a> Packer<'a> {
         };
         clusters.sort_by_cached_key(|cluster| (!stuck(cluster), -cluster.class));
 
-        let all: f64 = self.work.iter().sum();
+        let powers = self.nodes.iter().map(|node| self.situation.pool.power(node.id));
+        let all = self.work.iter().sum::<f64>() / powers.fold(1.0, f64::min);
         let (mut low, mut high) = (seconds_min, all.max(seconds_min) * TOLERANCE);
         let mut best = self.pack(&clusters, high)?;
         for _ in 0..BISECTIONS {
@@ -145,7 +146,7 @@ impl<'a> Packer<'a> {
 
     fn rooms(&self, limit: f64) -> Vec<Room> {
         let room = |(node, &bytes): (&&Node, _)| Room {
-            core_seconds: limit * f64::from(node.cores.max(1)),
+            core_seconds: limit * self.situation.pool.power(node.id),
             bytes,
         };
         let mut rooms: Vec<Room> = self.nodes.iter().zip(&self.room_bytes).map(room).collect();
@@ -165,7 +166,10 @@ impl<'a> Packer<'a> {
             return None;
         }
         let cores = |range: &Range<usize>| {
-            self.nodes[range.clone()].iter().map(|node| f64::from(node.cores)).sum::<f64>()
+            self.nodes[range.clone()]
+                .iter()
+                .map(|node| self.situation.pool.power(node.id))
+                .sum::<f64>()
         };
         let mut spare: Vec<f64> = self.domains.iter().map(|range| cores(range) * limit).collect();
         for cluster in clusters {

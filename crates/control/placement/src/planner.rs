@@ -19,11 +19,19 @@ pub const BURST_USUAL: Duration = Duration::from_secs(4 * 3600);
 /// one kind differ in speed by as much.
 const SAME_SPEED: f64 = 1.05;
 
+/// For each second of the job now. Even at four times the speed, this much is lost in the forecast's error.
+const FILE_STALL_HARMLESS: f64 = 0.02;
+
 /// What it takes to move one rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cargo {
+    /// The memory that it needs on its target, and what crosses once that is compressed.
     pub bytes: u64,
+    pub coded_bytes: u64,
+    /// Whether it may be sent anywhere by itself.
     pub movable: bool,
+    /// The same for all ranks that must share a node.
+    pub tie: Option<usize>,
 }
 
 /// A job and its surroundings. Ranks are positions in `map`.
@@ -44,19 +52,11 @@ impl Situation<'_> {
     /// The moves to the placement with the most steps over the burst, of those found on `usable`, which is in the pool's order. `None` means
     /// that memory, processors or ranks that cannot move allow no placement at all.
     pub fn plan(&self, workload: &Workload, usable: &[&Node]) -> Option<Vec<(MemberId, NodeId)>> {
-        let cores: f64 = usable.iter().map(|node| f64::from(node.cores.max(1))).sum();
-        let all: f64 = workload.work.iter().map(|work| work.core_seconds).sum();
-        let longest = workload.work.iter().map(|work| work.seconds_min).fold(1e-6, f64::max);
-        let seconds_min = longest.max(all / cores.max(1.0));
-        let mut domains: Vec<_> = usable.iter().map(|node| node.id.domain()).collect();
-        domains.dedup();
-
-        let packer = Packer::new(self, workload, usable);
-        // A link's cost is weighed against all of the job's time, also that which no placement changes.
-        let compute = seconds_min + self.unexplained(workload);
-        let candidates: Vec<_> = partitions(workload, self.links.round_trip(&domains), compute)
-            .iter()
-            .filter_map(|clusters| packer.tightest(clusters, seconds_min))
+        // The packer knows nothing of files, so it also tries with their users kept at home.
+        let anchored = self.anchored(workload, usable);
+        let anchored = anchored.as_ref().map(|cargo| Situation { cargo, ..*self });
+        let packings = std::iter::once(self).chain(&anchored);
+        let candidates: Vec<_> = (packings.flat_map(|each| each.packings(workload, usable)))
             .map(|nodes| self.moves_to(&nodes))
             .map(|moves| (self.net_gain(workload, &moves), moves))
             .collect();
@@ -68,6 +68,40 @@ impl Situation<'_> {
             rented.retain(|node| node.domain() != DomainId::HOME);
             (transfer.wide_area_bytes, rented.len(), transfer.bytes)
         })
+    }
+
+    /// A node for each rank, at each degree of clustering that fits.
+    fn packings(&self, workload: &Workload, usable: &[&Node]) -> Vec<Vec<NodeId>> {
+        let power: f64 = usable.iter().map(|node| self.pool.power(node.id)).sum();
+        let all: f64 = workload.work.iter().map(|work| work.core_seconds).sum();
+        let longest = workload.work.iter().map(|work| work.seconds_min).fold(1e-6, f64::max);
+        let speeds = usable.iter().map(|node| self.pool.condition(node.id).speed);
+        let seconds_min = (longest / speeds.fold(1.0, f64::max)).max(all / power.max(1e-3));
+
+        let packer = Packer::new(self, workload, usable);
+        // A link's cost is weighed against all of the job's time, also that which no placement changes.
+        let compute = seconds_min + self.unexplained(workload);
+        let partitions = partitions(workload, self.round_trip(usable), compute);
+        partitions.iter().filter_map(|clusters| packer.tightest(clusters, seconds_min)).collect()
+    }
+
+    /// The cargo, with the ranks made to stay that are at home and would wait long for their files
+    /// elsewhere. `None` if there are no such ranks.
+    fn anchored(&self, workload: &Workload, usable: &[&Node]) -> Option<Vec<Cargo>> {
+        let round_trip = self.round_trip(usable);
+        let anchor = |(rank, &cargo): (usize, &Cargo)| {
+            let is_home = self.map.seats()[rank].node.domain() == DomainId::HOME;
+            let stays = is_home && workload.file_stall(rank, round_trip) > FILE_STALL_HARMLESS;
+            Cargo { movable: cargo.movable && !stays, ..cargo }
+        };
+        let cargo = Vec::from_iter(self.cargo.iter().enumerate().map(anchor));
+        (cargo != self.cargo).then_some(cargo)
+    }
+
+    fn round_trip(&self, usable: &[&Node]) -> f64 {
+        let mut domains: Vec<_> = usable.iter().map(|node| node.id.domain()).collect();
+        domains.dedup();
+        self.links.round_trip(&domains)
     }
 
     /// The steps that the moves give over the burst, as a multiple of the steps without them.
@@ -96,9 +130,9 @@ impl Situation<'_> {
     pub fn transfer(&self, moves: &[(MemberId, NodeId)]) -> Transfer {
         let journey = |&(member, to): &(MemberId, NodeId)| {
             let rank = self.position(member);
-            (self.map.seats()[rank].node, to, self.cargo[rank].bytes)
+            (self.map.seats()[rank].node, to, self.cargo[rank])
         };
-        Transfer::of(moves.iter().map(journey), self.links)
+        Transfer::of(moves.iter().map(journey), self.pool, self.links)
     }
 
     /// The part of each second that neither compute nor links account for, such as latency within a

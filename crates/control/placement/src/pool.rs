@@ -1,11 +1,12 @@
 //! The cluster's nodes, and how a number of ranks is spread over some of them.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use causeway_wire::{DomainId, NodeId};
 use rustc_hash::FxHashMap;
 
+use crate::condition::{Condition, NodeReading};
 use crate::names::short_name;
 use crate::{Place, PlacementError};
 
@@ -61,6 +62,7 @@ pub struct Pool {
     positions: FxHashMap<NodeId, usize>,
     /// The positions of the nodes that have each [`short_name`].
     namesakes: FxHashMap<String, Vec<usize>>,
+    conditions: FxHashMap<NodeId, Condition>,
 }
 
 /// How many of a job's ranks each node holds.
@@ -84,7 +86,27 @@ impl Pool {
         for (at, node) in nodes.iter().enumerate() {
             namesakes.entry(short_name(&node.name)).or_default().push(at);
         }
-        Self { domains: domains.into_iter().collect(), nodes, positions, namesakes }
+        let (domains, conditions) = (domains.into_iter().collect(), FxHashMap::default());
+        Self { domains, nodes, positions, namesakes, conditions }
+    }
+
+    /// The same, as its nodes have described themselves. One that has not counts as typical and idle.
+    pub fn with_readings(self, readings: &BTreeMap<NodeId, NodeReading>) -> Self {
+        Self { conditions: Condition::of(readings).collect(), ..self }
+    }
+
+    pub(crate) fn cores(&self, node: NodeId) -> u32 {
+        self.node(node).map_or(1, |node| node.cores.max(1))
+    }
+
+    pub(crate) fn condition(&self, node: NodeId) -> Condition {
+        self.conditions.get(&node).copied().unwrap_or_default()
+    }
+
+    /// What a job that has a thread for each core gets of a node, in idle cores of typical speed.
+    pub(crate) fn power(&self, node: NodeId) -> f64 {
+        let (cores, condition) = (self.cores(node), self.condition(node));
+        f64::from(cores) * condition.speed / condition.stretch(cores, cores)
     }
 
     /// The nodes whose names begin as `name` does, up to the first dot and in any case.

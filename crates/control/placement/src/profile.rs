@@ -65,7 +65,7 @@ pub struct Group {
 }
 
 /// A rank's answer to `Question::Profile`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     /// The rank's own clock. Only differences mean anything.
     pub now: Duration,
@@ -77,6 +77,10 @@ pub struct Profile {
     pub queued: Duration,
     /// How many cores it can keep busy: its team, whatever it has to run on now.
     pub cores: u32,
+    /// How often it has lately turned from computing to its files.
+    pub file_turns_per_second: f64,
+    /// As [`Profiler::calls`].
+    pub calls: u64,
     /// Its collective calls and turns of receiving and accessing, since it started.
     pub meetings: u64,
     /// Runs of completed sends to any peers with no send posted between them: its waits for sends.
@@ -226,6 +230,8 @@ impl Profiler {
             processor,
             queued,
             cores: 1,
+            file_turns_per_second: 0.0,
+            calls: self.calls(),
             meetings: self.meetings,
             send_turns: self.send_turns,
             peers: busiest(peers, PEERS_MAX, |peer| {

@@ -1,6 +1,8 @@
-//! Mends moves that were dealt by count alone, where a target lacks the memory or the processor.
+//! Mends moves that were dealt by count alone, where a target lacks the memory or the processor, or tied ranks
+//! would be parted.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use causeway_wire::{MemberId, NodeId};
 use rustc_hash::FxHashMap;
@@ -24,48 +26,64 @@ impl Situation<'_> {
     }
 
     /// Keeps each move that fits, and sends the other ranks to the emptiest of their `alternatives`
-    /// that can take them, in the same domain if possible. `None` means that one fits nowhere.
+    /// that can take them, in the same domain if possible. Tied ranks that go to one domain get one node.
+    /// `None` means that one fits nowhere.
     pub fn refit<'a>(
         &self,
         moves: &[(MemberId, NodeId)],
         alternatives: impl Fn(MemberId) -> &'a [&'a Node],
     ) -> Option<Vec<(MemberId, NodeId)>> {
         let mut rooms = self.rooms();
-        let mut nodes: Vec<_> = self.map.seats().iter().map(|seat| seat.node).collect();
-        let mut moves: Vec<_> =
-            moves.iter().map(|&(member, to)| (self.position(member), to)).collect();
-        moves.iter().for_each(|&(rank, to)| nodes[rank] = to);
+        let seats = self.map.seats();
+        let mut nodes: Vec<_> = seats.iter().map(|seat| seat.node).collect();
+        let mut groups: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+        for &(member, to) in moves {
+            let rank = self.position(member);
+            nodes[rank] = to;
+            groups
+                .entry((self.cargo[rank].tie.unwrap_or(rank), to.domain()))
+                .or_default()
+                .push(rank);
+        }
         let mut loads = loads(nodes.iter().copied());
-        let bytes = |rank: usize| self.cargo[rank].bytes as f64;
-        let fits = |rooms: &FxHashMap<NodeId, f64>, rank, node| {
-            rooms.get(&node).is_some_and(|&room| room >= bytes(rank)) && (self.runs_on)(rank, node)
+        let arrivals = |group: &[usize], node| {
+            Vec::from_iter(group.iter().copied().filter(|&rank| seats[rank].node != node))
+        };
+        let bytes = |ranks: &[usize]| ranks.iter().map(|&rank| self.cargo[rank].bytes).sum::<u64>();
+        let fits = |rooms: &FxHashMap<NodeId, f64>, group: &[usize], node| {
+            let arrivals = arrivals(group, node);
+            let has_room = rooms.get(&node).is_some_and(|&room| room >= bytes(&arrivals) as f64);
+            arrivals.is_empty()
+                || has_room && arrivals.iter().all(|&rank| (self.runs_on)(rank, node))
+        };
+        let charge = |rooms: &mut FxHashMap<NodeId, f64>, group: &[usize], node| {
+            rooms.entry(node).and_modify(|room| *room -= bytes(&arrivals(group, node)) as f64);
         };
 
         // The largest are the hardest to place.
-        moves.sort_by_key(|&(rank, _)| Reverse(self.cargo[rank].bytes));
+        let mut groups = Vec::from_iter(groups.into_values());
+        groups.sort_by_cached_key(|group| Reverse(bytes(group)));
         let mut misfits = Vec::new();
-        for (rank, target) in moves {
-            if fits(&rooms, rank, target) {
-                rooms.entry(target).and_modify(|room| *room -= bytes(rank));
+        for group in groups {
+            let target = nodes[group[0]];
+            if group.iter().all(|&rank| nodes[rank] == target) && fits(&rooms, &group, target) {
+                charge(&mut rooms, &group, target);
             } else {
-                loads.entry(target).and_modify(|load| *load -= 1);
-                misfits.push(rank);
+                group.iter().for_each(|&rank| *loads.entry(nodes[rank]).or_default() -= 1);
+                misfits.push(group);
             }
         }
-        for rank in misfits {
-            let seat = self.map.seats()[rank];
+        for group in misfits {
             let order = |node: &&&Node| {
                 let load = u64::from(loads.get(&node.id).copied().unwrap_or(0));
-                let is_elsewhere = node.id.domain() != nodes[rank].domain();
+                let is_elsewhere = node.id.domain() != nodes[group[0]].domain();
                 (is_elsewhere, (load << 20) / u64::from(node.cores.max(1)))
             };
-            let can_take = |node: &&&Node| node.id == seat.node || fits(&rooms, rank, node.id);
-            let target = alternatives(seat.member).iter().filter(can_take).min_by_key(order)?.id;
-            if target != seat.node {
-                rooms.entry(target).and_modify(|room| *room -= bytes(rank));
-            }
-            *loads.entry(target).or_default() += 1;
-            nodes[rank] = target;
+            let choices = alternatives(seats[group[0]].member).iter();
+            let target = choices.filter(|node| fits(&rooms, &group, node.id)).min_by_key(order)?.id;
+            charge(&mut rooms, &group, target);
+            *loads.entry(target).or_default() += group.len() as u32;
+            group.iter().for_each(|&rank| nodes[rank] = target);
         }
         Some(self.moves_to(&nodes))
     }
@@ -80,27 +98,36 @@ mod tests {
     use crate::testing::{layout, pool, start, words};
     use crate::{Cargo, Link, Links, Situation};
 
-    #[test]
-    fn ranks_pass_over_a_full_node_and_a_lesser_processor() {
+    /// Where four ranks go from one cloud node. `home-0` is short of memory, and `home-1` of features.
+    fn refit(roomy_bytes: u64, ties: [Option<usize>; 4]) -> Option<String> {
         let pool = pool(&[4, 1], 1);
         let map = start(&pool, "east", 4);
         let released = pool.released(&map, &words("east")).unwrap();
         let (usable, dealt) = (pool.usable(&map, &[], &released), pool.evacuate(&map, &released));
         let name = |node| pool.node(node).unwrap().name.as_str();
-        let refit = |roomy_bytes: u64| {
-            let situation = Situation {
-                burst: crate::BURST_USUAL,
-                pool: &pool,
-                map: &map,
-                links: &Links::new(Link { round_trip: Duration::ZERO, bytes_per_second: 1.0 }),
-                cargo: &[Cargo { bytes: 100, movable: true }; 4],
-                runs_on: &|_, node| name(node) != "home-1",
-                free_bytes: &|node| if name(node) == "home-0" { 99 } else { roomy_bytes },
-            };
-            let moves = situation.refit(dealt.as_ref().unwrap(), |_| &usable)?;
-            Some(layout(&pool, &map.apply(&Change::Move(moves)).unwrap()))
+        let situation = Situation {
+            burst: crate::BURST_USUAL,
+            pool: &pool,
+            map: &map,
+            links: &Links::new(Link { round_trip: Duration::ZERO, bytes_per_second: 1.0 }),
+            cargo: &ties.map(|tie| Cargo { bytes: 100, coded_bytes: 100, movable: true, tie }),
+            runs_on: &|_, node| name(node) != "home-1",
+            free_bytes: &|node| if name(node) == "home-0" { 99 } else { roomy_bytes },
         };
-        assert_eq!(refit(200).unwrap(), "home-2 0,2, home-3 1,3");
-        assert_eq!(refit(199), None);
+        let moves = situation.refit(&dealt.unwrap(), |_| &usable)?;
+        Some(layout(&pool, &map.apply(&Change::Move(moves)).unwrap()))
+    }
+
+    #[test]
+    fn tied_ranks_get_one_node_with_room_for_all() {
+        let ties = [None, Some(1), Some(1), Some(1)];
+        assert_eq!(refit(300, ties).unwrap(), "home-2 1-3, home-3 0");
+        assert_eq!(refit(299, ties), None);
+    }
+
+    #[test]
+    fn ranks_pass_over_a_full_node_and_a_lesser_processor() {
+        assert_eq!(refit(200, [None; 4]).unwrap(), "home-2 0,2, home-3 1,3");
+        assert_eq!(refit(199, [None; 4]), None);
     }
 }

@@ -5,15 +5,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use causeway_wire::{MemberId, RankMap};
+use causeway_wire::{MemberId, NodeId, RankMap};
 
-use crate::{Peer, Pool, Profile, Tally};
+use crate::{Peer, Pool, Profile, Speed, Tally};
 
 /// What a program may well need just to set itself up.
 const MEETINGS_AT_START: u64 = 16;
 
 /// For each second of processor time. At 60 ms each, this many would cost 2%.
 const MEETINGS_A_SECOND_HARMLESS: f64 = 0.3;
+
+/// A message's cost is assumed, so it may not explain all of a rank's work away.
+const MESSAGING_SHARE_MAX: f64 = 0.5;
 
 /// A rank's profile at the start and at the end of the time for which it was watched.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +28,8 @@ pub struct Observation {
 /// The job's processor time, and the ties between its ranks. Ranks are positions in the rank map.
 #[derive(Clone, Debug)]
 pub struct Workload {
+    /// While it was watched.
+    pub speed: Speed,
     pub(crate) work: Vec<Work>,
     pub(crate) bonds: Vec<Bond>,
     pub(crate) confirmations: Vec<Confirmations>,
@@ -32,11 +37,14 @@ pub struct Workload {
     silent_ranks: usize,
 }
 
+/// One rank's work on an idle core of typical speed, without its messages to other nodes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Work {
     pub core_seconds: f64,
     /// The time that it takes on as many cores as the rank can use.
     pub seconds_min: f64,
+    pub threads: u32,
+    pub file_turns: f64,
 }
 
 /// Ranks that wait for one another: a pair that exchanges messages, or a communicator's members.
@@ -46,6 +54,8 @@ pub(crate) struct Bond {
     pub collective: bool,
     /// What would cross a link that parted the ranks.
     pub bytes: f64,
+    /// What each of them sends and receives: in all for a pair, and in each round for a communicator.
+    pub messages: f64,
     waits: Vec<Waits>,
     /// These are waits too, unless sends are buffered.
     confirmations: Vec<Waits>,
@@ -145,7 +155,23 @@ impl Observation {
         // A team that has its cores shows how well it uses them. One that has not is given the benefit.
         let team = f64::from(if is_crowded { self.after.cores.max(1) } else { 1 });
         let seconds_min = if team > 1.0 { seconds.min(core_seconds / team) } else { seconds };
-        Work { core_seconds, seconds_min }
+        let (threads, file_turns) = (self.after.cores.max(1), self.after.file_turns_per_second);
+        Work { core_seconds, seconds_min, threads, file_turns }
+    }
+
+    pub(crate) fn speed(&self) -> Speed {
+        let calls = self.after.calls.saturating_sub(self.before.calls) as f64;
+        Speed {
+            calls_per_second: calls / self.seconds(),
+            cores: self.work(1.0, false).core_seconds,
+        }
+    }
+
+    /// How many of its threads were running or ready to run, on average.
+    pub fn busy_threads(&self) -> f64 {
+        let team = f64::from(self.after.cores.max(1));
+        let (running, queued) = (self.share(|at| at.processor), self.share(|at| at.queued));
+        (running + queued * team).min(team.max(running))
     }
 
     /// For how many peers' confirmations the rank waits at a time.
@@ -229,16 +255,22 @@ impl Observation {
 }
 
 /// How much longer work takes than its processor time, because others use the cores too: daemons, the
-/// kernel, other jobs. A rank that is always ready to run shows that its node has no time to spare.
+/// kernel, strangers. A rank that is always ready to run shows that its node has no time to spare.
 /// Nodes that are yet to be used are taken to be like the job's present ones.
-fn contention(pool: &Pool, map: &RankMap, observations: &[Observation]) -> f64 {
+fn contention(
+    pool: &Pool,
+    map: &RankMap,
+    observations: &[Observation],
+    stretch: impl Fn(NodeId) -> f64,
+) -> f64 {
     let mut nodes: BTreeMap<_, (f64, f64, f64)> = BTreeMap::new();
     for (seat, observation) in map.seats().iter().zip(observations) {
         let (all, busiest, ready) = nodes.entry(seat.node).or_default();
         let processor = observation.share(|profile| profile.processor);
-        let cores = pool.node(seat.node).map_or(1, |node| node.cores.max(1));
-        *all += processor / f64::from(cores);
-        *busiest = busiest.max(processor.min(1.0));
+        // What other jobs take is known node by node, and must not be counted again.
+        let explained = processor * stretch(seat.node);
+        *all += explained / f64::from(pool.cores(seat.node));
+        *busiest = busiest.max(explained.min(1.0));
         *ready = ready.max((processor + observation.share(|profile| profile.queued)).min(1.0));
     }
     let used: f64 = nodes.values().map(|&(all, busiest, _)| all.max(busiest)).sum();
@@ -251,13 +283,15 @@ impl Workload {
     /// `observations` has one entry for each seat of `map`. With `confirmed`, a send to another domain
     /// takes a round trip to complete.
     pub fn new(pool: &Pool, map: &RankMap, observations: &[Observation], confirmed: bool) -> Self {
-        let contention = contention(pool, map, observations);
         let ranks = || map.seats().iter().map(|seat| seat.node).zip(observations);
         let mut threads: BTreeMap<_, u32> = BTreeMap::new();
         ranks()
             .for_each(|(node, seen)| *threads.entry(node).or_default() += seen.after.cores.max(1));
-        let is_crowded = |node| pool.node(node).is_none_or(|at| threads[&node] > at.cores);
+        let stretch = |node| pool.condition(node).stretch(pool.cores(node), threads[&node]);
+        let contention = contention(pool, map, observations, stretch);
+        let is_crowded = |node| threads[&node] > pool.cores(node) || stretch(node) > 1.0;
         let mut workload = Self {
+            speed: Speed::of(Speed::sample(observations)),
             work: ranks().map(|(node, seen)| seen.work(contention, is_crowded(node))).collect(),
             bonds: Vec::new(),
             confirmations: Vec::new(),
@@ -266,7 +300,19 @@ impl Workload {
         };
         workload.add_pairs(map, observations);
         workload.add_groups(observations);
+        workload.detach_from(pool, &Vec::from_iter(ranks().map(|(node, _)| node)));
         if confirmed { workload } else { workload.buffered() }
+    }
+
+    /// Takes out of the measured work what is due to the present nodes and to the messages between them.
+    fn detach_from(&mut self, pool: &Pool, nodes: &[NodeId]) {
+        let messaging = self.messaging_seconds(nodes);
+        for ((work, &node), messaging) in self.work.iter_mut().zip(nodes).zip(messaging) {
+            for seconds in [&mut work.core_seconds, &mut work.seconds_min] {
+                *seconds *= pool.condition(node).speed;
+                *seconds -= messaging.min(*seconds * MESSAGING_SHARE_MAX);
+            }
+        }
     }
 
     /// The same program with `--sends buffered`.
@@ -336,6 +382,7 @@ impl Workload {
                 ranks: vec![low, high],
                 collective: false,
                 bytes,
+                messages: (a.sent.count + a.received.count) / a.seconds,
                 waits,
                 confirmations,
             });
@@ -366,6 +413,7 @@ impl Workload {
                     ranks,
                     collective: true,
                     bytes: 2.0 * bytes / size,
+                    messages: 2.0 * rate / size,
                     waits,
                     confirmations: Vec::new(),
                 });

@@ -26,4 +26,6 @@ pub enum NodeQuestion {
     FreeBytes,
     /// Ends a drain that the node began itself. The answer is a `Result<(), String>`.
     Undrain,
+    /// Its speed, and the load of all jobs but this one, as placement's `NodeReading`.
+    Condition(JobId),
 }

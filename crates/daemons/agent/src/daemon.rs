@@ -66,7 +66,7 @@ async fn serve(agent: &Rc<Agent>) -> anyhow::Result<()> {
             stream = consoles.accept() => attend(consoles::serve(stream)),
             stream = turns.accept() => attend(services::turn(agent.clone(), stream)),
             stream = inquiries.accept() => attend(inquiry::serve(agent.clone(), stream)),
-            stream = questions.accept() => attend(inquiry::serve_node(node.clone(), stream)),
+            stream = questions.accept() => attend(inquiry::serve_node(agent.clone(), stream)),
         }
     }
 }

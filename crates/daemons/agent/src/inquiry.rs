@@ -12,7 +12,7 @@ use causeway_wire::{Role, codec};
 use futures::future::join_all;
 
 use crate::agent::Agent;
-use crate::node::Node;
+use crate::condition;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
@@ -22,11 +22,13 @@ pub async fn serve(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     Ok(writer.send(&ask(&agent, reader.expect().await?).await).await?)
 }
 
-pub async fn serve_node(node: Rc<Node>, stream: Stream) -> anyhow::Result<()> {
+pub async fn serve_node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
+    let node = &agent.node;
     ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask a node", stream.peer());
     let (mut reader, mut writer) = stream.messages();
     let answer = match reader.expect().await? {
         NodeQuestion::FreeBytes => codec::encode(&node.mover.free_bytes().await),
+        NodeQuestion::Condition(job) => codec::encode(&condition::read(&agent, job).await),
         NodeQuestion::Undrain => {
             codec::encode(&node.follower.set_drained(false).map_err(|error| format!("{error:#}")))
         }

@@ -10,12 +10,13 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `daemon` | The start, and the loop that hands out events |
-//! | `services`, `inquiry`, `gauges` | Connections from outside, each passed to the job that it names |
+//! | `services`, `inquiry`, `condition`, `gauges` | Connections from outside, each passed to the job that it names |
 //! | `agent` | The table of jobs |
 //! | `job` | One job's processes, files and streams, for one timeline |
 //! | `node` | What all jobs share: the mesh, the switch, the disk and the snapshots' images |
 
 mod agent;
+mod condition;
 pub mod console;
 pub mod consoles;
 mod daemon;

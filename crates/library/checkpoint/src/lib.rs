@@ -16,6 +16,7 @@ mod context;
 mod cpu;
 mod descriptors;
 mod dump;
+pub mod file_turns;
 mod freeze;
 mod handlers;
 mod identity;

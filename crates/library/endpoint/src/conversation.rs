@@ -141,6 +141,7 @@ impl Conversation {
             Question::Watch(watcher) => moving::watch(watcher),
             Question::Profile => codec::encode(&causeway_placement::Profile {
                 cores: self.team.demand().cores,
+                file_turns_per_second: crate::file_turns::per_second(now()),
                 ..endpoint.profiler.profile(now(), clock::processor(), clock::queued())
             }),
             Question::Calls => codec::encode(&endpoint.profiler.calls()),

@@ -18,6 +18,7 @@ mod runtime;
 mod turn;
 mod waiting;
 
+pub use causeway_checkpoint::file_turns;
 pub use causeway_delivery::{
     Buffer, Claim, Completion, Envelope, Failure, Label, Lost, Mode, Pattern, Placement, Returned,
     Token, Wait, Whereabouts,

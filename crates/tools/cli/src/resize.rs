@@ -9,6 +9,7 @@ mod progress;
 mod ranks;
 mod recovery;
 mod report;
+pub mod review;
 mod scene;
 mod start;
 mod turn;
@@ -32,6 +33,7 @@ pub use self::pool::{pool, pool_of_names};
 pub use self::progress::LINKS_WAIT;
 pub use self::recovery::snapshot;
 pub use self::report::{PENDING, REFUSED, Report, UNSTOPPED};
+use self::review::Review;
 use self::scene::Scene;
 pub use self::scene::{ask_agent, inquire};
 use crate::Globals;
@@ -99,6 +101,9 @@ pub struct Grow {
     /// How long the burst will last, in seconds or as 90m or 2h. The plan gives the most steps in that time [default: 4h]
     #[arg(long = "for", value_name = "DURATION", value_parser = duration)]
     burst: Option<Duration>,
+    /// Keep the new placement even if the job turns out slower there [default: it goes back by itself]
+    #[arg(long)]
+    stay: bool,
 }
 
 #[derive(Clone, Default, clap::Args)]
@@ -290,7 +295,20 @@ async fn perform(
             return refuse("ranks joined or left meanwhile, so their numbers changed; try again");
         }
         let scene = Scene::look(client, job, options, &command.targets()).await?;
-        submit(Plan::make(command, &scene).await?, &scene, client, began, report).await
+        let plan = Plan::make(command, &scene).await?;
+        let may_go_back = matches!(command, Command::Grow(Grow { stay: false, .. }));
+        let way_back = if may_go_back { plan.way_back(scene.job.map()) } else { Vec::new() };
+        let expectation = plan.expectation;
+        let outcome = submit(plan, &scene, client, began, report).await?;
+        if let (Some(Outcome::Done { epoch, stall }), Some(mut expectation)) =
+            (&outcome, expectation)
+        {
+            expectation.stall = stall.unwrap_or(expectation.stall);
+            Review { epoch: *epoch, expectation, way_back }
+                .hand_over(client.mesh(), &scene.job)
+                .await;
+        }
+        Ok(outcome)
     };
     turn::in_turn(client, first.clone(), options, turn_began, attempt).await
 }

@@ -1,5 +1,7 @@
 //! Programs are played through real profilers, in virtual time, and then planned.
 
+mod conditions;
+
 use causeway_wire::Change;
 
 use super::*;
@@ -83,7 +85,8 @@ struct Case {
 impl Case {
     fn new(nodes: &[u32], on: &str, size: u32) -> Self {
         let pool = pool(nodes, 1);
-        let cargo = vec![Cargo { bytes: 20_000_000, movable: true }; size as usize];
+        let cargo = Cargo { bytes: 20_000_000, coded_bytes: 20_000_000, movable: true, tie: None };
+        let cargo = vec![cargo; size as usize];
         Self { map: start(&pool, on, size), pool, cargo, burst: BURST_USUAL }
     }
 

@@ -45,6 +45,8 @@ pub fn note_opened(descriptor: RawFd) {
         let flags = rustix::fs::fcntl_getfl(unsafe { BorrowedFd::borrow_raw(descriptor) });
         let writes = flags.is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR));
         ledger::note(if writes { Entry::Written } else { Entry::Read }, path.bytes());
+    } else {
+        crate::file_turns::note_path(path.bytes());
     }
 }
 

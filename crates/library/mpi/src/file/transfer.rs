@@ -39,6 +39,10 @@ pub struct Transfer {
 impl File {
     pub fn transfer(&self, transfer: Transfer) -> Result<Status> {
         let Transfer { direction, position, together, data, datatype } = transfer;
+        match together {
+            true => causeway_endpoint::file_turns::note_turn(),
+            false => causeway_endpoint::file_turns::note_call(),
+        }
         let view = self.view();
         let converts = view.representation == Representation::External32;
         let stored = match direction {

@@ -110,7 +110,11 @@ async fn look(mesh: &Mesh, job: &Job, files: &Server) -> Vec<Waits> {
     after.into_iter().filter_map(waits).collect()
 }
 
-async fn profiles(mesh: &Mesh, job: &Job, nodes: &[NodeId]) -> BTreeMap<MemberId, Profile> {
+pub(super) async fn profiles(
+    mesh: &Mesh,
+    job: &Job,
+    nodes: &[NodeId],
+) -> BTreeMap<MemberId, Profile> {
     let asked = nodes
         .iter()
         .map(|&node| timeout(INQUIRY_WAIT, inquire(mesh, job.id(), node, Question::Profile)));

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_placement::{Forecast, GAIN_MIN, Place, PlacementError, Relocation, Share, Transfer};
+use causeway_placement::{
+    Expectation, Forecast, GAIN_MIN, Place, PlacementError, Relocation, Share, Transfer,
+};
 use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap};
 
 use super::ranks::Ranks;
@@ -32,6 +34,8 @@ pub struct Plan {
     /// The stall if the links that have never been full turn out fast.
     pub stall_min: Duration,
     pub forecast: Option<Forecast>,
+    /// For a `grow` that the planner chose, what the console is to check afterwards.
+    pub expectation: Option<Expectation>,
 }
 
 impl Plan {
@@ -66,15 +70,25 @@ impl Plan {
 
     pub fn of(scene: &Scene, change: Change) -> anyhow::Result<Self> {
         let map = scene.job.map().apply(&change)?;
-        let (offer, release, unused, transfer, stall_min) = Default::default();
-        Ok(Self { change, map, offer, release, unused, transfer, stall_min, forecast: None })
+        let (offer, release, unused, transfer, stall_min, forecast, expectation) =
+            Default::default();
+        Ok(Self { change, map, offer, release, unused, transfer, stall_min, forecast, expectation })
     }
 
     /// Keeps the offer of the nodes that get a rank, and drops the rest.
-    fn offering(self, offered: &[NodeId]) -> Self {
+    pub fn offering(self, offered: &[NodeId]) -> Self {
         let used: BTreeSet<_> = self.map.seats().iter().map(|seat| seat.node).collect();
         let (offer, unused) = offered.iter().partition(|node| used.contains(node));
         Self { offer, unused, ..self }
+    }
+
+    /// The moves that would undo it.
+    pub fn way_back(&self, before: &RankMap) -> Moves {
+        let pairs = before.seats().iter().zip(self.map.seats());
+        pairs
+            .filter(|(old, new)| old.node != new.node)
+            .map(|(old, _)| (old.member, old.node))
+            .collect()
     }
 
     /// The nodes that the job lets go of: those released, and any other outside home that it empties.
@@ -240,7 +254,9 @@ async fn grow(
             "growing would not help the job, because {cause}. The best placement found would run {gain:.2} times as fast; --spread uses the nodes regardless"
         ));
     }
-    Ok(plan.offering(&offered))
+    let (before, stall, burst) = (workload.speed, plan.transfer.stall, ranks.burst);
+    let expectation = Some(Expectation { before, gain, stall, burst });
+    Ok(Plan { expectation, ..plan.offering(&offered) })
 }
 
 async fn shrink(scene: &Scene<'_>, shares: &[Share]) -> anyhow::Result<Plan> {
@@ -297,7 +313,7 @@ pub async fn evacuate(
     let one_domain = usable.iter().all(|node| node.id.domain() == usable[0].id.domain());
     let searches = may_rearrange && !(one_domain && fewest.is_some());
     if searches || scene.options.dry_run {
-        ranks.workload = scene.watch().await?;
+        ranks.watch(&usable).await?;
     }
     let fastest = ranks.consider(|situation| {
         let workload = ranks.workload.as_ref().filter(|_| searches)?;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causeway_checkpoint::Survey;
-use causeway_placement::{BURST_USUAL, Cargo, Links, Node, Situation, Workload};
+use causeway_placement::{BURST_USUAL, Cargo, Links, Node, Pool, Situation, Workload};
+use causeway_wire::inquiry::NodeQuestion;
 use causeway_wire::{Change, MemberId, NodeId};
 use futures::FutureExt;
 
@@ -14,6 +15,8 @@ use super::scene::{LINK_ASSUMED, LINK_HOPED, Scene};
 
 pub struct Ranks<'a> {
     scene: &'a Scene<'a>,
+    /// The scene's, with its nodes' conditions once the job has been watched.
+    pool: Pool,
     links: Links,
     links_hoped: Links,
     pub surveys: Vec<Survey>,
@@ -22,7 +25,7 @@ pub struct Ranks<'a> {
     free_bytes: BTreeMap<NodeId, u64>,
 }
 
-/// A planner moves no other rank: those with companions move only when a user names one node for them.
+/// `grow` moves no other rank. Those with companions move as a group, when their node is released or they are named.
 pub fn can_move_alone(survey: &Survey) -> bool {
     survey.obstacles.is_empty() && survey.companions.is_empty()
 }
@@ -35,23 +38,50 @@ impl<'a> Ranks<'a> {
         targets: &[&Node],
         watch: bool,
     ) -> anyhow::Result<Self> {
-        let free_bytes = scene.free_bytes(targets).map(Ok);
+        let free_bytes = scene.ask_agents(targets, NodeQuestion::FreeBytes).map(Ok);
         let (surveys, free_bytes) = tokio::try_join!(scene.survey(sources), free_bytes)?;
-        let workload = if watch { scene.watch().await? } else { None };
         let (links, links_hoped) =
             (scene.link_model(LINK_ASSUMED).await, scene.link_model(LINK_HOPED).await);
-        Ok(Self { scene, links, links_hoped, surveys, workload, burst: BURST_USUAL, free_bytes })
+        let (pool, workload, burst) = (scene.pool.clone(), None, BURST_USUAL);
+        let mut ranks =
+            Self { scene, pool, links, links_hoped, surveys, workload, burst, free_bytes };
+        if watch {
+            ranks.watch(targets).await?;
+        }
+        Ok(ranks)
+    }
+
+    /// Learns the workload, and the condition of the job's nodes and of `targets`.
+    pub async fn watch(&mut self, targets: &[&Node]) -> anyhow::Result<()> {
+        self.pool = self.scene.measured_pool(targets).await;
+        self.workload = self.scene.watch(&self.pool).await?;
+        Ok(())
+    }
+
+    /// For each rank that has companions, or is one, the lowest rank that it must share a node with.
+    pub fn ties(&self) -> Vec<Option<usize>> {
+        let seats = self.scene.job.map().seats();
+        let position =
+            |&member: &u32| seats.binary_search_by_key(&member, |seat| seat.member.0).ok();
+        let pairs = self.surveys.iter().enumerate().flat_map(|(rank, survey)| {
+            survey.companions.iter().filter_map(position).map(move |other| (rank, other))
+        });
+        causeway_placement::ties(seats.len(), pairs)
     }
 
     pub fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
-        let cargo =
-            |survey: &Survey| Cargo { bytes: survey.bytes, movable: can_move_alone(survey) };
+        let cargo = |(survey, tie): (&Survey, _)| Cargo {
+            bytes: survey.bytes,
+            coded_bytes: survey.coded_bytes,
+            movable: can_move_alone(survey),
+            tie,
+        };
         question(&Situation {
-            pool: &self.scene.pool,
+            pool: &self.pool,
             map: self.scene.job.map(),
             links: &self.links,
             burst: self.burst,
-            cargo: &self.surveys.iter().map(cargo).collect::<Vec<_>>(),
+            cargo: &self.surveys.iter().zip(self.ties()).map(cargo).collect::<Vec<_>>(),
             runs_on: &|rank, node| self.scene.can_run(node, &self.surveys[rank]),
             // A node that did not say is left to judge for itself, before any rank stops.
             free_bytes: &|node| self.free_bytes.get(&node).copied().unwrap_or(u64::MAX),

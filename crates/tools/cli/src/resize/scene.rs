@@ -30,7 +30,7 @@ const INQUIRY_WAIT: Duration = Duration::from_secs(10);
 const REACH_WAIT: Duration = Duration::from_secs(2);
 
 /// Several of the longest round trips. A node that is silent for longer must not hold a plan up.
-const MEMORY_WAIT: Duration = Duration::from_secs(2);
+const AGENT_WAIT: Duration = Duration::from_secs(2);
 
 const WATCH_FIRST: Duration = Duration::from_secs(1);
 const WATCH_STEP_MIN: Duration = Duration::from_millis(200);
@@ -190,18 +190,31 @@ impl<'a> Scene<'a> {
             .collect())
     }
 
-    /// The free memory of each of `nodes` that answers in time.
-    pub async fn free_bytes(&self, nodes: &[&Node]) -> BTreeMap<NodeId, u64> {
+    /// What each of `nodes` says, if it answers in time.
+    pub async fn ask_agents<T: DeserializeOwned>(
+        &self,
+        nodes: &[&Node],
+        question: NodeQuestion,
+    ) -> BTreeMap<NodeId, T> {
         let ask = async |node: &&Node| {
-            let answer = ask_agent(self.mesh, node.id, NodeQuestion::FreeBytes);
-            Some((node.id, tokio::time::timeout(MEMORY_WAIT, answer).await.ok()?.ok()?))
+            let answer = ask_agent(self.mesh, node.id, question);
+            Some((node.id, tokio::time::timeout(AGENT_WAIT, answer).await.ok()?.ok()?))
         };
         let running = nodes.iter().filter(|node| node.standing != Standing::Stopped);
         join_all(running.map(ask)).await.into_iter().flatten().collect()
     }
 
+    /// The pool, with the speed and load of the job's nodes and of `targets`.
+    pub async fn measured_pool(&self, targets: &[&Node]) -> Pool {
+        let mut nodes = self.nodes_in_use();
+        nodes.extend(targets.iter().map(|node| node.id));
+        let nodes = Vec::from_iter(nodes.into_iter().filter_map(|node| self.pool.node(node)));
+        let readings = self.ask_agents(&nodes, NodeQuestion::Condition(self.job.id())).await;
+        self.pool.clone().with_readings(&readings)
+    }
+
     /// Watches the job until it repeats itself. `None` means that a rank gave no profile.
-    pub async fn watch(&self) -> anyhow::Result<Option<Workload>> {
+    pub async fn watch(&self, pool: &Pool) -> anyhow::Result<Option<Workload>> {
         let limit =
             |most: Duration| self.options.deadline.map_or(most, |deadline| most.min(deadline / 10));
         let mut period = self.options.watch.unwrap_or(limit(WATCH_FIRST));
@@ -218,7 +231,7 @@ impl<'a> Scene<'a> {
                 .map(|(before, after)| Observation { before, after })
                 .collect();
             let confirmed = self.job.spec().settings.sends == SendMode::Confirmed;
-            let workload = Workload::new(&self.pool, self.job.map(), &observations, confirmed);
+            let workload = Workload::new(pool, self.job.map(), &observations, confirmed);
             // A large job is read less often, since each reading takes longer.
             period += WATCH_STEP_MIN.max(3 * reading_at.elapsed());
             let most = if workload.misses_a_phase() { WATCH_MAX_SILENT } else { WATCH_MAX };

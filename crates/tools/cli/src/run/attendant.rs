@@ -1,4 +1,5 @@
-//! What a console does for its job unasked: it measures it, and takes it off nodes that drain themselves.
+//! What a console does for its job unasked: it measures it, checks each `grow`, and takes it off nodes
+//! that drain themselves.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use causeway_membership_driver::Client;
 use tokio::sync::oneshot;
 
 use super::meter;
-use crate::resize::heed_warnings;
+use crate::resize::{heed_warnings, review};
 
 /// Time for the last reading of the links, even with a relay dead, and for logging it.
 const LAST_READING_WAIT: Duration = Duration::from_secs(1);
@@ -22,13 +23,15 @@ impl Attendant {
     pub fn start(client: &Client, job: &Arc<Job>) -> std::io::Result<Self> {
         let (client, id, watch) = (client.clone(), job.id(), client.watch(job.clone()));
         let (done, has_measured) = oneshot::channel();
+        let reviews = client.mesh().listen(review::SERVICE);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("attendant".into()).spawn(move || {
+            let reviews = review::review_grows(&client, reviews, watch.clone());
             let measure = async {
                 meter::measure(&client, watch).await;
                 drop(done);
             };
-            runtime.block_on(async { tokio::join!(measure, heed_warnings(&client, id)) });
+            runtime.block_on(async { tokio::join!(measure, heed_warnings(&client, id), reviews) });
         })?;
         Ok(Self { has_measured })
     }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use causeway_membership::{Job, Life, Measure};
 use causeway_membership_driver::Client;
+use causeway_placement::Speed;
 use causeway_wire::local::Question;
 use causeway_wire::{DomainId, Epoch, HostId, MemberId, codec};
 use futures::future::join_all;
@@ -19,10 +20,6 @@ use crate::resize::{LINKS_WAIT, inquire};
 const PAUSE_FIRST: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 const INQUIRY_WAIT: Duration = Duration::from_secs(2);
-
-/// Only so many ranks are read, whatever the size of the job. They are the same ones in each epoch
-/// of a fixed-size job, so their rates can be compared.
-const RANKS_READ_MAX: usize = 16;
 
 #[derive(Default)]
 struct Meter {
@@ -105,8 +102,7 @@ impl Meter {
 }
 
 fn ranks_read(job: &Job) -> BTreeSet<MemberId> {
-    let seats = job.map().seats();
-    seats.iter().step_by(seats.len().div_ceil(RANKS_READ_MAX)).map(|seat| seat.member).collect()
+    Speed::sample(job.map().seats()).map(|seat| seat.member).collect()
 }
 
 /// The calls that the ranks have made, if all of them answer.

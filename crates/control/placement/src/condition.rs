@@ -1,0 +1,67 @@
+//! How much of a node a job would really get: its cores' speed, less what other jobs take.
+
+use std::collections::BTreeMap;
+
+use causeway_wire::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// Kinds of processor that measure this close count as equal, since the measurement is a short one.
+const SAME_SPEED: f64 = 1.1;
+
+/// A node's answer to `NodeQuestion::Condition`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeReading {
+    /// The processor's model name.
+    pub model: String,
+    /// Runs of a fixed computation in a second of processor time.
+    pub runs_per_second: f64,
+    /// How many threads of other jobs are running or ready to run, on average.
+    pub foreign_threads: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Condition {
+    /// One core's speed, as a multiple of the typical node's.
+    pub speed: f64,
+    pub foreign_threads: f64,
+}
+
+impl Default for Condition {
+    fn default() -> Self {
+        Self { speed: 1.0, foreign_threads: 0.0 }
+    }
+}
+
+impl Condition {
+    /// Nodes of one model get their median speed, because one node's reading varies with whatever ran
+    /// beside it by more than such nodes differ.
+    pub(crate) fn of(
+        readings: &BTreeMap<NodeId, NodeReading>,
+    ) -> impl Iterator<Item = (NodeId, Self)> {
+        let mut by_model: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
+        for reading in readings.values().filter(|reading| reading.runs_per_second.is_normal()) {
+            by_model.entry(&reading.model).or_default().push(reading.runs_per_second.abs());
+        }
+        let speeds =
+            BTreeMap::from_iter(by_model.into_iter().map(|(model, rates)| (model, median(rates))));
+        let known = readings.values().filter_map(|reading| speeds.get(&*reading.model).copied());
+        let typical = median(known.collect());
+        readings.iter().map(move |(&node, reading)| {
+            let speed = speeds.get(&*reading.model).map(|rate| rate / typical);
+            let speed = speed.filter(|speed| speed.max(speed.recip()) > SAME_SPEED);
+            let foreign_threads = reading.foreign_threads.max(0.0);
+            (node, Self { speed: speed.unwrap_or(1.0), foreign_threads })
+        })
+    }
+
+    /// How much longer work takes for other jobs' threads. The kernel gives all threads equal shares.
+    pub(crate) fn stretch(&self, cores: u32, own_threads: u32) -> f64 {
+        let all = f64::from(own_threads) + self.foreign_threads;
+        (all / f64::from(cores.max(own_threads).max(1))).max(1.0)
+    }
+}
+
+fn median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(1.0)
+}
