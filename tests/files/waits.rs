@@ -90,6 +90,24 @@ fn a_leased_input_can_be_replaced_from_outside_the_job() {
 }
 
 #[test]
+fn a_program_loads_its_served_libraries_without_waiting_for_each() {
+    let lab = lab_with_program();
+    let source = causeway_harness::repository().join("tests/files/programs/waits.c");
+    // Every fourth is too long to be kept whole.
+    let script = format!(
+        "echo 'int small;' | cc -x c -shared - -o small && echo 'char large[1100000] = {{1}};' | cc -x c -shared - -o large
+         for n in $(seq 60); do cp $(test $((n % 4)) = 0 && echo large || echo small) libpart$n.so; done
+         mpicc {} -o loaded -L. -Wl,--no-as-needed,-rpath,$PWD $(seq -f -lpart%g 60)",
+        source.display()
+    );
+    lab.write("build", &script);
+    lab.exec("home-login", "sh -e build").succeeded();
+    let finished = lab.run("--snapshots off --on east:1 -n 1 ./loaded since_start").wait();
+    let waits: u64 = finished.succeeded().stdout.trim().parse().unwrap();
+    assert!(waits < 40, "it waited {waits} times");
+}
+
+#[test]
 fn every_wait_for_home_is_counted() {
     let lab = lab_with_program();
     let finished = lab.run("--snapshots off --on east:2 -n 2 ./waits eager").wait().succeeded();

@@ -157,10 +157,12 @@ static void replaced(void) {
     if (rank == 0) printf("seen after %f\n", missed), fflush(stdout);
 }
 
+static void since_start(void) { waits_before = 0; }
+
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(reopened), CASE(onlooker),
-        CASE(outsider), CASE(replaced), CASE(eager)};
+        CASE(outsider), CASE(replaced), CASE(eager), CASE(since_start)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

@@ -171,9 +171,12 @@ impl Inodes {
     }
 
     /// The kept files from this one on. A program tends to read files in the order in which it wrote them.
+    /// The earlier ones follow, since files that were read all at once are in no order.
     pub fn kept_from(&self, number: INodeNo) -> impl Iterator<Item = INodeNo> {
         let key = self.by_number.get(&number).and_then(|inode| inode.keeping).map(|(key, _)| key);
-        key.into_iter().flat_map(|key| self.kept.range(key..).map(|(_, &number)| number))
+        key.into_iter()
+            .flat_map(|key| self.kept.range(key..).chain(self.kept.range(..key)))
+            .map(|(_, &number)| number)
     }
 
     /// The kernel keeps a removed directory while a process is in it, and lets nothing be made there.

@@ -128,19 +128,32 @@ impl Volume {
         });
     }
 
-    /// Has home check this file's kept contents, and those of the files that were kept after it.
+    /// Has home check this file's kept contents, and those of the files that were kept after it. A long one
+    /// that was read through the caches is opened instead, since its times tell.
     fn verify_from(self: &Arc<Self>, state: &mut State, first: INodeNo, asked: Asked) {
-        // As with reading ahead, a batch grows with what the last one turned out to save.
-        let count = (VERIFIED_FILES_GROWTH * std::mem::take(&mut state.lookups_saved))
-            .clamp(2, VERIFIED_FILES_MAX);
+        if state.inodes.kept_from(first).next().is_none() {
+            return;
+        }
+        let horizon = self.session.fence.horizon(None);
+        // As with reading ahead, a batch grows with what the last one turned out to save. If that one's
+        // answers are still good, it was too small.
+        let too_few = state.last_batch.filter(|(last, _)| last.is_current(horizon));
+        let earned = std::mem::take(&mut state.lookups_saved).max(too_few.map_or(0, |last| last.1));
+        let count = (VERIFIED_FILES_GROWTH * earned).clamp(2, VERIFIED_FILES_MAX);
+        state.last_batch = Some((asked, count));
         let numbers: Vec<_> = state.inodes.kept_from(first).take(count).collect();
         let mut bytes = 0;
         for number in numbers {
             let inode = state.inodes.get(number);
-            let Some(known) = inode.knowledge.as_ref().filter(|_| !inode.is_detached) else {
+            let is_doubted = number == first || inode.current(horizon).is_none();
+            let known = inode.knowledge.as_ref().filter(|_| is_doubted && !inode.is_detached);
+            let Some(known) = known else { continue };
+            let Some(digest) = known.digest() else {
+                if known.blob.is_some() && number != first {
+                    self.open_early(inode, number, libc::O_RDONLY as u32, asked);
+                }
                 continue;
             };
-            let Some(digest) = known.digest() else { continue };
             bytes += known.stat.size;
             let (volume, path) = (self.clone(), inode.path.clone());
             let request = Request::Verify { target: Target::Path(path.clone().into()), digest };
@@ -156,7 +169,13 @@ impl Volume {
         }
     }
 
-    fn confirm_name(&self, parent: Option<INodeNo>, path: &Path, number: INodeNo, asked: Asked) {
+    pub fn confirm_name(
+        &self,
+        parent: Option<INodeNo>,
+        path: &Path,
+        number: INodeNo,
+        asked: Asked,
+    ) {
         let mut state = self.state();
         let parent = parent.and_then(|parent| state.inodes.find(parent));
         if let Some((parent, name)) = parent.zip(path.file_name())

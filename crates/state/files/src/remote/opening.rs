@@ -31,6 +31,8 @@ pub struct Successor {
 pub struct Reopening {
     /// Those of its last open that waited for home, unless that has been repeated in vain.
     flags: Option<u32>,
+    /// It has been opened for both reading and writing. Such a handle serves for either.
+    is_updated: bool,
     /// A handle that was opened beside the lookup.
     ready: Option<(Handle, u32, Opened, Asked)>,
 }
@@ -75,9 +77,13 @@ impl Volume {
             state.add_file(number, handle, flags);
             return then(Ok(handle));
         }
-        inode.reopening.flags = (!truncates(flags)).then_some(flags);
+        let Reopening { flags: next, is_updated, .. } = &mut inode.reopening;
+        *is_updated |= flags as i32 & libc::O_ACCMODE == libc::O_RDWR;
+        *next =
+            (!truncates(flags)).then_some(if *is_updated { libc::O_RDWR as u32 } else { flags });
         let fits = |&mut (_, ready, _, asked): &mut (Handle, u32, Opened, Asked)| {
-            ready == flags && asked.is_current(self.horizon(thread))
+            let is_enough = !truncates(flags) && access_for(flags) & !access_for(ready) == 0;
+            is_enough && asked.is_current(self.horizon(thread))
         };
         if let Some((handle, _, opened, asked)) = inode.reopening.ready.take_if(fits) {
             self.opened(&mut state, (handle, flags), opened, asked);
@@ -135,7 +141,9 @@ impl Volume {
             self.session.defer(Request::Deferred(request.into()), drop);
             return true;
         }
-        let Some(target) = standing.or(known.extents.is_whole().then_some(target)) else {
+        let is_held = matches!(target, Target::Open(_));
+        let Some(target) = standing.or((is_held || known.extents.is_whole()).then_some(target))
+        else {
             return false;
         };
         inode.unconfirmed_opens += 1;
@@ -157,17 +165,27 @@ impl Volume {
 
     /// Goes beside a lookup of a file, so that the open which is likely to follow needs no round trip.
     pub fn open_ahead(self: &Arc<Self>, inode: &mut Inode, number: INodeNo, asked: Asked) {
-        let Some(flags) = inode.reopening.flags.take() else { return };
+        if let Some(flags) = inode.reopening.flags.take() {
+            self.open_early(inode, number, flags, asked);
+        }
+    }
+
+    /// Has a handle ready for a second. The answer also renews what is known of the file and its name.
+    pub fn open_early(self: &Arc<Self>, inode: &Inode, number: INodeNo, flags: u32, asked: Asked) {
         let (volume, handle) = (self.clone(), self.session.new_handle());
-        let target = Target::Path(inode.path.clone().into());
+        let (parent, path) = (inode.parent, inode.path.clone());
+        let target = Target::Path(path.clone().into());
         self.session.call(Request::Open { target, handle, flags }, move |outcome| {
             let Ok(Answer::Opened(opened)) = outcome else { return };
+            if opened.stat.number() == number.0 {
+                volume.learn(&mut volume.state(), number, (opened.stat, opened.blob), asked);
+                volume.confirm_name(parent, &path, number, asked);
+            }
             let mut state = volume.state();
             let inode = state.inodes.find(number).filter(|_| opened.stat.number() == number.0);
-            let place =
-                inode.map(|inode| &mut inode.reopening.ready).filter(|ready| ready.is_none());
-            match place {
-                Some(place) => *place = Some((handle, flags, opened, asked)),
+            match inode {
+                // One that it replaces is closed when its own second is up.
+                Some(inode) => inode.reopening.ready = Some((handle, flags, opened, asked)),
                 None => return volume.session.call(Request::Close(handle), drop),
             }
             drop(state);

@@ -126,6 +126,9 @@ impl Volume {
             return None;
         };
         if !is_small {
+            if known.is_some() && range.start == 0 {
+                state.inodes.count_kept(number);
+            }
             return Some(bytes);
         }
         // With all of it here, the file can be opened again or changed, and still be read without home.

@@ -55,6 +55,8 @@ pub struct State {
     pub own_specials: HashSet<INodeNo>,
     /// How many files were found here since home last checked a batch of them.
     pub lookups_saved: usize,
+    /// When that was, and how many it could have had.
+    pub last_batch: Option<(Asked, usize)>,
 }
 
 #[derive(Default)]
@@ -109,6 +111,7 @@ impl Volume {
             has_exposed_mappings: false,
             numbers: Numbers::default(),
             own_specials: HashSet::new(),
+            last_batch: None,
             lookups_saved: LOOKUPS_SAVED_FIRST,
         };
         Arc::new(Self {
