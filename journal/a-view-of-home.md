@@ -79,6 +79,13 @@ A move of a rank with 100 libraries in the job's directory stalled for 26 s: the
 Their pages then never wait for home, also in a cut. The program itself stays on the mount, for `/proc/self/exe`, and is read into its cache beforehand.
 
 A rank that starts in a cloud must open them by their names. Reading them all at once first took that from 22 s to 7 s. The mount trusts a file for one second, which the loader outlasts.
+It then renews its trust in batches, and three faults in those made up the rest. Times are from a busy machine, where `run true` took 0.7 s.
+
+| Fault | Change | 100 small libraries | A third of them of 1.5 MB |
+|---|---|---|---|
+| A batch doubled from 2 | It grows eightfold | 1.7 to 2.7 s | 7 to 8 s |
+| It took files in the order in which they had arrived, which is not the loader's, so it saved nothing and never grew | It wraps round, and also grows when a lookup misses while the last batch is still good | 1.3 to 2.4 s | 4 to 6 s |
+| A file over 1 MiB is not kept whole, so it was in no batch | The batch opens it, and keeps the handle for a second | 1.4 to 1.8 s | 1.8 to 2.3 s |
 
 ## MITgcm
 

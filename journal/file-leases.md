@@ -68,12 +68,27 @@ So the mount now keeps such an input open itself, with a shared lease, and fetch
 would leave the block's round trip, and the fetch alone cannot work, since home offers a version only while somebody has it open. The first build crashed the mount: the kernel forgets a replaced file
 while the mount's own handle is still waiting for its lease.
 
+## What NFS showed
+
+| Seen in `tests/site/boot` | Cause | Change |
+|---|---|---|
+| MPI-IO went silent | Not a hang. A collective write with a hole after every third word was 262,144 synchronous writes | The stripe's owner reads the holes and writes them back, when nobody else can be writing. It takes 5 s there, and from a cloud the same cases fell from 61 s to 7 |
+| A cloud rank read old bytes after a collective write | While any descriptor on its host has a file open for writing, Linux's client takes a new change attribute for its own doing, and keeps its pages. A forced `stat` gave the new version, and the blocks under that version were old | Blocks, checks of kept contents and the undo journal's copies are read with `O_DIRECT` |
+
+## One descriptor for many readers
+
+Home opened a file once for each rank, so 2,000 ranks with four libraries needed more than 20,000 descriptors. Sharing one handle within a node would have divided that only by the ranks of a node.
+Home still opens the file for each rank, which checks the permission and lets an NFS client look, and then keeps one descriptor for all. Locks and the errors of writes belong to a descriptor, so a
+handle takes its own at its first lock or write. Files opened for both are shared too, since Fortran opens its inputs so.
+
 ## Wrong guesses
 
 - **"A node may rename or remove a file that it made."** A queue of work is just that: one rank makes a task, and all race to rename it. Two won. Every call that can pick a winner now needs
   the family's lease.
 - **"Only messages carry news."** A rank also polls for a flag file and then reads the data. Any answer that shows a fresh change now puts all older ones in doubt.
 - **"A version that has a blob vouches for what was read of it."** Only for what was read as its blocks, which is when home makes a later store through a mapping visible.
+- **"A file that held up messages last time should be leased as soon as it is reopened."** miniWeather's ranks all open its output again before each close, so the early lease only added a recall and a
+  postponed call, 0.27 s to a dump of 1.4. It was taken out.
 - **Blocking a session for a recall.** Two ranks that look at each other's logs would deadlock, since each return is queued behind a blocked call. A call that a rank waits for is handed back to be made again.
 
 ## Left undone
