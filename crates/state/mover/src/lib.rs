@@ -13,6 +13,7 @@ mod environment;
 mod estimate;
 mod fetching;
 mod host;
+mod likeness;
 mod manifest;
 mod memory;
 mod pages;

@@ -37,6 +37,16 @@ struct Seen {
 impl Scan {
     /// This fails where the kernel does not let an agent read its own descendants.
     pub fn of(pid: u32, seed: Seed, baggage: Option<Baggage>) -> io::Result<Scan> {
+        Self::of_some(pid, seed, baggage, |_| true)
+    }
+
+    /// Reads only the pages whose addresses are `wanted`.
+    pub fn of_some(
+        pid: u32,
+        seed: Seed,
+        baggage: Option<Baggage>,
+        wanted: impl Fn(usize) -> bool,
+    ) -> io::Result<Scan> {
         let pagemap = File::open(format!("/proc/{pid}/pagemap"))?;
         let memory = File::open(format!("/proc/{pid}/mem"))?;
         let mut scan = Scan { memory, seed, baggage, pages: Vec::new() };
@@ -48,6 +58,7 @@ impl Scan {
                     scan.add(
                         &pagemap,
                         start..range.end.min(start + BATCH_PAGES * PAGE),
+                        &wanted,
                         &mut batch,
                     )?;
                 }
@@ -59,16 +70,24 @@ impl Scan {
         Ok(scan)
     }
 
-    fn add(&mut self, pagemap: &File, range: Range<usize>, batch: &mut [Page]) -> io::Result<()> {
+    fn add(
+        &mut self,
+        pagemap: &File,
+        range: Range<usize>,
+        wanted: impl Fn(usize) -> bool,
+        batch: &mut [Page],
+    ) -> io::Result<()> {
         let entries = &mut [[0; 8]; BATCH_PAGES][..range.len() / PAGE];
         pagemap.read_exact_at(entries.as_flattened_mut(), (range.start / PAGE * 8) as u64)?;
-        let is_written = |entry: &[u8; 8]| carrier::is_written(u64::from_ne_bytes(*entry));
+        let is_read = |(entry, address): (&[u8; 8], usize)| {
+            carrier::is_written(u64::from_ne_bytes(*entry)) && wanted(address)
+        };
+        let reads = Vec::from_iter(entries.iter().zip(range.clone().step_by(PAGE)).map(is_read));
         let mut address = range.start;
-        for run in entries.chunk_by(|one, next| is_written(one) == is_written(next)) {
+        for run in reads.chunk_by(bool::eq) {
             let pages = &mut batch[..run.len()];
             // The rank may have unmapped them since.
-            if is_written(&run[0])
-                && self.memory.read_exact_at(pages.as_flattened_mut(), address as u64).is_ok()
+            if run[0] && self.memory.read_exact_at(pages.as_flattened_mut(), address as u64).is_ok()
             {
                 let found = pages
                     .iter()

@@ -79,18 +79,20 @@ pub struct Staged {
 
 impl Mover {
     /// Surveys a running rank, and has the target at the other end of `stream` check it and fetch
-    /// the mapped files that it lacks and the pages that are worth sending ahead.
+    /// the mapped files that it lacks and the pages that are worth sending ahead. Those that it
+    /// has in common with its company are looked for only if it `may_share` some.
     pub async fn stage(
         &self,
         passage: Passage,
         source: &impl Source,
+        may_share: bool,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Staged, Refusal> {
         let survey = self.open(Phase::Stage, passage, source, &mut stream).await?;
         let (pid, seed) = (source.pid(), Seed::of(passage));
         let mut scan = None;
         let (has_company, baggage) =
-            (source.has_company(), source.baggage().filter(Baggage::is_telling));
+            (may_share && source.has_company(), source.baggage().filter(Baggage::is_telling));
         if (has_company || baggage.is_some()) && survey.bytes >= SCANNED_BYTES_MIN {
             let scanned =
                 self.blocking(move |_| Scan::of(scan::rank_pid(pid), seed, baggage)).await;

@@ -129,11 +129,16 @@ fn spoilt(ballot: &Ballot, snapshot: &Snapshot) -> Option<String> {
 /// The step that the votes call for, of a snapshot or of its way home.
 pub(super) fn next_of_snapshots(job: &Job, ballot: &Ballot) -> Option<Protect> {
     let is_in = |at: &Snapshot| ballot.is_clear(|finding| *finding == Finding::Unsaved(at.id));
+    // A node that dies in a cloud must not keep home from finishing the snapshot that would replace it.
+    let is_held = |at: &Snapshot| {
+        let mut holdouts = ballot.holdouts(|finding| *finding == Finding::Unsaved(at.id));
+        !holdouts.any(|domain| at.holders().any(|node| node.domain() == domain))
+    };
     let taking = job.unsafe_snapshot().and_then(|snapshot| match snapshot.step {
         _ if let Some(reason) = spoilt(ballot, snapshot) => Some(Protect::Spoil(reason)),
         SnapshotStep::Staging if is_in(snapshot) => Some(Protect::Staged),
         SnapshotStep::Freezing if is_in(snapshot) => Some(Protect::Frozen),
-        SnapshotStep::Copying if is_in(snapshot) => Some(Protect::Saved {
+        SnapshotStep::Copying if is_held(snapshot) => Some(Protect::Saved {
             is_tied: ballot.findings().any(|(_, finding)| *finding == Finding::Tied),
         }),
         _ => None,

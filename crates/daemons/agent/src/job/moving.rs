@@ -9,8 +9,8 @@ use std::time::Duration;
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
 use causeway_mover::{Arrivals, Baggage, Passage, Refusal, Staged};
-use causeway_wire::{AttemptId, Change, Lane, MemberId};
-use futures::future::{try_join, try_join_all};
+use causeway_wire::{AttemptId, Change, Lane, MemberId, NodeId};
+use futures::future::{join_all, try_join, try_join_all};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -68,8 +68,11 @@ impl LocalJob {
             MoveStep::Staged,
             async move {
                 job.setting().await.map_err(|error| format!("{error:#}"))?;
+                let unlike = job.unlike_targets(&transfer).await;
                 job.each_outgoing(&transfer, async |passage, source, stream| {
-                    let staged = job.node.mover.stage(passage, &source, stream).await?;
+                    let may_share =
+                        source.departure.is_some_and(|(target, _)| !unlike.contains(&target));
+                    let staged = job.node.mover.stage(passage, &source, may_share, stream).await?;
                     tracing::debug!("staged {passage:?}: {:?}", staged.sent);
                     ledger.staged.borrow_mut().insert(passage.member, staged);
                     Ok(())
@@ -77,6 +80,17 @@ impl LocalJob {
                 .await
             },
         );
+    }
+
+    /// The targets to which this node sends ranks that have too little in common to share pages.
+    async fn unlike_targets(&self, transfer: &Transfer) -> BTreeSet<NodeId> {
+        let mut groups: BTreeMap<NodeId, Vec<u32>> = BTreeMap::new();
+        for Mover { copy, target, .. } in &transfer.outgoing {
+            let pid = self.processes.borrow().get(copy).and_then(|process| process.pid);
+            groups.entry(*target).or_default().extend(pid);
+        }
+        let judge = async |(target, pids)| self.node.mover.are_unlike(pids).await.then_some(target);
+        join_all(groups.into_iter().map(judge)).await.into_iter().flatten().collect()
     }
 
     pub fn prepare_move(self: &Rc<Self>, transfer: Transfer) {

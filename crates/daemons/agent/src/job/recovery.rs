@@ -7,6 +7,7 @@ use std::io;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use causeway_membership::timing::FREEZE_TIME_MAX;
 use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
@@ -17,6 +18,11 @@ use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
 use crate::job::LocalJob;
 use crate::job::copying::{Note, Original, tie};
 use crate::node::images::passage;
+
+/// The holders get a large image only once this node has sent the ranks that it is moving, which stand
+/// still meanwhile and need the same cores. A long move is bound by its link, and is not waited for.
+const YIELDING_BYTES_MIN: u64 = 32 << 20;
+const YIELD_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// What one timeline of a job has done here toward snapshots and rollbacks.
 #[derive(Default)]
@@ -181,9 +187,14 @@ impl LocalJob {
         let captured = mover.capture(&source, room).await.map_err(|cause| cause.0)?;
         Note::decode(&captured.note)?;
         self.with_capture(snapshot, |capture| capture.count_frozen(copy.member, &captured.survey));
+        let is_large = captured.survey.bytes >= YIELDING_BYTES_MIN;
         let kept = mover.keep_image(passage(self.id, image), captured).await;
         let buffer = kept.map_err(|cause| cause.0)?;
         self.recovery.buffers.borrow_mut().1.extend(buffer.map(|buffer| (copy.member, buffer)));
+        let resize = self.replica().await.attempt().map(|attempt| attempt.id);
+        if let Some(sent) = resize.and_then(|id| self.end_of_turn(id)).filter(|_| is_large) {
+            let _ = tokio::time::timeout(YIELD_TIME_MAX, sent).await;
+        }
         Ok(())
     }
 

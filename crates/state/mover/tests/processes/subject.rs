@@ -190,7 +190,7 @@ impl Subject {
     pub async fn stage(&mut self) -> Result<Staged, Refusal> {
         (self.attempt, self.arrivals) = (self.attempt.next(), Arc::new(Arrivals::new(1)));
         let (near, far) = tokio::io::duplex(1 << 20);
-        let stage = self.mover.stage(self.passage(), self, near);
+        let stage = self.mover.stage(self.passage(), self, true, near);
         self.staged = tokio::join!(stage, self.mover.serve(self, far)).0?;
         Ok(self.staged.clone())
     }
