@@ -9,13 +9,14 @@ use std::path::{Path, PathBuf};
 
 use causeway_program_store::Content;
 use causeway_wire::{AttemptId, JobId, MemberId, Shard, codec};
+use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::Passage;
 use crate::manifest::Manifest;
 
-/// What stays free on the disk for logs, sockets and the ranks' own files.
+/// What stays free on the disk for logs, sockets, the ranks' own files and a registrar's log.
 const DISK_BYTES_SPARED: u64 = 256 << 20;
 
 /// What a restore needs beside the image. An image counts once its label is there.
@@ -64,9 +65,23 @@ impl Archive {
         whole
     }
 
-    /// A file for an image of about this size.
+    /// A file for an image of about this size. Its room is set aside at once, since many images arrive
+    /// together, and each would otherwise count on the same free space.
     pub fn incoming(&self, bytes: u64) -> io::Result<NamedTempFile> {
         fs::create_dir_all(&self.directory)?;
+        self.require_room(bytes)?;
+        let file = NamedTempFile::new_in(&self.directory)?;
+        // On tmpfs that would clear every page, and some file systems cannot do it.
+        if !is_in_memory(&self.directory)
+            && rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes).is_ok()
+        {
+            // Another may have taken its room since the first look.
+            self.require_room(0)?;
+        }
+        Ok(file)
+    }
+
+    fn require_room(&self, bytes: u64) -> io::Result<()> {
         let disk = rustix::fs::statvfs(&self.directory)?;
         let mut free = disk.f_bavail.saturating_mul(disk.f_frsize);
         if is_in_memory(&self.directory) {
@@ -79,10 +94,12 @@ impl Archive {
             let cause = format!("an image needs {needed} MB, and {place} can spare only {free}");
             return Err(io::Error::new(io::ErrorKind::StorageFull, cause));
         }
-        NamedTempFile::new_in(&self.directory)
+        Ok(())
     }
 
     pub fn keep(&self, image: Passage, file: NamedTempFile, label: &Label) -> io::Result<()> {
+        // This gives back the room that the image did not need.
+        file.as_file().set_len(file.as_file().metadata()?.len())?;
         file.persist(self.path(image, "image"))?;
         fs::write(self.path(image, "label"), codec::encode(label))
     }
@@ -122,32 +139,46 @@ mod tests {
 
     use super::*;
 
+    fn keep_one(archive: &Archive, mut file: NamedTempFile, member: u32) -> Passage {
+        let image = Passage { job: JobId(1), attempt: AttemptId(2), member: MemberId(member) };
+        file.write_all(b"image").unwrap();
+        let manifest = Manifest::describe(&Survey::default(), &Store::new("/none".into()));
+        let content = Content::of(&file.reopen().unwrap()).unwrap();
+        let label = Label {
+            manifest: manifest.unwrap(),
+            note: vec![],
+            image: content,
+            shard: None,
+            stored: content,
+        };
+        archive.keep(image, file, &label).unwrap();
+        image
+    }
+
     #[test]
     fn a_restart_keeps_whole_images_and_removes_all_else() {
         let directory = tempfile::tempdir().unwrap();
         let archive = Archive::new(directory.path().into());
-        let [whole, torn, unlabelled] = [0, 1, 2].map(|member| {
-            let image = Passage { job: JobId(1), attempt: AttemptId(2), member: MemberId(member) };
-            let mut file = archive.incoming(5).unwrap();
-            file.write_all(b"image").unwrap();
-            let manifest = Manifest::describe(&Survey::default(), &Store::new("/none".into()));
-            let content = Content::of(&file.reopen().unwrap()).unwrap();
-            let label = Label {
-                manifest: manifest.unwrap(),
-                note: vec![],
-                image: content,
-                shard: None,
-                stored: content,
-            };
-            archive.keep(image, file, &label).unwrap();
-            image
-        });
+        let [whole, torn, unlabelled] =
+            [0, 1, 2].map(|member| keep_one(&archive, archive.incoming(5).unwrap(), member));
         fs::write(archive.path(torn, "image"), b"\0\0\0\0\0").unwrap();
         fs::remove_file(archive.path(unlabelled, "label")).unwrap();
         archive.incoming(0).unwrap().keep().unwrap();
 
         assert_eq!(archive.recover(), [whole]);
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn an_image_has_its_room_before_it_arrives_and_keeps_only_what_it_needs() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::new(directory.path().into());
+        let room =
+            |file: &File| std::os::unix::fs::MetadataExt::blocks(&file.metadata().unwrap()) * 512;
+        let file = archive.incoming(8 << 20).unwrap();
+        assert!(room(file.as_file()) >= 8 << 20 || is_in_memory(directory.path()));
+        let image = keep_one(&archive, file, 0);
+        assert!(room(&archive.open(image).unwrap().1) < 1 << 20);
     }
 
     #[test]
