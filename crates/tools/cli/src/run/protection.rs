@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use causeway_files::Server;
 use causeway_keeper::Channel;
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
-use causeway_membership::{Job, RollbackStep, SnapshotStep};
+use causeway_membership::{Job, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
 use causeway_undo::{Journal, Places};
 use causeway_wire::{SnapshotId, Timeline};
@@ -42,6 +42,7 @@ struct Progress {
     kept: Vec<SnapshotId>,
     announced: Timeline,
     rolling_back_since: Option<Instant>,
+    last_safe: Option<SnapshotId>,
     has_told_trouble: bool,
 }
 
@@ -154,6 +155,18 @@ impl Protector {
         {
             progress.has_told_trouble = true;
             self.book.say(format!("warning: the job would not survive the loss of a node, since it has no snapshot: {trouble}"));
+        }
+        // Holders that are lost later are made up for by the next snapshot.
+        let is_new =
+            |snapshot: &&Snapshot| progress.last_safe.replace(snapshot.id) < Some(snapshot.id);
+        let holders = BTreeSet::from_iter(
+            job.safe_snapshot().filter(is_new).into_iter().flat_map(Snapshot::holders),
+        );
+        if let (Some(&node), 1, false) = (holders.first(), holders.len(), progress.has_told_trouble)
+        {
+            progress.has_told_trouble = true;
+            let name = job.node_name(node);
+            self.book.say(format!("warning: the job would not survive the loss of {name}, since it may use no other node for a copy of its snapshot"));
         }
     }
 
