@@ -117,3 +117,25 @@ fixed-size jobs: its medley spawns every few steps, and a node went before the n
 
 Reading for this found four more ways to lose a job that spawns: a lost node aborted the spawn in progress, which ends a program with the default error handler; so did a
 reboot of a child's node; a finished child on a lost node counted as a fatal death; and the end of each spawn struck idle holders off the snapshot, and put home's copy off as if it had been a move.
+
+## In the simulator
+
+The hard part was the checks, which judge one history, where a rollback makes two. They now keep a copy of what they know at each snapshot's mark, and go back to it with the job. Ranks of
+the abandoned timeline are not stopped: they send messages that no living timeline has, and write lines, until their node hears. A frame that passes the fence is then a message that was never sent.
+
+| Finding | Seeds until it showed |
+|---|---|
+| A snapshot could begin while a founder had yet to be started, since only a started one counted as unsettled | 18 |
+| A new leader that had heard of a reboot, and not yet of any usable node, ended the job with "no node is left". It now waits while a surviving host is unheard | 2,097 |
+| A standby was named, paused for 13 s, and replaced. On waking it took the spool from its successor. A claim now carries the version of the log that named it, and the latest wins | 2,317 |
+
+Three other kinds of failure were the checks' own: a member's number is used again after a rollback, a node that reboots restores the same copy twice, and a second `--abandon` is a cause for a rollback.
+
+## Two faults of the disk
+
+A frozen rank unmaps its node's fence, and found it again by its name in the state directory. After an agent had lost that directory, the next periodic snapshot therefore killed every rank on the node.
+The rank now asks its agent for the descriptor that the mount still holds, and does not run on until it has it. Running on meanwhile would have let it read stale files.
+
+Each image checked the disk's free space and took it only as it arrived, so 180 at once all counted on the same space, and a lab's disk filled to 99% under its registrars. Room is now set aside with `fallocate`.
+That does not cure the other half. While 3 GB of dirty pages were written out, the worst `fdatasync` of a small append took 0.68 and 0.46 s, and 0.39 and 0.36 s with the room set aside (ext4, a loaded machine).
+A registrar that waits over 6 s leaves a command *pending*. Answering heartbeats from another thread would hide a dead disk, and was not built.

@@ -38,6 +38,22 @@ fn images_outlive_their_agents() {
 }
 
 #[test]
+fn a_rank_is_frozen_and_runs_on_after_its_agent_has_lost_its_state() {
+    let lab = lab();
+    let chain = Chain::start(&lab, "--snapshots 0.001 --on home:1,east:3", 4);
+    chain.is_protected();
+    lab.kill_daemon("east-0");
+    lab.control("start east-0 --wipe");
+    lab.causeway("set job --snapshots 1000").succeeded();
+    // The first may be one that the restart spoilt.
+    eventually("a snapshot is safe", || lab.causeway("snapshot job").code == 0);
+    chain.progresses();
+    lab.kill("east-1");
+    chain.goes_on_without(&["east-1"]);
+    chain.finish();
+}
+
+#[test]
 fn ranks_that_are_frozen_when_the_registrars_die_run_on() {
     let lab = lab();
     let chain = Chain::start(&lab, "--snapshots 0.001 --on home:1,east:2", 3);
@@ -66,6 +82,15 @@ fn a_job_that_cannot_be_protected_is_told_once_and_runs_on() {
     job.wait_for_more("step ", 3);
     lab.write("out/stop", "");
     assert_eq!(job.wait().succeeded().stderr.matches("started by a wrapper").count(), 1);
+}
+
+#[test]
+fn a_job_that_may_use_only_one_node_is_told_that_its_snapshot_would_go_with_that() {
+    let lab = lab();
+    let chain = Chain::start(&lab, "--snapshots 1000 --hosts home-0", 2);
+    chain.job.wait_for("would not survive the loss of home-0");
+    lab.causeway("snapshot job").succeeded();
+    assert_eq!(chain.finish().stderr.matches("would not survive").count(), 1);
 }
 
 #[test]

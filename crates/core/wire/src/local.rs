@@ -63,6 +63,9 @@ pub enum ToAgent {
         question: Question,
         answer: Vec<u8>,
     },
+    /// In place of a hello, from a rank that was frozen and finds its node's fence gone from the state directory.
+    /// The answer is one byte, which brings the fence's descriptor unless the node has none.
+    FenceWanted(JobId),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

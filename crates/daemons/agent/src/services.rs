@@ -20,12 +20,17 @@ use crate::job::keys::HANDSHAKE_TIME_MAX;
 pub async fn rank(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
     let (reader, mut writer) = stream.into_split();
     let mut reader = MessageReader::new(reader);
-    let ToAgent::Hello { ticket, state } = reader.expect().await? else {
-        bail!("a rank did not say hello")
-    };
-    match agent.find(ticket.job) {
-        Some(job) => job.serve_rank((ticket, state), reader, writer).await,
-        None => Ok(writer.write_all(&codec::frame(&ToRank::Orphaned)).await?),
+    match reader.expect().await? {
+        ToAgent::Hello { ticket, state } if let Some(job) = agent.find(ticket.job) => {
+            job.serve_rank((ticket, state), reader, writer).await
+        }
+        ToAgent::FenceWanted(job) if let Some(job) = agent.find(job) => {
+            Ok(job.lend_fence(writer).await?)
+        }
+        ToAgent::Hello { .. } | ToAgent::FenceWanted(_) => {
+            Ok(writer.write_all(&codec::frame(&ToRank::Orphaned)).await?)
+        }
+        _ => bail!("a rank did not say hello"),
     }
 }
 

@@ -14,6 +14,7 @@ mod horizons;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::ptr::NonNull;
@@ -78,7 +79,11 @@ impl Fence {
     pub fn open(path: &Path) -> io::Result<Self> {
         // Opened through the C library, it could be taken for a temporary file of the rank's own.
         let how = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::CLOEXEC;
-        let file = File::from(rustix::fs::open(path, how, rustix::fs::Mode::empty())?);
+        Self::map(rustix::fs::open(path, how, rustix::fs::Mode::empty())?)
+    }
+
+    pub fn map(descriptor: OwnedFd) -> io::Result<Self> {
+        let file = File::from(descriptor);
         let metadata = file.metadata()?;
         if metadata.len() != PAGE_BYTES as u64 {
             return Err(io::ErrorKind::InvalidData.into());

@@ -1,6 +1,7 @@
 //! The process that mounts a job's directories on this node, and its way to home.
 
 use std::ffi::OsString;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -38,6 +39,10 @@ struct Status {
     /// What the process printed.
     complaint: String,
     ended: bool,
+}
+
+fn held_fence(mount_pid: u32) -> PathBuf {
+    format!("/proc/{mount_pid}/fd/{EXTRA_DESCRIPTOR}").into()
 }
 
 impl LocalJob {
@@ -137,7 +142,7 @@ impl LocalJob {
 
     /// Takes the mount's own fence, if the state directory was emptied or set back and has another.
     fn find_fence(&self, pid: u32) {
-        let held = PathBuf::from(format!("/proc/{pid}/fd/{EXTRA_DESCRIPTOR}"));
+        let held = held_fence(pid);
         let identity = |path: &Path| path.metadata().map(|at| (at.dev(), at.ino())).ok();
         if identity(&held) != identity(&self.node.state.fence(self.id))
             && let (Ok(fence), Some(mount)) = (Fence::open(&held), self.mount.borrow_mut().as_mut())
@@ -146,6 +151,13 @@ impl LocalJob {
             // A restored socket would hide its twin.
             let _ = std::fs::remove_file(self.view_directory().join(causeway_files::VIEW_SOCKET));
         }
+    }
+
+    /// The fence that the mount holds, once its keeper has answered. Nothing if the mount is gone.
+    pub async fn open_mounts_fence(&self) -> Option<OwnedFd> {
+        let mut status = self.mount.borrow().as_ref()?.status.subscribe();
+        let pid = status.wait_for(|status| status.ended || status.pid.is_some()).await.ok()?.pid?;
+        Some(std::fs::File::options().read(true).write(true).open(held_fence(pid)).ok()?.into())
     }
 
     /// Fails if a new rank could not share the mount's fence, and so would not keep its writes in order.

@@ -126,6 +126,7 @@ impl Process {
                 self.spawns.retain(|known| known.serial != request.serial);
                 self.spawns.push(request);
             }
+            ToAgent::FenceWanted(_) => {}
             ToAgent::Key(_) => unreachable!("it concerns the job, and no process"),
             ToAgent::Answer { question, answer } => {
                 for (_, waiter) in self.questions.extract_if(.., |(open, _)| *open == question) {
@@ -178,6 +179,14 @@ impl LocalJob {
         self.welcome(&self.replica().await, copy, state, writer).with_context(refused)?;
         self.converse(copy, reader).await;
         Ok(())
+    }
+
+    /// Answers [`ToAgent::FenceWanted`].
+    pub async fn lend_fence(&self, mut writer: OwnedWriteHalf) -> io::Result<()> {
+        match self.open_mounts_fence().await {
+            Some(fence) => send_with(writer.as_ref(), &[0], fence).await.map(drop),
+            None => writer.write_all(&[0]).await,
+        }
     }
 
     /// Says who holds a ticket, unless it is too early to tell.

@@ -1,15 +1,23 @@
 //! Frames for other nodes, held back until the files that were changed before them are home.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::Duration;
 
 use causeway_delivery::Route;
 use causeway_fence::{Fence, Horizon, Mark};
 use causeway_wire::MemberId;
-use causeway_wire::local::Ticket;
+use causeway_wire::local::{Ticket, ToAgent};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+
+use crate::connection;
+
+/// How often a rank that has lost its fence looks for its agent, which is restarting.
+const ASKING_PERIOD: Duration = Duration::from_millis(50);
 
 /// How often a rank that holds frames looks at the fence. It is small beside a wide-area round trip.
 pub const LOOK_PERIOD: Duration = Duration::from_micros(500);
@@ -35,32 +43,63 @@ pub struct Held {
     pub frame: Vec<u8>,
 }
 
+/// Waits without limit, since the program must not run on before it has its fence.
+fn ask_agent(ticket: &Ticket) -> io::Result<OwnedFd> {
+    let ask = || {
+        let stream =
+            causeway_wire::socket::connect(ticket.socket.as_ref(), ticket.socket.as_ref()).ok()?;
+        connection::write(&stream, &ToAgent::FenceWanted(ticket.job));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut control, mut byte) = (RecvAncillaryBuffer::new(&mut space), [0]);
+        let into = &mut [IoSliceMut::new(&mut byte)];
+        recvmsg(&stream, into, &mut control, RecvFlags::CMSG_CLOEXEC)
+            .ok()
+            .filter(|read| read.bytes > 0)?;
+        Some(control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+            _ => None,
+        }))
+    };
+    loop {
+        match ask() {
+            Some(fence) => {
+                return fence
+                    .ok_or_else(|| io::Error::other("its node no longer serves the job's files"));
+            }
+            None => std::thread::sleep(ASKING_PERIOD),
+        }
+    }
+}
+
 impl Fenced {
+    fn new(fence: Fence, member: MemberId) -> Self {
+        let (acquired, held) = (Horizon::default(), VecDeque::new());
+        Self { fence, member, acquired, held, held_bytes: 0, unannounced: false }
+    }
+
     /// The agent keeps the fence beside its socket.
     pub fn find(ticket: &Ticket) -> io::Result<Option<Self>> {
         let directory = Path::new(&ticket.socket).parent().unwrap_or(Path::new("/"));
         match Fence::open(&Fence::path(directory, ticket.job)) {
-            Ok(fence) => Ok(Some(Self {
-                fence,
-                member: ticket.member,
-                acquired: Horizon::default(),
-                held: VecDeque::new(),
-                held_bytes: 0,
-                unannounced: false,
-            })),
+            Ok(fence) => Ok(Some(Self::new(fence, ticket.member))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(io::Error::other(format!("cannot open the node's fence: {error}"))),
         }
     }
 
     /// After a freeze. A rank that has stayed must find the fence that it `had`, or its writes would lose their order.
+    /// If the state directory was emptied, its agent has that.
     pub fn find_again(ticket: &Ticket, had: Option<u64>) -> io::Result<Option<Self>> {
-        let found = Self::find(ticket)?;
-        match had {
-            Some(had) if found.as_ref().map(Self::inode) != Some(had) => Err(io::Error::other(
-                "its node's state directory was emptied, so its writes can no longer be kept in order",
+        let found = Self::find(ticket);
+        let Some(had) = had else { return found };
+        if let Some(found) = found.ok().flatten().filter(|found| found.inode() == had) {
+            return Ok(Some(found));
+        }
+        match Fence::map(ask_agent(ticket)?)? {
+            fence if fence.inode() == had => Ok(Some(Self::new(fence, ticket.member))),
+            _ => Err(io::Error::other(
+                "its node has another mount, so its writes can no longer be kept in order",
             )),
-            _ => Ok(found),
         }
     }
 
