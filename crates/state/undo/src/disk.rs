@@ -65,6 +65,11 @@ impl Draft {
         self.0.as_file()
     }
 
+    /// Has the kernel write it out, so that a later sync has less to wait for.
+    pub fn start_writing(&self) {
+        let _ = rustix::fs::fadvise(self.file(), 0, None, rustix::fs::Advice::DontNeed);
+    }
+
     /// Gives it a name, unless another file has that already.
     pub fn publish(self, name: &Path) -> io::Result<()> {
         let named = self.0.persist_noclobber(name).map(drop).map_err(|lost| lost.error);

@@ -9,7 +9,7 @@ use std::path::{Component, Path, PathBuf};
 use std::time::SystemTime;
 
 use causeway_watch::Found;
-use rustix::fs::FileType;
+use rustix::fs::{CWD, FileType, RenameFlags, renameat_with};
 
 use crate::disk::{self, Draft, Entry, explain, in_parallel, tolerate};
 use crate::past::{OldFile, Past, Whereabouts};
@@ -18,6 +18,14 @@ use crate::record::{BLOCK_BYTES, FileId, Key, Shape, Was};
 /// A file is set aside whole if that takes at most this many times the bytes that are undone in it.
 /// Otherwise a rollback would take time for all that the job has ever written.
 const WHOLE_COPY_RATIO_MAX: u64 = 4;
+
+/// Files whose copies go to the disk together, and so share one commit of its journal. Each holds a descriptor.
+const FILES_AT_ONCE: usize = 256;
+
+struct Pending {
+    draft: Draft,
+    place: PathBuf,
+}
 
 /// Where a rollback puts what it takes away: each file under its own name.
 pub struct Aside<'a> {
@@ -52,16 +60,27 @@ impl Aside<'_> {
         Ok(place)
     }
 
-    fn copy(&self, file: &Path, bytes: Range<u64>, name: &Path, suffix: &str) -> io::Result<()> {
+    /// Begins to write a copy. It gets its name once that is on the disk.
+    fn copy(
+        &self,
+        file: &Path,
+        bytes: Range<u64>,
+        name: &Path,
+        suffix: &str,
+    ) -> io::Result<Pending> {
         let place = self.place(name, suffix)?;
         let draft = Draft::of(file, bytes, disk::parent(&place))?;
-        draft.file().sync_data()?;
-        draft.publish(&place)
+        draft.start_writing();
+        Ok(Pending { draft, place })
     }
 
     /// Takes a file from its name.
     fn take(&self, entry: &Entry, name: &Path) -> io::Result<()> {
         let mut place = self.place(name, "")?;
+        if renameat_with(CWD, &entry.path, CWD, &place, RenameFlags::NOREPLACE).is_ok() {
+            return Ok(());
+        }
+        // The place is taken or on another file system, or that cannot rename without replacing.
         while disk::look(&place)?.is_some() {
             place.as_mut_os_string().push("~");
         }
@@ -76,10 +95,21 @@ pub fn restore(
     aside: &Aside,
     confirm: impl Fn() -> io::Result<()> + Sync,
 ) -> io::Result<()> {
-    in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| {
-        confirm()?;
-        restore_file(past, id, old, aside).map_err(explain("restore", &old.name))
-    })?;
+    let mut files = Vec::from_iter(&past.files);
+    files.retain(|(id, old)| past.kept.contains_key(id) || !past.names.contains_key(&old.name));
+    for files in files.chunks(FILES_AT_ONCE) {
+        let copies = in_parallel(files, |&(&id, old)| {
+            confirm()?;
+            copy_undone_bytes(past, id, old, aside).map_err(explain("set aside", &old.name))
+        })?;
+        let copies = Vec::from_iter(copies.into_iter().flatten());
+        in_parallel(&copies, |copy| copy.draft.file().sync_data())?;
+        copies.into_iter().try_for_each(|copy| copy.draft.publish(&copy.place))?;
+        in_parallel(files, |&(&id, old)| {
+            confirm()?;
+            restore_file(past, id, old).map_err(explain("restore", &old.name))
+        })?;
+    }
     let names = Vec::from_iter(&past.names);
     let uncleared = in_parallel(&names, |&(name, &was)| {
         confirm()?;
@@ -97,32 +127,62 @@ pub fn restore(
         confirm()?;
         fill(past, name, was, aside).map_err(explain("restore", name))
     };
-    let (directories, others): (Vec<_>, Vec<_>) =
-        names.into_iter().partition(|(_, was)| matches!(was, Was::Directory { .. }));
+    let (directories, others): (Vec<_>, Vec<_>) = names
+        .into_iter()
+        .filter(|(_, was)| **was != Was::Absent)
+        .partition(|(_, was)| matches!(was, Was::Directory { .. }));
     directories.iter().try_for_each(fill)?;
     in_parallel(&others, fill).map(drop)
 }
 
-fn restore_file(past: &Past, id: FileId, old: &OldFile, aside: &Aside) -> io::Result<()> {
+/// Does `work` on an older regular file, if it is still there, with its path and present shape.
+fn with_old_file<T: Default>(
+    past: &Past,
+    id: FileId,
+    work: impl FnOnce(&Path, Shape) -> io::Result<T>,
+) -> io::Result<T> {
     let whereabouts = past.locate(id)?;
     let path = match &whereabouts {
         Whereabouts::Kept(path) => *path,
         Whereabouts::InPlace(entry) => &entry.path,
-        Whereabouts::New | Whereabouts::Gone => return Ok(()),
+        Whereabouts::New | Whereabouts::Gone => return Ok(T::default()),
     };
     let found = Found::named(path.into())?;
-    let now = Shape::of(&found);
-    if found.kind() != FileType::RegularFile {
-        return Ok(());
+    if found.kind() == FileType::RegularFile {
+        work(path, Shape::of(&found))
+    } else {
+        Ok(T::default())
     }
-    if old.has_bytes() || now.size != old.shape.size {
+}
+
+fn copy_undone_bytes(
+    past: &Past,
+    id: FileId,
+    old: &OldFile,
+    aside: &Aside,
+) -> io::Result<Option<Pending>> {
+    with_old_file(past, id, |path, now| {
+        if !old.has_bytes() && now.size == old.shape.size {
+            return Ok(None);
+        }
         if now.mode & 0o600 != 0o600 {
             // This fails for another user's file, which the job can have written only if it needs none.
             let _ = std::fs::set_permissions(path, Permissions::from_mode(now.mode | 0o600));
         }
-        set_bytes_aside(path, now.size, old, aside)?;
-        put_bytes_back(path, old)?;
-    }
+        set_bytes_aside(path, now.size, old, aside)
+    })
+}
+
+fn restore_file(past: &Past, id: FileId, old: &OldFile) -> io::Result<()> {
+    with_old_file(past, id, |path, now| {
+        if old.has_bytes() || now.size != old.shape.size {
+            put_bytes_back(path, old)?;
+        }
+        restore_attributes(past, id, old, path)
+    })
+}
+
+fn restore_attributes(past: &Past, id: FileId, old: &OldFile, path: &Path) -> io::Result<()> {
     past.restore_attributes(Key::Attributes(id), path)?;
     // Only a file's owner can set these, and only its owner can have changed its mode.
     let modified = SystemTime::UNIX_EPOCH + old.shape.modified;
@@ -131,7 +191,12 @@ fn restore_file(past: &Past, id: FileId, old: &OldFile, aside: &Aside) -> io::Re
     tolerate(io::ErrorKind::PermissionDenied, mode)
 }
 
-fn set_bytes_aside(path: &Path, size: u64, old: &OldFile, aside: &Aside) -> io::Result<()> {
+fn set_bytes_aside(
+    path: &Path,
+    size: u64,
+    old: &OldFile,
+    aside: &Aside,
+) -> io::Result<Option<Pending>> {
     let blocks = old.blocks.keys().map(|index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES);
     let mut pieces: Vec<Range<u64>> = Vec::new();
     for piece in blocks.chain(std::iter::once(old.shape.size..size)) {
@@ -143,12 +208,16 @@ fn set_bytes_aside(path: &Path, size: u64, old: &OldFile, aside: &Aside) -> io::
     }
     let undone: u64 = pieces.iter().map(|piece| piece.end - piece.start).sum();
     if old.whole.is_some() || size <= BLOCK_BYTES.max(undone * WHOLE_COPY_RATIO_MAX) {
-        return aside.copy(path, 0..size, &old.name, "");
+        return aside.copy(path, 0..size, &old.name, "").map(Some);
     }
-    pieces.into_iter().try_for_each(|piece| {
+    // A file may have more pieces than this process has descriptors.
+    for piece in pieces {
         let suffix = format!(".from-byte-{}", piece.start);
-        aside.copy(path, piece, &old.name, &suffix)
-    })
+        let Pending { draft, place } = aside.copy(path, piece, &old.name, &suffix)?;
+        draft.file().sync_data()?;
+        draft.publish(&place)?;
+    }
+    Ok(None)
 }
 
 fn put_bytes_back(path: &Path, old: &OldFile) -> io::Result<()> {
