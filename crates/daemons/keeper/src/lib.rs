@@ -17,7 +17,7 @@ mod witness;
 
 pub use address::running_keepers;
 pub use causeway_undo::Places;
-pub use causeway_watch::Watched;
+pub use causeway_watch::{PERMIT_LIFETIME, Watched};
 pub use handle::{Keeper, Report, living_tag};
 pub use pids::PidRule;
 pub use process::keep;

@@ -74,8 +74,8 @@ impl Witness {
         let (watcher, watched) = (Watcher::bind(plan.name)?.hiding(hidden), plan.watched);
         let guard = plan.leases.clone().map(LeaseGuard::new);
         let temporary = Guard::new(plan.temporary.clone());
-        let mut observer = Observer { shared: self.shared.clone(), plan, guard, temporary };
-        let serve = move || watcher.serve(watched, move |call| observer.before(call));
+        let observer = Observer { shared: self.shared.clone(), plan, guard, temporary };
+        let serve = move || watcher.serve(watched, observer);
         std::thread::Builder::new().spawn(serve).map(drop)
     }
 
@@ -149,8 +149,12 @@ struct Observer {
     temporary: Guard,
 }
 
-impl Observer {
-    /// The call runs when this returns.
+impl causeway_watch::Observer for Observer {
+    fn looks_wanted(&mut self) -> Option<Vec<u64>> {
+        let leased = self.guard.as_mut().map(LeaseGuard::barred_looks).unwrap_or_default();
+        (!self.temporary.has_left_files()).then_some(leased)
+    }
+
     fn before(&mut self, call: &Call) {
         if self.shared.pid.load(Ordering::Relaxed) == 0
             && matches!(call, Call::Execute(_) | Call::Hidden(_))
@@ -172,7 +176,9 @@ impl Observer {
         };
         self.tell(channel, &text);
     }
+}
 
+impl Observer {
     fn before_naming(&mut self, naming: &Naming) {
         match self.temporary.before(naming) {
             Ok(()) => {}

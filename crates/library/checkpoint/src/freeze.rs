@@ -155,6 +155,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         }
         locks.keep();
     }
+    causeway_watch::Permit::revoke();
     carried.temporary.announce(token).unwrap_or_else(|failure| end(&failure));
     written.map(|()| handoff)
 }

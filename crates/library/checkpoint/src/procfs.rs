@@ -5,7 +5,7 @@ use std::fmt;
 use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 
-use rustix::fs::{CWD, Mode, OFlags, RawDir};
+use rustix::fs::{Mode, OFlags, RawDir};
 
 use crate::list::List;
 use crate::shared::sys::{Attempt, Errno, PAGE, each_line_in};
@@ -70,8 +70,8 @@ pub fn status(name: &str, radix: u32) -> Option<u64> {
 
 pub fn link(path: fmt::Arguments) -> Result<PathText, Errno> {
     let mut buffer = [0; PAGE];
-    let length =
-        rustix::fs::readlinkat_raw(CWD, Text::<64>::format(path).as_c_str(), &mut buffer[..])?;
+    let path = Text::<64>::format(path);
+    let length = causeway_watch::read_link_unwatched(path.as_c_str(), &mut buffer)?;
     Ok(Text::from_bytes(&buffer[..length]))
 }
 

@@ -7,6 +7,8 @@ use std::ffi::{c_char, c_int, c_long, c_uint};
 use causeway_checkpoint::Translation;
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW};
 
+use crate::looks::{Seen, Subject, look};
+
 type Path = *const c_char;
 type Status = *mut libc::stat;
 
@@ -14,8 +16,19 @@ fn is_regular(mode: libc::mode_t) -> bool {
     mode & libc::S_IFMT == libc::S_IFREG
 }
 
-/// `call` must fill `status`, or else fail.
-unsafe fn translate(status: Status, call: impl Fn() -> c_long) -> c_int {
+/// The call must fill `status`, or else fail.
+unsafe fn translate(
+    number: c_long,
+    arguments: [usize; 5],
+    subject: Subject,
+    status: Status,
+) -> c_int {
+    // SAFETY: the kernel checks the caller's arguments, and has written the status when it is read.
+    let call = || unsafe {
+        let seen =
+            || Seen { inode: (*status).st_ino, links: (*status).st_nlink, mode: (*status).st_mode };
+        look(number, arguments, subject, seen)
+    };
     let (translation, 0) = Translation::around(call) else { return -1 };
     // SAFETY: the kernel has just written there.
     let status = unsafe { &mut *status };
@@ -25,15 +38,15 @@ unsafe fn translate(status: Status, call: impl Fn() -> c_long) -> c_int {
 }
 
 unsafe fn by_path(directory: c_int, path: Path, status: Status, flags: c_int) -> c_int {
-    // SAFETY: the kernel checks the caller's arguments.
-    unsafe {
-        translate(status, || libc::syscall(libc::SYS_newfstatat, directory, path, status, flags))
-    }
+    let arguments = [directory as usize, path as usize, status as usize, flags as usize, 0];
+    // SAFETY: these are the caller's arguments.
+    unsafe { translate(libc::SYS_newfstatat, arguments, Subject::Path(path, flags), status) }
 }
 
 unsafe fn by_descriptor(descriptor: c_int, status: Status) -> c_int {
-    // SAFETY: the kernel checks the caller's arguments.
-    unsafe { translate(status, || libc::syscall(libc::SYS_fstat, descriptor, status)) }
+    let arguments = [descriptor as usize, status as usize, 0, 0, 0];
+    // SAFETY: these are the caller's arguments.
+    unsafe { translate(libc::SYS_fstat, arguments, Subject::Descriptor(descriptor), status) }
 }
 
 /// Defines one call under its four names. Programs built before glibc 2.33 use the last two.
@@ -68,8 +81,17 @@ unsafe extern "C" fn statx(
     mask: c_uint,
     status: *mut libc::statx,
 ) -> c_int {
-    // SAFETY: the kernel checks the caller's arguments.
-    let call = || unsafe { libc::syscall(libc::SYS_statx, directory, path, flags, mask, status) };
+    let arguments =
+        [directory as usize, path as usize, flags as usize, mask as usize, status as usize];
+    // SAFETY: the kernel checks the caller's arguments, and has written the status when it is read.
+    let call = || unsafe {
+        let seen = || Seen {
+            inode: (*status).stx_ino,
+            links: (*status).stx_nlink.into(),
+            mode: (*status).stx_mode.into(),
+        };
+        look(libc::SYS_statx, arguments, Subject::Path(path, flags), seen)
+    };
     let (translation, 0) = Translation::around(call) else { return -1 };
     // SAFETY: the kernel has just written there.
     let status = unsafe { &mut *status };

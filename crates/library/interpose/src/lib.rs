@@ -8,6 +8,7 @@ mod clocks;
 mod exec;
 mod identity;
 mod listing;
+mod looks;
 mod mapping;
 mod next;
 mod restarts;

@@ -17,7 +17,12 @@ unsafe extern "C" fn mmap(
     if flags & libc::MAP_ANONYMOUS == 0 {
         let mut status = MaybeUninit::<libc::stat>::uninit();
         // SAFETY: `status` is valid for the call. If this fails, so does the next.
-        unsafe { libc::syscall(libc::SYS_fstat, descriptor, status.as_mut_ptr()) };
+        let _ = unsafe {
+            causeway_watch::unwatched(
+                libc::SYS_fstat,
+                [descriptor as usize, status.as_mut_ptr() as usize, 0, 0, 0],
+            )
+        };
     }
     let words = [access, flags, descriptor].map(i64::from);
     // SAFETY: these are the caller's arguments. A failure gives -1, which is `MAP_FAILED`.

@@ -8,7 +8,7 @@ use crate::call::{Call, Edit, Found};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
-use crate::naming::Naming;
+use crate::naming::{Intent, Naming};
 use crate::thread::{HERE, Thread, Unread, name, name_to_create};
 
 /// Linux moves no more in one call.
@@ -42,8 +42,15 @@ impl Decoder {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
         let (thread, number) = (Thread(thread), data.nr.into());
-        let mut calls = Vec::from_iter(Naming::of(thread, number, data.args).map(Call::Name));
-        if self.watched == Watched::Names && !COMMANDS.contains(&number) {
+        let naming = Naming::of(thread, number, data.args);
+        let is_command = COMMANDS.contains(&number);
+        let looked_at = naming.as_ref().filter(|it| it.intent == Intent::Look && !is_command);
+        let look = looked_at.filter(|_| self.watched == Watched::Lookups).map(|it| it.path.clone());
+        let mut calls = Vec::from_iter(naming.map(Call::Name));
+        if let Some(path) = look {
+            calls.push(Call::Look(path));
+            return calls;
+        } else if self.watched == Watched::Names && !is_command {
             return calls;
         }
         match self.effects(thread, number, data.args) {

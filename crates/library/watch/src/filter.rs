@@ -9,7 +9,7 @@ use libc::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::unwatched::PASS;
+use crate::unwatched::{PASS, PASSING};
 
 /// The calls to show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,14 +124,16 @@ fn program(watched: Watched) -> Vec<sock_filter> {
     let mut program =
         vec![load(ARCHITECTURE_AT), step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 1, 0), show];
     program.extend([load(NUMBER_AT), unless(BPF_JGE, FOREIGN_CALLS, 1), show]);
+    for call in PASSING {
+        program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
+        program.extend([unless(BPF_JEQ, PASS, 1), allow, load(NUMBER_AT)]);
+    }
     program.extend(each(&COMMANDS, show));
     program.extend(each(BY_NAME, show));
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]
     };
-    program.extend([unless(BPF_JEQ, libc::SYS_newfstatat as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
-    program.extend([unless(BPF_JEQ, PASS, 1), allow, load(NUMBER_AT)]);
     let on_descriptor = if watched == Watched::Lookups { show } else { allow };
     for (call, place) in BY_EITHER {
         program.extend(by_flag(call, place, libc::AT_EMPTY_PATH, [on_descriptor, show]));

@@ -14,10 +14,9 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags,
 };
 
-use crate::call::Call;
 use crate::filter::{self, Watched};
 use crate::kept::Stores;
-use crate::listener;
+use crate::listener::{self, Observer};
 
 fn address(name: u64) -> io::Result<SocketAddr> {
     SocketAddr::from_abstract_name(format!("causeway-watcher-{name:016x}"))
@@ -69,9 +68,9 @@ impl Watcher {
         Self { hidden, ..self }
     }
 
-    /// Never returns. `before` runs on a thread of its own, and each call waits for it.
-    pub fn serve(self, watched: Watched, before: impl FnMut(&Call) + Send + 'static) {
-        let mut before = Some(before);
+    /// Never returns. `observer` runs on a thread of its own, and each call waits for it.
+    pub fn serve(self, watched: Watched, observer: impl Observer) {
+        let mut observer = Some(observer);
         for mut caller in self.socket.incoming().flatten() {
             let mut answer = || {
                 let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
@@ -80,17 +79,18 @@ impl Watcher {
                     true => std::fs::File::open(format!("/proc/{pid}/mem")).err(),
                     false => Some(io::ErrorKind::PermissionDenied.into()),
                 };
-                let is_wanted = before.is_some() && refusal.is_none();
+                let is_wanted = observer.is_some() && refusal.is_none();
                 caller.write_all(&[if is_wanted { watched as u8 } else { 0 }])?;
                 if let Some(refusal) = refusal {
                     return write!(caller, "its keeper may not read its memory: {refusal}");
                 }
                 if is_wanted {
-                    let (listener, before) = (receive(&caller)?, before.take().expect("wanted"));
+                    let (listener, observer) =
+                        (receive(&caller)?, observer.take().expect("wanted"));
                     let hidden = self.hidden.clone();
                     // If this fails, the listener closes and the calls fail, so none goes unseen.
                     std::thread::Builder::new()
-                        .spawn(move || listener::listen(&listener, watched, &hidden, before))?;
+                        .spawn(move || listener::listen(&listener, watched, &hidden, observer))?;
                 }
                 unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))
             };

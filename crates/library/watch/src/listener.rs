@@ -7,26 +7,51 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::call::Call;
-use crate::conceal;
+use crate::conceal::{self, Answer};
 use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::kept::Stores;
+use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION};
 use crate::thread::Thread;
 
 /// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
 const ON_CALLERS_CORE: usize = 1;
 
-/// If this process has stood still for longer, its node may have been given up meanwhile, so `before` sees
+/// If this process has stood still for longer, its node may have been given up meanwhile, so the observer sees
 /// the call again. No node is given up in less than 3 s.
 const VERDICT_AGE_MAX: Duration = Duration::from_secs(2);
 
-/// Shows `before` each call, and then lets it run, until no process has the filter.
+/// What a watcher shows the calls to. Any function of a call will do.
+pub trait Observer: Send + 'static {
+    /// The call runs when this returns.
+    fn before(&mut self, call: &Call);
+
+    /// The inode numbers of the only files whose `stat` it needs to see for now. Nothing, if it needs every one.
+    fn looks_wanted(&mut self) -> Option<Vec<u64>> {
+        Some(Vec::new())
+    }
+}
+
+impl<F: FnMut(&Call) + Send + 'static> Observer for F {
+    fn before(&mut self, call: &Call) {
+        self(call)
+    }
+}
+
+fn grant_permit(observer: &mut impl Observer, watched: Watched, address: u64) -> Answer {
+    let wanted = observer.looks_wanted();
+    let covers = if wanted.is_some() { COVERS_PATHS } else { 0 };
+    let hides = if watched == Watched::Lookups { HIDES_LINKS } else { 0 };
+    Answer { bytes: permit::encode(&wanted.unwrap_or_default()), address, result: covers | hides }
+}
+
+/// Shows `observer` each call, and then lets it run, until no process has the filter.
 #[allow(unsafe_code)]
 pub fn listen(
     listener: &OwnedFd,
     watched: Watched,
     stores: &Stores,
-    mut before: impl FnMut(&Call),
+    mut observer: impl Observer,
 ) -> io::Result<()> {
     let (number, mut decoder) = (listener.as_raw_fd(), Decoder::new(watched));
     // A caller that a signal has taken out of its call may be using its buffer for something else.
@@ -50,10 +75,13 @@ pub fn listen(
             }
             continue;
         }
-        let calls = decoder.decode(notice.pid, &notice.data);
+        let [directory, _, address, ..] = notice.data.args;
+        let is_question =
+            i64::from(notice.data.nr) == libc::SYS_newfstatat && directory as i32 == QUESTION;
+        let calls = if is_question { Vec::new() } else { decoder.decode(notice.pid, &notice.data) };
         loop {
             let began = Instant::now();
-            calls.iter().for_each(&mut before);
+            calls.iter().for_each(|call| observer.before(call));
             if began.elapsed() < VERDICT_AGE_MAX {
                 break;
             }
@@ -65,9 +93,11 @@ pub fn listen(
         // A store that keeps files is only where they are changed directly.
         let may_differ =
             watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
-        let own = (may_answer && may_differ)
-            .then(|| conceal::answer(stores, thread, &notice.data))
-            .flatten();
+        let own = match (may_answer, is_question) {
+            (true, true) => Some(grant_permit(&mut observer, watched, address)),
+            (true, false) if may_differ => conceal::answer(stores, thread, &notice.data),
+            _ => None,
+        };
         let (val, error, flags) = match own {
             None => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
             Some(own) if is_waiting() && thread.write(own.address, &own.bytes) => {

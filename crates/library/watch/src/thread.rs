@@ -14,6 +14,9 @@ pub const HERE: u64 = libc::AT_FDCWD as u64;
 
 const PAGE_BYTES: u64 = 4096;
 
+/// Most paths are shorter.
+const TEXT_BYTES_AT_ONCE: u64 = 512;
+
 /// Linux follows no more links in one path.
 const LINKS_MAX: usize = 40;
 
@@ -101,7 +104,7 @@ impl Thread {
         let mut text = Vec::new();
         while text.len() < libc::PATH_MAX as usize && !text.contains(&0) {
             // The next page may not be mapped.
-            let length = PAGE_BYTES - address % PAGE_BYTES;
+            let length = (PAGE_BYTES - address % PAGE_BYTES).min(TEXT_BYTES_AT_ONCE);
             text.extend(self.read(address, length as usize)?);
             address += length;
         }
@@ -131,8 +134,8 @@ impl Thread {
     pub fn path(self, directory: u64, address: u64) -> Result<PathBuf, Unread> {
         let given = if address == 0 { PathBuf::new() } else { self.text(address)?.into() };
         let own = OWN_NAMES.iter().find_map(|(name, meaning)| {
-            let base = Path::new(&format!("/proc/{}", self.0)).join(meaning);
-            Some(join(base, given.strip_prefix(name).ok()?))
+            let rest = given.strip_prefix(name).ok()?;
+            Some(join(Path::new(&format!("/proc/{}", self.0)).join(meaning), rest))
         });
         Ok(own.unwrap_or_else(|| join(self.descriptor(directory), &given)))
     }

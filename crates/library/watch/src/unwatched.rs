@@ -1,38 +1,59 @@
-//! Lets the library look at a file for its own ends, without the watcher taking that for the program's doing.
+//! Calls that the filter lets pass: the library's own looks at files, and those that a [`Permit`](crate::Permit) covers.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_long};
 
 use rustix::fs::Stat;
 use rustix::io::Errno;
 
-/// The filter lets `newfstatat` pass if this is in the register for a sixth argument, which the kernel ignores.
+/// The filter lets the [`PASSING`] calls through if this is in the register for a sixth argument, which they ignore.
 pub const PASS: u32 = 0x6357_a71c;
 
-/// This is safe in a signal handler.
+pub const PASSING: [c_long; 4] =
+    [libc::SYS_newfstatat, libc::SYS_fstat, libc::SYS_statx, libc::SYS_readlinkat];
+
+/// Makes one of the passing calls. This is safe in a signal handler.
+///
+/// # Safety
+/// The arguments must be valid for the call.
 #[allow(unsafe_code)]
-pub fn lstat_unwatched(path: &CStr) -> Result<Stat, Errno> {
+pub unsafe fn unwatched(number: c_long, arguments: [usize; 5]) -> Result<usize, Errno> {
     let result: i64;
-    let mut status = std::mem::MaybeUninit::<Stat>::uninit();
-    // SAFETY: the kernel reads the path, and fills the status if it returns zero. The register is cleared,
-    // since the program's next call might otherwise still have it.
+    // SAFETY: the caller vouches for the arguments. The register is cleared, since the program's next call
+    // might otherwise still have it.
     unsafe {
         std::arch::asm!(
             "mov r9d, {pass}",
             "syscall",
             "xor r9d, r9d",
             pass = const PASS,
-            inlateout("rax") libc::SYS_newfstatat => result,
-            in("rdi") libc::AT_FDCWD,
-            in("rsi") path.as_ptr(),
-            in("rdx") status.as_mut_ptr(),
-            in("r10") libc::AT_SYMLINK_NOFOLLOW,
+            inlateout("rax") number => result,
+            in("rdi") arguments[0],
+            in("rsi") arguments[1],
+            in("rdx") arguments[2],
+            in("r10") arguments[3],
+            in("r8") arguments[4],
             out("r9") _, out("rcx") _, out("r11") _,
             options(nostack),
         );
-        if result == 0 {
-            Ok(status.assume_init())
-        } else {
-            Err(Errno::from_raw_os_error(-result as i32))
-        }
+    }
+    usize::try_from(result).map_err(|_| Errno::from_raw_os_error(-result as i32))
+}
+
+#[allow(unsafe_code)]
+pub fn lstat_unwatched(path: &CStr) -> Result<Stat, Errno> {
+    let mut status = std::mem::MaybeUninit::<Stat>::uninit();
+    let (path, place) = (path.as_ptr() as usize, status.as_mut_ptr() as usize);
+    let arguments = [libc::AT_FDCWD as usize, path, place, libc::AT_SYMLINK_NOFOLLOW as usize, 0];
+    // SAFETY: the kernel reads the path, and has filled the status if it succeeds.
+    unsafe { unwatched(libc::SYS_newfstatat, arguments).map(|_| status.assume_init()) }
+}
+
+/// Says how much of `text` the link has filled.
+#[allow(unsafe_code)]
+pub fn read_link_unwatched(path: &CStr, text: &mut [u8]) -> Result<usize, Errno> {
+    let (path, place) = (path.as_ptr() as usize, text.as_mut_ptr() as usize);
+    // SAFETY: the kernel reads the path, and writes only inside `text`.
+    unsafe {
+        unwatched(libc::SYS_readlinkat, [libc::AT_FDCWD as usize, path, place, text.len(), 0])
     }
 }

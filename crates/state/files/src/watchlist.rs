@@ -121,13 +121,28 @@ impl LeaseGuard {
         Self { plan, list: None }
     }
 
-    /// Returns when no lease is in the way of the call.
-    pub fn before(&mut self, call: &Call) {
+    fn refresh(&mut self) {
         // A list that has vanished with the agent's disk still holds.
         let is_newest = |(_, file): &(_, File)| file.metadata().is_ok_and(|file| file.nlink() > 0);
         if !self.list.as_ref().is_some_and(is_newest) {
             self.list = load(&self.plan.watchlist).or(self.list.take());
         }
+    }
+
+    /// The inode numbers of the files at which even a look must wait for a lease.
+    pub fn barred_looks(&mut self) -> Vec<u64> {
+        self.refresh();
+        let Some((list, _)) = &self.list else { return Vec::new() };
+        list.files
+            .keys()
+            .copied()
+            .filter(|&inode| list.bars(Touch { inode, changes: false }))
+            .collect()
+    }
+
+    /// Returns when no lease is in the way of the call.
+    pub fn before(&mut self, call: &Call) {
+        self.refresh();
         let Some((list, _)) = self.list.as_ref().filter(|(list, _)| !list.files.is_empty()) else {
             return;
         };

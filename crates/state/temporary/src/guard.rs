@@ -83,6 +83,11 @@ impl Guard {
         }
     }
 
+    /// Whether even a look may have to be stopped.
+    pub fn has_left_files(&self) -> bool {
+        !self.left_behind.is_empty()
+    }
+
     pub fn before(&mut self, call: &Naming) -> Result<(), Objection> {
         self.finish_calls(|thread| thread == call.thread);
         if self.unfinished.len() > UNFINISHED_MAX {

@@ -5,7 +5,7 @@
 use std::os::unix::process::CommandExt;
 
 use causeway_undo::{Journal, Places, Recorder, STORE_PREFIX};
-use causeway_watch::{Watched, Watcher};
+use causeway_watch::{Call, Watched, Watcher};
 use causeway_wire::{SnapshotId, Timeline};
 
 #[allow(unsafe_code)]
@@ -20,7 +20,7 @@ fn main() -> std::io::Result<()> {
     let (watcher, mut recorder) =
         (Watcher::bind(name)?.hiding(places.stores()), Recorder::new(places, None));
     std::thread::spawn(move || {
-        watcher.serve(Watched::Lookups, move |call| drop(recorder.before(call)))
+        watcher.serve(Watched::Lookups, move |call: &Call| drop(recorder.before(call)))
     });
     let mut command = std::process::Command::new(&arguments[1]);
     // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.

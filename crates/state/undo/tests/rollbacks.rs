@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 
 use causeway_undo::{Journal, Places, Recorder, Refusal, STORE_PREFIX};
-use causeway_watch::{Watched, Watcher};
+use causeway_watch::{Call, Watched, Watcher};
 use causeway_wire::{SnapshotId, Timeline};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -58,7 +58,7 @@ impl Job {
         let (watcher, noted) =
             (Watcher::bind(name).unwrap().hiding(self.places.stores()), refusals.clone());
         std::thread::spawn(move || {
-            watcher.serve(Watched::Lookups, move |call| {
+            watcher.serve(Watched::Lookups, move |call: &Call| {
                 noted.lock().unwrap().extend(recorder.before(call).err())
             })
         });

@@ -16,6 +16,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 /// A call that a keeper let through by the last list has run by this time, and so shows in a survey.
 const SURVEY_DELAY: Duration = Duration::from_millis(50);
+const _: () = assert!(SURVEY_DELAY.as_nanos() > causeway_keeper::PERMIT_LIFETIME.as_nanos());
 
 /// Only a mount takes leases, and it is not worth it inside home.
 fn may_have_leases(job: &Job) -> bool {

@@ -1,0 +1,85 @@
+//! Makes the `stat` calls, and spares a watched process the wait for its keeper wherever a permit allows.
+
+use std::ffi::{CStr, c_char, c_int, c_long};
+use std::io::Write;
+
+use causeway_watch::{Permit, is_shielded, read_link_unwatched, unwatched};
+
+/// The parts of an answer that say whether the keeper would have given another.
+pub struct Seen {
+    pub inode: u64,
+    pub links: u64,
+    pub mode: libc::mode_t,
+}
+
+#[derive(Clone, Copy)]
+pub enum Subject {
+    Path(*const c_char, c_int),
+    Descriptor(c_int),
+}
+
+/// Makes a call, and returns its result as `syscall` does. `seen` reads what a successful one has written.
+///
+/// # Safety
+/// The arguments must be the caller's for this call.
+pub unsafe fn look(
+    number: c_long,
+    arguments: [usize; 5],
+    subject: Subject,
+    seen: impl Fn() -> Seen,
+) -> c_long {
+    let may_try = |permit: &Permit| match subject {
+        Subject::Path(_, flags) => permit.covers_paths() && flags & libc::AT_EMPTY_PATH == 0,
+        Subject::Descriptor(_) => true,
+    };
+    if let Some(permit) = is_shielded().then(Permit::current).flatten().filter(may_try) {
+        // SAFETY: the kernel checks the caller's arguments.
+        let outcome = unsafe { unwatched(number, arguments) }.map(|_| seen());
+        let is_leased = matches!(subject, Subject::Path(..))
+            && !permit.vouches_for(outcome.as_ref().ok().map(|seen| seen.inode));
+        // SAFETY: the kernel has read the path, if there is an answer.
+        let is_kept = |seen: &Seen| permit.hides_links() && unsafe { may_be_kept(seen, &subject) };
+        match outcome {
+            _ if is_leased => {}
+            Ok(seen) if is_kept(&seen) => {}
+            Ok(_) => return 0,
+            Err(error) => {
+                // SAFETY: this is the thread's own.
+                unsafe { *libc::__errno_location() = error.raw_os_error() };
+                return -1;
+            }
+        }
+    }
+    let [first, second, third, fourth, fifth] = arguments;
+    // SAFETY: the kernel checks the caller's arguments.
+    unsafe { libc::syscall(number, first, second, third, fourth, fifth, 0usize) }
+}
+
+/// Whether one of the file's links may be the undo journal's. Only a descriptor leads to a file that has no other.
+///
+/// # Safety
+/// A path must be a C string.
+unsafe fn may_be_kept(seen: &Seen, subject: &Subject) -> bool {
+    match (seen.mode & libc::S_IFMT, seen.links, subject) {
+        (libc::S_IFDIR, ..) | (_, 0, _) => false,
+        (_, 2.., _) => true,
+        (_, _, &Subject::Path(path, _)) => {
+            // SAFETY: the caller vouches for it.
+            let path = unsafe { CStr::from_ptr(path) }.to_bytes();
+            path.starts_with(b"/proc/") || path.starts_with(b"/dev/")
+        }
+        (libc::S_IFREG, _, &Subject::Descriptor(number)) => is_deleted(number),
+        _ => false,
+    }
+}
+
+/// In doubt, it is.
+fn is_deleted(descriptor: c_int) -> bool {
+    // A signal handler's stack may be small.
+    let (mut path, mut text) = ([0; 40], [0; 512]);
+    let _ = write!(&mut path[..], "/proc/self/fd/{descriptor}");
+    let length =
+        read_link_unwatched(CStr::from_bytes_until_nul(&path).unwrap_or_default(), &mut text);
+    length.is_ok_and(|length| length == text.len() || text[..length].ends_with(b" (deleted)"))
+        || length.is_err()
+}

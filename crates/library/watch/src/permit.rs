@@ -1,0 +1,99 @@
+//! Lets a watched process answer most `stat` calls without its watcher, whose wake-up costs ten times the call.
+//!
+//! The watcher needs such a call only if the file has a lease on it or a name in a store. The process can tell the
+//! second from the answer. For the first it asks for a permit, which lists the leased files and lasts a moment.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+/// A lease is granted no sooner than this after watchers were told of it. One question in this time costs 0.1%.
+pub const PERMIT_LIFETIME: Duration = Duration::from_millis(20);
+
+/// A process asks by a `stat` in this directory, which cannot exist.
+pub const QUESTION: i32 = -0x6357;
+
+/// With a bit for each leased file, 2,000 leases send one `stat` in 16 to the watcher for nothing.
+const WORDS: usize = 512;
+
+// The bits of the watcher's answer.
+pub const COVERS_PATHS: i64 = 1;
+pub const HIDES_LINKS: i64 = 2;
+const ANSWER_BITS: u32 = 2;
+
+/// The watcher fills this.
+static LEASED: [AtomicU64; WORDS] = [const { AtomicU64::new(0) }; WORDS];
+
+/// The end of the permit in nanoseconds, above the answer. While a thread asks, it is that with [`ASKING`] set.
+static STATE: AtomicU64 = AtomicU64::new(0);
+const ASKING: u64 = 1 << 63;
+
+fn place(inode: u64) -> (usize, u64) {
+    // Fibonacci hashing spreads the numbers of one directory's files, which are close together.
+    let hash = (inode.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+    (hash / 64 % WORDS, 1 << (hash % 64))
+}
+
+/// What a watcher writes to the process.
+pub fn encode(leased: &[u64]) -> Vec<u8> {
+    let mut words = [0u64; WORDS];
+    leased.iter().map(|&inode| place(inode)).for_each(|(at, bit)| words[at] |= bit);
+    words.map(u64::to_ne_bytes).as_flattened().to_vec()
+}
+
+#[allow(unsafe_code)]
+fn now() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for the call.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// Take it before a call, and ask it about the answer. All of this is safe in a signal handler.
+#[derive(Clone, Copy)]
+pub struct Permit(u64);
+
+impl Permit {
+    /// Nothing, if the watcher gives none or another thread is asking.
+    #[allow(unsafe_code)]
+    pub fn current() -> Option<Self> {
+        let (state, now) = (STATE.load(SeqCst), now());
+        if state & ASKING != 0 || state >> ANSWER_BITS > now {
+            return (state & ASKING == 0).then_some(Self(state));
+        }
+        let end = (now + PERMIT_LIFETIME.as_nanos() as u64) << ANSWER_BITS;
+        STATE.compare_exchange(state, end | ASKING, SeqCst, SeqCst).ok()?;
+        // SAFETY: the kernel rejects the descriptor, or the watcher fills the table. `errno` is put back.
+        let answer = unsafe {
+            let errno = *libc::__errno_location();
+            let answer =
+                libc::syscall(libc::SYS_newfstatat, QUESTION, c"?".as_ptr(), LEASED.as_ptr(), 0);
+            *libc::__errno_location() = errno;
+            answer
+        };
+        let granted = end | answer.max(0) as u64;
+        STATE.compare_exchange(end | ASKING, granted, SeqCst, SeqCst).ok().map(|_| Self(granted))
+    }
+
+    /// For a process that may have been copied to another node.
+    pub fn revoke() {
+        STATE.store(0, SeqCst);
+    }
+
+    /// Whether a call with a path may be tried without the watcher.
+    pub fn covers_paths(self) -> bool {
+        self.0 & COVERS_PATHS as u64 != 0
+    }
+
+    /// Whether the watcher may show a file with fewer links than the kernel does.
+    pub fn hides_links(self) -> bool {
+        self.0 & HIDES_LINKS as u64 != 0
+    }
+
+    /// Whether what a call has just found by a path, be it nothing, is what the watcher would have let it find.
+    pub fn vouches_for(self, inode: Option<u64>) -> bool {
+        let is_leased =
+            inode.map(place).is_some_and(|(at, bit)| LEASED[at].load(SeqCst) & bit != 0);
+        !is_leased && STATE.load(SeqCst) == self.0 && now() < self.0 >> ANSWER_BITS
+    }
+}
