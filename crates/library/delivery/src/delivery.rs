@@ -334,6 +334,11 @@ impl<B: Buffer> Delivery<B> {
         }
     }
 
+    #[inline(always)]
+    pub fn has_frames_due(&self) -> bool {
+        !self.common.ready.is_empty() || self.is_blocked()
+    }
+
     /// Whether the network has pushed back something that is still to send.
     #[inline]
     pub fn is_blocked(&self) -> bool {

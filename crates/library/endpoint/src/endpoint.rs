@@ -260,9 +260,15 @@ impl<B: Buffer> Endpoint<B> {
     }
 
     /// Takes in what has arrived, and sends what is due.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn pump(&mut self) {
         self.unpolled_sends = 0;
+        if self.delivery.has_frames_due() || !self.paths.is_idle() {
+            self.exchange_frames();
+        }
+    }
+
+    fn exchange_frames(&mut self) {
         let (delivery, mut overrun) = (&mut self.delivery, None);
         if let Some(port) = &self.paths.port {
             port.preview_senders(|from| delivery.foresee_frame(from));

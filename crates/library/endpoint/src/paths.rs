@@ -67,6 +67,19 @@ impl Paths {
         std::mem::replace(&mut self.neighbours, slots)
     }
 
+    /// Whether a few loads show that [`Self::receive`] has nothing to do, and no key is wanted.
+    #[inline(always)]
+    pub fn is_idle(&self) -> bool {
+        let direct = &self.direct;
+        let has_requests = !direct.handshakes.is_empty() || !direct.key_requests.is_empty();
+        if has_requests || direct.listening().is_some() {
+            return false;
+        }
+        self.loopback.is_empty()
+            && !self.is_holding()
+            && self.port.as_ref().is_none_or(Port::is_idle)
+    }
+
     /// Passes on the frames that have come for this rank, and counts them.
     #[inline]
     pub fn receive(&mut self, mut take: impl FnMut(MemberId, &[u8])) -> usize {

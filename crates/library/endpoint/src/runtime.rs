@@ -121,6 +121,11 @@ impl<L: Layer> Runtime<L> {
         Guard { locked: self.turn.lock(&self.locked), turn: &self.turn, is_quiet: false }
     }
 
+    #[inline]
+    pub fn try_lock(&self) -> Option<Guard<'_, L>> {
+        Some(Guard { locked: self.locked.try_lock()?, turn: &self.turn, is_quiet: false })
+    }
+
     /// For a caller that may hold the lock already, as a signal handler's thread does.
     pub fn lock_within(&self, patience: std::time::Duration) -> Option<Guard<'_, L>> {
         Some(Guard {

@@ -14,6 +14,8 @@ const SPINS_FOR_THE_LOCK: u32 = 400;
 const SPINS_FOR_NEWS: u32 = 2000;
 /// The thread that it waits for may need this very core.
 const SPINS_A_YIELD: u32 = 100;
+/// Where it surely does, a follower only yields. This many yields take about as long as its spin would.
+const YIELDS_FOR_NEWS: u32 = 100;
 
 #[derive(Default)]
 pub struct Turn {
@@ -24,9 +26,13 @@ pub struct Turn {
     contenders: AtomicU32,
 }
 
-fn spin_until(spins: u32, mut holds: impl FnMut() -> bool) -> bool {
+fn spin_until(spins: u32, holds: impl FnMut() -> bool) -> bool {
+    spin_and_yield_until(spins, SPINS_A_YIELD, holds)
+}
+
+fn spin_and_yield_until(spins: u32, spins_a_yield: u32, mut holds: impl FnMut() -> bool) -> bool {
     (1..=spins).any(|spin| {
-        if spin % SPINS_A_YIELD == 0 {
+        if spin % spins_a_yield == 0 {
             std::thread::yield_now();
         }
         std::hint::spin_loop();
@@ -79,15 +85,28 @@ impl Turn {
         self.sleepers.wait(guard);
     }
 
-    /// As [`Turn::wait`], for a thread that has a core to itself.
-    pub fn spin_and_wait<T>(&self, guard: &mut MutexGuard<'_, T>) {
-        let (mutex, seen) = (MutexGuard::mutex(guard), self.news.load(Relaxed));
-        let has_news = || self.news.load(Relaxed) != seen;
+    /// Runs `call` without the lock, and takes that again with a spin. A plain `lock` would soon park.
+    pub fn unlocked<T, R>(&self, guard: &mut MutexGuard<'_, T>, call: impl FnOnce() -> R) -> R {
+        let mutex = MutexGuard::mutex(guard);
         MutexGuard::unlocked(guard, || {
-            spin_until(SPINS_FOR_NEWS, has_news);
-            self.contenders.fetch_add(1, Relaxed);
-            spin_until(SPINS_FOR_THE_LOCK, || !mutex.is_locked());
-            self.contenders.fetch_sub(1, Relaxed);
+            let result = call();
+            if mutex.is_locked() {
+                self.contenders.fetch_add(1, Relaxed);
+                spin_until(SPINS_FOR_THE_LOCK, || !mutex.is_locked());
+                self.contenders.fetch_sub(1, Relaxed);
+            }
+            result
+        })
+    }
+
+    /// As [`Turn::wait`], but it stays awake at first. Even without a core of its own, a yield to
+    /// the rank's other threads costs a tenth of a sleep and a wake-up.
+    pub fn spin_and_wait<T>(&self, guard: &mut MutexGuard<'_, T>, has_core: bool) {
+        let seen = self.news.load(Relaxed);
+        let has_news = || self.news.load(Relaxed) != seen;
+        self.unlocked(guard, || match has_core {
+            true => spin_until(SPINS_FOR_NEWS, has_news),
+            false => spin_and_yield_until(YIELDS_FOR_NEWS, 1, has_news),
         });
         if !has_news() {
             self.wait(guard);

@@ -130,8 +130,8 @@ impl<B> Endpoint<B> {
     fn has_cores_for_waiters(&self) -> bool {
         let (ranks, waiters) =
             (self.paths.neighbours.len().max(1) as u32, self.threads.followers + 1);
-        let is_crowded = self.paths.shares_cores || now() < self.threads.patience.crowded_until;
-        !is_crowded && ranks * waiters <= self.membership.welcome.cores
+        now() >= self.threads.patience.crowded_until
+            && ranks * waiters <= self.membership.welcome.cores
     }
 
     /// One look, unless spinning has been paying and keeps no other thread from the lock.
@@ -231,8 +231,11 @@ impl<L: Layer> Guard<'_, L> {
         match endpoint.threads.patience.pause(spins, has_core, idle, now) {
             Pause::Spin => self.turn.give_way(&mut self.locked),
             Pause::Yield => {
-                MutexGuard::unlocked(&mut self.locked, std::thread::yield_now);
-                self.locked.endpoint.threads.patience.yielded(now..crate::now());
+                let back_at = self.turn.unlocked(&mut self.locked, || {
+                    std::thread::yield_now();
+                    crate::now()
+                });
+                self.locked.endpoint.threads.patience.yielded(now..back_at);
             }
             Pause::Sleep => {
                 wait.slept = true;
@@ -249,10 +252,11 @@ impl<L: Layer> Guard<'_, L> {
             threads.bells.as_ref().filter(|_| leading).map(|bells| bells.waiter.clone())
         else {
             threads.followers += 1;
-            if self.locked.endpoint.has_cores_for_waiters() {
-                self.turn.spin_and_wait(&mut self.locked);
-            } else {
+            if paths.shares_cores {
                 self.turn.wait(&mut self.locked);
+            } else {
+                let has_core = self.locked.endpoint.has_cores_for_waiters();
+                self.turn.spin_and_wait(&mut self.locked, has_core);
             }
             self.locked.endpoint.threads.followers -= 1;
             return;

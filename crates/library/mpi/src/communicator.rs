@@ -1,6 +1,5 @@
 //! Communicators, and the contexts that keep their messages apart.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
@@ -13,6 +12,7 @@ use crate::attribute::Attributes;
 use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Scope};
 use crate::info::Info;
+use crate::runtime::Library;
 use crate::topology::Topology;
 use crate::{Class, Group, Name, Result, buffered, collective};
 
@@ -357,34 +357,27 @@ pub fn get(handle: i32) -> Result<Arc<Communicator>> {
     }
 }
 
-/// The communicator that this thread last used, and the count of changes to handles by then.
-struct Recent {
-    handle: i32,
-    changes: u64,
-    communicator: Arc<Communicator>,
-}
-
+/// Counts the times that a handle was freed or got another communicator.
 static CHANGES: AtomicU64 = AtomicU64::new(0);
-thread_local!(static RECENT: Cell<Option<Recent>> = const { Cell::new(None) });
 
 fn forget_recent() {
     CHANGES.fetch_add(1, Ordering::Release);
-    let _ = RECENT.try_with(Cell::take);
 }
 
-/// As [`get`], for a call that a program makes in a tight loop. It spares four atomic operations,
-/// which are a third of a probe that finds nothing.
-#[inline]
-pub fn with<T>(handle: i32, call: impl FnOnce(&Arc<Communicator>) -> Result<T>) -> Result<T> {
-    let changes = CHANGES.load(Ordering::Acquire);
-    // A program's exit handlers run when its thread's variables are gone.
-    let recent = match RECENT.try_with(Cell::take) {
-        Ok(Some(recent)) if (recent.handle, recent.changes) == (handle, changes) => recent,
-        _ => Recent { handle, changes, communicator: get(handle)? },
-    };
-    let result = call(&recent.communicator);
-    let _ = RECENT.try_with(|cell| cell.set(Some(recent)));
-    result
+/// The communicator that was last used, with its handle and the count of changes by then. It spares
+/// [`get`]'s four atomic operations, which would be a third of a probe that finds nothing.
+#[derive(Default)]
+pub(crate) struct Recent(Option<((i32, u64), Arc<Communicator>)>);
+
+impl Recent {
+    #[inline(always)]
+    pub fn get(&mut self, handle: i32) -> Result<&Arc<Communicator>> {
+        let key = (handle, CHANGES.load(Ordering::Acquire));
+        if self.0.as_ref().is_none_or(|(known, _)| *known != key) {
+            self.0 = Some((key, get(handle)?));
+        }
+        Ok(&self.0.as_ref().expect("it has just been found").1)
+    }
 }
 
 /// Where errors on a handle go, if it is valid.
@@ -398,5 +391,6 @@ pub fn free(handle: i32) -> Result<()> {
     buffered::detach(handle)?;
     let released = COMMUNICATORS.release(handle).map(drop);
     forget_recent();
+    crate::runtime::lock().iter_mut().for_each(Library::release_recent);
     released
 }

@@ -173,7 +173,13 @@ fn await_receive(library: &mut Library, from: Peer, mut buffer: Buffer) -> Resul
 pub fn send(to: Peer, buffer: Buffer, mode: SendMode) -> Result<()> {
     let mut library = runtime::lock()?;
     let open = start_send(&mut library.engine(), to, buffer, mode)?;
-    open.map_or(Ok(()), |id| library.wait(id).into_result().map(drop))
+    match open {
+        Some(id) => library.wait(id).into_result().map(drop),
+        None => {
+            library.release_quietly();
+            Ok(())
+        }
+    }
 }
 
 #[inline]
@@ -211,38 +217,39 @@ pub fn persistent_receive(from: Peer, buffer: Buffer) -> Result<i32> {
     request::persistent(move |engine| post_receive(engine, from.renewed()?, buffer.clone()))
 }
 
-/// Looks for a message with `look`, once or until one is there.
+/// What a probe has found. One for any source may be waiting for a member that died, and must not hang.
 #[inline(always)]
-fn search<T>(
-    (communicator, pattern): (&Communicator, Pattern),
-    wait: bool,
-    mut look: impl FnMut(&mut Engine, Pattern, Wait) -> Result<Option<T>, Failure>,
-) -> Result<Option<T>> {
-    let mut attempt = |engine: &mut Engine| {
-        let dead = || communicator.dead_member().filter(|_| pattern.source.is_none());
-        let found = look(engine, pattern, if wait { Wait::Yes } else { Wait::No });
-        found.transpose().or_else(|| Some(Err(Failure::Unknown(dead()?))))
-    };
-    let mut library = runtime::lock()?;
-    if wait {
-        return Ok(Some(library.wait_until(attempt)?));
-    }
-    library.poll();
-    Ok(attempt(&mut library.engine()).transpose()?)
+fn or_death<T>(
+    found: Result<Option<T>, Failure>,
+    communicator: &Communicator,
+    pattern: Pattern,
+) -> Option<Result<T, Failure>> {
+    let dead = || communicator.dead_member().filter(|_| pattern.source.is_none());
+    found.transpose().or_else(|| Some(Err(Failure::Unknown(dead()?))))
 }
 
 #[inline]
 pub fn probe(handle: i32, rank: i32, tag: i32, wait: bool) -> Result<Option<Status>> {
-    communicator::with(handle, |communicator| {
-        check_source(communicator, rank, tag)?;
-        if rank == PROC_NULL {
-            return Ok(Some(Status::FROM_NOBODY));
-        }
-        search((communicator, pattern(communicator, rank, tag)?), wait, |engine, pattern, wait| {
-            let message = engine.endpoint.probe(pattern, wait)?;
-            Ok(message.map(|message| status_of(engine.endpoint, communicator, message)))
-        })
-    })
+    let mut library = runtime::lock()?;
+    if !wait {
+        library.poll();
+    }
+    let (communicator, mut engine) = library.engine_on(handle)?;
+    check_source(communicator, rank, tag)?;
+    if rank == PROC_NULL {
+        return Ok(Some(Status::FROM_NOBODY));
+    }
+    let pattern = pattern(communicator, rank, tag)?;
+    let look = |communicator: &Communicator, engine: &mut Engine, wait| {
+        let found = engine.endpoint.probe(pattern, wait);
+        let status = |message| status_of(engine.endpoint, communicator, message);
+        or_death(found.map(|message| message.map(status)), communicator, pattern)
+    };
+    if !wait {
+        return Ok(look(communicator, &mut engine, Wait::No).transpose()?);
+    }
+    let communicator = communicator.clone();
+    Ok(Some(library.wait_until(|engine| look(&communicator, engine, Wait::Yes))?))
 }
 
 pub const MESSAGE_NULL: i32 = 0x2c00_0000;
@@ -255,13 +262,22 @@ pub fn matched_probe(from: &Peer, wait: bool) -> Result<Option<(i32, Status)>> {
     if from.rank == PROC_NULL {
         return Ok(Some((MESSAGE_FROM_NOBODY, Status::FROM_NOBODY)));
     }
-    search((&from.communicator, from.pattern()?), wait, |engine, pattern, wait| {
-        let Some(claim) = engine.endpoint.claim(pattern, wait)? else { return Ok(None) };
-        let communicator = from.communicator.clone();
-        let status = status_of(engine.endpoint, &communicator, claim.envelope);
-        let work = Work::Receive { communicator, pattern, operation: history::post() };
-        Ok(Some((MESSAGES.insert((work, claim)), status)))
-    })
+    let pattern = from.pattern()?;
+    let look = |engine: &mut Engine, wait| {
+        let claim = or_death(engine.endpoint.claim(pattern, wait), &from.communicator, pattern)?;
+        Some(claim.map(|claim| {
+            let communicator = from.communicator.clone();
+            let status = status_of(engine.endpoint, &communicator, claim.envelope);
+            let work = Work::Receive { communicator, pattern, operation: history::post() };
+            (MESSAGES.insert((work, claim)), status)
+        }))
+    };
+    let mut library = runtime::lock()?;
+    if wait {
+        return Ok(Some(library.wait_until(|engine| look(engine, Wait::Yes))?));
+    }
+    library.poll();
+    Ok(look(&mut library.engine(), Wait::No).transpose()?)
 }
 
 pub fn post_matched_receive(

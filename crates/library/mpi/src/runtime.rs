@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use causeway_endpoint::{Guard, Layer, Locked, Pattern, Runtime};
@@ -14,12 +14,13 @@ use crate::communicator::Context;
 use crate::elastic::Membership;
 use crate::engine::{Endpoint, Engine, Payload, Requests};
 use crate::handle::locked;
-use crate::{Result, returned, task};
+use crate::{Communicator, Result, communicator, returned, task};
 
 /// All that the library's one lock protects, besides the endpoint.
 pub struct State {
     pub(crate) requests: Requests,
     pub(crate) membership: Membership,
+    recent: communicator::Recent,
 }
 
 impl State {
@@ -76,6 +77,19 @@ impl Library {
         )
     }
 
+    /// The communicator of a handle, found with no atomic operation if the last call named it too.
+    #[inline(always)]
+    pub(crate) fn engine_on(&mut self, handle: i32) -> Result<(&Arc<Communicator>, Engine<'_>)> {
+        let Locked { layer, endpoint } = &mut *self.0;
+        let engine = Engine { requests: &mut layer.requests, endpoint, background: false };
+        Ok((layer.recent.get(handle)?, engine))
+    }
+
+    /// A communicator that has lost its handle must not live on here, since it may tie ranks to a node.
+    pub(crate) fn release_recent(&mut self) {
+        self.0.layer.recent = Default::default();
+    }
+
     pub fn endpoint(&mut self) -> &mut Endpoint {
         &mut self.0.endpoint
     }
@@ -101,6 +115,7 @@ impl Library {
         &mut self,
         mut ready: impl FnMut(&mut Membership, &mut Engine) -> Option<T>,
     ) -> T {
+        self.release_recent();
         self.0.wait_until(|state, endpoint| {
             state.advance(endpoint, false);
             let mut engine = Engine { requests: &mut state.requests, endpoint, background: false };
@@ -130,7 +145,11 @@ pub fn start() -> Result<()> {
     if RUNTIME.get().is_none() {
         let runtime = Runtime::start(|endpoint| {
             start_history(endpoint);
-            State { requests: Requests::default(), membership: Membership::new(endpoint) }
+            State {
+                requests: Requests::default(),
+                membership: Membership::new(endpoint),
+                recent: Default::default(),
+            }
         });
         let runtime = runtime.map_err(|cause| error!(Other, "{cause}"))?;
         let member = runtime.lock().endpoint.member();
@@ -159,11 +178,18 @@ fn started() -> Result<&'static (&'static Runtime<State>, MemberId)> {
     RUNTIME.get().ok_or_else(|| error!(Other, "MPI_Init has not been called"))
 }
 
-#[inline]
+#[inline(always)]
 pub fn lock() -> Result<Library> {
     ensure!(!has_ended(), Other, "MPI has been finalised, or this process is a fork of a rank");
+    let runtime = started()?.0;
+    runtime.try_lock().map_or_else(|| await_lock(runtime), |guard| Ok(Library(guard)))
+}
+
+/// A thread inside a task holds the lock, so only this path needs to look at the thread's variables.
+#[cold]
+fn await_lock(runtime: &'static Runtime<State>) -> Result<Library> {
     ensure!(!task::is_running(), Other, "a reduction operation may not communicate");
-    Ok(Library(started()?.0.lock()))
+    Ok(Library(runtime.lock()))
 }
 
 /// This process's identity.

@@ -132,6 +132,12 @@ impl Port {
         self.outlets.flush(&mut self.control);
     }
 
+    /// Whether [`Port::receive`] would find nothing to do.
+    #[inline(always)]
+    pub fn is_idle(&self) -> bool {
+        self.inlets.is_idle(&self.control)
+    }
+
     /// Shows `look` the senders of the parcels that have come through the agent.
     #[inline]
     pub fn preview_senders(&self, mut look: impl FnMut(MemberId)) {

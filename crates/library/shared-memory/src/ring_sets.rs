@@ -92,6 +92,18 @@ impl Inlets {
         }
     }
 
+    /// Whether a rank's few rings are empty, and no writer has asked it to watch another.
+    #[inline(always)]
+    pub fn is_idle(&self, control: &ControlBlocks) -> bool {
+        let is_known = |(index, &known)| control.watched(self.slot, index).load(Acquire) == known;
+        let is_empty =
+            |&number: &usize| self.rings[number].as_ref().is_none_or(|it| it.reader.is_empty());
+        self.watched.len() <= WATCHED_FREELY
+            && control.slots_used() <= 64 * self.known.len()
+            && self.known.iter().enumerate().all(is_known)
+            && self.watched.iter().all(is_empty)
+    }
+
     /// Shows `look` the parcels that one ring is about to give.
     #[inline]
     pub fn preview(&self, number: usize, mut look: impl FnMut(Parcel<'_>)) {
