@@ -20,6 +20,10 @@ const GROUPS_MAX: usize = 32;
 /// The most communicators that are counted during one watch.
 const GROUPS_COUNTED_MAX: usize = 4096;
 
+/// With more peers, counting an event costs two cache misses. Events are then counted in batches, whose misses overlap.
+const CACHED_PEERS_MAX: usize = 48;
+const BATCH_EVENTS: usize = 48;
+
 /// Two readings can be compared only if they are at most this far apart.
 pub const READING_GAP_MAX: Duration = Duration::from_secs(30);
 
@@ -91,7 +95,7 @@ pub struct Profile {
 }
 
 /// The counters of one rank. `now` never goes back, also across a move.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Profiler {
     watched_until: Cell<Option<Duration>>,
     waited: Duration,
@@ -107,11 +111,29 @@ pub struct Profiler {
     /// How many sends it had posted when the latest of those turns began.
     send_turn: Option<u64>,
     peers: FxHashMap<MemberId, (Peer, Turns)>,
+    /// What `peers` and `meetings` still lack.
+    uncounted: Vec<Event>,
     groups: FxHashMap<u64, Group>,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Event {
+    peer: MemberId,
+    traffic: Traffic,
+    stamp: u64,
+    /// How many sends the rank had posted before it.
+    sends: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Traffic {
+    Sent { bytes: usize },
+    Collected,
+    Received,
+}
+
 /// How many sends the rank had posted when its latest turns with a peer began.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Turns {
     receive: Option<u64>,
     send: Option<u64>,
@@ -151,32 +173,69 @@ impl Profiler {
     }
 
     /// The rank posts a send. Resends do not count.
+    #[inline]
     pub fn sent(&mut self, to: MemberId, bytes: usize, now: impl FnOnce() -> Duration) {
-        let stamp = self.stamp(now).unwrap_or(0);
-        let (peer, _) = self.peers.entry(to).or_default();
-        peer.sent.add(stamp);
-        peer.bytes_sent += bytes as u64;
+        self.note(to, Traffic::Sent { bytes }, now);
         self.sends += 1;
     }
 
     /// The program learns that a send is complete: a blocking send returns, or a wait or test says so.
+    #[inline]
     pub fn send_collected(&mut self, to: MemberId, now: impl FnOnce() -> Duration) {
-        let stamp = self.stamp(now).unwrap_or(0);
-        let (peer, turns) = self.peers.entry(to).or_default();
-        peer.collected.add(stamp);
-        peer.send_turns += u64::from(turns.send.replace(self.sends) != Some(self.sends));
+        self.note(to, Traffic::Collected, now);
         self.send_turns += u64::from(self.send_turn.replace(self.sends) != Some(self.sends));
     }
 
     /// The program learns that a receive is complete. An earlier moment, such as the match, only makes
     /// the pair look more tightly coupled than it is.
+    #[inline]
     pub fn received(&mut self, from: MemberId, now: impl FnOnce() -> Duration) {
-        let stamp = self.stamp(now).unwrap_or(0);
-        let (peer, turns) = self.peers.entry(from).or_default();
-        peer.received.add(stamp);
-        let turn = u64::from(turns.receive.replace(self.sends) != Some(self.sends));
-        peer.receive_turns += turn;
-        self.meetings += turn;
+        self.note(from, Traffic::Received, now);
+    }
+
+    #[inline(always)]
+    fn note(&mut self, peer: MemberId, traffic: Traffic, now: impl FnOnce() -> Duration) {
+        let event = Event { peer, traffic, stamp: self.stamp(now).unwrap_or(0), sends: self.sends };
+        if self.uncounted.is_empty() && self.peers.len() <= CACHED_PEERS_MAX {
+            return self.count(event);
+        }
+        self.uncounted.push(event);
+        if self.uncounted.len() >= BATCH_EVENTS {
+            self.count_batch();
+        }
+    }
+
+    fn count_batch(&mut self) {
+        let mut events = std::mem::take(&mut self.uncounted);
+        // A loop this short has a dozen misses open at once.
+        for Event { peer, .. } in &events {
+            std::hint::black_box(
+                self.peers.get(peer).map(|(peer, turns)| (peer.sent.count, turns.send)),
+            );
+        }
+        events.drain(..).for_each(|event| self.count(event));
+        self.uncounted = events;
+    }
+
+    #[inline(always)]
+    fn count(&mut self, Event { peer, traffic, stamp, sends }: Event) {
+        let (peer, turns) = self.peers.entry(peer).or_default();
+        match traffic {
+            Traffic::Sent { bytes } => {
+                peer.sent.add(stamp);
+                peer.bytes_sent += bytes as u64;
+            }
+            Traffic::Collected => {
+                peer.collected.add(stamp);
+                peer.send_turns += u64::from(turns.send.replace(sends) != Some(sends));
+            }
+            Traffic::Received => {
+                peer.received.add(stamp);
+                let turn = u64::from(turns.receive.replace(sends) != Some(sends));
+                peer.receive_turns += turn;
+                self.meetings += turn;
+            }
+        }
     }
 
     /// The rank sends a one-sided request.
@@ -215,6 +274,7 @@ impl Profiler {
 
     /// Drops the counters of a member that has left.
     pub fn forget_peer(&mut self, member: MemberId) {
+        self.count_batch();
         self.peers.remove(&member);
     }
 
@@ -222,6 +282,11 @@ impl Profiler {
     /// `/proc/self/schedstat`, or zero if the kernel has none.
     pub fn profile(&self, now: Duration, processor: Duration, queued: Duration) -> Profile {
         self.watched_until.set(Some(now + READING_GAP_MAX));
+        if !self.uncounted.is_empty() {
+            let mut counted = self.clone();
+            counted.count_batch();
+            return counted.profile(now, processor, queued);
+        }
         let peers = self.peers.iter().map(|(&member, &(peer, _))| (member, peer));
         let groups = self.groups.iter().map(|(&key, &group)| (key, group));
         Profile {
@@ -274,4 +339,25 @@ fn busiest<K: Ord + Copy, V>(
     entries.truncate(count);
     entries.sort_unstable_by_key(|(key, _)| *key);
     entries
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reading_has_every_event_however_many_peers_there_are() {
+        let (mut profiler, zero) = (Profiler::default(), Duration::ZERO);
+        for round in 1..=3 {
+            for peer in (0..PEERS_MAX as u32).map(MemberId) {
+                profiler.sent(peer, 8, || zero);
+                profiler.received(peer, || zero);
+            }
+            let profile = profiler.profile(zero, zero, zero);
+            assert_eq!(profile.meetings, round * PEERS_MAX as u64);
+            for (_, peer) in profile.peers {
+                assert_eq!((peer.bytes_sent, peer.receive_turns), (8 * round, round));
+            }
+        }
+    }
 }
