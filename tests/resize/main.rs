@@ -1,8 +1,10 @@
 //! The resize commands and automatic placement, on a real lab.
 
 mod commands;
+mod forecasts;
 mod nodes;
 mod planning;
+mod ties;
 
 use causeway_harness::{Lab, Process};
 

@@ -72,8 +72,10 @@ fn run_says_when_blocking_sends_dominate() {
 #[test]
 fn run_says_when_a_rank_waits_for_its_files() {
     let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 200 --private-files .");
-    let job = lab.run(&format!("--on east:1 -n 1 {}", compile("tests/resize/programs/looking.c")));
+    let job = lab
+        .run(&format!("--name j --on east:1 -n 1 {}", compile("tests/resize/programs/looking.c")));
     job.wait_until("run gives its advice", || job.stderr().contains("look at files"));
+    job.wait_until("status names the cause", || lab.causeway("status j").stdout.contains("a file"));
     lab.write("stop", "");
     job.wait().succeeded().said("rank 0 spends");
 }

@@ -322,6 +322,12 @@ impl Workload {
         self
     }
 
+    /// The same program, if it never turned to its files.
+    pub fn without_files(mut self) -> Self {
+        self.work.iter_mut().for_each(|work| work.file_turns = 0.0);
+        self
+    }
+
     /// Whether the ranks were watched for several repeats of everything that they were seen to do.
     pub fn is_steady(&self) -> bool {
         self.events_min.is_some_and(|events| events >= 4) && !self.misses_a_phase()

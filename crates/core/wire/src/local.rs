@@ -58,6 +58,8 @@ pub enum ToAgent {
     Spawn(SpawnRequest),
     /// Asks for a [`ToRank::Key`] for itself and its peer. It may get no answer.
     Key(KeyRequest),
+    /// It waits until the ranks that it is tied to share its node. Sent again while that lasts.
+    Parted,
     /// Answers [`ToRank::Ask`], in the encoding of the crate that asked.
     Answer {
         question: Question,

@@ -53,6 +53,8 @@ pub enum ToConsole {
     InputWanted(CopyId, u64),
     /// The pid that a copy sees as its own.
     Pid(CopyId, u32),
+    /// Ranks that are tied to each other wait to be put on one node.
+    Parted,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -147,13 +147,18 @@ impl Conversation {
             Question::Calls => codec::encode(&endpoint.profiler.calls()),
             Question::Waits => {
                 let operations = endpoint.describe_waits(L::is_standing).join(", ");
-                let description = match (layer.waits(), operations) {
-                    (None, _) if !threads.is_waiting() => "nothing: it is computing".to_owned(),
+                let mut description = match (layer.waits(), operations) {
+                    (None, _) if !threads.is_waiting() => {
+                        crate::activity::outside_mpi(endpoint.paths.shares_cores).to_owned()
+                    }
                     (None, operations) if operations.is_empty() => "other ranks".to_owned(),
                     (None, operations) => operations,
                     (Some(call), operations) if operations.is_empty() => call,
                     (Some(call), operations) => format!("{call}: {operations}"),
                 };
+                if endpoint.paths.fenced.as_ref().is_some_and(Fenced::is_holding) {
+                    description += "; its messages wait until its node's writes to files are home";
+                }
                 codec::encode(&Wait { age: endpoint.profiler.wait_age(now()), description })
             }
         };

@@ -4,6 +4,7 @@
 //! computes, and alone talks to the agent. A new agent, after a restart or a move, is one case:
 //! say hello, attach to its segment, and probe for what was lost.
 
+mod activity;
 mod background;
 mod clock;
 mod connection;

@@ -138,6 +138,11 @@ impl<B: Buffer> Endpoint<B> {
         serial
     }
 
+    /// Asks that ranks which [must stay together](crate::keep_together) be put on one node. No answer comes.
+    pub fn ask_for_reunion(&self) {
+        self.membership.tell(&ToAgent::Parted);
+    }
+
     pub fn spawned(&mut self, serial: u32) -> Option<Result<WorldId, String>> {
         self.membership.answered.remove(&serial)
     }

@@ -86,7 +86,11 @@ impl Source for Original<'_> {
         // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
         let Some((target, moves)) = self.departure else { return Ok(answer) };
         let mut survey: Survey = codec::decode(&answer)?;
-        let is_parted = |member| !moves.contains(&(member, target));
+        let job = self.job.replica().await;
+        let is_parted = |member| {
+            let new_node = moves.iter().find(|it| it.0 == member).map(|it| it.1);
+            new_node.or_else(|| Some(job.seat(member)?.node)) != Some(target)
+        };
         survey.obstacles.extend(self.job.broken_tie(self.copy, &survey, is_parted).await);
         if survey.obstacles.is_empty() {
             survey.obstacles.extend(self.job.outwait_commands(self.copy).await);

@@ -127,7 +127,9 @@ impl Process {
                 self.spawns.push(request);
             }
             ToAgent::FenceWanted(_) => {}
-            ToAgent::Key(_) => unreachable!("it concerns the job, and no process"),
+            ToAgent::Key(_) | ToAgent::Parted => {
+                unreachable!("it concerns the job, and no process")
+            }
             ToAgent::Answer { question, answer } => {
                 for (_, waiter) in self.questions.extract_if(.., |(open, _)| *open == question) {
                     let _ = waiter.send(answer.clone());
@@ -274,6 +276,7 @@ impl LocalJob {
             }
             match message {
                 ToAgent::Key(request) => self.fetch_key(copy.member, request),
+                ToAgent::Parted => self.tell_console(crate::console::ToConsole::Parted),
                 ToAgent::Cores(_) => {
                     self.with_process(copy, |process| process.hear(message));
                     self.node.demand_changed.notify_one();

@@ -16,7 +16,8 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags,
 };
 
-use crate::{Communicator, Result, collective, runtime};
+use super::reunion;
+use crate::{Communicator, Result, collective};
 
 /// How a window was made, with MPICH's numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,29 +67,22 @@ impl Memory {
         if communicator.size() == 1 {
             return Memory::allocate(Flavour::Shared, own);
         }
-        // The socket comes first: it pins this rank to the node that it is about to name.
         let failure = |cause: io::Error| error!(RmaShared, "cannot share memory: {cause}");
-        let name = crate::dynamic::random();
-        let socket = UnixDatagram::bind_addr(&address_of(name)).map_err(failure);
-        let socket = collective::agree(communicator, socket)?;
-        let seat = runtime::lock()?
-            .endpoint()
-            .map()
-            .and_then(|map| map.seat(communicator.member()).copied());
-        let words = [own.size as u64, own.unit as u64, seat.map_or(0, |seat| seat.node.0.0), name];
-        let all = collective::allgather_words(communicator, words)?;
-        ensure!(
-            all.iter().all(|rank| rank[2] == all[0][2]),
-            RmaShared,
-            "the ranks are on several nodes, perhaps since a move; take the communicator from \
-             MPI_Comm_split_type"
-        );
+        let (socket, all) = loop {
+            // The socket comes first: it pins this rank to the node that it is about to name.
+            let name = crate::dynamic::random();
+            let socket = UnixDatagram::bind_addr(&address_of(name)).map_err(failure);
+            let socket = collective::agree(communicator, socket)?;
+            let words = [own.size as u64, own.unit as u64, reunion::own_node(communicator)?, name];
+            let all = collective::allgather_words(communicator, words)?;
+            if all.iter().all(|rank| rank[2] == all[0][2]) {
+                break (socket, all);
+            }
+            drop(socket);
+            reunion::await_one_node(communicator)?;
+        };
         // A program that has found its neighbours once goes on making windows with them.
-        let others = communicator.local.iter().filter(|&member| member != communicator.member());
-        causeway_endpoint::keep_together(
-            others.collect(),
-            Arc::<Communicator>::downgrade(communicator),
-        );
+        reunion::tie(communicator, communicator);
 
         let total = all.iter().fold(0u64, |total, rank| total.saturating_add(rank[0]));
         let names = all.iter().map(|rank| rank[3]);

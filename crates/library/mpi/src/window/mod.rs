@@ -8,6 +8,7 @@
 mod access;
 mod memory;
 mod request;
+mod reunion;
 mod synchronise;
 mod target;
 

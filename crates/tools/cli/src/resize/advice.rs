@@ -28,7 +28,7 @@ const INQUIRY_WAIT: Duration = Duration::from_secs(5);
 const NODES_MAX: usize = 16;
 const DOMINANT_SHARE: f64 = 0.6;
 
-/// No forecast counts waits for files, so a smaller share of those is worth a note.
+/// A forecast only guesses at waits for files, so a smaller share of those is worth a note.
 const FILES_SHARE: f64 = 0.3;
 
 /// The shares of one rank's time.

@@ -239,8 +239,9 @@ async fn grow(
             humantime::format_duration(ranks.burst)
         ));
     } else if gain < GAIN_MIN {
-        let cause = match ranks.obstacle(|_| true) {
-            Some(obstacle) if spread_gain >= GAIN_MIN => obstacle,
+        let cause = match (ranks.obstacle(|_| true), ranks.hindrance(&usable)) {
+            (_, Some(hindrance)) => hindrance.into(),
+            (Some(obstacle), _) if spread_gain >= GAIN_MIN => obstacle,
             _ if spread_gain >= GAIN_MIN => {
                 "the nodes lack memory or processor features that the ranks need".into()
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causeway_checkpoint::Survey;
-use causeway_placement::{BURST_USUAL, Cargo, Links, Node, Pool, Situation, Workload};
+use causeway_placement::{BURST_USUAL, Cargo, GAIN_MIN, Links, Node, Pool, Situation, Workload};
 use causeway_wire::inquiry::NodeQuestion;
 use causeway_wire::{Change, MemberId, NodeId};
 use futures::FutureExt;
@@ -95,6 +95,25 @@ impl<'a> Ranks<'a> {
         self.consider(|situation| {
             Some(situation.compare(workload, &buffered, &situation.plan(&buffered, usable)?).gain)
         })
+    }
+
+    /// What keeps the best plan on `usable` from being worth while, if it is the files or the nodes' condition.
+    pub fn hindrance(&self, usable: &[&Node]) -> Option<&'static str> {
+        let workload = self.workload.as_ref()?;
+        let would_pay = |pool: &Pool, workload: &Workload| {
+            self.consider(|situation| {
+                let situation = Situation { pool, ..*situation };
+                let moves = situation.plan(workload, usable);
+                moves.is_some_and(|moves| situation.forecast(workload, &moves).gain >= GAIN_MIN)
+            })
+        };
+        if would_pay(&self.pool, &workload.clone().without_files()) {
+            Some("its ranks would wait for their files, which stay at home")
+        } else if would_pay(&self.scene.pool, workload) {
+            Some("the offered nodes are slower than its own, or busy with other jobs")
+        } else {
+            None
+        }
     }
 
     /// The first of the chosen ranks that cannot move, and why.

@@ -1,15 +1,15 @@
-//! What a console does for its job unasked: it measures it, checks each `grow`, and takes it off nodes
-//! that drain themselves.
+//! What a console does for its job unasked: it measures it, checks each `grow`, reunites tied ranks,
+//! and takes it off nodes that drain themselves.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use super::meter;
-use crate::resize::{heed_warnings, review};
+use crate::resize::{heed_warnings, reunite_on_request, review};
 
 /// Time for the last reading of the links, even with a relay dead, and for logging it.
 const LAST_READING_WAIT: Duration = Duration::from_secs(1);
@@ -20,18 +20,21 @@ pub struct Attendant {
 
 impl Attendant {
     /// It has a thread of its own, so that planning holds up no output and no file.
-    pub fn start(client: &Client, job: &Arc<Job>) -> std::io::Result<Self> {
+    pub fn start(client: &Client, job: &Arc<Job>, parted: Arc<Notify>) -> std::io::Result<Self> {
         let (client, id, watch) = (client.clone(), job.id(), client.watch(job.clone()));
         let (done, has_measured) = oneshot::channel();
         let reviews = client.mesh().listen(review::SERVICE);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("attendant".into()).spawn(move || {
             let reviews = review::review_grows(&client, reviews, watch.clone());
+            let reunions = reunite_on_request(&client, id, &parted);
             let measure = async {
                 meter::measure(&client, watch).await;
                 drop(done);
             };
-            runtime.block_on(async { tokio::join!(measure, heed_warnings(&client, id), reviews) });
+            runtime.block_on(async {
+                tokio::join!(measure, heed_warnings(&client, id), reviews, reunions)
+            });
         })?;
         Ok(Self { has_measured })
     }

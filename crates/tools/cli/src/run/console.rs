@@ -14,7 +14,7 @@ use causeway_membership::Job;
 use causeway_membership_driver::Client;
 use causeway_mesh::{Mesh, Stream};
 use causeway_wire::NodeId;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use super::book::Book;
@@ -33,6 +33,8 @@ pub struct Console {
     pub book: Arc<Book>,
     feeder: Arc<Feeder>,
     pids: Arc<Pids>,
+    /// Ranks have asked to be put on one node.
+    pub parted: Arc<Notify>,
     nodes: watch::Sender<Nodes>,
 }
 
@@ -60,6 +62,7 @@ impl Console {
             book: tenure.book.clone(),
             feeder: tenure.feeder.clone(),
             pids: Pids::start(client),
+            parted: Arc::default(),
             nodes: watch::Sender::default(),
         });
         tokio::spawn(files.serve_blocks(mesh.clone()));
@@ -154,6 +157,7 @@ impl Console {
                         writer.send(&FromConsole::Taken(copy, next)).await?;
                     }
                     ToConsole::InputWanted(copy, _) | ToConsole::Pid(copy, _) if !self.book.hears(copy) => {}
+                    ToConsole::Parted => self.parted.notify_one(),
                     ToConsole::Pid(copy, pid) => self.pids.note(copy.member, pid),
                     ToConsole::InputWanted(copy, offset) => {
                         while feeding.try_join_next().is_some() {}

@@ -229,7 +229,7 @@ async fn run(
         None => create(client, spec, seats, options.name.is_none()).await?,
         Some(job) => job.clone(),
     };
-    let attendant = attendant::Attendant::start(client, &job)?;
+    let attendant = attendant::Attendant::start(client, &job, console.parted.clone())?;
     tokio::spawn(crate::resize::advice::watch(
         client.mesh().clone(),
         client.watch(job.clone()),

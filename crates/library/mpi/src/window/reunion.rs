@@ -1,0 +1,57 @@
+//! Brings the ranks of a shared window back to one node, if a move has parted them.
+//!
+//! A program may find its neighbours by host name, which a move leaves as it was. Nothing tells such a
+//! group from any other until it makes its first window.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Communicator, Result, collective, runtime};
+
+/// Time in which the ranks stand still for the move is not counted.
+const POLL: Duration = Duration::from_millis(100);
+const POLLS_A_REQUEST: u32 = 10;
+/// Two minutes cover another resize that is being staged, or a short cut.
+const POLLS_MAX: u32 = 1200;
+
+pub fn own_node(communicator: &Communicator) -> Result<u64> {
+    let mut runtime = runtime::lock()?;
+    let seat = runtime.endpoint().map().and_then(|map| map.seat(communicator.member()));
+    Ok(seat.map_or(0, |seat| seat.node.0.0))
+}
+
+/// Lets this rank move only with the communicator's others, for as long as `reason` lives.
+pub fn tie<T: Send + Sync + 'static>(communicator: &Communicator, reason: &Arc<T>) {
+    let others = communicator.local.iter().filter(|&member| member != communicator.member());
+    causeway_endpoint::keep_together(others.collect(), Arc::<T>::downgrade(reason));
+}
+
+/// Returns when all the ranks are on one node. It is collective.
+pub fn await_one_node(communicator: &Arc<Communicator>) -> Result<()> {
+    let host =
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(rustix::system::uname().nodename());
+    let hosts = collective::allgather_words(communicator, [host])?;
+    ensure!(
+        hosts.iter().all(|&other| other == [host]),
+        RmaShared,
+        "the ranks are on several nodes; take the communicator from MPI_Comm_split_type"
+    );
+    let waiting = Arc::new(());
+    tie(communicator, &waiting);
+    for poll in 0..POLLS_MAX {
+        let nodes = collective::allgather_words(communicator, [own_node(communicator)?])?;
+        if nodes.iter().all(|node| *node == nodes[0]) {
+            tie(communicator, communicator);
+            return Ok(());
+        }
+        if communicator.rank == 0 && poll % POLLS_A_REQUEST == 0 {
+            runtime::lock()?.endpoint().ask_for_reunion();
+        }
+        std::thread::sleep(POLL);
+    }
+    Err(error!(
+        RmaShared,
+        "a move has parted the ranks, and they could not be put on one node again"
+    ))
+}

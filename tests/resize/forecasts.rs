@@ -1,0 +1,52 @@
+//! What a forecast counts besides the job's own messages, and what follows when it was wrong.
+
+use causeway_harness::{Lab, Process, compile};
+
+use crate::{domains, nodes};
+
+const TWO_NODES: &str = "--domain home:1 --domain east:1 --cores-per-node 1 --rtt-ms 60";
+
+fn start(lab: &Lab, options: &str, habit: &str) -> Process {
+    let job =
+        lab.run(&format!("{options} {} {habit}", compile("tests/resize/programs/homesick.c")));
+    job.wait_for("step 40");
+    job
+}
+
+fn finish(lab: &Lab, job: &Process) {
+    lab.write("stop", "");
+    job.wait().succeeded();
+}
+
+#[test]
+fn a_job_that_grow_made_slower_goes_back_by_itself() {
+    // Home's one rank has a stranger on its core, so that the whole job gains by leaving.
+    let lab = Lab::up(TWO_NODES);
+    let stranger = start(&lab, "--name stranger -n 2", "none");
+    let job = start(&lab, "--name j -n 1", "slow");
+    lab.resize("grow j east").done();
+    assert_eq!(domains(&lab, "j"), "e");
+    job.wait_until("run takes the job back", || job.stderr().contains("takes the job back"));
+    assert!(job.stderr().contains("times as fast as before; the forecast was"));
+    assert_eq!(nodes(&lab, "j"), ["home-0"]);
+    finish(&lab, &job);
+    stranger.wait().succeeded();
+}
+
+#[test]
+fn grow_shuns_a_node_that_another_job_keeps_busy() {
+    let lab = Lab::up(TWO_NODES);
+    let stranger = start(&lab, "--name stranger --on east:6 -n 6", "none");
+    let job = start(&lab, "--name j -n 2", "none");
+    lab.resize("grow j east").refused().said("other jobs");
+    finish(&lab, &job);
+    stranger.wait().succeeded();
+}
+
+#[test]
+fn grow_foresees_waits_for_files() {
+    let lab = Lab::up(&TWO_NODES.replace("60", "400"));
+    let job = start(&lab, "--name j -n 2", "files");
+    lab.resize("grow j east").refused().said("wait for their files");
+    finish(&lab, &job);
+}

@@ -1,0 +1,32 @@
+/* Independent ranks that compute until "stop" exists. With "slow", each nearly stops while it is
+   away from home. With "files", each opens a file in every step. */
+#include <mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+static double processor_seconds(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+    return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+int main(int argc, char **argv) {
+    char node[MPI_MAX_PROCESSOR_NAME];
+    int length, stops = 0;
+    MPI_Init(&argc, &argv);
+    for (int step = 0; !stops; step++) {
+        for (double began = processor_seconds(); processor_seconds() < began + 0.01;) {}
+        MPI_Get_processor_name(node, &length);
+        int is_away = strncmp(node, "home", 4) != 0;
+        if (is_away && strcmp(argv[1], "slow") == 0) sleep(2);
+        if (strcmp(argv[1], "files") == 0) fclose(fopen("log", "a"));
+        MPI_Barrier(MPI_COMM_SELF);
+        printf("step %d\n", step);
+        fflush(stdout);
+        stops = step % 8 == 0 && access("stop", F_OK) == 0;
+    }
+    MPI_Finalize();
+    return 0;
+}
