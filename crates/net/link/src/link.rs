@@ -11,8 +11,12 @@ use crate::datagram::{
 };
 use crate::pacer::Pacer;
 use crate::receiver::Receiver;
-use crate::sender::{REORDERING, Sender};
+use crate::sender::Sender;
 
+/// Longer than a relay's turns are apart, so that a link in steady use sends no probes. Parity covers the
+/// tail meanwhile, and a repair takes a round trip anyway.
+const TAIL_PROBE_AFTER: Duration = Duration::from_millis(10);
+/// Reports come often enough to see a queue of 2.5 ms grow, and sooner while a gap waits for its repair.
 const STATUS_INTERVAL: Duration = Duration::from_millis(4);
 const GAP_STATUS_INTERVAL: Duration = Duration::from_millis(1);
 /// When both channels have data, bulk gets one datagram in this many, so that it never starves.
@@ -114,7 +118,7 @@ impl Link {
         }
         if let Some(datagram) = self.content(source, datagram_bytes, now) {
             // If nothing follows, a probe shows the other end that it has missed the last datagrams.
-            self.probe_at = now + REORDERING * 2;
+            self.probe_at = now + TAIL_PROBE_AFTER;
             return Some(datagram);
         }
         if self.next_probe().is_some_and(|at| now >= at) {

@@ -17,7 +17,7 @@ const BURST_GAP: Duration = Duration::from_micros(700);
 /// Part-filled pieces are at least this far apart, so that a busy link sends full ones.
 const PACKING_INTERVAL: Duration = Duration::from_micros(200);
 /// A piece counts as lost once a datagram sent this much later has arrived.
-pub const REORDERING: Duration = Duration::from_millis(1);
+const REORDERING: Duration = Duration::from_millis(1);
 /// The chance that a block needs a repair. Once a channel has had a backlog for a while, parity
 /// takes the place of data and there is a queue anyway, so more risk is worth taking.
 const RISK: f64 = 1e-5;
