@@ -12,11 +12,11 @@ use tokio::runtime::Runtime;
 const THREADS_MAX: usize = 8;
 
 /// A relay has several cores, and writes to its share of the members and to every far relay in each
-/// turn. A lane holds what a repair releases on a fast link,
-/// and all queues together keep the daemon under 256 MB.
+/// turn. That comes when the members' writes have arrived, and just before they next look at their sockets.
+/// A lane holds what a repair releases on a fast link, and all queues together keep the daemon under 256 MB.
 pub const POLICY: Policy = Policy {
-    write_interval: Duration::from_micros(200),
-    turn_interval_max: Duration::from_millis(8),
+    write_interval: Duration::from_micros(250),
+    turn_offset: Duration::from_millis(3),
     lane_bytes_max: 32 << 20,
     host_bytes_max: 96 << 20,
 };

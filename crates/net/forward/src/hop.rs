@@ -73,6 +73,11 @@ impl Hop {
         oldest.map_or(Duration::ZERO, |oldest| now.saturating_sub(oldest))
     }
 
+    #[inline]
+    pub(crate) fn is_prompt(&self) -> bool {
+        self.phase == Phase::Open && self.health == Health::Good && !self.liveness.is_slow()
+    }
+
     pub fn silence(&self, now: Duration) -> Duration {
         now.saturating_sub(self.heard_at)
     }

@@ -25,3 +25,4 @@ pub use outbox::CHUNK_BYTES;
 pub use packet::{DATAGRAM_BYTES_MAX, Header, Kind, PACKET_BYTES_MAX, Unpacker, are_segments};
 pub use policy::Policy;
 pub use relation::Relation;
+pub use turns::ROUND;

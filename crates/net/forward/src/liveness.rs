@@ -40,6 +40,7 @@ pub struct Liveness {
     round_trip_min: Duration,
     sample: Duration,
     long_answers: u32,
+    is_slow: bool,
     /// The other host was given packets to pass on before the unanswered ping, and since the last ping.
     has_transit_before: bool,
     has_transit_since: bool,
@@ -57,6 +58,7 @@ impl Liveness {
             round_trip_min: Duration::MAX,
             sample: Duration::ZERO,
             long_answers: 0,
+            is_slow: false,
             has_transit_before: false,
             has_transit_since: false,
         }
@@ -81,6 +83,7 @@ impl Liveness {
         self.sample = sample;
         self.round_trip = sample.min(self.round_trip * 3 / 2 + Duration::from_millis(1));
         self.round_trip_min = self.round_trip_min.min(sample);
+        self.judge_speed();
         let is_long = sample > (self.round_trip_min * LONG_FACTOR).max(LONG_MIN);
         self.long_answers = if is_long { self.long_answers + 1 } else { 0 };
         self.long_answers >= LONG_ANSWERS
@@ -94,6 +97,7 @@ impl Liveness {
         if self.asked_at.is_some() {
             self.waited += gap.min(TICK * 2);
             self.looked_at = now;
+            self.judge_speed();
         }
         gap > TICK * 2
     }
@@ -109,7 +113,7 @@ impl Liveness {
     pub fn outrun(&mut self) {
         let lateness = |time: Duration| time.saturating_sub(self.round_trip_min);
         let (last, next) = (lateness(self.sample), lateness(self.waited));
-        if next >= TICK && last + next >= SUSPECT_AFTER {
+        if last >= TICK && next >= TICK && last + next >= SUSPECT_AFTER {
             self.waited = self.waited.max(self.suspect_after());
         }
     }
@@ -125,9 +129,14 @@ impl Liveness {
     }
 
     /// Whether its last answer was, or its next is, late by half of what makes a hop suspect.
+    #[inline]
     pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    fn judge_speed(&mut self) {
         let latest = self.sample.max(self.looked_at - self.pinged_at);
-        latest.saturating_sub(self.round_trip_min) >= SUSPECT_AFTER / 2
+        self.is_slow = latest.saturating_sub(self.round_trip_min) >= SUSPECT_AFTER / 2;
     }
 
     /// Whether its ping has been out for half of what makes a hop suspect.

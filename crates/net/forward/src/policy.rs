@@ -11,8 +11,8 @@ const CONGESTED_DELAY: Duration = Duration::from_millis(40);
 pub struct Policy {
     /// The packet budget: the mean time between two writes of deferred datagrams, to any hops.
     pub write_interval: Duration,
-    /// A host with so many neighbours that its turns would be further apart passes its budget.
-    pub turn_interval_max: Duration,
+    /// How long after the nodes' turns the host takes its own, while they keep in step.
+    pub turn_offset: Duration,
     /// Past this a queue that cannot push back drops: one slow host must not hold up a hop that all
     /// others share. Its streams are marked from an eighth of it on.
     pub lane_bytes_max: usize,
@@ -22,11 +22,11 @@ pub struct Policy {
 }
 
 impl Policy {
-    /// For any host but a relay. A small write and its read take 25 to 60 µs, so 1,500 a second are
-    /// under a tenth of a core. The queues keep an agent under 50 MB.
+    /// For any host but a relay. A small write and its read take 25 to 60 µs, so 1,000 a second are
+    /// about a twentieth of a core. The queues keep an agent under 50 MB.
     pub const NODE: Policy = Policy {
-        write_interval: Duration::from_micros(650),
-        turn_interval_max: Duration::from_millis(12),
+        write_interval: Duration::from_millis(1),
+        turn_offset: Duration::ZERO,
         lane_bytes_max: 8 << 20,
         host_bytes_max: 24 << 20,
     };

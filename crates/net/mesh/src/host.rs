@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use causeway_forward::{Event, Forwarder, Hop, HopId, Policy, Relation};
+use causeway_forward::{Event, Forwarder, Hop, HopId, Policy, ROUND, Relation};
 use causeway_transport::handshake::{Greeting, Peer, Tls};
 use causeway_transport::thread;
 use causeway_wire::{HostId, Role};
@@ -47,8 +47,8 @@ pub struct Host {
     /// Where connections are taken, neighbours are dialled and turns are timed. An agent has a
     /// thread for that, so that its other work delays no neighbour's packets.
     pub forwarding: Handle,
-    /// For how long that thread is to sleep when it is next idle.
-    pub doze: Arc<Mutex<Option<Duration>>>,
+    /// Until when that thread is to sleep when it is next idle.
+    doze: Arc<Mutex<Option<Instant>>>,
     runtime: Handle,
     started: Instant,
     state: Mutex<State>,
@@ -61,6 +61,15 @@ struct State {
     ios: FxHashMap<HopId, Arc<HopIo>>,
     /// When the timer will next wake.
     armed_for: Duration,
+    /// The host dozes. A turn waits until all that came meanwhile has been read, and can leave in it.
+    holds_turn: bool,
+}
+
+/// The last moment at which the wall clock stood at a whole round. Linux slews both clocks alike, so a
+/// clock that counts from then stays in step with other hosts'.
+fn start_of_round() -> Instant {
+    let into_round = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() % ROUND.as_micros();
+    Instant::now() - Duration::from_micros(into_round as u64)
 }
 
 impl Host {
@@ -71,18 +80,23 @@ impl Host {
         cluster: &Cluster,
     ) -> std::io::Result<Arc<Host>> {
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
-        let doze: Arc<Mutex<Option<Duration>>> = Arc::default();
+        let doze: Arc<Mutex<Option<Instant>>> = Arc::default();
         let asked = doze.clone();
         let when_idle = move || {
-            let time = asked.lock().take();
-            time.into_iter().for_each(std::thread::sleep);
+            let Some(until) = asked.lock().take() else { return };
+            std::thread::sleep(until.saturating_duration_since(Instant::now()));
         };
         let forwarding = match id.role() {
             Role::Agent => thread::start_with("forward", stop.clone(), &tasks, when_idle)?,
             _ => Handle::current(),
         };
         let forwarder = Forwarder::new(id, policy);
-        let state = State { forwarder, ios: FxHashMap::default(), armed_for: Duration::MAX };
+        let state = State {
+            forwarder,
+            ios: FxHashMap::default(),
+            armed_for: Duration::MAX,
+            holds_turn: false,
+        };
         let host = Arc::new_cyclic(|this| Host {
             id,
             greeting,
@@ -104,7 +118,7 @@ impl Host {
             forwarding,
             doze,
             runtime: Handle::current(),
-            started: Instant::now(),
+            started: start_of_round(),
             state: Mutex::new(state),
             timer: Notify::new(),
             this: this.clone(),
@@ -143,7 +157,9 @@ impl Host {
     }
 
     fn dispatch(&self, mut state: MutexGuard<State>, now: Duration) {
-        state.forwarder.advance(now);
+        if !state.holds_turn {
+            state.forwarder.advance(now);
+        }
         let (mut writable, mut dials) = (SmallVec::<[_; 16]>::new(), Vec::new());
         let mut has_room = false;
         while let Some(event) = state.forwarder.poll_event() {
@@ -187,6 +203,24 @@ impl Host {
             let host = self.this.upgrade().expect("a host that is in use exists");
             self.spawn_on(&self.forwarding, dial::dial_direct(host, io));
         }
+    }
+
+    /// See [`Mesh::doze`](crate::Mesh::doze).
+    pub async fn doze(&self) -> bool {
+        let until = {
+            let mut state = self.state.lock();
+            let until = state.forwarder.doze(self.now());
+            state.holds_turn = until.is_some();
+            until
+        };
+        let Some(until) = until else { return false };
+        *self.doze.lock() = Some(self.instant(until));
+        // The runtime rounds this up to its next millisecond, which comes during the doze. It then
+        // runs the tasks whose sockets are ready before this one.
+        tokio::time::sleep(Duration::from_micros(1)).await;
+        *self.doze.lock() = None;
+        self.state.lock().holds_turn = false;
+        true
     }
 
     async fn keep_time(self: Arc<Self>) {

@@ -247,14 +247,7 @@ impl Mesh {
     /// For a task of the forwarding thread: once that is idle, it sleeps for some milliseconds whatever
     /// arrives. Returns `false` at once where that would not pay. See [`Forwarder::doze`].
     pub async fn doze(&self) -> bool {
-        let time = self.host.inspect(|forwarder| forwarder.doze(self.host.now()));
-        if time.is_some() {
-            *self.host.doze.lock() = time;
-            // The runtime rounds this up to its next millisecond, which comes during the doze.
-            tokio::time::sleep(Duration::from_micros(1)).await;
-            *self.host.doze.lock() = None;
-        }
-        time.is_some()
+        self.host.doze().await
     }
 
     /// Returns when a path that was [`Full`] may have room, also if that came before this call.

@@ -10,7 +10,6 @@ use crate::hop::{HopId, Phase};
 use crate::liveness::Health;
 use crate::outbox::Receipt;
 use crate::packet::{Header, Kind, Signal, payload_bytes};
-use crate::policy::Policy;
 use crate::relation::Relation;
 
 /// What a host queues of its own on one lane of a hop that has no credit.
@@ -19,11 +18,8 @@ const OWN_QUEUE_BYTES_MAX: usize = 1 << 20;
 /// adding its own well before those have to wait long.
 const OWN_DEFERRED_BYTES_MAX: usize = 128 << 10;
 
-/// Turns that are closer than this come from so few neighbours that their wake-ups are few too.
-const BUSY_TURNS_APART: Duration = Duration::from_millis(3);
-/// The shortest doze is a timer's step. The longest is the most that it may add to a packet that is awaited.
-const DOZE_MIN: Duration = Duration::from_millis(1);
-const DOZE_MAX: Duration = Duration::from_millis(5);
+/// A write to a link brings parity, reports and two more threads' wake-ups, and costs as much as three others.
+const WIDE_WRITES: u32 = 3;
 /// Bulk data flows if a packet of it has passed within this time. A socket's buffer would not last a doze.
 pub(super) const BULK_GAP: Duration = Duration::from_millis(10);
 
@@ -33,7 +29,9 @@ impl Forwarder {
     #[inline]
     pub fn send(&mut self, mut header: Header, parts: &[&[u8]], now: Duration) -> Result<(), Full> {
         let grid = self.grids.get(&header.port).filter(|_| header.kind == Kind::Deferred);
-        let next = match grid.and_then(|grid| grid.middles(header.destination)) {
+        let next = match grid
+            .and_then(|grid| grid.middles(header.destination, self.turns.next_step(now)))
+        {
             Some(middles) => self.route_by(middles, &mut header, now),
             None => self.route(&mut header, payload_bytes(parts), now),
         };
@@ -99,18 +97,23 @@ impl Forwarder {
             .or_else(|| self.routes.next(self.own, &self.hops, header))
     }
 
-    /// The hop to the first middle node that answers promptly, or else at all; or else to the destination, or a relay.
+    /// The hop to a middle node that answers promptly, or else at all; or else to the destination, or a relay.
     fn route_by(
         &mut self,
-        middles: [HostId; 2],
+        (middles, is_second_sooner): ([HostId; 2], bool),
         header: &mut Header,
         now: Duration,
     ) -> Option<HopId> {
+        // Datagrams that alternate between two ways stay in order only while both are prompt.
+        let prompt = |middle| self.hops.to(middle).filter(|hop| hop.is_prompt()).map(|hop| hop.id);
+        if let [Some(first), Some(second)] = middles.map(prompt) {
+            return Some(if is_second_sooner { second } else { first });
+        }
         let mut slow = None;
         for middle in middles {
             let Some(id) = self.neighbour(middle, header, 0, now) else { continue };
             let hop = &self.hops[id];
-            if hop.health == Health::Good && !hop.liveness.is_slow() {
+            if hop.is_prompt() {
                 return Some(id);
             }
             slow = slow.or((hop.health == Health::Good).then_some(id));
@@ -144,7 +147,7 @@ impl Forwarder {
         let is_patient = match header.kind {
             // Neighbours in a grid begin at the same moment. The one that waits finds itself dialled.
             Kind::Deferred => self.own > peer,
-            _ => self.grids.get(&header.port).is_some_and(|grid| grid.middles(peer).is_some()),
+            _ => self.grids.get(&header.port).is_some_and(|grid| grid.is_two_legs_from(peer)),
         };
         if may_relay && !dial.is_earned(bytes, is_patient, now) || !dial.is_allowed(now) {
             return None;
@@ -194,34 +197,29 @@ impl Forwarder {
             outbox.is_released = true;
             self.events.push_back(Event::Writable(id, lane));
         } else if !std::mem::replace(&mut hop.is_enlisted, true) {
-            self.turns.enlist(id);
+            let cadence = self.grids.values().find_map(|grid| grid.cadence(hop.peer));
+            self.turns.enlist(id, cadence, now);
         }
     }
 
     pub(super) fn take_turn(&mut self, now: Duration) {
-        let mut writes = 0;
-        for id in self.turns.take(now) {
-            let Some(hop) = self.hops.get_mut(id) else { continue };
+        self.turns.take(&self.policy, now, |id| {
+            let Some(hop) = self.hops.get_mut(id) else { return 0 };
             hop.is_enlisted = false;
             let outbox = &mut hop.outboxes[Lane::Small as usize];
-            if outbox.bytes() > 0 && !std::mem::replace(&mut outbox.is_released, true) {
-                self.events.push_back(Event::Writable(id, Lane::Small));
-                writes += 1;
+            if outbox.bytes() == 0 || std::mem::replace(&mut outbox.is_released, true) {
+                return 0;
             }
-        }
-        let Policy { write_interval, turn_interval_max, .. } = self.policy;
-        self.turns.pay((write_interval * writes).min(turn_interval_max), now);
+            self.events.push_back(Event::Writable(id, Lane::Small));
+            if hop.relation == Relation::Wide { WIDE_WRITES } else { 1 }
+        });
     }
 
-    /// How long the host may leave its sockets alone, if that pays: while its packet budget holds its
+    /// Until when the host may leave its sockets alone, if that pays: while its packet budget holds its
     /// turns apart, and no bulk data flows. Like a network card's interrupt moderation, this lets many
     /// packets share one wake-up, which costs more than all else that they need.
     pub fn doze(&self, now: Duration) -> Option<Duration> {
-        let turn = self.turns.next_if_busy(BUSY_TURNS_APART, now)?;
-        let left = turn.saturating_sub(now);
-        // Equal parts, so that the last ends with the turn.
-        let parts = left.div_duration_f64(DOZE_MAX).ceil().max(1.0);
-        (now >= self.bulk_until).then(|| left.div_f64(parts).max(DOZE_MIN))
+        self.turns.next_if_busy(now).filter(|_| now >= self.bulk_until)
     }
 
     /// The next chunk of a lane that is to be written.

@@ -98,15 +98,17 @@ impl Forwarder {
         if hop.liveness.look(now) {
             self.starved_until = now + OVERLOAD_MEMORY;
         }
+        let has_faster_way = has_rivals && !is_overloaded;
+        if has_faster_way && hop.relation != Relation::Direct && now >= self.starved_until {
+            hop.liveness.outrun();
+        }
         // On one TCP connection, bytes keep coming only while acknowledgements go back. So a host that
         // is heard is only slow, which matters if there is a faster way.
-        if hop.silence(now) < if is_overloaded { OVERLOAD_SILENCE } else { TICK * 2 } {
-            if !has_rivals || is_overloaded {
-                hop.liveness.excuse();
-            } else if hop.relation != Relation::Direct && now >= self.starved_until {
-                hop.liveness.outrun();
-            }
-            hop.liveness.heard();
+        let silence_max = if is_overloaded { OVERLOAD_SILENCE } else { TICK * 2 };
+        match (hop.silence(now) < silence_max, has_faster_way) {
+            (true, true) => hop.liveness.heard(),
+            (true, false) => hop.liveness.excuse(),
+            (false, _) => {}
         }
         let waited = hop.liveness.waited();
         anyhow::ensure!(waited < hop.relation.close_after(), "it did not answer for {waited:.1?}");
