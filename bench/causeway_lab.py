@@ -76,6 +76,16 @@ class Job:
         sleep_until(start + seconds)
         return steps_per_second(self.steps, start, self.next_line("step ")[0] + 1e-3)
 
+    def ends_within(self, seconds: float) -> bool:
+        """Stops the job if it does not."""
+        try:
+            self._process.wait(seconds)
+        except subprocess.TimeoutExpired:
+            self._process.terminate()
+            self._process.wait()
+            return False
+        return True
+
     def finish(self) -> str:
         """Waits for success, and gives the line in which the program says that its checks passed."""
         if self._process.wait(PATIENCE_SECONDS) != 0:
