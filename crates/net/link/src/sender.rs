@@ -65,10 +65,15 @@ pub struct Sender {
     pieces: VecDeque<Piece>,
     first: u64,
     block: Vec<Bytes>,
+    /// When its last piece left, when it closes unless more come, and when it closes anyway.
+    sent_at: Duration,
     block_due_at: Duration,
     block_old_at: Duration,
     /// The block followed a rest, or has a full piece: it is not part of a steady trickle.
     is_burst: bool,
+    /// All of the block has come at one moment, as a relay's turn does. Until the next begins, it
+    /// speaks of the last.
+    is_one_write: bool,
     closed: Option<Closed>,
     repairs: VecDeque<u64>,
     pub repaired: u64,
@@ -95,9 +100,11 @@ impl Sender {
             pieces: VecDeque::new(),
             first: 0,
             block: Vec::new(),
+            sent_at: Duration::ZERO,
             block_due_at: Duration::ZERO,
             block_old_at: Duration::ZERO,
             is_burst: false,
+            is_one_write: false,
             closed: None,
             repairs: VecDeque::new(),
             repaired: 0,
@@ -224,17 +231,28 @@ impl Sender {
                 self.pack(piece_bytes, out, now);
                 let datagram = out.split().freeze();
                 let shard = datagram.slice(HEADER_BYTES..);
-                if self.block.is_empty() {
+                let is_first = self.block.is_empty();
+                let has_rested = now > self.block_due_at + BLOCK_AGE_MAX;
+                // After a rest and a lone write, another is likely. Its parity then shares its wake-ups.
+                let is_lone = self.is_one_write
+                    && if is_first { has_rested } else { self.block_due_at == now };
+                self.is_one_write = is_first || self.is_one_write && self.sent_at == now;
+                self.sent_at = now;
+                if is_first {
                     let age_max = match (self.is_backlogged(now), channel) {
                         (false, _) => BLOCK_AGE_MAX,
                         (true, Channel::Urgent) => 2 * BLOCK_AGE_MAX,
                         (true, Channel::Bulk) => BULK_BLOCK_AGE_MAX,
                     };
-                    self.is_burst = now > self.block_due_at + BLOCK_AGE_MAX;
+                    self.is_burst = has_rested;
                     self.block_old_at = now + age_max;
                 }
                 self.is_burst |= shard.len() == LENGTH_BYTES + piece_bytes;
-                let quiet_at = if self.is_burst { now + BURST_GAP } else { Duration::MAX };
+                let quiet_at = match (is_lone, self.is_burst) {
+                    (true, _) => now,
+                    (false, true) => now + BURST_GAP,
+                    (false, false) => Duration::MAX,
+                };
                 self.block_due_at = self.block_old_at.min(quiet_at);
                 self.block.push(shard.clone());
                 self.pieces.push_back(Piece { shard, helped_at: None });
