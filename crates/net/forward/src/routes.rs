@@ -71,7 +71,7 @@ impl Routes {
     }
 
     /// Relays pair off by their place in the cluster file, where both domains have as many.
-    fn partner(&self, own: HostId, domain: DomainId) -> Option<HostId> {
+    pub fn partner(&self, own: HostId, domain: DomainId) -> Option<HostId> {
         let (here, there) = (self.relays.get(&own.domain())?, self.relays.get(&domain)?);
         let place = here.iter().position(|relay| *relay == own)?;
         (here.len() == there.len()).then(|| there[place])

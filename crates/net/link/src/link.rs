@@ -96,6 +96,12 @@ impl Link {
         }
     }
 
+    /// Starts at a lower rate, for a link that shares its path with one that is used first.
+    pub fn start_as_spare(&mut self) {
+        assert_eq!(self.serial, 0, "the link has already started");
+        self.congestion.start_as_spare();
+    }
+
     /// The bulk lane has just given bytes for which a round trip more would matter.
     pub fn hurry_bulk(&mut self, now: Duration) {
         self.senders[Channel::Bulk as usize].transfer_from = now;

@@ -153,6 +153,11 @@ impl Forwarder {
         self.routes.own_relay(self.own)
     }
 
+    /// Whether this relay's streams use the link to `peer` only when that to its partner is full.
+    pub fn is_spare_link(&self, peer: HostId) -> bool {
+        self.routes.partner(self.own, peer.domain()).is_some_and(|partner| partner != peer)
+    }
+
     pub fn reach(&self) -> &Reach {
         &self.reach
     }

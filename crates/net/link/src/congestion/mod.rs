@@ -97,6 +97,10 @@ impl Congestion {
         }
     }
 
+    pub fn start_as_spare(&mut self) {
+        self.rate = RATE_FIRST_OF_SPARE;
+    }
+
     pub fn rate(&self, now: Duration) -> f64 {
         if now < self.drain.1 { self.rate * self.drain.0 } else { self.rate }
     }

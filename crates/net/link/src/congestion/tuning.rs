@@ -7,6 +7,9 @@ use std::time::Duration;
 
 /// 400 Mbit/s. A model's first halos then need no slow start, and a slower path says so within a round.
 pub const RATE_FIRST: f64 = 50e6;
+/// The first rate of a link that takes only what spills over from another. The six of three relays then add a
+/// quarter to what their path meets at first, where they would triple it.
+pub const RATE_FIRST_OF_SPARE: f64 = RATE_FIRST / 8.0;
 /// 2 Mbit/s, which still gives a report every few milliseconds to learn from.
 pub const RATE_MIN: f64 = 250e3;
 /// A link that sends less only stands by.

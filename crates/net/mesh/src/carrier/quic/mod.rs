@@ -172,6 +172,9 @@ async fn forward(
     outlets: &[Arc<Outlet>; 2],
 ) -> anyhow::Result<Infallible> {
     let mut link = Link::new(connection.round_trip(), host.now());
+    if host.inspect(|forwarder| forwarder.is_spare_link(hop.to)) {
+        link.start_as_spare();
+    }
     let mut timer = Timer::new()?;
     loop {
         let mut busy = false;
