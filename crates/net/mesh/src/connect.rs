@@ -151,12 +151,7 @@ pub fn forget_earlier_start(host: &Host, peer: &Peer) {
 
 pub async fn run(host: Arc<Host>, hop: Arc<HopIo>, connection: Connection) {
     tune(&connection, hop.relation);
-    let error = tokio::select! {
-        biased;
-        () = hop.stop.cancelled() => anyhow!("it was replaced or refused"),
-        error = watch(&host, &hop) => error,
-        error = carrier::carry(&host, &hop, connection) => error,
-    };
+    let error = carrier::carry(&host, &hop, connection).await;
     hop.carriers.quic.note_end(&host, &hop);
     host.remove(&hop);
     tracing::info!("the connection to {} ended: {error:#}", host.describe(hop.to));

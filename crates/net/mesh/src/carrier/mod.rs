@@ -8,15 +8,21 @@ pub mod quic;
 pub mod stripes;
 mod tcp;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
+use anyhow::anyhow;
 use causeway_forward::Relation;
+use causeway_transport::handshake::Connection;
 use causeway_wire::Lane;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use self::order::Bearer;
+use crate::connect::watch;
 use crate::hop_io::HopIo;
 use crate::host::Host;
-use causeway_transport::handshake::Connection;
 
 /// The state of the carriers that a wide-area hop has beside its first connection.
 #[derive(Default)]
@@ -25,14 +31,24 @@ pub struct Extras {
     pub quic: quic::Quic,
 }
 
-/// Carries the hop until it fails.
+/// Carries and watches the hop until it fails or is stopped. Only the part that is woken gets polled,
+/// since on a node with cold caches the others would cost as much as it does.
 pub async fn carry(host: &Arc<Host>, hop: &Arc<HopIo>, connection: Connection) -> anyhow::Error {
+    fn part<'a>(
+        work: impl Future<Output = anyhow::Result<Infallible>> + Send + 'a,
+    ) -> BoxFuture<'a, anyhow::Error> {
+        work.map(|Err(error)| error).boxed()
+    }
     let (reader, writer) = tokio::io::split(connection);
-    let Err(error) = tokio::select! {
-        result = tcp::read(host, hop, reader) => result,
-        result = tcp::write(host, hop, writer, &hop.ready, &Lane::ALL, Bearer::First) => result,
-        result = stripes::open(host, hop), if hop.relation == Relation::Wide && hop.dialled => result,
-        result = quic::carry(host, hop), if hop.relation == Relation::Wide && !host.tcp_only => result,
-    };
-    error
+    let mut parts = FuturesUnordered::from_iter([
+        hop.stop.cancelled().map(|()| anyhow!("it was replaced or refused")).boxed(),
+        watch(host, hop).boxed(),
+        part(tcp::read(host, hop, reader)),
+        part(tcp::write(host, hop, writer, &hop.ready, &Lane::ALL, Bearer::First)),
+    ]);
+    if hop.relation == Relation::Wide {
+        parts.extend(hop.dialled.then(|| part(stripes::open(host, hop))));
+        parts.extend((!host.tcp_only).then(|| part(quic::carry(host, hop))));
+    }
+    parts.next().await.expect("a hop has parts")
 }
