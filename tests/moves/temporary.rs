@@ -47,6 +47,13 @@ fn a_static_commands_file_follows_and_goes_back() {
 }
 
 #[test]
+fn links_attributes_pipes_and_inode_numbers_follow() {
+    let world = World::start("home-0", 1, "kinds");
+    ["0:east-0", "0:east-1", "0:home-0"].into_iter().for_each(|moves| world.move_and_look(moves));
+    world.finish();
+}
+
+#[test]
 fn staged_files_follow_before_they_are_opened() {
     let script = "cd $TMPDIR; mkdir -p inputs/empty; echo 1 > inputs/used; echo 2 > inputs/edited";
     let world = World::start_after("home-0", 1, "obeys", script);

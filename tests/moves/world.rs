@@ -81,6 +81,14 @@ fn host_name_and_pid_stay_the_same_and_unique() {
 }
 
 #[test]
+fn the_kernels_settings_stay_and_a_semaphore_holds_its_rank() {
+    let world = World::start("home-0", 1, "settings");
+    world.refuses("0:east", "System V semaphore set");
+    ["0:east", "0:home"].into_iter().for_each(|moves| world.move_and_look(moves));
+    world.finish();
+}
+
+#[test]
 fn temporary_files_follow_their_rank() {
     let world = World::start("home-0", 2, "temporary");
     for place in ["east-0", "home-0", "home-1", "east-0", "east-1", "home-0"] {
@@ -125,6 +133,17 @@ fn a_lost_nodes_later_temporary_folder_and_link_can_be_made_again() {
     world.job.wait_for("runs again");
     world.finish();
     assert!(world.temporary.path().join("link-1").is_dir());
+}
+
+#[test]
+fn a_mapping_that_is_made_writable_after_a_snapshot_goes_back() {
+    let world = World::start("home-0,home-1", 2, "unprotects");
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    world.lab.kill("home-0");
+    world.job.wait_for("runs again");
+    world.finish();
+    assert!(world.lab.read("table").starts_with('\u{1}'));
 }
 
 #[test]

@@ -55,6 +55,12 @@ fn sanitizers_run_and_keep_the_users_options() {
 }
 
 #[test]
+fn a_job_runs_under_valgrind_and_it_finds_no_fault() {
+    let (lab, program) = (lab(), build("plain", &[]));
+    runs_as_one_job(&lab, &format!("valgrind --quiet --error-exitcode=9 {program}"));
+}
+
+#[test]
 fn a_wrapper_may_reset_the_loaders_variables() {
     let (lab, program) = (lab(), build("plain", &[]));
     let reset = "export LD_PRELOAD=libm.so.6 LD_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu";

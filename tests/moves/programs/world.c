@@ -3,8 +3,14 @@
 #include "check.h"
 #include <fcntl.h>
 #include <signal.h>
+#include <sched.h>
 #include <sys/mman.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/sem.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 static int rank, size, looks;
 static char text[4096];
@@ -128,6 +134,52 @@ static void probes(void) {
     put(in_temporary(name), "a", ".");
 }
 
+/* In $TMPDIR itself: two names of one file, an attribute, a named pipe, and a folder with its mode and time. */
+static void kinds(void) {
+    static struct stat first;
+    struct stat one, two;
+    if (!looks) {
+        CHECK(chdir(getenv("TMPDIR")) == 0 && mkfifo("pipe", 0600) == 0 && mkdir("folder", 0700) == 0);
+        put("folder/one", "w", "");
+        CHECK(link("folder/one", "two") == 0 && setxattr("two", "user.step", "7", 1, 0) == 0 && stat("two", &first) == 0);
+        CHECK(chmod("folder", 0555) == 0 && utimensat(AT_FDCWD, "folder", (struct timespec[]){{5}, {5}}, 0) == 0);
+    }
+    put("two", "a", ".");
+    CHECK(stat("folder/one", &one) == 0 && one.st_size == looks + 1 && one.st_nlink == 2);
+    CHECK(one.st_ino == first.st_ino && one.st_dev == first.st_dev);
+    CHECK(getxattr("folder/one", "user.step", text, 1) == 1 && text[0] == '7');
+    CHECK(stat("pipe", &two) == 0 && S_ISFIFO(two.st_mode));
+    CHECK(stat("folder", &two) == 0 && (two.st_mode & 0777) == 0555 && two.st_mtime == 5);
+}
+
+/* What the program has told its kernel. Its semaphore lasts until the second look. */
+static void settings(void) {
+    static int semaphore;
+    const int batch = 3;
+    int adopts;
+    if (!looks) {
+        CHECK(setpriority(PRIO_PROCESS, 0, 19) == 0 && sched_setscheduler(0, batch, &(struct sched_param){0}) == 0);
+        CHECK(prctl(PR_SET_TIMERSLACK, 1234) == 0 && prctl(PR_SET_CHILD_SUBREAPER, 1) == 0);
+        CHECK(personality(ADDR_NO_RANDOMIZE) >= 0 && (semaphore = semget(IPC_PRIVATE, 1, 0600)) >= 0);
+    }
+    if (looks == 1) CHECK(semctl(semaphore, 0, IPC_RMID) == 0);
+    CHECK(getpriority(PRIO_PROCESS, 0) == 19 && sched_getscheduler(0) == batch && prctl(PR_GET_TIMERSLACK) == 1234);
+    CHECK(prctl(PR_GET_CHILD_SUBREAPER, &adopts) == 0 && adopts && personality(0xffffffff) == ADDR_NO_RANDOMIZE);
+}
+
+/* The last rank maps a file for reading, and adds to its first byte at its second look. */
+static void unprotects(void) {
+    static volatile char *table;
+    if (rank < size - 1) return;
+    if (!looks) {
+        int file = open("table", O_RDWR);
+        CHECK((table = mmap(NULL, 4096, PROT_READ, MAP_SHARED, file, 0)) != MAP_FAILED && close(file) == 0);
+    }
+    if (looks != 1) return;
+    CHECK(mprotect((void *)table, 4096, PROT_READ | PROT_WRITE) == 0 && table[0]++ == 0);
+    CHECK(mprotect((void *)table, 4096, PROT_READ) == 0);
+}
+
 /* Rank 0 rewrites a temporary file, and the others read it. */
 static void common(void) {
     char path[4096], words[] = {'a' + looks, 0};
@@ -180,6 +232,9 @@ int main(int count, char **arguments) {
         PART(unseen);
         PART(obeys);
         PART(probes);
+        PART(kinds);
+        PART(settings);
+        PART(unprotects);
         PART(common);
         PART(mapped);
         PART(windows);

@@ -63,6 +63,7 @@ pub fn map<'a>(
         }
         mapping.check()?;
         let mut descriptor = -1;
+        let writable;
         if mapping.has_file() {
             let path = &mut [0; PAGE][..mapping.path_length];
             stream.read(path)?;
@@ -80,6 +81,14 @@ pub fn map<'a>(
                 return Err(failure!("its mapped file {} has just been replaced", Lossy(path)));
             }
             descriptor = file.0;
+            if mapping.advice & Mapping::MAY_WRITE_FILE != 0 {
+                // No copy will do.
+                let own = File::open(PathText::from_bytes(path).as_c_str(), File::READ_WRITE).ok();
+                writable = own.filter(|own| has_inode(own, mapping.inode)).ok_or_else(|| {
+                    failure!("it may write its mapped file {}, which the target does not share", Lossy(path))
+                })?;
+                descriptor = writable.0;
+            }
             if mapping.span.range().contains(&executable) {
                 // SAFETY: the call takes no pointer.
                 kept = unsafe { syscall!(linux::DUP, descriptor) }.map_or(-1, |copy| copy as i32);

@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use rustix::fs::Mode;
 
 use crate::procfs;
+use crate::scheduling::ProcessSettings;
 use crate::shared::sys::{Attempt, Errno, File, each_line, syscall};
 use crate::shared::text::{Failure, PathText, failure, number, words};
 
@@ -39,6 +40,7 @@ pub struct Attributes {
     auxiliary_vector: [u8; 512],
     /// A process must ask its kernel before it uses AMX.
     may_use_tiles: bool,
+    settings: ProcessSettings,
 }
 
 impl Attributes {
@@ -68,6 +70,7 @@ impl Attributes {
             umask: Mode::from_raw_mode(procfs::status("Umask:", 8).unwrap_or(0o22) as u32),
             limits: std::array::from_fn(limit),
             bounds,
+            settings: ProcessSettings::current(),
             auxiliary_vector,
         })
     }
@@ -97,6 +100,7 @@ impl Attributes {
                 .or_cannot("use AMX on the target")?;
         }
         rustix::process::umask(self.umask);
+        self.settings.restore();
 
         // Without this the kernel's break is the restorer's, and the heap cannot grow.
         self.set_bounds(-1)

@@ -74,6 +74,7 @@ struct Carried {
     temporary: TemporaryFiles,
     timers: Timers,
     actions: Actions,
+    raw_clock_lead: i64,
     spent: [(Account, Spent); 2],
 }
 
@@ -90,7 +91,7 @@ impl Carried {
             rustix::process::chdir(path.as_c_str()).or_cannot(format_args!("enter {path}"))?;
         }
         self.descriptors.restore(handoff.opened, is_rollback)?;
-        self.identities.restore()
+        self.identities.restore(&self.temporary)
     }
 }
 
@@ -114,10 +115,11 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let carried = Carried {
         attributes: Attributes::save()?,
         descriptors,
-        identities: Identities::save(stream.as_raw_fd())?,
+        identities: Identities::save(stream.as_raw_fd(), &temporary)?,
         temporary,
         timers: Timers::save()?,
         actions: Actions::save(),
+        raw_clock_lead: clock::raw_lead(),
         spent: [Account::Process, Account::Children].map(|account| (account, account.total())),
     };
     let header = Header {
@@ -193,6 +195,7 @@ fn is_accepted(stream: &OwnedFd) -> bool {
 fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     MOVED.store(true, Ordering::Relaxed);
     clock::step(handoff.clock_step_nanoseconds);
+    clock::keep_raw_lead(carried.raw_clock_lead);
     // SAFETY: every thread has left the restorer's code and stack.
     let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };
     let stream: RawFd = carried

@@ -18,7 +18,8 @@ use rustix::fs::{CWD, FileType, Mode, OFlags, getxattr};
 use crate::birth::{self, Inode};
 use crate::list::List;
 use crate::procfs;
-use crate::shared::text::{Failure, Text};
+use crate::shared::text::{Failure, PathText, Text};
+use crate::temporary::TemporaryFiles;
 
 /// Names the job's directories, as `PATH` does. Files there keep their numbers even if none is open.
 pub const DIRECTORIES_VARIABLE: &str = "CAUSEWAY_DIRECTORIES";
@@ -224,12 +225,14 @@ fn identify_directory(path: &CStr) -> Option<(Inode, FileType)> {
 /// What the old copy would have shown for each file that the new one can find again.
 pub(crate) struct Identities {
     known: List<(Way, Inode)>,
+    /// For each of [`TemporaryFiles::identities`].
+    temporary: List<Inode>,
     /// As in [`Rules`], by home's numbers alone.
     renumbered: List<(Inode, Inode)>,
 }
 
 impl Identities {
-    pub fn save(stream: RawFd) -> Result<Self, Failure> {
+    pub fn save(stream: RawFd, files: &TemporaryFiles) -> Result<Self, Failure> {
         let directories = DIRECTORIES.get().into_iter().flatten().map(|path| Way::Directory(path));
         let numbers = procfs::descriptors()?;
         let descriptors = numbers.iter().copied().filter(|&number| number != stream);
@@ -240,6 +243,10 @@ impl Identities {
             if let Some((real, kind)) = way.identify() {
                 known.push((way, translation.show(real, kind.is_file())))?;
             }
+        }
+        let mut temporary = List::new();
+        for (_, real, kind) in files.identities() {
+            temporary.push(translation.show(real, kind.is_file()))?;
         }
         let no_rules = Rules::new();
         let rules = translation.rules().unwrap_or(&no_rules);
@@ -256,11 +263,11 @@ impl Identities {
             }
         }
         renumbered.sort_unstable();
-        Ok(Self { known, renumbered })
+        Ok(Self { known, temporary, renumbered })
     }
 
     /// Call this in a new copy, once its directory and descriptors are in place.
-    pub fn restore(&self) -> Result<(), Failure> {
+    pub fn restore(&self, files: &TemporaryFiles) -> Result<(), Failure> {
         let mut rules = Rules::new();
         let mut found = List::new();
         for &(way, shown) in self.known.iter() {
@@ -275,6 +282,12 @@ impl Identities {
                     shown: shown.0,
                     inode_difference,
                 })?;
+            }
+        }
+        for ((path, _, kind), &shown) in files.identities().zip(self.temporary.iter()) {
+            if let Ok(copy) = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str())
+            {
+                found.push(((copy.st_dev, copy.st_ino), kind.is_file(), shown))?;
             }
         }
         let mut renumbered = List::new();

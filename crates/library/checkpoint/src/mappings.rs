@@ -55,6 +55,7 @@ pub fn each_with_advice(
         let bit = |flag: &[u8]| match Mapping::ADVICE.iter().find(|(name, _)| *name == flag) {
             Some((_, advice)) => 1 << advice,
             None if flag == b"lo" => Mapping::LOCKED,
+            None if flag == b"sh" => Mapping::MAY_WRITE_FILE,
             None => 0,
         };
         visit(&Region { advice: words(flags).map(bit).sum(), ..Region::parse(heading.bytes())? })

@@ -93,6 +93,7 @@ pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey 
 
 /// Looks for the obstacles that are neither descriptors nor mappings. It needs no heap.
 pub(crate) fn check_process() -> Result<(), Failure> {
+    crate::system_v::check()?;
     let any = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     if rustix::process::waitid(WaitId::All, any).is_ok() {
         let first = |id| procfs::field(format_args!("/proc/self/task/{id}/children"), "", 10);

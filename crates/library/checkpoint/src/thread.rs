@@ -4,6 +4,7 @@ use std::ffi::c_char;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
 
 use crate::context;
+use crate::scheduling::ThreadSettings;
 use crate::shared::image::Handoff;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::Failure;
@@ -54,6 +55,7 @@ pub struct Thread {
     robust_list: [usize; 2],
     name: [c_char; 16],
     signal_stack: libc::stack_t,
+    settings: ThreadSettings,
 }
 
 impl Thread {
@@ -69,6 +71,7 @@ impl Thread {
             robust_list: [0; 2],
             name: [0; 16],
             signal_stack: libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: 0, ss_size: 0 },
+            settings: ThreadSettings::current(),
         };
         let [head, length] = &mut thread.robust_list;
         // SAFETY: each call writes to a field of the type that it expects.
@@ -132,6 +135,7 @@ impl Thread {
     /// Tells the new kernel the rest. The thread itself calls this.
     pub fn settle(&self, rseq: Option<Rseq>) {
         self.new_id.store(rustix::thread::gettid().as_raw_nonzero().get(), Ordering::Release);
+        self.settings.restore();
         let mut signal_stack = self.signal_stack;
         signal_stack.ss_flags &= !libc::SS_ONSTACK;
         // SAFETY: these are the values that the old kernel held, for the same memory.

@@ -1,4 +1,4 @@
-//! CPU-time clocks that go on after a move.
+//! CPU-time clocks, and the raw monotonic one, that go on after a move.
 
 use std::ffi::c_int;
 
@@ -28,12 +28,18 @@ fn account(clock: clockid_t) -> Option<Account> {
 unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_int {
     // SAFETY: these are the caller's arguments.
     let read = || unsafe { next::clock_gettime()(clock, time) };
-    let Some(account) = account(clock) else { return read() };
-    let (result, missing) = account.with_missing(read);
+    let (result, missing) = match account(clock) {
+        Some(account) => {
+            let (result, missing) = account.with_missing(read);
+            (result, missing.clock_nanoseconds())
+        }
+        None if clock == libc::CLOCK_MONOTONIC_RAW => causeway_checkpoint::with_raw_offset(read),
+        None => return read(),
+    };
     if result == 0 {
         // SAFETY: the call has just written there.
         let time = unsafe { &mut *time };
-        let sum = time.tv_sec * NANOSECONDS + time.tv_nsec + missing.clock_nanoseconds();
+        let sum = time.tv_sec * NANOSECONDS + time.tv_nsec + missing;
         (time.tv_sec, time.tv_nsec) = (sum / NANOSECONDS, sum % NANOSECONDS);
     }
     result

@@ -13,6 +13,7 @@ mod mapping;
 mod next;
 mod restarts;
 mod signal_stacks;
+mod system_v;
 mod temporary;
 
 #[used]

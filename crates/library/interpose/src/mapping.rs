@@ -1,9 +1,28 @@
-//! `mmap`, for a file that another node has made longer.
+//! `mmap`, for a file that another node has made longer, and `mprotect`, for one that a rollback may have to undo.
 //!
 //! The kernel sends `SIGBUS` for a page past the size that it last heard from a mount, and does not ask first.
 
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Whether the process has ever shared a mapping of a file that it could write. Few do.
+static MAPS_WRITABLE_FILES: AtomicBool = AtomicBool::new(false);
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mprotect(address: *mut c_void, length: usize, access: c_int) -> c_int {
+    // SAFETY: these are the caller's arguments, and `errno` is the thread's own.
+    unsafe {
+        if access & libc::PROT_WRITE == 0 || !MAPS_WRITABLE_FILES.load(Ordering::Relaxed) {
+            return libc::syscall(libc::SYS_mprotect, address, length, access) as c_int;
+        }
+        let Err(error) = causeway_watch::protect_watched(address as usize, length, access) else {
+            return 0;
+        };
+        *libc::__errno_location() = error.raw_os_error();
+        -1
+    }
+}
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mmap(
@@ -23,6 +42,13 @@ unsafe extern "C" fn mmap(
                 [descriptor as usize, status.as_mut_ptr() as usize, 0, 0, 0],
             )
         };
+    }
+    let is_shared_file = flags & (libc::MAP_ANONYMOUS | libc::MAP_SHARED) == libc::MAP_SHARED;
+    // SAFETY: the call takes no pointer.
+    let may_write =
+        || unsafe { libc::fcntl(descriptor, libc::F_GETFL) } & libc::O_ACCMODE == libc::O_RDWR;
+    if is_shared_file && may_write() {
+        MAPS_WRITABLE_FILES.store(true, Ordering::Relaxed);
     }
     let words = [access, flags, descriptor].map(i64::from);
     // SAFETY: these are the caller's arguments. A failure gives -1, which is `MAP_FAILED`.

@@ -59,8 +59,8 @@ wrap! {
     [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { {}; opened_stream }
     [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { {}; opened_stream }
     [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
-    [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
-    [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
+    [mkdir mkfifo] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
+    [mkdirat mkfifoat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
     [truncate truncate64] (path: Path, size: off_t) -> c_int { named(AT_FDCWD, path); ignore }
     [link symlink] (old: Path, new: Path) -> c_int { named(AT_FDCWD, new); ignore }
     [symlinkat] (old: Path, at: c_int, new: Path) -> c_int { named(at, new); ignore }

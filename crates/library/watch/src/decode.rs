@@ -1,5 +1,8 @@
 //! Turns a system call's number and arguments into its effects on files.
 
+use std::ffi::OsStr;
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 use rustix::fs::{FileType, OFlags};
@@ -97,6 +100,7 @@ impl Decoder {
             libc::SYS_mmap => {
                 map(thread, fourth, fifth, Edit::Map { offset: sixth, length: second })
             }
+            libc::SYS_mprotect => protect(thread, first..first.saturating_add(second)),
             libc::SYS_ioctl => {
                 edit(thread.descriptor(first), Edit::Write { offset: 0, length: u64::MAX })
             }
@@ -202,13 +206,30 @@ fn edit(path: PathBuf, edit: Edit) -> Calls {
     Ok(vec![Call::Edit(Found::at(path)?, edit)])
 }
 
-/// A mapping that is made only for reading counts if its descriptor could write: `mprotect` is not shown.
+/// A mapping that is made only for reading counts if its descriptor could write: a static program's `mprotect` is not shown.
 fn map(thread: Thread, flags: u64, descriptor: u64, mapping: Edit) -> Calls {
     let is_anonymous = flags as i32 & libc::MAP_ANONYMOUS != 0;
     if is_anonymous || !thread.opening(descriptor)?.flags.contains(OFlags::RDWR) {
         return Ok(Vec::new());
     }
     edit(thread.descriptor(descriptor), mapping)
+}
+
+/// Making a shared mapping writable is as good as mapping it anew.
+fn protect(thread: Thread, addresses: Range<u64>) -> Calls {
+    let maps = std::fs::read(format!("/proc/{}/maps", thread.0)).map_err(Unread::of_thread)?;
+    let effect = |line: &[u8]| {
+        let (head, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
+        let words: Vec<_> = str::from_utf8(head).ok()?.split(['-', ' ']).collect();
+        let number = |word: &str| u64::from_str_radix(word, 16).ok();
+        let (start, end) = (number(words.first()?)?, number(words.get(1)?)?);
+        // The access has dashes too, and is the only word that ends in this letter.
+        let offset = number(words.get(words.iter().position(|word| word.ends_with('s'))? + 1)?)?;
+        (start < addresses.end && addresses.start < end).then_some(())?;
+        let file = Found::at(OsStr::from_bytes(path).into()).ok()?;
+        Some(Call::Edit(file, Edit::Map { offset, length: end - start }))
+    };
+    Ok(maps.split(|&byte| byte == b'\n').filter_map(effect).collect())
 }
 
 fn open(path: PathBuf, flags: u64) -> Calls {

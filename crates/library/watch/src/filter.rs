@@ -9,7 +9,7 @@ use libc::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::unwatched::{PASS, PASSING};
+use crate::unwatched::{PASS, PASSING, SHOW};
 
 /// The calls to show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +142,8 @@ fn program(watched: Watched) -> Vec<sock_filter> {
         program.extend(each(&BY_DESCRIPTOR, show));
         program.extend(each(&WITHHELD, answer(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)));
         program.extend(by_flag(libc::SYS_mmap, 3, libc::MAP_SHARED, [show, allow]));
+        program.extend([unless(BPF_JEQ, libc::SYS_mprotect as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
+        program.extend([unless(BPF_JEQ, SHOW, 1), show, allow]);
         let by_request = each(&CLONES.map(|request| request as c_long), show);
         program.extend([
             unless(BPF_JEQ, libc::SYS_ioctl as u32, 1 + by_request.len() as u8),

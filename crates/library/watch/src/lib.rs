@@ -27,4 +27,4 @@ pub use listener::Observer;
 pub use naming::{Intent, Naming};
 pub use permit::{PERMIT_LIFETIME, Permit};
 pub use shield::{is_shielded, shield_from_signals};
-pub use unwatched::{lstat_unwatched, read_link_unwatched, unwatched};
+pub use unwatched::{lstat_unwatched, protect_watched, read_link_unwatched, unwatched};

@@ -1,4 +1,5 @@
-//! Calls that the filter lets pass: the library's own looks at files, and those that a [`Permit`](crate::Permit) covers.
+//! Calls that carry a mark for the filter. It lets the library's own looks at files pass, and those that a
+//! [`Permit`](crate::Permit) covers.
 
 use std::ffi::{CStr, c_long};
 
@@ -7,6 +8,9 @@ use rustix::io::Errno;
 
 /// The filter lets the [`PASSING`] calls through if this is in the register for a sixth argument, which they ignore.
 pub const PASS: u32 = 0x6357_a71c;
+
+/// The filter shows `mprotect` only with this in the same register, since allocators call it all the time.
+pub const SHOW: u32 = 0x6357_5407;
 
 pub const PASSING: [c_long; 4] =
     [libc::SYS_newfstatat, libc::SYS_fstat, libc::SYS_statx, libc::SYS_readlinkat];
@@ -17,15 +21,31 @@ pub const PASSING: [c_long; 4] =
 /// The arguments must be valid for the call.
 #[allow(unsafe_code)]
 pub unsafe fn unwatched(number: c_long, arguments: [usize; 5]) -> Result<usize, Errno> {
+    // SAFETY: the caller vouches for the arguments.
+    unsafe { marked::<PASS>(number, arguments) }
+}
+
+/// `mprotect`, for a process whose mappings of files it may make writable.
+///
+/// # Safety
+/// As for `mprotect`.
+#[allow(unsafe_code)]
+pub unsafe fn protect_watched(address: usize, length: usize, access: i32) -> Result<usize, Errno> {
+    // SAFETY: the caller vouches for the arguments.
+    unsafe { marked::<SHOW>(libc::SYS_mprotect, [address, length, access as usize, 0, 0]) }
+}
+
+#[allow(unsafe_code)]
+unsafe fn marked<const MARK: u32>(number: c_long, arguments: [usize; 5]) -> Result<usize, Errno> {
     let result: i64;
     // SAFETY: the caller vouches for the arguments. The register is cleared, since the program's next call
     // might otherwise still have it.
     unsafe {
         std::arch::asm!(
-            "mov r9d, {pass}",
+            "mov r9d, {mark}",
             "syscall",
             "xor r9d, r9d",
-            pass = const PASS,
+            mark = const MARK,
             inlateout("rax") number => result,
             in("rdi") arguments[0],
             in("rsi") arguments[1],

@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{Deed, Entry, LEDGER_NAME, Site};
@@ -148,8 +148,7 @@ impl Census {
             for entry in entries {
                 let path = directory.join(entry.file_name());
                 let Ok(status) = entry.metadata() else { continue };
-                let is_carriable = status.is_dir() || status.is_file() || status.is_symlink();
-                if is_carriable && directories.root_of(&path) == Some(root) {
+                if directories.root_of(&path) == Some(root) {
                     let name = Name::new(site, path.clone(), &status, writers.of(&path), is_jobs);
                     if status.is_dir() && name.counted.is_users {
                         unopened.push_back((self.names.len(), is_jobs || !name.writers.is_empty()));
@@ -221,7 +220,11 @@ impl Name {
         };
         // A private file may be a key, such as a Kerberos ticket.
         let is_private = status.is_file() && status.mode() & 0o044 == 0;
-        let is_offered = is_jobs && is_users && writers.is_empty() && !is_private;
+        let is_offered = is_jobs
+            && !status.file_type().is_socket()
+            && is_users
+            && writers.is_empty()
+            && !is_private;
         let (name, parent) = (PathHash::of(&path), PathHash::of(path.parent().unwrap_or(&path)));
         Self {
             path,

@@ -40,6 +40,12 @@ pub enum Kind {
     Origin,
 }
 
+impl Kind {
+    pub fn is_directory(self) -> bool {
+        matches!(self, Self::Directory | Self::UncountedDirectory)
+    }
+}
+
 const KINDS: [Kind; 5] =
     [Kind::File, Kind::NeighboursFile, Kind::Directory, Kind::UncountedDirectory, Kind::Origin];
 

@@ -184,8 +184,12 @@ impl Guard {
         let origins = here.iter().filter(|it| it.kind == Kind::Origin).map(|it| it.site);
         let origins: Vec<_> = origins.collect();
         let native = here.iter().filter(|it| origins.contains(&it.site)).map(|it| it.name);
-        let own = [Entry::Version, Entry::Removed, Entry::HeldOutput, Entry::HeldInput];
-        let own = own.into_iter().flat_map(paths);
+        // A directory that came as an input has brought none of its names.
+        let directories = elsewhere.iter().filter(|it| it.kind.is_directory()).map(|it| it.name);
+        let directories: HashSet<_> = directories.collect();
+        let held = paths(Entry::HeldInput).filter(|hash| !directories.contains(hash));
+        let own = [Entry::Version, Entry::Removed, Entry::HeldOutput];
+        let own = own.into_iter().flat_map(paths).chain(held);
         self.left_behind = LeftBehind::new(elsewhere.into_iter(), own.chain(native).collect());
         Ok(())
     }

@@ -66,7 +66,7 @@ impl LeftBehind {
                 continue;
             };
             is_uncounted = counted.kind == Kind::UncountedDirectory;
-            let is_directory = is_uncounted || counted.kind == Kind::Directory;
+            let is_directory = counted.kind.is_directory();
             let mode = counted.version as u32 & 0o777;
             if is_directory && counted.is_users && DirBuilder::new().mode(mode).create(step).is_ok()
             {

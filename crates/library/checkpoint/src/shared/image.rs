@@ -204,7 +204,7 @@ pub struct Mapping {
     pub span: Span,
     pub protection: usize,
     pub kind: usize,
-    /// A bit for each `madvise` advice that holds for it, by number, and [`Mapping::LOCKED`].
+    /// A bit for each `madvise` advice that holds for it, by number, and the two above those.
     pub advice: u64,
     pub offset: usize,
     pub fingerprint: Fingerprint,
@@ -235,6 +235,8 @@ impl Mapping {
         (b"wf", 18),
     ];
     pub const LOCKED: u64 = 1 << 63;
+    /// It is shared, and was made from a descriptor that could write, so `mprotect` can make it writable.
+    pub const MAY_WRITE_FILE: u64 = 1 << 62;
 
     pub fn has_file(&self) -> bool {
         self.kind >= Self::PRIVATE_FILE

@@ -88,6 +88,7 @@ pub struct File(pub i32);
 impl File {
     pub const READ_ONLY: u32 = 0;
     pub const WRITE_ONLY: u32 = 1;
+    pub const READ_WRITE: u32 = 2;
 
     pub fn open(path: &CStr, access: u32) -> Result<File, Errno> {
         const CLOSE_ON_EXEC: u32 = 0o2_000_000;

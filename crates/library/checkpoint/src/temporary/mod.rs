@@ -5,6 +5,7 @@
 //! every such call, and writes the [`journal`]. An image holds the files that were written, and small inputs.
 //! `causeway-temporary` has the keeper's and the agent's parts.
 
+mod attributes;
 mod journal;
 mod ledger;
 mod placing;

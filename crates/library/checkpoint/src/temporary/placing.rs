@@ -1,12 +1,15 @@
 //! Puts one temporary file on a target, without harming any that belongs to another process.
 
+use std::ffi::CStr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
-use rustix::fs::{self, AtFlags, FlockOperation, Mode, OFlags, Stat, Timespec, Timestamps};
+use rustix::fs::{
+    self, AtFlags, FileType, FlockOperation, Mode, OFlags, Stat, Timespec, Timestamps,
+};
 
 use super::saved::kind;
-use super::split;
+use super::{attributes, split};
 use crate::descriptors::write_all;
 use crate::shared::sys::{Errno, File, PAGE};
 use crate::shared::text::{PathText, Text};
@@ -60,36 +63,73 @@ pub fn holds_just(path: &[u8], content: &[u8]) -> bool {
     fs::lstat(path.as_c_str()).is_ok_and(is_as_long) && holds(&path, content)
 }
 
+/// A file as its source had it.
+pub struct Original<'a> {
+    pub status: &'a Stat,
+    pub content: &'a [u8],
+    pub attributes: &'a [u8],
+    /// Another name of it, which is in place already.
+    pub same_as: Option<&'a [u8]>,
+}
+
 /// `may_replace` is asked about any other version that has the name.
 pub fn place(
     path: &[u8],
-    status: &Stat,
-    content: &[u8],
+    original: &Original,
     may_replace: impl Fn(&Stamp) -> bool,
 ) -> Result<(), Errno> {
-    let (parent, path) = (split(path).0, PathText::from_bytes(path));
-    let _lock = make_and_lock(parent);
-    let mode = Mode::from_raw_mode(status.st_mode) - (Mode::SUID | Mode::SGID);
+    let (parent, path, status) = (split(path).0, PathText::from_bytes(path), original.status);
+    let (same_as, _lock) = (original.same_as.map(PathText::from_bytes), make_and_lock(parent));
+    let mut mode = Mode::from_raw_mode(status.st_mode) - (Mode::SUID | Mode::SGID);
+    mode |= if kind(status).is_dir() { Mode::RWXU } else { Mode::empty() };
     if let Ok(found) = fs::lstat(path.as_c_str()) {
         let stamp = Stamp::of(&found);
-        let is_alike = stamp.bytes() == Stamp::of(status).bytes();
-        if is_alike && (!kind(status).is_file() || holds(&path, content)) {
-            if found.st_mode != status.st_mode && kind(status).is_file() && may_replace(&stamp) {
-                fs::chmod(path.as_c_str(), mode)?;
-            }
-            return Ok(());
+        let is_linked =
+            |other: PathText| fs::lstat(other.as_c_str()).is_ok_and(|it| it.st_ino == found.st_ino);
+        let is_alike = stamp.bytes() == Stamp::of(status).bytes() && same_as.is_none_or(is_linked);
+        if is_alike && (!kind(status).is_file() || holds(&path, original.content)) {
+            let is_outdated =
+                found.st_mode & 0o777 != mode.bits() & 0o777 || !original.attributes.is_empty();
+            let is_own = found.st_uid == rustix::process::geteuid().as_raw() && may_replace(&stamp);
+            return if is_outdated && is_own { describe(&path, original, mode) } else { Ok(()) };
         } else if !may_replace(&stamp) {
             return Err(Errno(libc::EEXIST));
         }
         fs::unlink(path.as_c_str()).or_else(|_| fs::rmdir(path.as_c_str()))?;
     }
-    if kind(status).is_dir() {
-        return Ok(fs::mkdir(path.as_c_str(), mode | Mode::RWXU)?);
-    } else if kind(status).is_symlink() {
-        fs::symlink(PathText::from_bytes(content).as_c_str(), path.as_c_str())?;
-    } else {
-        write_file(&path, mode, content)?;
+    match (kind(status), same_as) {
+        (_, Some(other)) => return Ok(fs::link(other.as_c_str(), path.as_c_str())?),
+        (FileType::Directory, _) => fs::mkdir(path.as_c_str(), mode)?,
+        (FileType::Fifo, _) => fs::mknodat(fs::CWD, path.as_c_str(), FileType::Fifo, mode, 0)?,
+        (FileType::Symlink, _) => {
+            fs::symlink(PathText::from_bytes(original.content).as_c_str(), path.as_c_str())?
+        }
+        _ => write_file(&path, original.content)?,
     }
+    describe(&path, original, mode)
+}
+
+/// Gives a file all but its content. The target may not know its group.
+fn describe(path: &PathText, original: &Original, mode: Mode) -> Result<(), Errno> {
+    let (path, status) = (path.as_c_str(), original.status);
+    let group = Some(fs::Gid::from_raw(status.st_gid));
+    let _ = fs::chownat(fs::CWD, path, None, group, AtFlags::SYMLINK_NOFOLLOW);
+    if !kind(status).is_symlink() {
+        fs::chmod(path, mode | Mode::WUSR)?;
+        attributes::restore(path, original.attributes)?;
+        fs::chmod(path, mode)?;
+    }
+    Ok(set_times(path, status)?)
+}
+
+/// A directory that another user owns keeps its own.
+pub fn finish_directory(path: &[u8], status: &Stat) {
+    let path = PathText::from_bytes(path);
+    let _ = fs::chmod(path.as_c_str(), Mode::from_raw_mode(status.st_mode));
+    let _ = set_times(path.as_c_str(), status);
+}
+
+fn set_times(path: &CStr, status: &Stat) -> rustix::io::Result<()> {
     let times = Timestamps {
         last_access: Timespec { tv_sec: status.st_atime, tv_nsec: status.st_atime_nsec as i64 },
         last_modification: Timespec {
@@ -97,18 +137,15 @@ pub fn place(
             tv_nsec: status.st_mtime_nsec as i64,
         },
     };
-    Ok(fs::utimensat(fs::CWD, path.as_c_str(), &times, AtFlags::SYMLINK_NOFOLLOW)?)
+    fs::utimensat(fs::CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)
 }
 
 /// A file that is cut short must not stand in the way of the next try. So it gets its name last,
 /// where the file system allows that.
-fn write_file(path: &PathText, mode: Mode, content: &[u8]) -> Result<(), Errno> {
+fn write_file(path: &PathText, content: &[u8]) -> Result<(), Errno> {
     let parent = PathText::from_bytes(split(path.bytes()).0);
     let (how, private) = (OFlags::WRONLY | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
-    let fill = |file: &OwnedFd| {
-        write_all(file.as_fd(), content)?;
-        Ok(fs::fchmod(file, mode)?)
-    };
+    let fill = |file: &OwnedFd| write_all(file.as_fd(), content);
     if let Ok(file) = fs::open(parent.as_c_str(), how | OFlags::TMPFILE, private) {
         fill(&file)?;
         let number = std::os::fd::AsRawFd::as_raw_fd(&file);

@@ -1,20 +1,23 @@
 //! Carries temporary files in the process's own memory.
 
+mod restoring;
+
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use rustix::fs::{self, FileType, Mode, OFlags, RawDir, Stat};
 
+use super::attributes;
 use super::journal::{self, Deed};
 use super::ledger::{self, Entry, Records};
-use super::placing::{self, Stamp};
+use super::placing::Stamp;
 use super::roots::{self, Site};
 use crate::descriptors::{self, Descriptor};
 use crate::list::List;
-use crate::procfs::DELETED;
+use crate::procfs::{self, DELETED};
 use crate::shared::sys::{self, Attempt, PAGE};
-use crate::shared::text::{Failure, Lossy, PathText};
+use crate::shared::text::{Failure, PathText};
 
 /// Files that a rank has only read, such as those that a job script staged, follow it up to this much. Every
 /// snapshot holds them again, and most are not read twice.
@@ -25,6 +28,9 @@ struct Name {
     /// These are parts of the byte store.
     path: Range<usize>,
     content: Range<usize>,
+    attributes: Range<usize>,
+    /// The path of an earlier name of the same file.
+    same_as: Option<Range<usize>>,
     entry: Entry,
     status: Stat,
     /// Where an input was found. An offered one keeps that through all moves.
@@ -58,10 +64,12 @@ impl TemporaryFiles {
                 this.add(Entry::Written, path.bytes())?;
             }
         }
+        let working = procfs::directory()?;
+        this.add(Entry::Read, working.bytes())?;
         this.add_journal()?;
         this.records = Records::read()?;
         this.add_listed(&Records::read()?)?;
-        this.choose_inputs();
+        this.choose_inputs(working.bytes());
         Ok(this)
     }
 
@@ -125,14 +133,15 @@ impl TemporaryFiles {
     }
 
     /// A private file may be a key, such as a Kerberos ticket, and stays where it is.
-    fn choose_inputs(&mut self) {
+    fn choose_inputs(&mut self, working_directory: &[u8]) {
         let mut room = INPUT_BYTES_MAX;
         for name in self.names.iter_mut().filter(|name| !name.is_carried) {
             let is_private =
                 !Mode::from_raw_mode(name.status.st_mode).intersects(Mode::RGRP | Mode::ROTH);
             let left = room.checked_sub(name.status.st_size as u64);
-            let may_follow =
-                name.entry == Entry::Offered || kind(&name.status).is_file() && !is_private;
+            let is_wanted =
+                name.entry == Entry::Offered || self.bytes[name.path.clone()] == *working_directory;
+            let may_follow = is_wanted || kind(&name.status).is_file() && !is_private;
             if let Some(left) = left.filter(|_| may_follow) {
                 (name.is_carried, room) = (true, left);
                 name.site = name.site.or_else(|| Site::around(&self.bytes[name.path.clone()]));
@@ -148,14 +157,16 @@ impl TemporaryFiles {
         else {
             return Ok(());
         };
-        if matches!(kind(&status), FileType::RegularFile | FileType::Directory | FileType::Symlink)
-        {
+        use FileType::{Directory, Fifo, RegularFile, Symlink};
+        if matches!(kind(&status), RegularFile | Directory | Symlink | Fifo) {
             let path = self.bytes.extend(path)?;
             self.names.push(Name {
                 is_carried: entry <= Entry::Written,
                 site: None,
                 path,
                 content: 0..0,
+                attributes: 0..0,
+                same_as: None,
                 entry,
                 status,
             })?;
@@ -214,11 +225,39 @@ impl TemporaryFiles {
         })
     }
 
+    /// The device and inode numbers of the files that are sure to follow, by their paths.
+    pub fn identities(&self) -> impl Iterator<Item = (&[u8], (u64, u64), FileType)> {
+        self.carried().filter(|name| name.entry != Entry::Offered).map(|name| {
+            let status = &name.status;
+            (&self.bytes[name.path.clone()], (status.st_dev, status.st_ino), kind(status))
+        })
+    }
+
+    fn find_hard_links(&mut self) -> Result<(), Failure> {
+        let mut linked = List::new();
+        for (at, Name { status, is_carried, entry, .. }) in self.names.iter().enumerate() {
+            if *is_carried
+                && *entry != Entry::Offered
+                && kind(status).is_file()
+                && status.st_nlink > 1
+            {
+                linked.push(((status.st_dev, status.st_ino), at))?;
+            }
+        }
+        linked.sort_unstable();
+        for pair in linked.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
+            self.names[pair[1].1].same_as = Some(self.names[pair[0].1].path.clone());
+        }
+        Ok(())
+    }
+
     /// Reads what the files hold. No other thread may run.
     pub fn read_contents(&mut self) -> Result<(), Failure> {
+        self.find_hard_links()?;
         for name in self.names.iter_mut().filter(|name| name.is_carried) {
             let path = PathText::from_bytes(&self.bytes[name.path.clone()]);
-            if !kind(&name.status).is_dir() {
+            name.attributes = attributes::save(path.as_c_str(), &mut self.bytes)?;
+            if kind(&name.status).is_file() || kind(&name.status).is_symlink() {
                 name.content = self.bytes.grow(name.status.st_size as usize)?;
                 let content = &mut self.bytes[name.content.clone()];
                 let read = if kind(&name.status).is_symlink() {
@@ -236,80 +275,6 @@ impl TemporaryFiles {
             }
         }
         Ok(())
-    }
-
-    /// Makes the target's temporary directories show the files as they were. Only versions that the
-    /// process itself left there are replaced or removed, unless this `is_rollback`: then it may have gone on
-    /// from this image, and left any version.
-    pub fn restore(&self, is_rollback: bool) -> Result<(), Failure> {
-        let records = self.records.distinct()?;
-        let is_listed = |entry, stamp: &[u8], path: &[u8]| is_listed(&records, entry, stamp, path);
-        // Backwards, what is in a directory comes before it.
-        for record in records.iter().rev() {
-            let version = Entry::Version.of(record).and_then(Stamp::split);
-            let input = Entry::Input.of(record).and_then(Stamp::split);
-            let removed = input.filter(|(_, path)| is_listed(Entry::Removed, b"", path));
-            if let Some((stamp, path)) = version.or(removed).filter(|it| !self.carries(it.1)) {
-                placing::remove(path, stamp);
-            }
-        }
-        let changed = self.changed_here()?;
-        for name in self.carried() {
-            let (path, content) =
-                (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
-            let is_undone = is_rollback && (name.is_written() || changed.contains(&name.path));
-            // The original of an input stays as others have left it.
-            let is_original = || {
-                let is_there = || fs::lstat(PathText::from_bytes(path).as_c_str()).is_ok();
-                let counts = if is_rollback { is_there() } else { name.entry == Entry::Offered };
-                counts && name.site == Site::around(path)
-            };
-            if !is_undone
-                && !name.is_written()
-                && (is_original() || placing::holds_just(path, content))
-            {
-                continue;
-            }
-            let is_ours = |stamp: &Stamp| {
-                let kinds = [Entry::Version, Entry::Input];
-                is_undone || kinds.into_iter().any(|entry| is_listed(entry, stamp.bytes(), path))
-            };
-            let placed = placing::place(path, &name.status, content, is_ours);
-            // The keeper stops a rank that comes to want an offered file that could not be put here.
-            if name.entry != Entry::Offered {
-                placed.or_cannot(format_args!(
-                    "put its temporary file {} on the target",
-                    Lossy(path)
-                ))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// The paths of the inputs that the job has changed or removed on this node.
-    fn changed_here(&self) -> Result<List<Range<usize>>, Failure> {
-        let (mut changed, mut outcome) = (List::new(), Ok(()));
-        journal::each_here(|record, _| {
-            let input = self.find(record.path).filter(|name| !name.is_written());
-            if let Some(name) = input.filter(|_| record.deed != Deed::Placed) {
-                outcome = outcome.and_then(|()| changed.push(name.path.clone()));
-            }
-        });
-        outcome.map(|()| changed)
-    }
-
-    /// Tells the keeper which files the image holds. Call this last before the process runs on.
-    pub fn announce(&self, token: u32) -> Result<(), Failure> {
-        let is_in_place = |name: &&Name| {
-            let path = &self.bytes[name.path.clone()];
-            name.entry != Entry::Offered
-                || placing::has_stamp(path, Stamp::of(&name.status).bytes())
-        };
-        let held = self.carried().filter(is_in_place).map(|name| {
-            let entry = if name.is_written() { Entry::HeldOutput } else { Entry::HeldInput };
-            (entry, &self.bytes[name.path.clone()])
-        });
-        if roots::are_known() { self.records.announce(token, held) } else { Ok(()) }
     }
 }
 
