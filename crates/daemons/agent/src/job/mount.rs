@@ -1,5 +1,6 @@
 //! The process that mounts a job's directories on this node, and its way to home.
 
+use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
@@ -262,9 +263,20 @@ impl LocalJob {
                     mount.status.send_modify(|status| status.syncs = Some(syncs.clone()))
                 });
                 let (mut reader, mut writer) = causeway_mesh::messages(stream);
-                while let Some(waiter) = requests.recv().await {
-                    writer.send(&()).await?;
-                    let _ = waiter.send(reader.expect().await?);
+                // Each answer takes a round trip home, so no rank's request waits for another's.
+                let mut waiters = VecDeque::new();
+                loop {
+                    tokio::select! {
+                        request = requests.recv() => {
+                            let Some(waiter) = request else { break };
+                            waiters.push_back(waiter);
+                            writer.send(&()).await?;
+                        }
+                        outcome = reader.expect() => {
+                            let outcome = outcome?;
+                            waiters.pop_front().map(|waiter| waiter.send(outcome));
+                        }
+                    }
                 }
             }
         }

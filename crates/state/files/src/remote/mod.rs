@@ -41,6 +41,8 @@ use std::sync::Arc;
 use causeway_fence::Fence;
 use causeway_wire::{JobId, Timeline};
 use fuser::{Config, SessionACL};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use tokio::sync::oneshot;
 
 use crate::listener::Listener;
@@ -159,11 +161,16 @@ fn serve(filesystem: impl fuser::Filesystem, device: OwnedFd) -> io::Result<fuse
 async fn obey(agent: &Agent, session: &Session) -> io::Result<()> {
     let (mut reader, mut writer) =
         causeway_mesh::messages(agent.connect(MountRequest::Ready).await);
+    let explain =
+        |number| format!("a write failed at home: {}", io::Error::from_raw_os_error(number));
+    let mut flushes = FuturesOrdered::new();
     loop {
-        let () = reader.expect().await?;
-        let flushed = session.ask(Request::FlushAll).await;
-        let explain =
-            |number| format!("a write failed at home: {}", io::Error::from_raw_os_error(number));
-        writer.send(&flushed.map(drop).map_err(explain)).await?;
+        tokio::select! {
+            request = reader.expect() => {
+                let () = request?;
+                flushes.push_back(session.ask(Request::FlushAll));
+            }
+            Some(flushed) = flushes.next() => writer.send(&flushed.map(drop).map_err(explain)).await?,
+        }
     }
 }
