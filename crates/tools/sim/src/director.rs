@@ -20,12 +20,17 @@ use crate::{Cost, Errand, Script};
 pub const PERIOD: Duration = Duration::from_millis(250);
 const JOBS_START: Duration = Duration::from_secs(1);
 
+/// A job of this many ranks starts in all domains.
+const LARGE_RANKS: usize = 100;
+
 /// Well past every time-out that a healed cluster can still be waiting for.
 const STEP_TIME_MAX: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Act {
     Booting,
+    /// Waits for a large job's first snapshot. A fault would nearly always end it before that.
+    Protecting,
     Disturbing,
     /// Waits for this command, the last of so many.
     Measuring(usize, Option<(HostId, Duration)>),
@@ -47,10 +52,20 @@ impl World {
                 (0..self.context.scenario.jobs.len()).for_each(|index| self.start_job(index));
                 if matches!(script, Script::Measure(_)) {
                     Act::Measuring(0, None)
+                } else if self.context.scenario.is_protected()
+                    && self.context.scenario.jobs[0].0 >= LARGE_RANKS
+                {
+                    Act::Protecting
                 } else {
                     Act::Disturbing
                 }
             }
+            (Act::Protecting, _)
+                if self.context.checks.jobs().all(|job| job.safe_snapshot().is_none()) =>
+            {
+                act
+            }
+            (Act::Protecting, _) => Act::Disturbing,
             (Act::Disturbing, Script::Faults { span, size }) if now < since + span => {
                 self.recruit_standbys();
                 self.disturb(size, span);
@@ -117,7 +132,7 @@ impl World {
         let (scenario, random) = (&self.context.scenario, &mut self.context.agenda.random);
         let (ranks, settings) = scenario.jobs[index].clone();
         let (mut nodes, _) = scenario.nodes_and_spares();
-        if ranks < 100 && random.random() {
+        if ranks < LARGE_RANKS && random.random() {
             nodes.retain(|node| node.domain() == DomainId::HOME);
         }
         let seats = seats(nodes.iter().copied().cycle().take(ranks));

@@ -13,7 +13,8 @@ use crate::agenda::Event;
 use crate::hosts::Rank;
 use crate::world::Context;
 
-/// The chance that a node cannot capture its ranks, or cannot restore one.
+/// The chance that a node cannot capture its ranks, or cannot restore one. A larger job than of ten
+/// ranks has a smaller one, or it would never have a snapshot.
 const FAILURE_CHANCE: f64 = 0.02;
 /// A fetch that has to wait looks again within this many milliseconds.
 const RETRY_MS: u64 = 300;
@@ -69,7 +70,8 @@ impl Archives {
 }
 
 fn fails(context: &mut Context) -> bool {
-    !context.is_calm && context.agenda.chance(FAILURE_CHANCE)
+    let tens = context.scenario.jobs[0].0.div_ceil(10);
+    !context.is_calm && context.agenda.chance(FAILURE_CHANCE / tens as f64)
 }
 
 impl Node {
