@@ -1,5 +1,6 @@
 /* Corners of MPI-IO, for three ranks that do not share a cache. */
 #include "cases.h"
+#include <unistd.h>
 
 static MPI_File open_new(void) {
     MPI_File file;
@@ -143,6 +144,21 @@ static void a_new_view_resets_the_shared_pointer_whoever_moved_it(void) {
     MPI_File_close(&file);
 }
 
+/* The last rank is late for each new view, and the first is the one to look. */
+static void a_new_view_comes_after_every_ranks_writes_under_the_old(void) {
+    MPI_File file = open_new();
+    for (char round = 1, back = 0; round < 7; round++) {
+        MPI_Offset position = 0;
+        if (rank == size - 1) usleep(20000), MPI_File_write_shared(file, &round, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+        MPI_File_set_view(file, 0, MPI_CHAR, MPI_CHAR, "native", MPI_INFO_NULL);
+        if (rank == 0 && round % 2) MPI_File_get_position_shared(file, &position);
+        if (rank == 0) MPI_File_read_at(file, 0, &back, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+        CHECK(position == 0 && (rank > 0 || back == round));
+        MPI_Barrier(WORLD);
+    }
+    MPI_File_close(&file);
+}
+
 /* Every fourth word is nobody's, and the file is opened for writing only. */
 static void a_collective_write_leaves_its_holes_as_they_were(void) {
     enum { COUNT = 5000 };
@@ -172,6 +188,7 @@ int main(int count, char **words) {
         CASE(a_short_read_counts_its_elements),
         CASE(interleaved_ranks_read_what_they_wrote_up_to_the_end),
         CASE(a_new_view_resets_the_shared_pointer_whoever_moved_it),
+        CASE(a_new_view_comes_after_every_ranks_writes_under_the_old),
         CASE(a_collective_write_leaves_its_holes_as_they_were),
         {0}};
     return run_cases(count, words, cases);

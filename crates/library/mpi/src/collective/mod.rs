@@ -209,25 +209,16 @@ pub(crate) fn maxima<const N: usize>(
 
 /// A barrier that fails on all ranks if `result` is an error on any.
 pub(crate) fn agree<T>(communicator: &Arc<Communicator>, result: Result<T>) -> Result<T> {
-    agree_on_any(communicator, result, false).map(|(value, _)| value)
-}
-
-/// As [`agree`], and also says whether any rank has set its `flag`.
-pub(crate) fn agree_on_any<T>(
-    communicator: &Arc<Communicator>,
-    result: Result<T>,
-    flag: bool,
-) -> Result<(T, bool)> {
     let own = result
         .as_ref()
         .err()
         .map_or(0, |error| (communicator.rank as u64) << 8 | error.class() as u64);
-    let [worst, any] = maxima(communicator, [own, flag.into()])?;
+    let worst = maximum(communicator, own)?;
     match Class::from_number(worst as u8 as i32) {
         Some(class) if result.is_ok() => {
             Err(Error::new(class, format!("the call failed on rank {}", worst >> 8)))
         }
-        _ => result.map(|value| (value, any != 0)),
+        _ => result,
     }
 }
 

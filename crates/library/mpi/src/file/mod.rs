@@ -11,18 +11,18 @@ mod view;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use self::descriptor::{Descriptor, failure};
 pub use self::transfer::{Direction, Position, Transfer};
 pub use self::view::{View, register_representation};
-use crate::collective::{agree, agree_on_any};
+use crate::collective::{Call, agree};
+use crate::engine::RequestId;
 use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Slot};
 use crate::info::Info;
 use crate::window::{Flavour, Memory, Segment, Window};
-use crate::{Class, Communicator, Result, Status, collective};
+use crate::{Class, Communicator, Result, Status, collective, runtime};
 
 /// `MPI_File` is a pointer in C. Ours holds a handle, or zero for `MPI_FILE_NULL`.
 pub const NULL: i32 = 0;
@@ -36,22 +36,27 @@ const EXCLUSIVE: i32 = 64;
 const APPEND: i32 = 128;
 const SEQUENTIAL: i32 = 256;
 
+const SHARED_BYTES: usize = 2 * size_of::<u64>();
+
 pub struct File {
     pub mode: i32,
     path: PathBuf,
     descriptor: Descriptor,
     handler: Arc<Slot>,
-    /// Rank 0's memory is the shared pointer. Its communicator is the file's too.
+    /// Rank 0's memory is the shared pointer, after the number of the view in which it last moved.
+    /// Its communicator is the file's too.
     window: Window,
     /// One thread at a time may hold the window's lock.
     window_user: Mutex<()>,
-    /// The shared pointer may not be zero, for all that this rank knows.
-    has_used_shared: AtomicBool,
+    /// The barrier of the last `MPI_File_set_view`, until this rank has seen it end.
+    view_barrier: Mutex<Option<RequestId>>,
     state: Mutex<State>,
 }
 
 struct State {
     view: Arc<View>,
+    /// How many views have been set.
+    views: u64,
     /// In elementary types.
     position: u64,
     atomic: bool,
@@ -79,16 +84,18 @@ pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32) -> Result<i32> {
     let measure = |file: Descriptor| Ok((if mode & APPEND != 0 { file.size()? } else { 0 }, file));
     let (position, descriptor) = agree(parent, descriptor.and_then(measure))?;
 
-    let memory = Memory::given(Flavour::Allocated, Segment { address: 0, size: 8, unit: 1 });
-    let state = State { view: Arc::new(View::of_bytes()?), position, atomic: false, split: None };
+    let memory =
+        Memory::given(Flavour::Allocated, Segment { address: 0, size: SHARED_BYTES as _, unit: 1 });
+    let state =
+        State { view: Arc::new(View::of_bytes()?), views: 0, position, atomic: false, split: None };
     let file = File {
         mode,
         path: std::path::absolute(path).unwrap_or_else(|_| path.into()),
         descriptor,
         handler: Arc::new(Slot::clone(&DEFAULT_HANDLER)),
-        window: Window::new(parent, memory, collective::words(&[position]), &Info::default())?,
+        window: Window::new(parent, memory, collective::words(&[0, position]), &Info::default())?,
         window_user: Mutex::default(),
-        has_used_shared: AtomicBool::new(position != 0),
+        view_barrier: Mutex::default(),
         state: Mutex::new(state),
     };
     Ok(FILES.insert(Arc::new(file)))
@@ -116,7 +123,7 @@ fn path_of(name: &[u8]) -> &Path {
 
 pub fn close(handle: i32) -> Result<()> {
     let file = get(handle)?;
-    let flushed = agree(file.communicator(), file.descriptor.flush());
+    let flushed = agree(file.communicator(), file.descriptor.flush()).and(file.await_view());
     let deleted = match file.mode & DELETE_ON_CLOSE {
         0 => Ok(()),
         _ => file.on_first_rank(|| delete(file.path.as_os_str().as_bytes())),
@@ -169,7 +176,7 @@ impl File {
     }
 
     pub fn size(&self) -> Result<u64> {
-        self.descriptor.size()
+        self.await_view().and_then(|()| self.descriptor.size())
     }
 
     /// `MPI_File_set_size` or, if the file may only `grow`, `MPI_File_preallocate`.
@@ -222,17 +229,24 @@ impl File {
                 .map_err(|_| error!(Arg, "a displacement of {displacement} is negative")),
         };
         let checked = |view: View| view.check_order(self.mode & READ_ONLY == 0).map(|()| view);
-        // HDF5 sets a view twice for each write, and never uses the shared pointer.
         let view = displacement.and_then(make).and_then(checked);
-        let (view, is_used) =
-            agree_on_any(self.communicator(), view, self.has_used_shared.load(Ordering::Relaxed))?;
-        if is_used {
-            self.on_first_rank(|| self.update_shared(|_| Ok(0)).map(drop))?;
-            self.has_used_shared.store(false, Ordering::Relaxed);
-        }
+        // HDF5 sets a view twice for each write, and a collective call follows each. So this barrier
+        // crosses the wide area together with that call.
+        let earlier = self.await_view();
+        let barrier =
+            collective::start(&mut runtime::lock()?.engine(), self.communicator(), Call::Barrier)?;
+        *locked(&self.view_barrier) = Some(barrier);
         let mut state = locked(&self.state);
-        (state.view, state.position) = (Arc::new(view), 0);
+        state.views += 1;
+        (state.view, state.position) = (Arc::new(earlier.and(view)?), 0);
         Ok(())
+    }
+
+    /// Goes before each use of the file or its shared pointer, which must follow every rank's under the last view.
+    fn await_view(&self) -> Result<()> {
+        let mut pending = locked(&self.view_barrier);
+        let Some(barrier) = pending.take() else { return Ok(()) };
+        runtime::lock()?.wait(barrier).into_result().map(drop)
     }
 
     pub fn begin_split(&self, transfer: impl FnOnce() -> Result<Status>) -> Result<()> {

@@ -1,9 +1,7 @@
 //! Reads, writes and the two file pointers.
 
-use std::sync::atomic::Ordering;
-
 use super::aggregate::{Access, Plan};
-use super::{File, View, WRITE_ONLY, agree};
+use super::{File, SHARED_BYTES, View, WRITE_ONLY, agree};
 use crate::datatype::pack::Representation;
 use crate::handle::locked;
 use crate::window::{Action, Place};
@@ -60,6 +58,8 @@ impl File {
         let mut bytes = if together && !self.is_atomic() {
             self.move_together(direction, &view, visible, &stored)?
         } else if self.is_atomic() && self.communicator().size() > 1 {
+            // A rank that has yet to set the view may need the lock first.
+            self.await_view()?;
             let _alone = locked(&self.window_user);
             self.window.exclusively(0, || self.move_bytes(direction, &view, visible?, &stored))?
         } else {
@@ -115,15 +115,18 @@ impl File {
 
     /// Changes the shared pointer, and gives where it was.
     pub(super) fn update_shared(&self, change: impl FnOnce(u64) -> Result<u64>) -> Result<u64> {
-        let place = || Place { rank: 0, displacement: 0, count: 8, datatype: Datatype::byte() };
-        let _alone = locked(&self.window_user);
-        self.has_used_shared.store(true, Ordering::Relaxed);
+        let count = SHARED_BYTES as _;
+        let place = || Place { rank: 0, displacement: 0, count, datatype: Datatype::byte() };
+        self.await_view()?;
+        let (_alone, views) = (locked(&self.window_user), locked(&self.state).views);
         self.window.exclusively(0, || {
-            let word = Buffer::zeroed(8);
-            self.window.access(place(), Action::Get(word.clone()))?;
+            let words = Buffer::zeroed(SHARED_BYTES);
+            self.window.access(place(), Action::Get(words.clone()))?;
             self.window.flush(Some(0), false)?;
-            let old = collective::first_word(&word);
-            self.window.access(place(), Action::Put(collective::words(&[change(old)?])))?;
+            let [moved_in, old] = [0, 8].map(|at| collective::first_word(&words.slice(at, 8)));
+            // Each new view sets it to zero.
+            let old = if moved_in == views { old } else { 0 };
+            self.window.access(place(), Action::Put(collective::words(&[views, change(old)?])))?;
             Ok(old)
         })
     }
@@ -163,6 +166,7 @@ impl File {
         visible: usize,
         data: &Buffer,
     ) -> Result<usize> {
+        self.await_view()?;
         for start in (0..data.len()).step_by(CHUNK_BYTES) {
             let chunk = data.slice(start, CHUNK_BYTES.min(data.len() - start));
             let runs = view.runs(visible + start..visible + start + chunk.len());
