@@ -75,6 +75,17 @@ while the mount's own handle is still waiting for its lease.
 | MPI-IO went silent | Not a hang. A collective write with a hole after every third word was 262,144 synchronous writes | The stripe's owner reads the holes and writes them back, when nobody else can be writing. It takes 5 s there, and from a cloud the same cases fell from 61 s to 7 |
 | A cloud rank read old bytes after a collective write | While any descriptor on its host has a file open for writing, Linux's client takes a new change attribute for its own doing, and keeps its pages. A forced `stat` gave the new version, and the blocks under that version were old | Blocks, checks of kept contents and the undo journal's copies are read with `O_DIRECT` |
 
+## netCDF-4 across domains
+
+A variable is 11 collective calls: four allreduces and a barrier of HDF5's own, four `MPI_File_set_view`s and two writes. Each crossed the link once, and the write with data four to seven times.
+
+| Option for `set_view` | Verdict |
+|---|---|
+| No communication, with the shared pointer numbered by view | Allowed by the standard. But stock MPICH's synchronises, and a program that writes, sets a view and reads another's bytes would break |
+| **A non-blocking barrier, awaited at the next use of the file** | It crosses together with the next collective call. Four variables took 1.81 s in place of 2.40 between home and a cloud, and 2.11 in place of 2.65 between two clouds (single runs, busy machine) |
+
+HDF5's own five crossings are 0.15 s a variable, which no library below it can remove.
+
 ## One descriptor for many readers
 
 Home opened a file once for each rank, so 2,000 ranks with four libraries needed more than 20,000 descriptors. Sharing one handle within a node would have divided that only by the ranks of a node.
@@ -89,6 +100,8 @@ handle takes its own at its first lock or write. Files opened for both are share
 - **"A version that has a blob vouches for what was read of it."** Only for what was read as its blocks, which is when home makes a later store through a mapping visible.
 - **"A file that held up messages last time should be leased as soon as it is reopened."** miniWeather's ranks all open its output again before each close, so the early lease only added a recall and a
   postponed call, 0.27 s to a dump of 1.4. It was taken out.
+- **"After a clash a file should get no lease at all."** netCDF reads a file before it overwrites it, which earned the readers a shared lease. The first write recalled that, and kept the writer from
+  its exclusive one for 10 s: a record took 1.0 to 1.5 s in place of 0.2. The pause is now for each kind.
 - **Blocking a session for a recall.** Two ranks that look at each other's logs would deadlock, since each return is queued behind a blocked call. A call that a rank waits for is handed back to be made again.
 
 ## Left undone

@@ -108,6 +108,11 @@ fn a_program_loads_its_served_libraries_without_waiting_for_each() {
 }
 
 #[test]
+fn a_file_that_all_have_read_is_leased_to_its_one_writer() {
+    waits_seldom(&lab_with_program(), "overwritten");
+}
+
+#[test]
 fn every_wait_for_home_is_counted() {
     let lab = lab_with_program();
     let finished = lab.run("--snapshots off --on east:2 -n 2 ./waits eager").wait().succeeded();

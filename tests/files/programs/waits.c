@@ -157,12 +157,23 @@ static void replaced(void) {
     if (rank == 0) printf("seen after %f\n", missed), fflush(stdout);
 }
 
+/* As netCDF does it: all look at the old file, open it again, and then one writes between messages. */
+static void overwritten(void) {
+    char byte, names[256];
+    for (int look = 0; look < COUNT / 4; look++) REQUIRE(listxattr("forcing", names, sizeof names) >= 0 && close(open("forcing", O_RDONLY)) == 0);
+    meet();
+    int file = open("forcing", O_RDWR);
+    REQUIRE(read(file, &byte, 1) == 1);
+    for (int step = 0; step < COUNT; step++) meet(), REQUIRE(rank > 0 || write(file, "w", 1) == 1);
+}
+
 static void since_start(void) { waits_before = 0; }
 
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(reopened), CASE(onlooker),
-        CASE(outsider), CASE(replaced), CASE(eager), CASE(since_start)};
+        CASE(outsider), CASE(replaced), CASE(eager), CASE(since_start),
+        CASE(overwritten)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

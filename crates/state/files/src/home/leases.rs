@@ -18,7 +18,7 @@ use crate::watchlist::{Survey, Touch, Watchlist};
 /// A call that was let through before there was a candidate has run by this time.
 const CANDIDATE_TIME_MIN: Duration = Duration::from_millis(100);
 
-/// After a clash a file gets no lease for this long, so that sharing it costs few recalls.
+/// After a clash a file gets no lease of that kind for this long, so that sharing it costs few recalls.
 const QUIET_TIME: Duration = Duration::from_secs(10);
 
 pub type SessionId = (NodeId, u64);
@@ -35,7 +35,7 @@ struct Table {
     /// By inode alone, since home's hosts disagree on devices. Two files that share one just clash.
     files: HashMap<u64, Vec<Claim>>,
     inodes: HashMap<(SessionId, Handle), u64>,
-    quiet: HashMap<u64, Instant>,
+    quiet: HashMap<(u64, LeaseKind), Instant>,
     mailboxes: HashMap<SessionId, Mailbox>,
     /// Counts the candidates so far.
     version: u64,
@@ -78,9 +78,9 @@ impl Table {
         let mut holders = Vec::new();
         let others = self.files.get_mut(&touch.inode).into_iter().flatten();
         for claim in others.filter(|claim| Some(claim.session) != by) {
-            if claim.kind().is_some_and(|kind| touch.clashes_with(kind)) {
+            if let Some(kind) = claim.kind().filter(|&kind| touch.clashes_with(kind)) {
                 claim.sought = None;
-                self.quiet.insert(touch.inode, Instant::now());
+                self.quiet.insert((touch.inode, kind), Instant::now());
             }
             if claim.held.is_some_and(|kind| touch.clashes_with(kind)) {
                 let mailbox = self.mailboxes.entry(claim.session).or_default();
@@ -129,7 +129,7 @@ impl Leases {
         table.quiet.retain(|_, since| since.elapsed() < QUIET_TIME);
         let claims = table.files.get(&inode).into_iter().flatten();
         let mut others = claims.filter(|claim| claim.session != session).filter_map(Claim::kind);
-        if table.quiet.contains_key(&inode)
+        if table.quiet.contains_key(&(inode, kind))
             || others.any(|other| other.max(kind) == LeaseKind::Exclusive)
         {
             return Err(Errno::BUSY);
@@ -280,6 +280,11 @@ mod tests {
         leases.release(session("b"), Handle(1));
         assert_eq!(leases.clash(&[CHANGE], Some(session("a"))), []);
         assert_eq!(seek_twice(&leases, "b", LeaseKind::Shared), Err(Errno::BUSY));
+        assert_eq!(
+            seek_twice(&leases, "a", LeaseKind::Exclusive),
+            Ok(()),
+            "its writer may have it"
+        );
     }
 
     #[test]

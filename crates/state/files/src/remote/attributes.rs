@@ -59,8 +59,36 @@ impl Volume {
         if text == "security.capability" {
             return then(Err(libc::ENODATA));
         }
-        let (target, name) = (self.target(number), name.map(OsStr::to_owned));
-        self.call_about(number, Request::GetAttribute { target, name }, then);
+        let Some(name) = name else { return self.list_attributes(thread, number, then) };
+        let request =
+            Request::GetAttribute { target: self.target(number), name: Some(name.into()) };
+        self.call_about(number, request, then);
+    }
+
+    /// netCDF lists them whenever it opens a file. A change to them alters the file's times.
+    fn list_attributes(
+        self: &Arc<Self>,
+        thread: u32,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let mut state = self.state();
+        let inode = state.inodes.get(number);
+        let settled = inode.current(self.horizon(thread)).filter(|known| known.blob.is_some());
+        let changed = settled.map(|known| known.stat.changed);
+        let kept = inode.attribute_names.clone().filter(|names| Some(names.0) == changed);
+        let (volume, target) = (self.clone(), inode.target());
+        drop(state);
+        if let Some((_, names)) = kept {
+            return then(Ok(Answer::Bytes(names)));
+        }
+        self.call_about(number, Request::GetAttribute { target, name: None }, move |outcome| {
+            if let Ok(Answer::Bytes(names)) = &outcome {
+                let names = changed.map(|changed| (changed, names.clone()));
+                volume.state().inodes.get(number).attribute_names = names;
+            }
+            then(outcome)
+        });
     }
 
     /// With no value, it removes the attribute.

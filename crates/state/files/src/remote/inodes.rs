@@ -70,6 +70,8 @@ pub struct Inode {
     /// When it was last opened only to be read.
     pub last_opened: Option<std::time::Instant>,
     pub standing: Option<StandingOpen>,
+    /// The names of its extended attributes, with the time of the last change that they belong to.
+    pub attribute_names: Option<(std::time::Duration, Bytes)>,
     /// For a symbolic link, with the time of the last change that they belong to.
     pub link_contents: Option<(std::time::Duration, Bytes)>,
 }

@@ -73,7 +73,13 @@ impl Volume {
         if access_for(flags) == libc::R_OK as u32 {
             inode.note_reader(thread, handle);
         }
-        if self.open_at_once(self.horizon(thread), inode, number, (handle, flags)) {
+        let is_open = self.open_at_once(self.horizon(thread), inode, number, (handle, flags));
+        if access_for(flags) != libc::R_OK as u32 {
+            // It is no input after all, and its shared lease would be in a writer's way.
+            self.let_go(&mut state, number);
+        }
+        let inode = state.inodes.get(number);
+        if is_open {
             state.add_file(number, handle, flags);
             return then(Ok(handle));
         }
