@@ -58,6 +58,35 @@ message of it, and never gets to the tag that holds the credit.
 
 Matching indexes a queue by a kind of pattern only when a look at its first eight items fails, so short queues pay for no hash.
 
+## A receiver that was stopped
+
+Read-ahead did not end the collapse. With the busiest of 64 ranks stopped for 5 s, it needed 5 s more to catch up, at 8% of a core and with every queue empty. We guessed that credit was stuck, or that the first
+few senders had taken the whole pool. A first scenario with 63 even senders recovered in 0.2 s and showed nothing. With three quarters of the messages from 15 senders, as in the benchmark, it showed the cause at once:
+a payload that lacks credit travels as a chunk, and **the window counted chunks**, as if each had 31,200 bytes. So a pair moved 134 messages of 150 bytes a round trip, or 12 if it had a direct session.
+New messages kept finding no credit, and joined the same queue.
+
+24,000 messages a second to one rank, a round trip of 60 ms, in `delivery`'s scenarios. The time is from the stop's end until the backlog is under 100 ms of traffic.
+
+| Stop | A window of chunks | Of bytes |
+|---|---|---|
+| 5 s | 2.2 s | 0.19 s |
+| 5 s, with direct sessions | Never: the backlog grew by 20,000 a second | 0.18 s |
+| 12 s | Over 8 s | 0.45 s |
+
+| Other options (reasoned) | Verdict |
+|---|---|
+| Small payloads always go with their envelopes, and credit decides only when a send completes | One frame fewer, but a matched send must complete, so each needs a record back; and the worst-case memory doubles |
+| A sender holds messages until credit returns, and announces them only after a silence | No extra frame at all, but a program that takes a later tag first waits out that silence |
+
+A message without credit therefore still costs about three frames. That lowers a saturated receiver's rate, but it is no longer a state that lasts.
+
+## A network that is full
+
+Two things in the sender grew with overload. Every MPI call offered every blocked pair to the network again: with 500 blocked pairs, 500 refusals a call, each behind its own cache misses. Pairs now queue by the outlet that
+refused them, and a retry stops at the first refusal. And small sends completed from copies for as long as their pairs had credit, which is 32 MiB or more in all: over ten seconds of a rank's traffic, to be worked off at whatever rate was spare.
+Past 256 KiB a send now completes when its frame has left. Completing it at its confirmation would have needed no new rule, but then each would ask for a prompt one, and double the frames just when the network is full.
+A rank that waits only for room also goes on deferring its frames, for the same reason.
+
 ## Idle senders
 
 Senders that had gone quiet kept up to three quarters of the pool. Returning it after a fixed idle time would cost each step's first long message two more
