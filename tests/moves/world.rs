@@ -147,6 +147,14 @@ fn a_mapping_that_is_made_writable_after_a_snapshot_goes_back() {
 }
 
 #[test]
+fn a_watched_rank_seldom_wakes_its_keeper_for_a_stat() {
+    let world = World::start("home-0,home-1", 2, "polls");
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    world.finish();
+}
+
+#[test]
 fn ranks_that_share_a_temporary_file_move_together_and_overwrite_no_other() {
     let world = World::start("home-0", 2, "common");
     world.refuses("0:east", "common with rank 1");

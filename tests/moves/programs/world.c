@@ -180,6 +180,18 @@ static void unprotects(void) {
     CHECK(mprotect((void *)table, 4096, PROT_READ) == 0);
 }
 
+/* A thread sleeps whenever its keeper looks at a call. */
+static void polls(void) {
+    enum { CALLS = 30000, THREAD = 1 };
+    struct rusage before, after;
+    struct stat status;
+    int file = open("table", O_RDONLY);
+    CHECK(getrusage(THREAD, &before) == 0);
+    for (int call = 0; call < CALLS; call += 3)
+        CHECK(stat("table", &status) == 0 && stat("STOP", &status) != 0 && fstat(file, &status) == 0);
+    CHECK(getrusage(THREAD, &after) == 0 && after.ru_nvcsw - before.ru_nvcsw < CALLS / 10 && close(file) == 0);
+}
+
 /* Rank 0 rewrites a temporary file, and the others read it. */
 static void common(void) {
     char path[4096], words[] = {'a' + looks, 0};
@@ -235,6 +247,7 @@ int main(int count, char **arguments) {
         PART(kinds);
         PART(settings);
         PART(unprotects);
+        PART(polls);
         PART(common);
         PART(mapped);
         PART(windows);

@@ -37,8 +37,12 @@ impl LeftBehind {
     }
 
     pub fn settle(&mut self, path: &Path) {
-        if !self.is_empty() {
-            self.names.remove(&PathHash::of(path));
+        if self.is_empty() {
+            return;
+        }
+        self.names.remove(&PathHash::of(path));
+        let mut above = path.ancestors().filter_map(|it| self.names.get(&PathHash::of(it)));
+        if above.any(|it| it.kind == Kind::UncountedDirectory) {
             self.settled.insert(PathHash::of(path));
         }
     }

@@ -44,7 +44,14 @@ impl LocalJob {
         let shares = setting.context.shares.iter().map(|share| share.path());
         let own = [self.node.state.directory(), &self.node.library_directory];
         let lasting = shares.chain(own).chain(["/proc", "/sys"].map(Path::new));
-        let lasting = lasting.flat_map(|path| [path.into(), real(path)]).collect();
+        let mut lasting: Vec<_> = lasting.flat_map(|path| [path.into(), real(path)]).collect();
+        // Where one of the job's directories lies in a common one, the view shows the folder around it.
+        let around = setting.served.iter().flat_map(|path| path.ancestors().skip(1));
+        let is_window = |path: &&Path| {
+            let is_folder = path.parent().is_some_and(|top| common.iter().any(|it| it == top));
+            is_folder && setting.view.as_ref().is_some_and(|view| view.covers(path))
+        };
+        lasting.extend(around.filter(is_window).map(OsString::from));
         Directories { common, named, lasting, store: setting.context.places.store.clone() }
     }
 

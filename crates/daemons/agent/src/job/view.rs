@@ -61,7 +61,7 @@ impl View {
         self.warmed.borrow_mut().entry(path).or_insert_with(start).clone()
     }
 
-    fn covers(&self, path: &Path) -> bool {
+    pub fn covers(&self, path: &Path) -> bool {
         causeway_files::lies_in_view(path, &self.roots, &self.own)
     }
 }
