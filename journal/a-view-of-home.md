@@ -94,3 +94,9 @@ It then renews its trust in batches, and three faults in those made up the rest.
 It was in a cloud at steps 360 and 720, near which it reads new forcing through its links. The stalls were 0.6 to 1.2 s.
 
 Of 2,201 files, 2,194 equal stock MPICH's. The seven logs differ in timings, the processor's name and the values of communicator handles.
+
+## Home's nodes that are not on home's disk
+
+The same case died at its start on 141 separate machines, with `grid_cs32.face001.bin: No such file or directory`. No disk was shared there, so home's nodes mounted the job's directory but had no view,
+and its links led nowhere. The lab's home nodes always share the login machine's disk, which had hidden that. A view for every home node that mounts anything would have been simpler, but would stop a job in the
+login machine's `/tmp` from writing to a shared scratch disk. So such a node asks for the links' targets, and gets a view only if it lacks one.

@@ -50,6 +50,17 @@ fn shown(lab: &Lab, path: &str) -> String {
 }
 
 #[test]
+fn a_home_node_that_lacks_the_login_machines_disk_finds_inputs_behind_links() {
+    let lab = lab_after(LAB, "mkdir disk");
+    lab.write(
+        "script",
+        "set -e; mount -t tmpfs none disk; cd disk; mkdir job inputs; echo wind > inputs/wind
+         cd job; ln -s ../inputs/wind .; causeway run --hosts home-0 -n 1 cat wind",
+    );
+    assert_eq!(lab.exec("home-login", "unshare -m sh script").succeeded().stdout, "wind\n");
+}
+
+#[test]
 fn inputs_behind_links_stay_after_a_move() {
     let lab = lab_after(
         LAB,

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// The agent sends `()` and gets the [`Context`]. The shares' markers stay until it closes the stream.
 pub const CONTEXT_SERVICE: &str = "context";
 
+/// The agent sends `()` and gets some targets of the links in the job's directories, one for each place.
+pub const TARGETS_SERVICE: &str = "targets";
+
 /// The agent sends `()` and gets the set of pids that the cluster's ranks have.
 pub const PIDS_SERVICE: &str = "pids";
 

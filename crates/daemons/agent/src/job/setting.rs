@@ -11,7 +11,7 @@ use causeway_embedded_library::Installed;
 use causeway_files::{Cargo, Landed, MountTable};
 use causeway_wire::{DomainId, HostId, Lane};
 
-use crate::console::{CONTEXT_SERVICE, Context, ProgramContext};
+use crate::console::{CONTEXT_SERVICE, Context, ProgramContext, TARGETS_SERVICE};
 use crate::job::LocalJob;
 use crate::job::view::View;
 use crate::state::private_directory;
@@ -73,11 +73,13 @@ impl LocalJob {
         let served: Vec<PathBuf> = absent.iter().map(|share| share.path().to_owned()).collect();
         drop((reader, writer));
         // Home's nodes stay, and have file systems in common that the job need not name.
+        let has_homes_disks =
+            in_home_domain && (served.is_empty() || self.sees_link_targets(console).await?);
         let scratch = context.scratch.iter().map(Path::new);
         let writable: Vec<_> = (shared.iter().map(|share| share.path()).chain(scratch))
-            .chain(in_home_domain.then_some(Path::new("/")))
+            .chain(has_homes_disks.then_some(Path::new("/")))
             .collect();
-        let sees_all = in_home_domain || context.mount_table == MountTable::of_this_host()?;
+        let sees_all = context.mount_table == MountTable::of_this_host()?;
         let is_own_world = writable.contains(&Path::new("/")) || sees_all && served.is_empty();
         let view = (!is_own_world).then(|| View::new(self, &served, &writable));
         let mut mounted_by = None;
@@ -100,6 +102,14 @@ impl LocalJob {
             self.await_watchlist().await;
         }
         Ok(Setting { context, library, served, mounted_by, view, landed: Default::default() })
+    }
+
+    async fn sees_link_targets(&self, console: HostId) -> anyhow::Result<bool> {
+        let (mut reader, mut writer) =
+            self.node.mesh.connect(console, TARGETS_SERVICE, Lane::Control).messages();
+        writer.send(&()).await?;
+        let targets: Vec<OsString> = reader.expect().await?;
+        Ok(targets.iter().all(|target| Path::new(target).exists()))
     }
 
     /// Gets one of the command line's programs ready to start.

@@ -42,6 +42,9 @@ const QUICK_SEARCH_TIME: Duration = Duration::from_millis(100);
 /// More targets than this in one directory are counted, and not named.
 const NAMED_TARGETS_MAX: usize = 3;
 
+/// With the longest paths, this many still fit in one message.
+const SAMPLED_TARGETS_MAX: usize = 1024;
+
 #[derive(Default)]
 pub struct Targets {
     /// Canonical paths. A target stays for the whole job, whatever becomes of its link.
@@ -55,6 +58,15 @@ impl Targets {
     pub fn hold(&self, path: &Path) -> bool {
         let pinned = self.pinned.read().unwrap();
         path.ancestors().any(|place| pinned.contains(place))
+    }
+
+    pub fn sample(&self) -> Vec<std::ffi::OsString> {
+        let pinned = self.pinned.read().unwrap();
+        let places: BTreeMap<_, _> =
+            pinned.iter().map(|target| (target.parent(), target)).collect();
+        // A node that lacks a file system lacks many places, so spread samples find it.
+        let step = places.len().div_ceil(SAMPLED_TARGETS_MAX).max(1);
+        places.into_values().step_by(step).map(Into::into).collect()
     }
 
     /// Whether a target lies in this directory, at any depth.

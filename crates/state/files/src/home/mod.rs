@@ -141,6 +141,12 @@ impl Server {
         self.home.tree.open(path.as_os_str(), OFlags::PATH, Mode::empty()).is_ok()
     }
 
+    /// One target of the user's links from each directory that has any. It waits for the first search.
+    pub fn link_targets(&self) -> Vec<std::ffi::OsString> {
+        self.home.search_for_links(self.home.outside.began.0);
+        self.home.targets.sample()
+    }
+
     /// Lets nodes fetch a program or library by its hash.
     pub fn ship(&self, path: PathBuf) -> io::Result<Cargo> {
         let file = File::open(&path)?;

@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use causeway_agent::console::{
-    CONTEXT_SERVICE, Context, FromConsole, PIDS_SERVICE, TERMINAL_SERVICE, ToConsole,
+    CONTEXT_SERVICE, Context, FromConsole, PIDS_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE,
+    ToConsole,
 };
 use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server};
 use causeway_membership::Job;
@@ -67,6 +68,7 @@ impl Console {
         });
         tokio::spawn(files.serve_blocks(mesh.clone()));
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);
+        console.offer(mesh, TARGETS_SERVICE, |nodes| &nodes.hosts, Self::serve_targets);
         console.offer(mesh, PIDS_SERVICE, |nodes| &nodes.hosts, Self::serve_pids);
         console.offer(mesh, TERMINAL_SERVICE, |nodes| &nodes.ever, Self::serve_terminal);
         console.offer(mesh, SESSION_SERVICE, |nodes| &nodes.hosts, Self::serve_files);
@@ -111,6 +113,13 @@ impl Console {
         let marker = self.marker();
         let (mut reader, mut writer) = stream.messages::<(), _>();
         writer.send(&Context { shares: marker.shares.clone(), ..self.context.clone() }).await?;
+        while reader.receive().await?.is_some() {}
+        Ok(())
+    }
+
+    async fn serve_targets(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let (mut reader, mut writer) = stream.messages::<(), _>();
+        writer.send(&spawn_blocking(move || self.files.link_targets()).await?).await?;
         while reader.receive().await?.is_some() {}
         Ok(())
     }
