@@ -312,7 +312,7 @@ impl Profiler {
     }
 
     /// The work clock, if anybody watches.
-    #[inline]
+    #[inline(always)]
     fn watched(&mut self, now: impl FnOnce() -> Duration) -> Option<Duration> {
         let until = self.watched_until.get()?;
         let now = now();

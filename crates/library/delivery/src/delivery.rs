@@ -173,8 +173,11 @@ impl<B: Buffer> Delivery<B> {
     }
 
     /// The first waiting message that fits. Fails if none ever will.
-    #[inline]
+    #[inline(always)]
     pub fn probe(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<Envelope>, Failure> {
+        if self.common.matcher.unexpected.len() == 0 {
+            return self.common.refuses_receive(pattern.source).map_or(Ok(None), Err);
+        }
         Ok(self.find(pattern, wait)?.map(|key| self.common.matcher.envelope(key)))
     }
 

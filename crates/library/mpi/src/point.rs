@@ -240,16 +240,22 @@ pub fn probe(handle: i32, rank: i32, tag: i32, wait: bool) -> Result<Option<Stat
         return Ok(Some(Status::FROM_NOBODY));
     }
     let pattern = pattern(communicator, rank, tag)?;
-    let look = |communicator: &Communicator, engine: &mut Engine, wait| {
-        let found = engine.endpoint.probe(pattern, wait);
-        let status = |message| status_of(engine.endpoint, communicator, message);
-        or_death(found.map(|message| message.map(status)), communicator, pattern)
-    };
     if !wait {
-        return Ok(look(communicator, &mut engine, Wait::No).transpose()?);
+        return Ok(look(communicator, &mut engine, pattern, Wait::No).transpose()?);
     }
     let communicator = communicator.clone();
-    Ok(Some(library.wait_until(|engine| look(&communicator, engine, Wait::Yes))?))
+    Ok(Some(library.wait_until(|engine| look(&communicator, engine, pattern, Wait::Yes))?))
+}
+
+#[inline(always)]
+fn look(
+    communicator: &Communicator,
+    engine: &mut Engine,
+    pattern: Pattern,
+    wait: Wait,
+) -> Option<Result<Status, Failure>> {
+    let found = or_death(engine.endpoint.probe(pattern, wait), communicator, pattern)?;
+    Some(found.map(|message| status_of(engine.endpoint, communicator, message)))
 }
 
 pub const MESSAGE_NULL: i32 = 0x2c00_0000;

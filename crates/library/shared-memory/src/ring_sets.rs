@@ -95,13 +95,21 @@ impl Inlets {
     /// Whether a rank's few rings are empty, and no writer has asked it to watch another.
     #[inline(always)]
     pub fn is_idle(&self, control: &ControlBlocks) -> bool {
-        let is_known = |(index, &known)| control.watched(self.slot, index).load(Acquire) == known;
-        let is_empty =
-            |&number: &usize| self.rings[number].as_ref().is_none_or(|it| it.reader.is_empty());
-        self.watched.len() <= WATCHED_FREELY
-            && control.slots_used() <= 64 * self.known.len()
-            && self.known.iter().enumerate().all(is_known)
-            && self.watched.iter().all(is_empty)
+        if self.watched.len() > WATCHED_FREELY || control.slots_used() > 64 * self.known.len() {
+            return false;
+        }
+        // Iterators' `all` would be calls here, and a sixth of a probe that finds nothing.
+        for (index, &known) in self.known.iter().enumerate() {
+            if control.watched(self.slot, index).load(Acquire) != known {
+                return false;
+            }
+        }
+        for &number in &self.watched {
+            if self.rings[number].as_ref().is_some_and(|inlet| !inlet.reader.is_empty()) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Shows `look` the parcels that one ring is about to give.
