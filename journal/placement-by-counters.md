@@ -68,7 +68,7 @@ It failed again on two cores, with a forecast of 1.4 s for a move that needs ove
 has that flaw, so the rate is now counted where it arrives. That put the two facts in different relays: after the far ones restarted, the near ones still called the link full, and a
 move of 5 s was forecast at 21. A new connection now forgets that the link was full.
 
-**Waits for files.** A rank at home opens files for nothing, and a round trip each afterwards. The kernel keeps no count of a process's opens,
+**Waits for files** (since [estimated](real-models.md)). A rank at home opens files for nothing, and a round trip each afterwards. The kernel keeps no count of a process's opens,
 inotify names no process and misses `stat`, and wrapping the C library's calls would touch every program for the sake of a forecast. So the forecast
 leaves them out, and `run`, which serves the calls, says afterwards if a rank waits for them more than 30% of its time.
 
@@ -114,6 +114,5 @@ no bytes to cross. We infer that the watch ended between two couplings, once the
 over 16 turns behind it and none in the watch now counts at its usual share of the rank's meetings. Watching until every such pair had been seen was the other way, and would
 cost any job with a finished input phase the longest watch. With `--watch 0.05`, 3 of 12 dry runs parted the components before, and 0 of 30 after.
 
-Not built: waits for files, other jobs' load and unequal nodes in the forecast, and going back unasked when a burst turns out slower.
-
-With that mend `grow` keeps the model whole. [Its one run](../docs/performance/burst.md#mitgcm), on a busy machine, still fell well short of the forecast.
+With that mend `grow` keeps the model whole. Its one run, on a busy machine, still fell well short of the forecast. [Why, and what the
+forecast has counted since](real-models.md), is an entry of its own.

@@ -50,3 +50,14 @@ fn grow_foresees_waits_for_files() {
     lab.resize("grow j east").refused().said("wait for their files");
     finish(&lab, &job);
 }
+
+#[test]
+fn grow_tells_what_buffered_sends_would_gain_and_then_takes_that_plan() {
+    let lab = Lab::up(&TWO_NODES.replace("60", "400"));
+    let job = start(&lab, "--name j -n 2", "sends");
+    lab.resize("grow j east").refused().said("--sends buffered` a plan would run");
+    lab.causeway("set j --sends buffered").succeeded();
+    lab.resize("grow j east --stay").done();
+    assert_eq!(domains(&lab, "j"), "he");
+    finish(&lab, &job);
+}

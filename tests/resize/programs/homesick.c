@@ -1,5 +1,6 @@
 /* Independent ranks that compute until "stop" exists. With "slow", each nearly stops while it is
-   away from home. With "files", each opens a file in every step. */
+   away from home. With "files", each opens a file in every step. With "sends", rank 0 makes a
+   blocking send to rank 1 in every step. */
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -14,8 +15,9 @@ static double processor_seconds(void) {
 
 int main(int argc, char **argv) {
     char node[MPI_MAX_PROCESSOR_NAME];
-    int length, stops = 0;
+    int length, rank, stops = 0;
     MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (int step = 0; !stops; step++) {
         for (double began = processor_seconds(); processor_seconds() < began + 0.01;) {}
         MPI_Get_processor_name(node, &length);
@@ -26,6 +28,9 @@ int main(int argc, char **argv) {
         printf("step %d\n", step);
         fflush(stdout);
         stops = step % 8 == 0 && access("stop", F_OK) == 0;
+        if (strcmp(argv[1], "sends") != 0) continue;
+        if (rank == 0) MPI_Send(&stops, 1, MPI_INT, 1, 0, MPI_COMM_WORLD);
+        if (rank == 1) MPI_Recv(&stops, 1, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     }
     MPI_Finalize();
     return 0;

@@ -5,6 +5,7 @@
 //! answers with its address, and the path is tried with a frame of the largest size before it is used.
 //! A session is only a short cut. Bursts and recovery stay with the agents, and the first loss closes it.
 
+mod bundling;
 mod cipher;
 mod datagram;
 mod replay;
@@ -13,15 +14,16 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::{Arc, LazyLock};
 
+use bundling::{Bundles, Holding};
 use causeway_delivery::Route;
 use causeway_wire::direct::{Cipher, KeyRequest, KeyScope, Secret};
 use causeway_wire::{FRAME_BYTES_MAX, Lane, MemberId};
 use cipher::Key;
-use datagram::{Opener, Sealer, Socket};
+use datagram::{Opener, Socket};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::random;
+use crate::{now, random};
 
 /// A pair is busy once it sends and then waits this many times in one tick. A stream that nobody waits
 /// for is cheaper through the agents, which batch it.
@@ -118,9 +120,12 @@ pub struct Direct {
     peers_offered: usize,
     ticks: u64,
     turns: u64,
-    sealer: Sealer,
-    /// Whose frames wait in the sealer.
-    bundled_for: Option<MemberId>,
+    bundles: Bundles,
+    holding: Holding,
+    /// The program is posting a send that it does not wait for.
+    pub is_posting: bool,
+    /// Its present call has left frames for later ones to join.
+    has_held: bool,
     spare: Vec<u8>,
     /// A datagram has come since the caller last cleared this.
     pub heard: bool,
@@ -254,29 +259,46 @@ impl Direct {
 
     /// Frames for one peer leave together, by the next `flush` at the latest.
     pub fn send(&mut self, to: MemberId, length: usize, write: impl FnOnce(&mut [u8])) {
-        if self.bundled_for != Some(to) || !self.sealer.has_room(length) {
-            self.flush();
+        if self.bundles.with_room(to, length).is_none() {
+            self.send_bundles();
         }
-        self.bundled_for = Some(to);
-        self.sealer.add(length, write);
+        self.bundles
+            .with_room(to, length)
+            .expect("a frame fits an empty bundle")
+            .add(length, write);
     }
 
+    /// While the program is posting a send, this may hold the frames back until its next other call.
     #[inline]
     pub fn flush(&mut self) {
-        if let Some(to) = self.bundled_for.take() {
-            self.send_bundle(to);
+        if self.bundles.is_empty() {
+            return;
+        }
+        self.has_held = self.is_posting && self.holding.goes_on(now);
+        if !self.has_held {
+            self.send_bundles();
         }
     }
 
-    fn send_bundle(&mut self, to: MemberId) {
-        if let Some(session) = self.outbound.get_mut(&to).and_then(|own| own.session.as_mut())
-            && let Session { key: Some(key), accepted: Some((address, _)), sent, .. } =
-                &mut **session
-            && let Some(socket) = &self.socket
-        {
-            socket.send(*address, self.sealer.seal(self.member, key, sent));
+    /// The program leaves the library.
+    #[inline]
+    pub fn end_call(&mut self) {
+        if !self.bundles.is_empty() && !std::mem::take(&mut self.has_held) {
+            self.send_bundles();
         }
-        self.sealer.clear();
+    }
+
+    fn send_bundles(&mut self) {
+        self.holding.end(now);
+        self.bundles.drain(|to, sealer| {
+            if let Some(session) = self.outbound.get_mut(&to).and_then(|own| own.session.as_mut())
+                && let Session { key: Some(key), accepted: Some((address, _)), sent, .. } =
+                    &mut **session
+                && let Some(socket) = &self.socket
+            {
+                socket.send(*address, sealer.seal(self.member, key, sent));
+            }
+        });
     }
 
     /// Passes on the frames that have come, and counts them.
@@ -336,7 +358,7 @@ impl Direct {
         {
             key.cipher = key.cipher.min(*cipher);
             self.send(to, FRAME_BYTES_MAX, |trial| trial.fill(0));
-            self.flush();
+            self.send_bundles();
         }
     }
 

@@ -87,6 +87,12 @@ impl<B: Buffer> Endpoint<B> {
         self.paths.flush();
     }
 
+    /// While this is set, sends to other nodes may wait a few microseconds for the program's next call.
+    #[inline]
+    pub fn set_posting(&mut self, is_posting: bool) {
+        self.paths.direct.is_posting = is_posting;
+    }
+
     /// Says that several small messages are about to be sent, so that their cache misses overlap.
     #[inline]
     pub fn foresee_send(&self, to: MemberId, length: usize) {
@@ -263,6 +269,7 @@ impl<B: Buffer> Endpoint<B> {
     #[inline(always)]
     pub(crate) fn pump(&mut self) {
         self.unpolled_sends = 0;
+        self.paths.direct.flush();
         if self.delivery.has_frames_due() || !self.paths.is_idle() {
             self.exchange_frames();
         }

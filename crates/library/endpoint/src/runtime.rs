@@ -240,6 +240,7 @@ impl<L: Layer> Guard<'_, L> {
     fn before_release(&mut self) {
         self.locked.endpoint.threads.calls += 1;
         self.locked.endpoint.paths.fenced.iter_mut().for_each(Fenced::acquire);
+        self.locked.endpoint.paths.direct.end_call();
         self.locked.hand_over();
         if self.is_quiet {
             self.locked.wake_leader();

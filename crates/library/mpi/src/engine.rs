@@ -95,7 +95,10 @@ impl Engine<'_> {
         buffer: Buffer,
         mode: Mode,
     ) -> RequestId {
-        self.start_send(communicator, (to, label), buffer, mode).unwrap_or_else(|| {
+        self.endpoint.set_posting(mode == Mode::Standard);
+        let open = self.start_send(communicator, (to, label), buffer, mode);
+        self.endpoint.set_posting(false);
+        open.unwrap_or_else(|| {
             self.requests.insert_traffic(Work::Done(Outcome::EMPTY), Some(Traffic::To(to)))
         })
     }

@@ -206,3 +206,17 @@ fn no_key_stays_in_memory_for_an_image_to_take() {
         assert_eq!(copies_in_memory(&hidden), 0);
     }
 }
+
+#[test]
+fn a_posted_frame_leaves_at_the_end_of_the_next_other_call() {
+    let (mut sender, mut receiver) = opened();
+    sender.is_posting = true;
+    sender.send(RECEIVER, 1, |frame| frame.fill(1));
+    sender.flush();
+    sender.is_posting = false;
+    sender.end_call();
+    assert!(!sender.bundles.is_empty());
+    sender.end_call();
+    await_datagram(&receiver);
+    assert_eq!(receiver.receive(|_, frame| assert_eq!(frame, [1])), 1);
+}
