@@ -91,8 +91,15 @@ impl Routes {
     }
 
     /// The next hop, or `None` if the packet must be dropped. May count a detour in `header`.
+    /// `may_spill` lets a stream's packet pass a full link to the partner.
     #[inline]
-    pub fn next(&mut self, own: HostId, hops: &Hops, header: &mut Header) -> Option<HopId> {
+    pub fn next(
+        &mut self,
+        own: HostId,
+        hops: &Hops,
+        header: &mut Header,
+        may_spill: bool,
+    ) -> Option<HopId> {
         let (to, is_relay) = (header.destination, own.role() == Role::Relay);
         let path = self.paths.get(&to.domain())?;
         if is_relay && to.domain() == own.domain() {
@@ -117,7 +124,9 @@ impl Routes {
             // It takes them from that relay too, which the relay on the other side can work out.
             (Kind::Deferred, _) => path.by_hash(to.0).filter(has_room).or_else(roomiest),
             // A stream restores its own order, so it can use every path at once.
-            (Kind::Segment, Lane::Bulk) => path.partner.filter(has_room).or_else(roomiest),
+            (Kind::Segment, Lane::Bulk) => {
+                path.partner.filter(|id| !may_spill || has_room(id)).or_else(roomiest)
+            }
             // An idle TCP connection needs several round trips to take over a failed one's load, so
             // small messages keep them all in use.
             (_, lane) => path

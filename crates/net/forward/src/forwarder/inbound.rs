@@ -5,7 +5,6 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use causeway_wire::{Lane, codec};
 
-use super::outbound::BULK_GAP;
 use super::{Event, Forwarder};
 use crate::credit;
 use crate::hop::HopId;
@@ -47,7 +46,7 @@ impl Forwarder {
             }
             received.lane_bytes[lane as usize] += (before - bytes.len()) as u64;
             if lane == Lane::Bulk {
-                self.bulk_until = now + BULK_GAP;
+                self.note_bulk(now);
             }
             if kind == Kind::Signal {
                 self.obey(from, lane, codec::decode(payload)?, now)?;

@@ -81,6 +81,8 @@ pub struct Forwarder {
     dials: FxHashMap<HostId, Dial>,
     grids: FxHashMap<u64, Grid>,
     turns: Turns,
+    /// When the present transfer of bulk data began.
+    bulk_from: Duration,
     /// Until when bulk data counts as flowing, the host or its domain as overloaded, and the host as
     /// short of processor time.
     bulk_until: Duration,
@@ -105,6 +107,7 @@ impl Forwarder {
             dials: FxHashMap::default(),
             grids: FxHashMap::default(),
             turns: Turns::default(),
+            bulk_from: Duration::ZERO,
             bulk_until: Duration::ZERO,
             overloaded_until: Duration::ZERO,
             starved_until: Duration::ZERO,

@@ -21,7 +21,12 @@ const OWN_DEFERRED_BYTES_MAX: usize = 128 << 10;
 /// A write to a link brings parity, reports and two more threads' wake-ups, and costs as much as three others.
 const WIDE_WRITES: u32 = 3;
 /// Bulk data flows if a packet of it has passed within this time. A socket's buffer would not last a doze.
-pub(super) const BULK_GAP: Duration = Duration::from_millis(10);
+const BULK_GAP: Duration = Duration::from_millis(10);
+/// A transfer keeps to a relay's partner for this long: the five round trips in which that link finds
+/// the path's rate. Nine links that all looked for it at once overflowed the path's queue.
+const SPILL_AFTER: Duration = Duration::from_millis(300);
+/// A longer pause ends a transfer. Any shorter one may be a repair.
+const TRANSFER_GAP: Duration = Duration::from_secs(1);
 
 impl Forwarder {
     /// Queues a packet of this host's own, whose payload is the concatenation of `parts`. One that
@@ -93,8 +98,16 @@ impl Forwarder {
         bytes: usize,
         now: Duration,
     ) -> Option<HopId> {
+        let may_spill = header.lane == Lane::Bulk && now >= self.bulk_from + SPILL_AFTER;
         self.neighbour(header.destination, header, bytes, now)
-            .or_else(|| self.routes.next(self.own, &self.hops, header))
+            .or_else(|| self.routes.next(self.own, &self.hops, header, may_spill))
+    }
+
+    pub(super) fn note_bulk(&mut self, now: Duration) {
+        if now > self.bulk_until + TRANSFER_GAP {
+            self.bulk_from = now;
+        }
+        self.bulk_until = now + BULK_GAP;
     }
 
     /// The hop to a middle node that answers promptly, or else at all; or else to the destination, or a relay.
@@ -124,7 +137,7 @@ impl Forwarder {
             return slow;
         }
         let straight = self.hops.to(header.destination).filter(|hop| hop.phase == Phase::Open);
-        straight.map(|hop| hop.id).or_else(|| self.routes.next(self.own, &self.hops, header))
+        straight.map(|hop| hop.id).or_else(|| self.routes.next(self.own, &self.hops, header, false))
     }
 
     /// The hop to `peer`, unless a relay must carry the packet. It begins a dial if that pays.
@@ -228,14 +241,14 @@ impl Forwarder {
         let outbox = &mut hop.outboxes[lane as usize];
         let chunk = outbox.is_released.then(|| outbox.pop())??;
         let left = outbox.bytes();
-        if lane == Lane::Bulk {
-            self.bulk_until = now + BULK_GAP;
-        }
         self.counters.queued_bytes -= chunk.bytes.len();
         let has_passed = |limit: usize| (left..left + chunk.bytes.len()).contains(&(limit / 2));
         let is_relieved = has_passed(OWN_QUEUE_BYTES_MAX) || has_passed(OWN_DEFERRED_BYTES_MAX);
         if is_relieved && hop.relation != Relation::Uplink && hop.is_wanted {
             self.events.push_back(Event::Room);
+        }
+        if lane == Lane::Bulk {
+            self.note_bulk(now);
         }
         for receipt in chunk.receipts {
             let share = self.shares.entry((receipt.domain, lane)).or_default();
