@@ -43,6 +43,7 @@ impl Allowance {
     }
 
     pub fn spend(&mut self, bytes: usize) {
+        debug_assert!(bytes == 0 || self.room() > 0, "a member sends only within its window");
         self.sent += bytes as u64;
     }
 

@@ -72,6 +72,7 @@ impl Outbox {
         let chunk = self.chunks.pop_front()?;
         self.bytes -= chunk.bytes.len();
         self.expected_bytes = (chunk.bytes.len() * 3 / 2).min(CHUNK_BYTES);
+        debug_assert_eq!(self.bytes == 0, self.chunks.is_empty(), "the count follows the chunks");
         self.is_released &= !self.chunks.is_empty();
         Some(chunk)
     }

@@ -25,7 +25,7 @@ pub struct Advert {
 }
 
 /// The best hops toward one domain, in the order of their hosts.
-struct Path {
+struct NextHops {
     health: Health,
     hops: Vec<(HostId, HopId)>,
     /// The relay that has this one's place in the other domain's list. One busy link fills parity
@@ -33,7 +33,7 @@ struct Path {
     partner: Option<HopId>,
 }
 
-impl Path {
+impl NextHops {
     /// The highest hash wins, so that losing a relay moves only the keys that used it.
     fn by_hash(&self, key: u64) -> Option<HopId> {
         self.hops.iter().max_by_key(|(relay, _)| mix(key ^ relay.0)).map(|(_, hop)| *hop)
@@ -44,7 +44,7 @@ impl Path {
 pub struct Routes {
     /// Each domain's relays, in the cluster file's order.
     pub relays: BTreeMap<DomainId, Vec<HostId>>,
-    paths: FxHashMap<DomainId, Path>,
+    paths: FxHashMap<DomainId, NextHops>,
     /// Takes turns among hops that have equal room.
     rotation: usize,
 }
@@ -137,12 +137,16 @@ impl Routes {
     }
 }
 
-fn best<'a>(hops: impl Iterator<Item = (&'a Hop, Health)>) -> Option<Path> {
+fn best<'a>(hops: impl Iterator<Item = (&'a Hop, Health)>) -> Option<NextHops> {
     let hops: Vec<_> = hops.collect();
     let health =
         hops.iter().map(|(_, health)| *health).max().filter(|best| *best > Health::Down)?;
     let hops = hops.into_iter().filter(|(_, each)| *each == health);
-    Some(Path { health, hops: hops.map(|(hop, _)| (hop.peer, hop.id)).collect(), partner: None })
+    Some(NextHops {
+        health,
+        hops: hops.map(|(hop, _)| (hop.peer, hop.id)).collect(),
+        partner: None,
+    })
 }
 
 /// The health of the path to `domain` through the relay at the other end of `hop`.

@@ -10,8 +10,8 @@ use crate::datagram::{
     Arrivals, Channel, Content, HEADER_BYTES, Header, LENGTH_BYTES, Status, Violation, expand,
 };
 use crate::pacer::Pacer;
-use crate::receiver::Receiver;
-use crate::sender::Sender;
+use crate::receiver::ChannelReceiver;
+use crate::sender::ChannelSender;
 
 /// Longer than a relay's turns are apart, so that a link in steady use sends no probes. Parity covers the
 /// tail meanwhile, and a repair takes a round trip anyway.
@@ -29,12 +29,12 @@ const BUFFER_BYTES: usize = 96 << 10;
 const OVERHEAD_BYTES: usize = 48;
 
 /// Where a link gets its bytes. It asks only when it is about to send them.
-pub trait Source {
+pub trait ChunkSource {
     /// The next bytes of a lane. They reach the other end unbroken by any other lane's.
     fn take(&mut self, lane: Lane) -> Option<Vec<u8>>;
 }
 
-impl<F: FnMut(Lane) -> Option<Vec<u8>>> Source for F {
+impl<F: FnMut(Lane) -> Option<Vec<u8>>> ChunkSource for F {
     fn take(&mut self, lane: Lane) -> Option<Vec<u8>> {
         self(lane)
     }
@@ -53,8 +53,8 @@ pub struct Statistics {
 }
 
 pub struct Link {
-    senders: [Sender; 2],
-    receivers: [Receiver; 2],
+    senders: [ChannelSender; 2],
+    receivers: [ChannelReceiver; 2],
     congestion: Congestion,
     pacer: Pacer,
     buffer: BytesMut,
@@ -78,7 +78,7 @@ impl Link {
     /// `round_trip` is a guess, used until there is a measurement.
     pub fn new(round_trip: Duration, now: Duration) -> Link {
         Link {
-            senders: Channel::ALL.map(Sender::new),
+            senders: Channel::ALL.map(ChannelSender::new),
             receivers: Default::default(),
             congestion: Congestion::new(round_trip, now),
             pacer: Pacer::default(),
@@ -112,7 +112,7 @@ impl Link {
     /// unless it repairs or protects one that was made when that limit was higher.
     pub fn poll_transmit(
         &mut self,
-        source: &mut impl Source,
+        source: &mut impl ChunkSource,
         datagram_bytes: usize,
         now: Duration,
     ) -> Option<Bytes> {
@@ -136,7 +136,7 @@ impl Link {
 
     fn content(
         &mut self,
-        source: &mut impl Source,
+        source: &mut impl ChunkSource,
         datagram_bytes: usize,
         now: Duration,
     ) -> Option<Bytes> {
@@ -175,7 +175,8 @@ impl Link {
         let held_for =
             (now.as_micros() as u64 - self.arrivals.arrived_at).try_into().unwrap_or(u32::MAX);
         let arrivals = Arrivals { held_for, ..self.arrivals };
-        let status = Status { arrivals, channels: self.receivers.each_mut().map(Receiver::report) };
+        let status =
+            Status { arrivals, channels: self.receivers.each_mut().map(ChannelReceiver::report) };
         (self.arrivals.delay, self.arrivals.waited) = (None, 0);
         (self.owes_status, self.status_sent_at) = (false, now);
         Header { content: Content::Status { probe }, ..self.header(now) }.write(&mut self.buffer);
@@ -184,20 +185,22 @@ impl Link {
     }
 
     fn status_at(&self) -> Option<Duration> {
-        let has_gaps = self.receivers.iter().any(Receiver::has_gaps);
+        let has_gaps = self.receivers.iter().any(ChannelReceiver::has_gaps);
         let interval = if has_gaps { GAP_STATUS_INTERVAL } else { STATUS_INTERVAL };
         self.owes_status.then(|| self.status_sent_at + interval)
     }
 
     fn next_probe(&self) -> Option<Duration> {
-        let waits = self.stalled || !self.senders.iter().all(Sender::is_settled);
+        let waits = self.stalled || !self.senders.iter().all(ChannelSender::is_settled);
         // Parity that is about to go will do as well.
         let more_follows = !self.stalled && self.content_deadline().is_some();
         (waits && !more_follows).then_some(self.probe_at)
     }
 
     fn content_deadline(&self) -> Option<Duration> {
-        self.pacer.resume_at().or_else(|| self.senders.iter().filter_map(Sender::deadline).min())
+        self.pacer
+            .resume_at()
+            .or_else(|| self.senders.iter().filter_map(ChannelSender::deadline).min())
     }
 
     /// When [`Self::poll_transmit`] will next have something, if nothing else happens.

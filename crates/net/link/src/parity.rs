@@ -3,6 +3,8 @@
 
 use crate::field::{add_product, inverse, product};
 
+/// A block and its rows must fit the 256 elements of the field. This many keep parity to a few percent, and
+/// the rows cover the most loss that is taken for chance.
 pub const SHARDS_MAX: usize = 128;
 pub const ROWS_MAX: usize = 32;
 

@@ -16,7 +16,7 @@ struct Block {
 }
 
 #[derive(Default)]
-pub struct Receiver {
+pub struct ChannelReceiver {
     /// Shards from `first` on. A block's worth stays after delivery, for rebuilding others.
     shards: VecDeque<Option<Bytes>>,
     first: u64,
@@ -29,7 +29,7 @@ pub struct Receiver {
     pub rebuilt: u64,
 }
 
-impl Receiver {
+impl ChannelReceiver {
     fn end(&self) -> u64 {
         self.first + self.shards.len() as u64
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::datagram::{Channel, Content, Gaps, HEADER_BYTES, LENGTH_BYTES, WINDOW_PIECES};
-use crate::link::Source;
+use crate::link::ChunkSource;
 use crate::parity::{self, SHARDS_MAX};
 
 /// The most that a lost piece waits for its parity.
@@ -50,7 +50,7 @@ struct Closed {
     next_row: u8,
 }
 
-pub struct Sender {
+pub struct ChannelSender {
     channel: Channel,
     chunk: Vec<u8>,
     chunk_used: usize,
@@ -87,9 +87,9 @@ pub enum Ready {
     Data,
 }
 
-impl Sender {
-    pub fn new(channel: Channel) -> Sender {
-        Sender {
+impl ChannelSender {
+    pub fn new(channel: Channel) -> ChannelSender {
+        ChannelSender {
             channel,
             chunk: Vec::new(),
             chunk_used: 0,
@@ -146,7 +146,7 @@ impl Sender {
     /// `piece_bytes` is the most in one piece, and `loss` the chance that one is lost.
     pub fn ready(
         &mut self,
-        source: &mut impl Source,
+        source: &mut impl ChunkSource,
         piece_bytes: usize,
         loss: f64,
         now: Duration,

@@ -21,6 +21,7 @@ use crate::{carrier, roster};
 use causeway_transport::handshake::{Connection, Peer, Purpose, check_grant};
 use causeway_transport::within;
 
+/// Three round trips of the longest link, with time for TCP to repeat two lost packets.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Connections that have yet to prove who they are. More are closed at once.
 const HANDSHAKES_MAX: usize = 2048;

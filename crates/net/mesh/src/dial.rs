@@ -19,6 +19,7 @@ use crate::{Cluster, meeting};
 use causeway_transport::handshake::{Connection, Greeting, Peer, Purpose};
 use causeway_transport::within;
 
+/// A restarted relay is found within half a second, and 2,000 members try an absent one 5,000 times a second at most.
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(20);
 const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
 /// Neighbours that are dialled at once. A host that is short of processor time then finishes a few

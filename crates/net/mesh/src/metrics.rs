@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 
 use crate::{Carrier, LinkStatistics, Mesh};
 
+/// A site has a few scrapers, whose requests are a line and some headers. These bound what a stranger can hold.
 const CLIENTS_MAX: usize = 16;
 const REQUEST_BYTES_MAX: u64 = 8192;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);

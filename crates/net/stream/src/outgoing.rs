@@ -15,6 +15,7 @@ use super::incoming::cost;
 use super::segment::DATA_BYTES_MAX;
 
 const UNSENT_PIECES_MAX: usize = 8;
+/// The least is Linux's for TCP. The most is how long a stream may lie still after a cut that no advert told of.
 const TIMEOUT_MIN: Duration = Duration::from_millis(200);
 const TIMEOUT_MAX: Duration = Duration::from_secs(2);
 

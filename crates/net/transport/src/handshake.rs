@@ -15,6 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+/// Several times a greeting with the longest name.
 const GREETING_BYTES_MAX: usize = 1024;
 /// TLS reads one record at a time, so a buffer below it saves most system calls.
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;

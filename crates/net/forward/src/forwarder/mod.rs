@@ -230,6 +230,7 @@ impl Forwarder {
     /// The connection of an [`Event::Dial`] is there.
     pub fn establish(&mut self, id: HopId, now: Duration) {
         let Some(hop) = self.hops.get_mut(id) else { return };
+        assert!(hop.phase != Phase::Open, "only a hop that is being dialled is established");
         hop.phase = Phase::Open;
         self.dials.entry(hop.peer).or_default().forgive();
         self.adopt(id, now);

@@ -29,7 +29,9 @@ use crate::inbound::Inbound;
 use crate::{connect, dial};
 use causeway_transport::handshake::{Connection, Purpose};
 
+/// QUIC's handshake on the longest link, with one lost packet. Where it works, no stripe is then dialled.
 const QUIC_HEAD_START: Duration = Duration::from_millis(600);
+/// A loss holds up one connection for a round trip, so bulk data has several.
 const STRIPES: usize = 8;
 /// Below this backlog only the first stripe sends, so that light traffic finds its window open.
 const BACKLOG_BYTES: usize = 128 << 10;

@@ -18,7 +18,9 @@ use crate::host::Host;
 use crate::inbound::Inbound;
 use causeway_transport::handshake::Connection;
 
+/// What one read or write takes: enough to share its cost, and little for a higher lane to wait behind.
 const BATCH_BYTES: usize = 2 * PACKET_BYTES_MAX;
+/// Well under Linux's 1,024 slices a call.
 const BATCH_CHUNKS: usize = 256;
 /// One TLS record.
 const READ_BYTES: usize = 16 << 10;

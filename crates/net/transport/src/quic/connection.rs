@@ -21,8 +21,8 @@ use quinn_proto::{
 };
 use rustls::pki_types::CertificateDer;
 
-use super::courier::{self, Courier};
 use super::halves::Halves;
+use super::offload::{self, Offload};
 use super::socket::{Batch, Socket};
 use super::timer::Timer;
 use crate::Meter;
@@ -31,7 +31,7 @@ use crate::tcp;
 
 /// The hop's session, then as many random bytes.
 const FIRST_ID_BYTES: usize = 16;
-/// Fewer datagrams at once are not worth waking the courier for.
+/// Fewer datagrams at once are not worth waking the offload thread for.
 const HEAVY_DATAGRAMS: usize = 32;
 
 static HAS_SPARE_CORES: LazyLock<bool> =
@@ -111,10 +111,10 @@ pub struct Connection {
     endpoint: Endpoint,
     handle: ConnectionHandle,
     quic: Arc<Mutex<quinn_proto::Connection>>,
-    /// What QUIC last said, so that a turn with no arrivals does not wait for the courier's lock.
+    /// What QUIC last said, so that a turn with no arrivals does not wait for the offload thread's lock.
     deadline: Option<Instant>,
     datagram_bytes: usize,
-    courier: Option<Courier>,
+    offload: Option<Offload>,
     halves: Halves,
     arrived: VecDeque<Bytes>,
     unsent: VecDeque<Bytes>,
@@ -162,7 +162,7 @@ impl Connection {
         handle: ConnectionHandle,
         quic: quinn_proto::Connection,
     ) -> Self {
-        let (deadline, datagram_bytes, courier, halves, arrived, unsent, batch) =
+        let (deadline, datagram_bytes, offload, halves, arrived, unsent, batch) =
             Default::default();
         let quic = Arc::new(Mutex::new(quic));
         Connection {
@@ -172,7 +172,7 @@ impl Connection {
             quic,
             deadline,
             datagram_bytes,
-            courier,
+            offload,
             halves,
             arrived,
             unsent,
@@ -276,15 +276,15 @@ impl Connection {
     }
 
     pub async fn flush(&mut self) -> std::io::Result<()> {
-        let Connection { socket: Socket { sender, .. }, quic, courier, unsent, batch, .. } = self;
+        let Connection { socket: Socket { sender, .. }, quic, offload, unsent, batch, .. } = self;
         let is_heavy = unsent.len() >= HEAVY_DATAGRAMS && *HAS_SPARE_CORES;
-        if is_heavy && courier.is_none() {
-            *courier = Courier::start(quic.clone(), sender.clone()).ok();
+        if is_heavy && offload.is_none() {
+            *offload = Offload::start(quic.clone(), sender.clone()).ok();
         }
-        if let Some(courier) = courier.as_ref().filter(|courier| is_heavy || courier.is_busy()) {
-            return courier.send(unsent).await;
+        if let Some(offload) = offload.as_ref().filter(|offload| is_heavy || offload.is_busy()) {
+            return offload.send(unsent).await;
         }
-        while courier::seal(&mut quic.lock(), unsent, sender.batch_max(), batch) {
+        while offload::seal(&mut quic.lock(), unsent, sender.batch_max(), batch) {
             sender.send(batch).await?;
         }
         self.deadline = quic.lock().poll_timeout();

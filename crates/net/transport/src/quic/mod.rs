@@ -1,8 +1,8 @@
 //! Encrypted datagrams between two relays (RFC 9221).
 
 mod connection;
-mod courier;
 mod halves;
+mod offload;
 mod socket;
 mod timer;
 

@@ -68,7 +68,7 @@ pub struct Batch {
 
 /// Sends on a [`Socket`] from any thread.
 #[derive(Clone)]
-pub struct Sender {
+pub struct SocketWriter {
     /// Watched only for arrivals. Each batch that leaves makes room, which would wake the link's thread.
     socket: Arc<AsyncFd<std::net::UdpSocket>>,
     state: Arc<UdpSocketState>,
@@ -76,7 +76,7 @@ pub struct Sender {
     meter: Arc<Meter>,
 }
 
-impl Sender {
+impl SocketWriter {
     /// The most packets in one batch.
     pub fn batch_max(&self) -> usize {
         self.state.max_gso_segments().min(SEGMENTS_MAX)
@@ -114,7 +114,7 @@ impl Sender {
 }
 
 pub struct Socket {
-    pub sender: Sender,
+    pub sender: SocketWriter,
     buffer: Vec<u8>,
 }
 
@@ -125,7 +125,7 @@ impl Socket {
         options.connect(&peer.into())?;
         enlarge_buffers(&options)?;
         let state = Arc::new(UdpSocketState::new((&socket).into())?);
-        let sender = Sender { socket: Arc::new(socket), state, peer, meter: meter.clone() };
+        let sender = SocketWriter { socket: Arc::new(socket), state, peer, meter: meter.clone() };
         Ok(Socket { sender, buffer: vec![0; RECEIVE_BATCH * COALESCED_BYTES_MAX] })
     }
 
@@ -139,7 +139,7 @@ impl Socket {
 
     /// Hands `take` one batch of the packets that wait, and returns how long the last has waited.
     pub fn receive(&mut self, mut take: impl FnMut(BytesMut)) -> Option<Duration> {
-        let Sender { socket, state, meter, .. } = &self.sender;
+        let SocketWriter { socket, state, meter, .. } = &self.sender;
         let mut metas = [RecvMeta::default(); RECEIVE_BATCH];
         let mut slices: Vec<_> =
             self.buffer.chunks_mut(COALESCED_BYTES_MAX).map(IoSliceMut::new).collect();

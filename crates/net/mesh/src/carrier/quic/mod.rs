@@ -29,9 +29,13 @@ use crate::host::Host;
 use causeway_transport::handshake::Peer;
 use causeway_transport::thread;
 
+/// Time for QUIC's first packet and three repeats, whose waits double from 0.3 s (RFC 9002, 6.2).
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A firewall that is opened later is then noticed within a minute.
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
+/// Twice the 30 s after which a strict firewall forgets a UDP flow.
 const PROBATION: Duration = Duration::from_secs(60);
+/// Each try that fails after its handshake stalls the link for seconds, which once an hour is bearable.
 const DISTRUST_MAX: Duration = Duration::from_secs(3600);
 /// The most datagrams sent before arrivals get a turn.
 const SEND_BATCH: usize = 132;
@@ -40,13 +44,13 @@ const SEND_BATCH: usize = 132;
 #[derive(Default)]
 pub struct Quic {
     active_since: OnceLock<Duration>,
-    knock: Mutex<Option<Knock>>,
-    knocked: Notify,
+    initial: Mutex<Option<Initial>>,
+    initial_arrived: Notify,
     statistics: Mutex<Option<Statistics>>,
 }
 
 /// The first packet of a handshake, which came to the relay's listening socket.
-struct Knock {
+struct Initial {
     from: SocketAddr,
     at: SocketAddr,
     packet: BytesMut,
@@ -89,9 +93,9 @@ pub async fn listen(host: Arc<Host>, socket: UdpSocket) {
         let has_session =
             |hop: &Arc<HopIo>| hop.peer.get().is_some_and(|peer| peer.greeting.session == session);
         if let Some(hop) = peers.into_iter().filter_map(|id| host.hop(id)).find(has_session) {
-            *hop.carriers.quic.knock.lock() =
-                Some(Knock { from, at, packet: packet[..length].into() });
-            hop.carriers.quic.knocked.notify_one();
+            *hop.carriers.quic.initial.lock() =
+                Some(Initial { from, at, packet: packet[..length].into() });
+            hop.carriers.quic.initial_arrived.notify_one();
         }
     }
 }
@@ -152,16 +156,16 @@ async fn establish(host: &Host, hop: &HopIo, peer: &Peer) -> anyhow::Result<Conn
     let mut connection = if hop.dialled {
         Connection::dial(&host.tls, peer, &hop.gauges.meter)?
     } else {
-        quic.knocked.notified().await;
-        let Knock { from, at, packet } =
-            quic.knock.lock().take().context("the handshake is gone")?;
+        quic.initial_arrived.notified().await;
+        let Initial { from, at, packet } =
+            quic.initial.lock().take().context("the handshake is gone")?;
         Connection::accept(&host.tls, at, from, packet, &hop.gauges.meter)?
     };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, connection.handshake())
         .await
         .context("UDP does not get through")??;
     ensure!(connection.grant()? == peer.grant, "another host answered over UDP");
-    quic.knock.lock().take();
+    quic.initial.lock().take();
     Ok(connection)
 }
 

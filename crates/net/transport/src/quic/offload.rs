@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::halves;
-use super::socket::{Batch, Sender};
+use super::socket::{Batch, SocketWriter};
 
 /// Bundles that wait for the thread. They are a queue that pacing does not see.
 const BUNDLES_MAX: usize = 2;
@@ -57,17 +57,20 @@ pub fn seal(
 }
 
 /// Its thread ends when it is dropped.
-pub struct Courier {
+pub struct Offload {
     bundles: mpsc::Sender<VecDeque<Bytes>>,
     unsent: Arc<AtomicUsize>,
 }
 
-impl Courier {
-    pub fn start(quic: Arc<Mutex<quinn_proto::Connection>>, sender: Sender) -> io::Result<Courier> {
+impl Offload {
+    pub fn start(
+        quic: Arc<Mutex<quinn_proto::Connection>>,
+        sender: SocketWriter,
+    ) -> io::Result<Offload> {
         let (bundles, mut waiting) = mpsc::channel(BUNDLES_MAX);
         let unsent = Arc::new(AtomicUsize::new(0));
-        let courier = Courier { bundles, unsent: unsent.clone() };
-        std::thread::Builder::new().name("courier".to_owned()).spawn(move || {
+        let offload = Offload { bundles, unsent: unsent.clone() };
+        std::thread::Builder::new().name("offload".to_owned()).spawn(move || {
             let mut batch = Batch::default();
             while let Some(mut datagrams) = waiting.blocking_recv() {
                 while seal(&mut quic.lock(), &mut datagrams, sender.batch_max(), &mut batch) {
@@ -78,7 +81,7 @@ impl Courier {
                 unsent.fetch_sub(1, Release);
             }
         })?;
-        Ok(courier)
+        Ok(offload)
     }
 
     /// While it is, a datagram that was sent some other way would pass those that it holds.
