@@ -51,18 +51,26 @@ at most 1,500 bytes, where a turn has 4 to 10 KB. That is reasoning, not a measu
 | A middle node at 5% of its speed delayed frames by 557 ms | A frame sent just after a slow ping is covered only by the next | Its age counts from the ping before |
 | Narrow links and full nodes made every rank send again | A late hop counted as loss | Not while over a third of like hops are late, nor for 2 s after |
 | With nodes at twice their limit, frames were 2.5 s late, half of all traffic was repeats, and 2.5 s after the surge it had not recovered | The first leg always had room, so nothing slowed senders | A node stops adding its own at 128 KiB in a queue, or when its ping has been out for 90 ms |
+| A relay at a twentieth of its speed delayed frames by 1.6 s | A relay that was heard was never pinged, and never blamed | It is compared with the host's other relays, and two answers in a row are held to the limit of one |
+| That rule alone made a general overload look like one slow relay: 14 to 19 disruptions | Members' first windows of 256 KiB queued 400 ms when all woke at once | They are 64 KiB |
+| Ten times a mixed load made three nodes send again | A hop that had once led through a busy middle node counted as doing so for ever | Each answer vouches for what went before its ping, and a middle node is avoided once it is 90 ms late |
 
-One remains. A single overloaded node cannot be told from a slow one, which must not hold up the others, so its queues at the middle nodes fill and then drop. Only the ranks' credit bounds that. A word from
-the middle nodes to stop their rows was rejected for the same reason: every middle node is also a destination.
+A single overloaded node cannot be told from a slow one, which must not hold up the others, so its queues at the middle nodes fill and then drop. Only the ranks' credit bounds that. A word from
+the middle nodes to stop their rows was rejected for the same reason: a rank's ring would wait as a whole.
+
+A receiver that had been stopped for 5 s needed 5 more to catch up, and we first suspected those queues. They were empty, and the rank was 8% busy: it fetched payloads a few to a round trip. That was delivery's to fix.
+
+## Few neighbours
+
+Among 36 nodes, a node should know 10 others and 3 relays. Most knew 15 to 24, and the two busy receivers 37 and 38. We blamed the 128 frames that a rank sends before it is known to scatter, and let that many pass by a
+relay, which changed nothing. The connections had carried 2 KB each: those frames had made ranks ask for direct sessions, and the stream that fetched a key dialled at once. With small streams passing by a relay too,
+34 nodes know exactly 13, and one pair 14.
 
 ## On separate machines
 
 [The manual](../docs/performance/machines.md#traffic) has the figures. At 256 ranks, where 0.3.0 collapsed at 2,000 a second, 10,000 were held for a minute. At 1,024 ranks 5,000 were, for half a minute, and 10,000 were not.
 
-- Latency hardly depends on the rate: a p50 of 16 to 22 ms within a domain is two turns and a doze. The budget was chosen for a lab that is short of processors, and costs the aim for p99.
-- With 192 nodes a domain an agent has 27 neighbours, so the cap of 12 ms makes it pass its budget by half. A grid of three dimensions is the next thing to try there.
-- Overload recovered in the simulator and not on the machines. The simulator's ranks take whatever arrives, while real ones queue seconds of messages within their credit, and a busy rank on half a core drains that slowly.
-  That is our reading; it was not traced. The real delivery belongs in this simulator.
+Those runs are older than [turns in step](turns-in-step.md). With 192 nodes a domain an agent then made 2,300 writes a second, and many nodes' one core was full.
 
 The path did not get shorter: its crates, tests included, went from 8,300 lines to 9,050.
 
@@ -85,8 +93,10 @@ On a crowded machine the forwarder gave 3.3 and 0.9 M a second for `one-relay-fu
 
 Neither rate got worse, and 0.3.0's agree with its published 3.2, 3.1 and 3.9 M and 0.88 Gbit/s but for the one fast run. Two things got more than 5% worse:
 
-- **The overflow is real, and was not the crowded machine's doing.** Streams now use nine links, and each starts at 400 Mbit/s on a path of 1 Gbit/s. That is a guess: the count covers the whole run, and we did not look at when the packets were lost.
-- **Messages wait longer in `one-relay-full`.** It offers 5 M a second, so its latency is the senders' backlog. Why that rose at the same rate was not traced.
+- **The overflow was real.** Streams use nine links, and each started at 400 Mbit/s on a path of 1 Gbit/s. With the six spare ones starting at 50 it is 2.7, 2.4 and 2.5%, against 7.2, 7.1 and 6.8 in turn.
+  They now also wait 0.3 s before they take any of a stream.
+- **Messages waited longer in `one-relay-full`.** It offers 5 M a second, so its latency is the senders' backlog, and follows the rate of the whole run. Later runs of the same forwarder gave a p99 of 2.73, 2.38 and 2.59 s,
+  and with turns in step 2.56, 2.73 and 2.46. So runs differ by as much as the commits did, but none reached 0.3.0's best, and no cause was found.
 
 Each commit ran its own load generator. The new one sends deferred frames and handles them in batches, so the rows compare whole paths and not relays alone. No other case was repeated.
 
