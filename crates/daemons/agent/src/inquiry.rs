@@ -40,6 +40,9 @@ pub async fn ask(agent: &Agent, Inquiry { job, question }: Inquiry) -> Answers {
     let mut asked = Vec::new();
     if let Some(job) = agent.find(job) {
         job.touch();
+        if question == Question::Survey {
+            job.doubt_input();
+        }
         let replica = job.replica.borrow().clone();
         let resize = replica.as_ref().and_then(|replica| Some(replica.attempt()?.id));
         for (copy, process) in job.processes.borrow_mut().iter_mut() {
