@@ -8,6 +8,7 @@ use std::sync::Arc;
 use causeway_fence::Stamp;
 use fuser::INodeNo;
 
+use super::leases::REFUSED_DELAY;
 use super::volume::{State, Volume};
 use crate::census::Family;
 use crate::protocol::Request;
@@ -69,7 +70,8 @@ impl Volume {
                 holder.session.call(Request::Return(handle), drop);
             });
         };
-        if self.negotiate(request, || true, take).await.is_none() {
+        if self.negotiate(request, || true, take).await.is_err() {
+            tokio::time::sleep(REFUSED_DELAY).await;
             self.session.call(Request::Return(handle), drop);
             self.set_standing(parent, family, Standing::UsedOnce);
         }

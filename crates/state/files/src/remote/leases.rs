@@ -17,7 +17,7 @@ use crate::protocol::{Handle, LeaseKind, Request};
 
 /// Between two requests that home has to check with its own nodes, and after a refusal.
 const PENDING_DELAY: Duration = Duration::from_millis(100);
-const REFUSED_DELAY: Duration = Duration::from_secs(10);
+pub const REFUSED_DELAY: Duration = Duration::from_secs(10);
 
 /// How long after its last use a leased file is still checked for changes from outside the job.
 const WATCH_TIME: Duration = Duration::from_secs(60);
@@ -28,6 +28,7 @@ pub struct Leasing {
     /// The kernel has no page of the file from before the lease.
     pub covers_pages: bool,
     is_seeking: bool,
+    refused: Option<Instant>,
     used: Option<Instant>,
 }
 
@@ -39,13 +40,19 @@ struct Lease {
     since: Stamp,
 }
 
+#[derive(PartialEq)]
+pub enum Failure {
+    Unwanted,
+    Refused,
+}
+
 impl Leasing {
-    pub fn covers(&self, asked: Stamp) -> bool {
-        self.held.is_some_and(|lease| asked >= lease.since)
+    pub fn is_refused(&self) -> bool {
+        self.refused.is_some_and(|then| then.elapsed() < REFUSED_DELAY)
     }
 
-    pub fn is_held(&self) -> bool {
-        self.held.is_some()
+    pub fn covers(&self, asked: Stamp) -> bool {
+        self.held.is_some_and(|lease| asked >= lease.since)
     }
 
     pub fn is_exclusive(&self) -> bool {
@@ -70,7 +77,10 @@ impl Volume {
             self.let_go(state, number);
         }
         let leasing = &mut state.inodes.get(number).leasing;
-        if leasing.held.is_some_and(|lease| lease.kind >= kind) || leasing.is_seeking {
+        if leasing.held.is_some_and(|lease| lease.kind >= kind)
+            || leasing.is_seeking
+            || leasing.is_refused()
+        {
             return;
         }
         leasing.is_seeking = true;
@@ -81,41 +91,40 @@ impl Volume {
             // A file that is closed again soon is not worth home's trouble.
             tokio::time::sleep(PENDING_DELAY).await;
             let is_open = || volume.state().files.contains_key(&handle);
-            let lease =
-                volume.negotiate(Request::Lease { handle, kind }, is_open, take).await.map(lease);
+            let outcome = volume.negotiate(Request::Lease { handle, kind }, is_open, take).await;
             if let Some(inode) = volume.state().inodes.find(number) {
                 inode.leasing.is_seeking = false;
+                inode.leasing.refused = (outcome == Err(Failure::Refused)).then(Instant::now);
             }
-            if let Some(lease) = lease {
-                volume.watch(number, lease).await;
+            if let Ok(since) = outcome {
+                volume.watch(number, lease(since)).await;
             }
         });
     }
 
-    /// Asks for a lease while it `is_wanted`. Gives the time from which it is held, or nothing when it is time
-    /// to try again. `take` runs before the next reply, which may recall the lease.
+    /// Asks for a lease while it `is_wanted`, and gives the time from which it is held. `take` runs before
+    /// the next reply, which may recall the lease.
     pub async fn negotiate(
         &self,
         request: Request,
         is_wanted: impl Fn() -> bool,
         take: impl FnOnce(Stamp) + Clone + Send + 'static,
-    ) -> Option<Stamp> {
+    ) -> Result<Stamp, Failure> {
         loop {
-            is_wanted().then_some(())?;
+            is_wanted().then_some(()).ok_or(Failure::Unwanted)?;
             let next = tokio::time::sleep(PENDING_DELAY);
             let (take, since) = (take.clone(), self.asking().stamp);
             let (answered, answer) = tokio::sync::oneshot::channel();
             self.session.call(request.clone(), move |outcome| {
                 let _ = answered.send(outcome.map(|_| take(since)));
             });
-            match answer.await.ok()? {
-                Ok(()) => return Some(since),
+            match answer.await.unwrap_or(Err(libc::EIO)) {
+                Ok(()) => return Ok(since),
                 Err(libc::EINPROGRESS) => next.await,
-                Err(_) => break,
+                Err(_) if is_wanted() => return Err(Failure::Refused),
+                Err(_) => return Err(Failure::Unwanted),
             }
         }
-        tokio::time::sleep(REFUSED_DELAY).await;
-        None
     }
 
     fn take_lease(self: &Arc<Self>, number: INodeNo, lease: Lease) {

@@ -22,7 +22,7 @@ const OPENS_APART_MAX: Duration = Duration::from_secs(5);
 /// For a volume. Each costs home a descriptor and those questions.
 const FILES_MAX: usize = 16;
 
-/// Nothing recalls a handle that has no lease, and on NFS it would keep a removed file's directory from going.
+/// Nothing recalls a handle whose lease was refused, and on NFS it would keep a removed file's directory from going.
 const UNLEASED_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// An eighth of the node's cache.
@@ -111,11 +111,13 @@ impl Volume {
                 let known = inode.knowledge.as_ref().and_then(|known| known.blob);
                 let is_same = inode.standing.as_ref().is_some_and(|it| it.blob == known);
                 let is_young = began.elapsed() < UNLEASED_TIME_MAX;
-                inode.is_reopened() && (is_young || is_same && inode.leasing.is_held())
+                inode.is_reopened() && (is_young || is_same && !inode.leasing.is_refused())
             });
             if !is_useful {
                 return self.let_go(&mut state, number);
             }
+            // The first try is passed over if one for another handle is under way.
+            self.seek_lease(&mut state, number, handle, LeaseKind::Shared);
         }
     }
 
