@@ -37,6 +37,37 @@ The send's request stays open until then, so a program with a window of open sen
 from one that does not care. At 2,000 ranks a far pair sees under two messages a second, so a tick's wait would merge under a tenth of them. And a vector has a different destination
 for each entry, so every hop would still handle each.
 
+## Where a scattering rank's time goes
+
+`perf` on 128 lab ranks at 8,000 messages a second each, on a busy machine. A message cost its two ranks 5.1 µs:
+
+| Part | Share | Whose it is |
+|---|---|---|
+| The library, on the program's thread | 58% | Ours |
+| The kernel, nearly all of it the program's own sleep between polls: 450 wake-ups a second, for 18 messages each | 24% | The benchmark's |
+| The program, its copies and its clock | 13% | The benchmark's |
+| The background thread, user and kernel | 5% | Ours |
+
+Nobody polled while idle, and no doorbell showed. The library's samples sat on single loads: the table of pairs, the pair's seven scattered lines, its kept records, the profiler's table three times, and the request.
+That is about a dozen misses a message, one after another, at 250 ns each. With eight processes to a core, every wake-up starts with nothing cached.
+
+**The roofline.** The two fifths that are not ours are 2 µs by themselves. A send must touch its pair, its copy and the ring, and a receive the ring, the pair and the request: six misses, or 1.5 µs unless they overlap.
+So 3 µs for ranks and daemons together is below what this benchmark allows on a lab, even with free daemons.
+
+| Change | Its share of the ranks' samples, before and after |
+|---|---|
+| A batch's senders are prefetched before it is taken, and a confirmation of everything reads no record | `on_frame`: 9.5% and 4.4%, but the loop around it rose from about 2% to 4.9% |
+| Pairs lie in the table, at 472 bytes and not 950, with their payloads apart and unread; the copy's room is prefetched | `start_send`: 9.6% and 9.2% |
+| The profiler counts in batches | Its own functions: 4.5% and 3.4%, besides what was inlined in `start_send` |
+
+That is one run each of 192 ranks, at a load of over 200; the first figure of the last row, and the 2%, are from the run above. Against the benchmark's own share, the library's fell by a ninth.
+
+**We expected half, and were wrong about the kind of miss.** Afterwards the samples sat on the prefetch instructions themselves. A prefetch does not wait for its line, so it must have waited for its page:
+in a virtual machine a miss in the TLB walks two sets of page tables, and a core walks few at once. That is our reading; these machines have no hardware counters. What would help next is fewer *pages*: one log of kept copies for a rank,
+written in order, in place of an allocation for each pair. It was not built, because one silent peer would pin the log, and so needs its records moved out.
+
+Confirmations hardly show: `Pair::signal` has 0.5 to 1.5% of the samples. So they stay one frame each, for the reasons above.
+
 ## On one node
 
 | Gap to MPICH | Cause | Change |

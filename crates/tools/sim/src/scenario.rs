@@ -211,6 +211,7 @@ fn tight_limits() -> Limits {
         base_bytes: 512..=1024,
         copies_bytes: 4 << 10,
         copies_a_pair: 3,
+        backlog_bytes: 200,
         unasked_near_bytes: 1024,
         chunk_bytes: 2000,
         window_records: 8,
