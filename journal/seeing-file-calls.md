@@ -35,6 +35,35 @@ Leases later needed lookups shown too, which took `stat` from 2 µs to 13.
 Of the 26 µs that a watched write adds, the wake-ups take about 10, and `/proc` most of the rest. Keeping `fdinfo` open would save about 5. It was
 left: the C library's buffer is the file system's block, which is 1 MiB on NFS and Lustre.
 
+## Sparing `stat` the keeper
+
+With leases, hidden links and temporary files all looking at it, a watched `stat` had come to 38 µs for 1.3. A call that the keeper lets through unread takes 12 µs on the
+same machine, so no work on the keeper could come within ten times the plain call. The call must not reach it.
+
+| Way | Why not |
+|---|---|
+| Leave `stat` out of the filter, and correct it in the library | A static program would see the journal's links and pass a lease |
+| A page that the agent shares with ranks | Each command would have to map it, and each move to drop it and find it again |
+| The rank reads the list of leases itself | An open and a read for each call |
+| **A permit that lasts 20 ms** | Chosen |
+
+The filter lets a `stat` pass if a register that the call ignores holds a mark, so whatever does not know the mark is still watched. The library makes the call that way, and makes it again without the mark if the answer shows a
+second link or a leased inode. It has the leased inodes as a table of bits, which the keeper writes into it on request. No new wait was needed for that to be safe: a lease is already granted
+no sooner than 50 ms after keepers were told, and the permit's age is checked *after* the call, so a pause cannot stretch it.
+
+| Microseconds, at a load of 100 to 140 | Plain | Before, one run | After, three runs |
+|---|---|---|---|
+| `stat` | 1.1 to 1.3 | 38 | 1.5 to 1.6 |
+| `stat` of an absent name | 0.6 to 0.7 | 24 | 0.8 to 0.9 |
+| `fstat` | 0.6 | 24 | 6.3 to 6.6, and once 24 at a load of 218 |
+| Open and close | 2.5 to 2.9 | 58 | 23 to 26 |
+| Write 4 KiB | 5 to 6 | 40 | 34 to 38 |
+
+Half of an open had been the library's own `readlink`, which woke the keeper a second time. What is left of `fstat` is such a `readlink`: only the name in `/proc` tells that a file's one link is the journal's.
+Writes were left alone. A permit for them would have to hold against a rollback and keep the ledger's bounds, and MITgcm's keepers woke about 220 times while an atmosphere rank computed for 10 s.
+
+`mprotect` goes the other way. Allocators call it too often to show, so the library marks it, in a process that has ever mapped a file which it could write.
+
 ## What went wrong
 
 **Signals.** The kernel's wait for the keeper can be interrupted, until the keeper has taken the call. Under a timer of 5 kHz whose

@@ -77,6 +77,12 @@ Standing in for calls still left holes, which [a later design](temporary-files.m
 
 Two ranks that share such a file move only together. Copying it would serve a table that is written once, and silently go stale for any other.
 
+## A second look
+
+A probe of what a process can ask its kernel, and a reading of each documented limit, gave more differences. Niceness, the scheduling policy and their like are now carried. A System V
+id names another object on another node and shows in no descriptor, so the library notes `semget`, `msgget` and `shmget`, and a living object holds its rank. A shared mapping that was made for reading from a descriptor that could write came back from
+a read-only one, so a later `mprotect` failed. Refusing it would hold any program that opens its table for both, so the restorer opens the very file for writing. `CLOCK_MONOTONIC_RAW` keeps its lead over the steady clock. That has no test, since a lab has one kernel.
+
 ## Commands in the background
 
 An orphan belongs to the keeper, which killed it with the old copy. Letting it run on would hold a node that `shrink` has called free, and its temporary

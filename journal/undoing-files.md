@@ -99,3 +99,7 @@ in the store are now counted out. And `cp` gives a file its bytes by an `ioctl` 
 
 Undoing 12,000 files took 1.6 to 2.2 s with the checks on one thread, and 1.6 to 2.8 s on 16 threads; on tmpfs it takes 1 s. So threads gained nothing on a busy local disk. They were kept for file
 servers, where each call is a round trip, but none was at hand to measure.
+
+A later attempt at 1 s set a new file aside by one rename in place of a link and a removal, and synced the copies of undone bytes 256 at a time. In turn with the old code, at a load of 100 to 230, it took 2.1, 2.7, 2.8, 5.2 and 6.1 s
+against 2.8, 3.7, 4.6 and 4.7, so the gain is not established. A profile gave 0.3 s to reading records, 1.4 s to the 2,000 appended logs and 0.8 s to the 10,000 new files. A plain loop took 1.1 to 1.5 s for those renames on the same disk,
+and the kernel makes renames between directories one at a time. So 1 s is out of reach there for any design that frees the names before the ranks run. The logs could be made cheap by one archive of all their tails, unpacked later. That was not built.
