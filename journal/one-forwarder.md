@@ -34,8 +34,19 @@ run, and relays had no more priority than ranks, so latency is that of overload 
 By the relays is cheapest for a node, and twice the bytes for a relay here, where relays fell behind; at a steady rate it is four times. The user's 2,000 ranks would put 30 Gbit/s through them. With 48 nodes a domain,
 straight costs about what the grid does. With 375 it needs ten times the writes for the same delay.
 
-UDP between agents was not built. The profile gives TCP's own code about a tenth of an agent's time, and the rest of a packet's path through the kernel is the same for both. One datagram a neighbour would also hold
-at most 1,500 bytes, where a turn has 4 to 10 KB. That is reasoning, not a measurement.
+## TCP or UDP inside a domain
+
+`bench/traffic carriers` makes a node's turns over bare sockets: 128 lab nodes each write to six others every 12 ms. UDP has one socket, one call each way a turn, segmentation offload and Linux's default buffer.
+These are single runs of 3 s on a machine loaded five times over.
+
+| Bytes a write | TCP, µs for it and its read | UDP | UDP's loss |
+|---|---|---|---|
+| 1,000 | 36 | 25 | 0 |
+| 6,000 | 41 | 29 | 0 |
+| 24,000, as a busy receiver gets | 42 | 36 | 4.6% |
+
+UDP saves 30% of the kernel's part, which is under half of an agent's time: about 0.5 µs of the 9.5 that a message costs. It would need its own keys, replay window and back-pressure, and it loses most at the
+busiest node just when that is late. So TCP stays. The daemons themselves were not run over UDP.
 
 ## What we got wrong
 

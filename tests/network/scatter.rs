@@ -18,16 +18,23 @@ fn scattered_traffic_opens_few_connections_and_outlives_relays_and_a_move() {
     // By now each pair of nodes has passed several times the frames that would earn it a connection.
     job.wait_for("second 8 ");
     let address = |line: &str| line.split_whitespace().last()?.split(':').next().map(str::to_owned);
+    let count_peers = |node| {
+        let sockets = lab.exec(node, "ss -Htn state established").stdout;
+        sockets.lines().filter_map(address).collect::<BTreeSet<_>>().len()
+    };
     // The root of the collective calls, a busy receiver, and a plain rank.
     for node in ["home-0", "home-1", "home-7"] {
-        let sockets = lab.exec(node, "ss -Htn state established").stdout;
-        let peers = sockets.lines().filter_map(address).collect::<BTreeSet<_>>().len();
+        let peers = count_peers(node);
         // Five share its row, five its column, and three are relays.
         assert!(peers <= 5 + 5 + 3, "{node} is connected to {peers} hosts");
     }
 
     // Images go to their holders by connections of their own.
     lab.causeway("set job --snapshots auto").succeeded();
+    lab.causeway("snapshot job").succeeded();
+    let peers = count_peers("home-7");
+    assert!(peers <= NODES / 2 + 3, "after a snapshot, a node is connected to {peers} hosts");
+
     lab.kill("home-relay-0");
     job.wait_for_more("second ", 2);
     lab.pause("home-relay-1");
