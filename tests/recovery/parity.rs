@@ -12,7 +12,7 @@ fn lab(has_parity: bool) -> Lab {
     );
     lab.kill("home-registrar-0");
     let mut start = lab.lab_command("start");
-    start.arg("home-registrar-0").env("CAUSEWAY_PARITY_GROUPS", has_parity.to_string());
+    start.arg("home-registrar-0").env("CAUSEWAY_SNAPSHOT_REPLICAS", (!has_parity).to_string());
     assert!(start.status().unwrap().success());
     lab.wait_until_ready();
     lab

@@ -62,11 +62,13 @@ pub struct ImageSet {
 /// How the images of a domain's ranks outlive any two of its nodes. `journal/replicas-or-parity.md` compares the two.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Redundancy {
-    /// Two other nodes have each image whole.
+    /// Up to five other nodes have a shard each. A domain with under four of the job's nodes gets replicas.
     #[default]
-    Replicas,
-    /// Up to five other nodes have a shard each.
     Parity,
+    /// Two other nodes have each image whole. A rollback is about 0.1 s sooner, and falls back to home's copy
+    /// only if three neighbours go at once. It is not the default, since every snapshot sends up to 60% more and
+    /// stores a third more. Choose it where a domain's network is fast and nodes often go several at a time.
+    Replicas,
 }
 
 /// One rank's image in one snapshot.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
 
 use crate::chunk::{Effort, PLAIN_BYTES_MAX, Packer, last_chunk};
-use crate::parallel::map_in_order;
+use crate::parallel::{HELPERS_MAX, map_in_order};
 use crate::transfer::read_chunk;
 
 /// A buffer has this much to spare, untouched, for the image's tables and for a rank that grows.
@@ -53,15 +53,21 @@ pub struct Capture<W> {
 
 struct Packed<W> {
     output: W,
+    effort: Effort,
     chunks: u64,
 }
 
 impl<W: Write + Send> Capture<W> {
     /// For an image of about `bytes`. Without a buffer all of it is packed while the rank stands still, which
     /// makes the pause twice as long and saves a copy.
-    pub fn new(bytes: u64, buffer: Option<Buffer>, output: W) -> Self {
+    pub fn new(bytes: u64, buffer: Option<Buffer>, effort: Effort, output: W) -> Self {
         let excess_bytes = buffer.as_ref().map_or(u64::MAX, |it| bytes.saturating_sub(it.bytes()));
-        Self { buffer, buffered_bytes: 0, excess_bytes, packed: Packed { output, chunks: 0 } }
+        Self {
+            buffer,
+            buffered_bytes: 0,
+            excess_bytes,
+            packed: Packed { output, effort, chunks: 0 },
+        }
     }
 
     pub fn read(&mut self, mut input: impl Read + Send) -> io::Result<()> {
@@ -80,7 +86,8 @@ impl<W: Write + Send> Capture<W> {
     pub fn finish(mut self) -> io::Result<(W, Option<Buffer>)> {
         if let Some(buffer) = &mut self.buffer {
             let mut chunks = buffer.0[..self.buffered_bytes].chunks(PLAIN_BYTES_MAX);
-            self.packed.add_chunks(|| Ok(chunks.next()))?;
+            // The rank runs again, and helpers would take its cores.
+            self.packed.add_chunks(0, || Ok(chunks.next()))?;
             buffer.lend_to_kernel();
         }
         self.packed.output.write_all(&last_chunk(self.packed.chunks))?;
@@ -90,21 +97,21 @@ impl<W: Write + Send> Capture<W> {
 
 impl<W: Write + Send> Packed<W> {
     fn add(&mut self, mut input: impl Read + Send) -> io::Result<()> {
-        self.add_chunks(|| read_chunk(&mut input))
+        self.add_chunks(HELPERS_MAX, || read_chunk(&mut input))
     }
 
     fn add_chunks<T: AsRef<[u8]>>(
         &mut self,
+        helpers_max: usize,
         source: impl FnMut() -> io::Result<Option<T>> + Send,
     ) -> io::Result<()> {
-        let first = self.chunks;
+        let (first, effort) = (self.chunks, self.effort);
         let new_worker = || {
             let mut packer = Packer::new(Arc::default())?;
-            Ok(move |number, plain: T| {
-                Ok(packer.pack(first + number, plain.as_ref(), Effort::Fast))
-            })
+            Ok(move |number, plain: T| Ok(packer.pack(first + number, plain.as_ref(), effort)))
         };
-        self.chunks += map_in_order(source, new_worker, |chunk| self.output.write_all(&chunk))?;
+        self.chunks +=
+            map_in_order(helpers_max, source, new_worker, |chunk| self.output.write_all(&chunk))?;
         Ok(())
     }
 }
@@ -139,7 +146,7 @@ mod tests {
                 let buffer =
                     (bytes_max > 0).then(|| Buffer::new(kept.take(), expected, bytes_max).unwrap());
                 assert!(buffer.iter().all(|buffer| buffer.bytes() <= bytes_max));
-                let mut capture = Capture::new(expected, buffer, Vec::new());
+                let mut capture = Capture::new(expected, buffer, Effort::Fast, Vec::new());
                 capture.read(&image[..]).unwrap();
                 let (packed, buffer) = capture.finish().unwrap();
                 kept = buffer.or(kept);

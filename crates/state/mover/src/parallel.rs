@@ -6,7 +6,7 @@ use std::sync::{Condvar, LazyLock, Mutex};
 use std::thread;
 
 /// With more, a sequence waits for the one thread at a time that reads or writes it.
-const HELPERS_MAX: usize = 3;
+pub const HELPERS_MAX: usize = 3;
 /// A shorter sequence does not repay starting a thread. A longer one looks for a helper this often.
 const ITEMS_PER_HELPER: u64 = 8;
 
@@ -31,6 +31,7 @@ struct Output<D> {
 /// Passes each item of `source`, with its number, through a worker and then to `drain`. Gives the
 /// count of the items, or the first error in their order. Each thread makes a worker of its own.
 pub fn map_in_order<T, U, W: FnMut(u64, T) -> io::Result<U>>(
+    helpers_max: usize,
     source: impl FnMut() -> io::Result<Option<T>> + Send,
     new_worker: impl Fn() -> io::Result<W> + Sync,
     drain: impl FnMut(U) -> io::Result<()> + Send,
@@ -51,7 +52,7 @@ pub fn map_in_order<T, U, W: FnMut(u64, T) -> io::Result<U>>(
         let (mut items, mut helpers) = (0, 0);
         while sequence.step(&mut worker) {
             items += 1;
-            if items % ITEMS_PER_HELPER == 0 && helpers < HELPERS_MAX && take_core() {
+            if items % ITEMS_PER_HELPER == 0 && helpers < helpers_max && take_core() {
                 helpers += 1;
                 if thread::Builder::new().spawn_scoped(scope, help).is_err() {
                     IDLE_CORES.fetch_add(1, Ordering::Relaxed);
@@ -112,7 +113,7 @@ mod tests {
                 drained.push(item);
                 Ok(())
             };
-            let count = map_in_order(|| Ok(items.next()), || Ok(work), drain);
+            let count = map_in_order(HELPERS_MAX, || Ok(items.next()), || Ok(work), drain);
             assert_eq!(count.ok(), (failing == 5000).then_some(5000));
             assert!(drained.into_iter().eq(0..failing));
         }

@@ -10,6 +10,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::archive::Label;
 use crate::capture::{Buffer, Capture};
+use crate::chunk::Effort;
 use crate::manifest::{Entry, Manifest};
 use crate::source::ImageSocket;
 use crate::{Mover, Passage, Refusal, Source, Target, memory, source, transfer};
@@ -21,8 +22,10 @@ pub struct Room(Capture<NamedTempFile>);
 pub enum Pause {
     /// The pause, by copying to a buffer first. The rank's last capture may have left one.
     Short(Option<Buffer>),
-    /// The work in all, and the time until the image is kept.
+    /// The work in all, and the time until the snapshot is safe.
     Long,
+    /// The time until the rank has been read, for which its move waits.
+    BeforeMove,
 }
 
 /// A rank that stands still. It runs again once it is released, and its image has been read.
@@ -62,13 +65,16 @@ impl Mover {
             let file = shared.archive.incoming(survey.bytes).map_err(Refusal::new)?;
             // Half of the spare memory is left for ranks that grow.
             let memory_bytes_max = memory::available_bytes() / 2 / ranks as u64;
+            // Each byte of an image is sent and stored again, which costs more than the best packing does.
+            let effort =
+                if matches!(pause, Pause::BeforeMove) { Effort::Fast } else { Effort::Best };
             let buffer = match pause {
                 Pause::Short(kept) => {
                     Some(Buffer::new(kept, survey.bytes, memory_bytes_max).map_err(cannot_copy)?)
                 }
-                Pause::Long => None,
+                Pause::Long | Pause::BeforeMove => None,
             };
-            Ok(Room(Capture::new(survey.bytes, buffer, file)))
+            Ok(Room(Capture::new(survey.bytes, buffer, effort, file)))
         })
         .await
     }

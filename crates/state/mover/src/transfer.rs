@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::chunk::{Effort, HEAD_BYTES, Head, PLAIN_BYTES_MAX, Packer, Unpacker, last_chunk};
 use crate::pages::{Known, Pool};
-use crate::parallel::map_in_order;
+use crate::parallel::{HELPERS_MAX, map_in_order};
 
 /// Chunks between the thread and the stream. With those in their hands it bounds a transfer's memory.
 const QUEUED_CHUNKS_MAX: usize = 4;
@@ -110,7 +110,7 @@ async fn send_with<R: Read + Send + 'static>(
             sent += Sent { plain_bytes: plain_bytes as u64, packed_bytes: chunk.len() as u64 };
             enqueue(chunk)
         };
-        let count = map_in_order(|| read_chunk(&mut input), new_worker, drain)?;
+        let count = map_in_order(HELPERS_MAX, || read_chunk(&mut input), new_worker, drain)?;
         at_end(input)?;
         enqueue(last_chunk(count)).map(|()| sent)
     });
@@ -162,7 +162,7 @@ fn unpack(
         bytes_max = bytes_max.checked_sub(plain.len() as u64).ok_or(io::ErrorKind::FileTooLarge)?;
         output.write_all(&plain)
     };
-    map_in_order(source, new_worker, drain).map(drop)
+    map_in_order(HELPERS_MAX, source, new_worker, drain).map(drop)
 }
 
 /// Writes the plain bytes of a transfer that was kept.

@@ -38,9 +38,9 @@ pub enum Command {
         #[arg(long, value_name = "SECONDS", default_value_t = CONSOLE_TIMEOUT.as_secs())]
         #[arg(value_parser = value_parser!(u64).range(5..=86_400))]
         run_timeout: u64,
-        /// Keep snapshots in parity groups, which take less room than replicas and make a rollback slower
-        #[arg(long, env = "CAUSEWAY_PARITY_GROUPS")]
-        parity_groups: bool,
+        /// Keep snapshots as whole replicas, which cost more than parity groups and outlive more mass losses
+        #[arg(long, env = "CAUSEWAY_SNAPSHOT_REPLICAS")]
+        snapshot_replicas: bool,
         #[command(flatten)]
         metrics: MetricsOption,
     },
@@ -53,7 +53,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         state,
         node_timeout,
         run_timeout,
-        parity_groups,
+        snapshot_replicas,
         metrics,
     } = command;
     let cluster = Cluster::load(globals.cluster_file()?)?;
@@ -64,7 +64,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         home.name
     );
     let [node, console] = [node_timeout, run_timeout].map(Duration::from_secs);
-    let redundancy = if parity_groups { Redundancy::Parity } else { Redundancy::Replicas };
+    let redundancy = if snapshot_replicas { Redundancy::Replicas } else { Redundancy::Parity };
     crate::raise_descriptor_limit()?;
     std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
     // The mesh runs on the worker, so that this thread may wait for the disk.

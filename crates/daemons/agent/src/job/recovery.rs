@@ -123,14 +123,20 @@ impl LocalJob {
             is_tied: false,
         }));
         let epoch = self.replica.borrow().as_ref().map(|job| job.epoch());
+        let precedes_move = self
+            .replica
+            .borrow()
+            .iter()
+            .filter_map(|job| job.attempt())
+            .any(|attempt| !attempt.is_decided());
         let (last_epoch, mut buffers) = self.recovery.buffers.replace((epoch, BTreeMap::new()));
         for copy in copies {
-            // An epoch's first snapshot comes with a resize or rollback, which wants it soon more than it
-            // wants a short pause. The one before a move out is the last for which its buffers would serve.
-            let pause = if last_epoch == epoch {
-                Pause::Short(buffers.remove(&copy.member))
-            } else {
-                Pause::Long
+            // An epoch's first snapshot follows a resize or rollback, which wants it soon more than it
+            // wants a short pause.
+            let pause = match (precedes_move, last_epoch == epoch) {
+                (true, _) => Pause::BeforeMove,
+                (false, true) => Pause::Short(buffers.remove(&copy.member)),
+                (false, false) => Pause::Long,
             };
             let (job, image) = (self.clone(), ImageId { snapshot, member: copy.member });
             self.node.acquire_image(self.id, image, async move {
