@@ -41,8 +41,7 @@ The first version froze a rank and read its image into fresh memory. On the lab,
 
 On a virtual machine the first touch of a page can go to the hypervisor, and then costs ten times the copy. So a snapshot got a staging step, in
 which the agent touches its buffer while the rank runs. Splicing would save 0.05 s more. It is not built: `splice` raises `SIGPIPE` in the
-program if the agent dies, and the keeper's watch traps each call. The buffer is not kept between snapshots, since it would double each rank's
-memory for good.
+program if the agent dies, and the keeper's watch traps each call. At first the buffer was not kept between snapshots, which [cost seconds](what-a-snapshot-costs.md).
 
 `bench/recovery --ranks 4 --memory 500 --rounds 2` then ran three times on an idle machine of 32 AMD EPYC virtual cores. [The manual](../docs/performance/recovery.md#on-the-lab) has each run.
 
@@ -66,8 +65,7 @@ was not traced. A node is given up after about 5 s, so the rollback is what miss
 Holders fetch, and nobody pushes. One service then serves the neighbours, home's copy, a wiped disk and the rollback, and "I should have this and do
 not" is all the state there is. Each holder also keeps the rank's mapped files by content, since the originals may go with the node.
 
-Only replicas are built. Parity groups of k ranks and two checks would store 1 + 2/k packed images for each rank, and not 3. They would send as much, since
-each image still feeds two checks, and a recovery would read k images in place of one. That is arithmetic, not a measurement.
+[Replicas or parity](replicas-or-parity.md) compares the two ways to outlive two nodes.
 
 ## Timelines on a node
 

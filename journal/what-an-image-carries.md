@@ -43,7 +43,7 @@ in two runs on a busy machine.
 
 Always shuffling loses on one, and the sample never does. A frame for each plane was expected to gain by its own tables, and gained 0.2 points at most on whole chunks.
 Shuffling often saves fewer bytes for each second of work than plain zstd, so it is tried only while three of a sender's four places in its queue are full. Snapshots
-do not shuffle, since they cost the job's own cores.
+did not shuffle, since they cost the job's own cores. [Both rules changed](what-a-snapshot-costs.md#coding) once differences were shuffled.
 
 ## Common pages: once for each target node
 

@@ -266,7 +266,11 @@ impl Checks {
             return;
         }
         let course = &self.timelines.0[&id];
-        let is_gone = |&member: &MemberId| holders(snapshot, member).all(|node| self.was_out(node));
+        let is_gone = |&member: &MemberId| {
+            let left = holders(snapshot, member).filter(|&node| !self.was_out(node));
+            let parts = Vec::from_iter(left.map(|node| snapshot.shard(member, node)));
+            parts.iter().all(|part| part.is_some_and(|shard| parts.len() < shard.data_shards))
+        };
         let is_spent = course.cuts[&snapshot.id].members.iter().any(is_gone);
         let with_node =
             |cause: &Cause| matches!(cause, Cause::NodeLost | Cause::Exited(Exit::Vanished));
