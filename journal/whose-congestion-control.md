@@ -50,5 +50,5 @@ be twice the known share as well. Cubic's share beside the links did not change.
 1,024 ranks on 512 lab nodes sent only 300 messages a second each, on a machine with 850 to 1,000 runnable threads for its 32 cores. Messages that crossed came 13 s late at the median, and those within a domain 0.5 s.
 Three seconds in, one relay's six links each held 3 to 4 s of queue, five of them about 1 MB, and sent 125 to 320 KB a second. The controller's floor is 250, or 125 while it drains. Five seconds later they sent 350 to 990.
 
-Our reading is that the starved delay line looked like a standing queue again and again, and that growth from the floor is too slow. The controller's own trace was not taken. With 128 ranks on four crowded cores the links kept up.
+Our reading is that the starved delay line looked like a standing queue again and again. The controller's own trace was not taken. With 128 ranks on four crowded cores the links kept up.
 It may be why a first run on 512 separate machines did not end in 35 s. The model needs a path whose delay jumps by hundreds of milliseconds whatever is sent.
