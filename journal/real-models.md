@@ -29,6 +29,8 @@ MITgcm posts its sends in runs, to the same two peers, and then receives. A libr
 | Hold, and wake the background thread on a short timer | A timer costs as much as the call that it saves |
 | **Hold until the next other call, and stop if that is late** | 2,285 calls a step |
 
+With a node each, the two builds ran side by side on an idle machine: 6.95, 8.09 and 8.03 steps a second before, and 9.66, 11.7 and 10.5 after.
+
 A hold that lasts over 150 µs is a strike, and the rank then sends at once for 128 sends, 1,024 after the next, and up to a million. So a program that overlaps is delayed six
 times in its first million sends, by at most one tick each. Only that count was tested; no such program was timed.
 
@@ -59,6 +61,18 @@ cores that share too little memory bandwidth, is reported and not taken back.
 
 A group that was found by host name looks like any other communicator until its first window. Tying every communicator that happens to lie on one node would have kept `grow`
 from spreading most components. So the call waits, and the console reunites the group: a move costs time, where the error cost the job.
+
+## What is still lost
+
+[The figures](../docs/performance/burst.md#real-models) miss four targets. What is known of each:
+
+- **CloverLeaf at home** makes 37 to 42% of stock's best. Its 16 threads on 4 cores sleep at every barrier. On a busy machine a rank made 30,000 context switches for each second of
+  processor time, and the kernel took 35% of that. Binding each team to one core would spare the wake-ups across cores, and has not been timed. Running a team's
+  threads in turn in user space would spare the switches too.
+- **CloverLeaf in the burst** makes 50 to 65%. We have no profile from an idle machine. The baseline has shared memory where the burst has four nodes, so part of the gap is the network's.
+- **MITgcm** loses about 0.5 s on each model day to the delay, and 5.7 s once, on the day when it reads its forcing again. Without that day it would be at about 80%.
+- **Forecasts.** MITgcm's is now too low, since a message costs less once datagrams are shared and the 10 µs dates from before. miniWeather's turns cost about three round trips where two are charged.
+  LULESH ran beside another lab here; alone on the machine it had gained 3.9 against a forecast of 3.44. We did not tune the constants to these runs.
 
 ## Not built
 
