@@ -67,7 +67,8 @@ from spreading most components. So the call waits, and the console reunites the 
 [The figures](../docs/performance/burst.md#real-models) miss four targets. What is known of each:
 
 - **CloverLeaf at home** makes 37 to 42% of stock's best. Its 16 threads on 4 cores sleep at every barrier. On a busy machine a rank made 30,000 context switches for each second of
-  processor time, and the kernel took 35% of that. Binding each team to one core would spare the wake-ups across cores, and has not been timed. Running a team's
+  processor time, and the kernel took 35% of that. `--bind-to core` spares the wake-ups across cores: in turn on a busy machine it made 23.2, 22.2 and 15.2 steps a second
+  against 16.0, 10.6 and 12.2, with 12% less processor time. It is not the default, because a coupler's idle core is then lost, and that was not timed. Running a team's
   threads in turn in user space would spare the switches too.
 - **CloverLeaf in the burst** makes 50 to 65%. We have no profile from an idle machine. The baseline has shared memory where the burst has four nodes, so part of the gap is the network's.
 - **MITgcm** loses about 0.5 s on each model day to the delay, and 5.7 s once, on the day when it reads its forcing again. Without that day it would be at about 80%.
