@@ -45,7 +45,10 @@ impl Volume {
         let names = &state.inodes.get(parent).names;
         let (finding, before) = (names.find(name, horizon), names.last_found(name));
         let is_kept = |&(number, found): &(INodeNo, Stamp)| {
-            state.inodes.find(number).is_some_and(|inode| inode.keeps_name(horizon, found))
+            state
+                .inodes
+                .find(number)
+                .is_some_and(|inode| inode.keeps_name(&self.session.fence, horizon, found))
         };
         match before.filter(is_kept).map_or(finding, |(number, _)| Finding::Present(number)) {
             Finding::Present(number) => {

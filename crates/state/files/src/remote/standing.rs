@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use causeway_fence::{Horizon, Stamp};
+use causeway_fence::{Fence, Horizon, Stamp};
 use fuser::INodeNo;
 
 use super::inodes::Inode;
@@ -32,6 +32,8 @@ const RECORD_BLOCKS_MAX: u64 = 16;
 pub struct StandingOpen {
     handle: Handle,
     since: Stamp,
+    /// A move must see a program that was rebuilt just before it, so no name is kept past one's start.
+    job_version: u64,
     /// The version that home opened, once it has.
     blob: Option<BlobId>,
     /// The thread that opened each of the kernel's handles.
@@ -48,8 +50,9 @@ impl Inode {
     }
 
     /// Whether it still has a name that it was `found` under.
-    pub fn keeps_name(&mut self, horizon: Horizon, found: Stamp) -> bool {
-        let is_watched = self.standing.as_ref().is_some_and(|standing| found >= standing.since);
+    pub fn keeps_name(&mut self, fence: &Fence, horizon: Horizon, found: Stamp) -> bool {
+        let covers = |it: &StandingOpen| found >= it.since && it.job_version == fence.job_version();
+        let is_watched = self.standing.as_ref().is_some_and(covers);
         is_watched && self.leasing.covers(found) && self.standing_handle(horizon).is_some()
     }
 
@@ -74,7 +77,9 @@ impl Volume {
         }
         let (handle, inode) = (self.session.new_handle(), state.inodes.get(number));
         let (openers, records) = Default::default();
-        inode.standing = Some(StandingOpen { handle, since, blob: None, openers, records });
+        let job_version = self.session.fence.job_version();
+        inode.standing =
+            Some(StandingOpen { handle, since, job_version, blob: None, openers, records });
         let target = Target::Path(inode.path.clone().into());
         state.standing.insert(number, handle);
         state.files.insert(handle, OpenFile::default());
@@ -109,7 +114,9 @@ impl Volume {
             }
             let is_useful = state.inodes.find(number).is_some_and(|inode| {
                 let known = inode.knowledge.as_ref().and_then(|known| known.blob);
-                let is_same = inode.standing.as_ref().is_some_and(|it| it.blob == known);
+                let is_same = inode.standing.as_ref().is_some_and(|it| {
+                    (it.blob, it.job_version) == (known, self.session.fence.job_version())
+                });
                 let is_young = began.elapsed() < UNLEASED_TIME_MAX;
                 inode.is_reopened() && (is_young || is_same && !inode.leasing.is_refused())
             });
