@@ -44,3 +44,10 @@ does a time decide: the file must have been born within 2 s of the record, by th
 - `mv FILE DIRECTORY` first tries a rename that must fail, and that replaced the directory's record. A record now comes back if its call has failed.
 - In a cloud each look by the keeper could cost a round trip, so there it resolves a directory once between snapshots, and does not follow a link in the last
   part of a served path. A link from the job's directory straight to a file that stayed in `$TMPDIR` is therefore not seen.
+
+## Hard links
+
+The independent check found two faults in this design on the day that it landed. The undo journal records a write through a temporary name if the file has other names, since it may have been moved there from the job's
+directory. When the program then removed that name, which is not recorded, a rollback took the loss for another writer's and ended the job. The record now says that its name may go. And a file with one name in the job's
+directory and one in `$TMPDIR` came back from an image as two files, with exit 0. No copy can keep that link on another node, so a rank that has made or written such a name cannot move, and its job is told that it has no snapshots.
+A link that a job script made, and that the rank has only read, still follows as a copy. A later write through it would miss the other name.

@@ -136,6 +136,28 @@ fn a_lost_nodes_later_temporary_folder_and_link_can_be_made_again() {
 }
 
 #[test]
+fn a_temporary_file_that_has_changed_its_name_goes_back() {
+    let world = World::start("home-0,home-1", 2, "relinks");
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    world.lab.kill("home-1");
+    world.lab.control("start home-1 --wipe").succeeded();
+    world.job.wait_for("runs again");
+    world.finish();
+    for name in ["new-0", "new-1"] {
+        assert_eq!(fs::read_to_string(world.temporary.path().join(name)).unwrap(), "..");
+    }
+}
+
+#[test]
+fn a_temporary_name_of_one_of_the_jobs_files_holds_its_rank() {
+    let world = World::start("home-0", 1, "links_in");
+    world.refuses("0:east", "has a hard link that cannot follow it");
+    world.move_and_look("0:east");
+    world.finish();
+}
+
+#[test]
 fn a_mapping_that_is_made_writable_after_a_snapshot_goes_back() {
     let world = World::start("home-0,home-1", 2, "unprotects");
     world.lab.causeway("snapshot j").succeeded();

@@ -112,6 +112,22 @@ static const char *in_temporary(const char *name) {
     return path;
 }
 
+/* At its second look, each rank gives its temporary file a new name, writes through the old one, and removes that. */
+static void relinks(void) {
+    char old[32], new[32];
+    sprintf(old, "old-%d", rank), sprintf(new, "new-%d", rank);
+    if (looks > 1) return;
+    CHECK(chdir(getenv("TMPDIR")) == 0 && (looks == 0 || link(old, new) == 0));
+    int file = open(old, O_WRONLY | O_CREAT | O_APPEND, 0644);
+    CHECK(write(file, ".", 1) == 1 && close(file) == 0 && (looks == 0 || unlink(old) == 0));
+}
+
+/* A file of the job's has a second name among the temporary ones, until the second look. */
+static void links_in(void) {
+    if (looks == 0) CHECK(link("table", in_temporary("table")) == 0);
+    if (looks == 1) CHECK(unlink(in_temporary("table")) == 0);
+}
+
 /* A statically linked command adds to a file at each look. */
 static void unseen(void) {
     char dots[64] = {0};
@@ -241,6 +257,8 @@ int main(int count, char **arguments) {
         PART(late);
         PART(appends);
         PART(stages);
+        PART(relinks);
+        PART(links_in);
         PART(unseen);
         PART(obeys);
         PART(probes);

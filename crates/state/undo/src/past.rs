@@ -43,7 +43,7 @@ impl OldFile {
 pub enum Whereabouts<'a> {
     Kept(&'a Path),
     InPlace(Entry),
-    /// It was made after the snapshot, and goes with its name.
+    /// It was made after the snapshot, and goes with its name. Or it is temporary, and an image has it.
     New,
     /// Somebody else has moved, removed or replaced it.
     Gone,
@@ -117,6 +117,7 @@ impl Past {
         let last = name.file_name().unwrap_or_default().as_encoded_bytes();
         Ok(match Entry::taken(name)? {
             Some((entry, found)) if found.stat.stx_ino == id.inode => Whereabouts::InPlace(entry),
+            _ if self.files[&id].shape.has_exempt_name => Whereabouts::New,
             // It was written after its removal, for which NFS and Linux make up these names.
             _ if last.starts_with(b".nfs") || last.ends_with(b" (deleted)") => Whereabouts::New,
             _ => Whereabouts::Gone,

@@ -133,12 +133,15 @@ pub struct Shape {
     pub mode: u32,
     /// Since 1970.
     pub modified: Duration,
+    /// It was changed through a name whose own changes are not recorded, and which may therefore go.
+    pub has_exempt_name: bool,
 }
 
 impl Shape {
     pub fn of(file: &Found) -> Self {
         let (stat, time) = (&file.stat, file.stat.stx_mtime);
         let modified = Duration::new(time.tv_sec.max(0) as u64, time.tv_nsec);
-        Self { size: stat.stx_size, mode: u32::from(stat.stx_mode) & 0o7777, modified }
+        let mode = u32::from(stat.stx_mode) & 0o7777;
+        Self { size: stat.stx_size, mode, modified, has_exempt_name: false }
     }
 }

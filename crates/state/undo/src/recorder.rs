@@ -40,6 +40,15 @@ impl Places {
         Stores(self.roots.iter().map(|root| Path::new(root).join(&self.store)).collect())
     }
 
+    /// How long the innermost of these places around `name` is.
+    fn depth(places: &[OsString], name: &Path) -> Option<usize> {
+        places.iter().filter(|place| name.starts_with(place)).map(|place| place.len()).max()
+    }
+
+    fn exempts(&self, name: &Path) -> bool {
+        Self::depth(&self.exempt, name) > Self::depth(&self.roots, name)
+    }
+
     pub fn own_boot_id() -> String {
         std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
     }
@@ -161,15 +170,12 @@ impl Recorder {
 
     /// The open interval for a change at `name`, unless the change need not be recorded.
     fn page(&mut self, name: &Path, has_other_names: bool) -> Result<Option<&mut Page>, Refusal> {
-        let depth = |places: &[OsString]| {
-            places.iter().filter(|place| name.starts_with(place)).map(|place| place.len()).max()
-        };
-        let (root, exempt) = (depth(&self.places.roots), depth(&self.places.exempt));
+        let root = Places::depth(&self.places.roots, name);
         if name.iter().any(is_store) || !name.is_absolute() {
             return Ok(None);
         }
         let nearest = || name.ancestors().skip(1).find_map(|path| Found::at(path.into()).ok());
-        let is_exempt = exempt > root;
+        let is_exempt = self.places.exempts(name);
         // A file that was moved to a temporary directory may have to come back as it was.
         let Some(directory) = (!is_exempt || has_other_names).then(nearest).flatten() else {
             return Ok(None);
@@ -266,8 +272,11 @@ impl Recorder {
             return page.edit(file, edit).map_err(|error| irreversible(&name_of(file))(error));
         }
         let name = name_of(file);
+        let is_exempt = self.places.exempts(&name);
         let Some(page) = self.page(&name, file.stat.stx_nlink > 1)? else { return Ok(()) };
-        page.touch(file, &name).and_then(|()| page.edit(file, edit)).map_err(irreversible(&name))
+        page.touch(file, &name, is_exempt)
+            .and_then(|()| page.edit(file, edit))
+            .map_err(irreversible(&name))
     }
 }
 
@@ -366,14 +375,14 @@ impl Page {
         Ok(())
     }
 
-    fn touch(&mut self, file: &Found, name: &Path) -> io::Result<()> {
+    fn touch(&mut self, file: &Found, name: &Path, has_exempt_name: bool) -> io::Result<()> {
         let id = self.volumes.identify(file, name);
         // An older file that took a new name would have a second one in the store.
         let is_new = file.stat.stx_nlink == 1 && self.names.get(name) == Some(&Was::Absent);
         let old_size = if is_new {
             0
         } else {
-            let shape = Shape::of(&file.afresh()?);
+            let shape = Shape { has_exempt_name, ..Shape::of(&file.afresh()?) };
             self.interval.confirm_open()?;
             self.interval.offer(Key::Shape(id), shape, name)?.size
         };

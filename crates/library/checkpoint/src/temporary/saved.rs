@@ -17,7 +17,7 @@ use crate::descriptors::{self, Descriptor};
 use crate::list::List;
 use crate::procfs::{self, DELETED};
 use crate::shared::sys::{self, Attempt, PAGE};
-use crate::shared::text::{Failure, PathText};
+use crate::shared::text::{Failure, PathText, failure};
 
 /// Files that a rank has only read, such as those that a job script staged, follow it up to this much. Every
 /// snapshot holds them again, and most are not read twice.
@@ -70,6 +70,7 @@ impl TemporaryFiles {
         this.records = Records::read()?;
         this.add_listed(&Records::read()?)?;
         this.choose_inputs(working.bytes());
+        this.find_hard_links()?;
         Ok(this)
     }
 
@@ -245,15 +246,32 @@ impl TemporaryFiles {
             }
         }
         linked.sort_unstable();
-        for pair in linked.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
-            self.names[pair[1].1].same_as = Some(self.names[pair[0].1].path.clone());
+        for names in linked.chunk_by(|one, other| one.0 == other.0) {
+            for pair in names.windows(2) {
+                self.names[pair[1].1].same_as = Some(self.names[pair[0].1].path.clone());
+            }
+            let mut each = names.iter().map(|&(_, at)| &self.names[at]);
+            each.find(|name| name.is_written())
+                .map_or(Ok(()), |name| self.require_links(name, names.len()))?;
+        }
+        Ok(())
+    }
+
+    /// A copy would part a file from any name that does not travel with it.
+    fn require_links(&self, name: &Name, carried: usize) -> Result<(), Failure> {
+        let path = PathText::from_bytes(&self.bytes[name.path.clone()]);
+        // The keeper answers this call, and leaves out the links that the undo journal keeps.
+        let links = fs::lstat(path.as_c_str()).map_or(0, |status| status.st_nlink as usize);
+        if links > carried {
+            return Err(failure!(
+                "its temporary file {path} has a hard link that cannot follow it"
+            ));
         }
         Ok(())
     }
 
     /// Reads what the files hold. No other thread may run.
     pub fn read_contents(&mut self) -> Result<(), Failure> {
-        self.find_hard_links()?;
         for name in self.names.iter_mut().filter(|name| name.is_carried) {
             let path = PathText::from_bytes(&self.bytes[name.path.clone()]);
             name.attributes = attributes::save(path.as_c_str(), &mut self.bytes)?;
