@@ -74,6 +74,7 @@ while the mount's own handle is still waiting for its lease.
 |---|---|---|
 | MPI-IO went silent | Not a hang. A collective write with a hole after every third word was 262,144 synchronous writes | The stripe's owner reads the holes and writes them back, when nobody else can be writing. It takes 5 s there, and from a cloud the same cases fell from 61 s to 7 |
 | A cloud rank read old bytes after a collective write | While any descriptor on its host has a file open for writing, Linux's client takes a new change attribute for its own doing, and keeps its pages. A forced `stat` gave the new version, and the blocks under that version were old | Blocks, checks of kept contents and the undo journal's copies are read with `O_DIRECT` |
+| On version 3, a cloud rank once read a new file wrongly | Probably this: the server gave a removed file's number to the next of that name, and home's shared descriptor was still the old file's. Five runs of that pattern did not repeat it, but holding the old file open on another node failed at once | A shared descriptor is checked with the server before another rank joins it |
 
 ## netCDF-4 across domains
 

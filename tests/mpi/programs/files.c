@@ -159,6 +159,19 @@ static void a_new_view_comes_after_every_ranks_writes_under_the_old(void) {
     MPI_File_close(&file);
 }
 
+/* A server may give each of these files the same inode number. */
+static void a_new_file_is_not_taken_for_the_last_of_its_name(void) {
+    for (int round = 1; round <= 8; round++) {
+        MPI_File file = open_new();
+        int back = 0;
+        if (rank == 0) MPI_File_write_at(file, 0, &round, 1, MPI_INT, MPI_STATUS_IGNORE);
+        MPI_File_sync(file), MPI_Barrier(WORLD), MPI_File_sync(file);
+        MPI_File_read_at(file, 0, &back, 1, MPI_INT, MPI_STATUS_IGNORE);
+        CHECK(back == round);
+        MPI_File_close(&file);
+    }
+}
+
 /* Every fourth word is nobody's, and the file is opened for writing only. */
 static void a_collective_write_leaves_its_holes_as_they_were(void) {
     enum { COUNT = 5000 };
@@ -189,6 +202,7 @@ int main(int count, char **words) {
         CASE(interleaved_ranks_read_what_they_wrote_up_to_the_end),
         CASE(a_new_view_resets_the_shared_pointer_whoever_moved_it),
         CASE(a_new_view_comes_after_every_ranks_writes_under_the_old),
+        CASE(a_new_file_is_not_taken_for_the_last_of_its_name),
         CASE(a_collective_write_leaves_its_holes_as_they_were),
         {0}};
     return run_cases(count, words, cases);

@@ -7,7 +7,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
 use super::nfs;
 use super::tree::name_of;
@@ -32,10 +32,11 @@ impl Pool {
             nfs::set_uncached(&file, true)?;
         }
         let key = (number, flags & OFlags::RWMODE, name_of(&*file));
-        let mut all = self.0.lock().unwrap();
-        if let Some(known) = all.get(&key).and_then(Weak::upgrade) {
+        let known = self.0.lock().unwrap().get(&key).and_then(Weak::upgrade);
+        if let Some(known) = known.filter(|known| exists(&known.file)) {
             return Ok(known);
         }
+        let mut all = self.0.lock().unwrap();
         if all.len() == all.capacity() {
             all.retain(|_, pooled| pooled.strong_count() > 0);
         }
@@ -51,11 +52,19 @@ impl Pool {
             drop(all);
             return Ok(reopen(&pooled.file, pooled.key.1)?.into());
         }
-        all.remove(&pooled.key);
+        if all.get(&pooled.key).is_some_and(|listed| listed.as_ptr() == Arc::as_ptr(pooled)) {
+            all.remove(&pooled.key);
+        }
         drop(all);
         if nfs::holds(&pooled.file) {
             nfs::set_uncached(&pooled.file, false)?;
         }
         Ok(pooled.file.clone())
     }
+}
+
+/// An NFS 3 server does not know that a file is open. Once it is removed, it gives its number to the next.
+fn exists(file: &File) -> bool {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    rustix::fs::statx(file, "", flags, StatxFlags::BASIC_STATS).is_ok()
 }
