@@ -38,7 +38,20 @@ each later thread the first node's core numbers, and is fatal where those do not
 Showing the rank a set of virtual cores, by standing in for `sched_getaffinity`, would have kept `OMP_PLACES` whole. LLVM makes the system call itself and reads the
 topology from `/proc`, so the variables are taken away and the library binds.
 
-Binding crowded ranks saved about 5% above. It is not the default, since a coupler that idles would then idle a core, as would two components that take turns.
+Binding crowded ranks saved about 5% of processor time above, and so was not the default at first: a coupler that idles would idle a core, as would two components that take turns. That read the wrong
+figure. On an idle machine CloverLeaf then made 37 to 42% of stock MPICH's best at home, because each barrier's wake-up crossed cores, which stood idle meanwhile. These are 60 steps of four ranks on four cores,
+start included, in turn, on a machine with a load of 40:
+
+| Threads a rank | Seconds |
+|---|---|
+| 1 | 2.42, 2.81 |
+| 4, floating | 4.87, 4.34 |
+| 4, floating, `SCHED_BATCH` | 5.71, 3.91 |
+| 4, each rank on its own core | 3.09, 3.52 |
+| The same, `SCHED_BATCH` | 3.10, 2.88 |
+
+So like teams are now bound when they share the cores out evenly. A rank with one thread, as couplers are, takes no share and floats. Components that take turns still lose, down to what stock MPICH
+gives them with one thread a rank. `SCHED_BATCH`, which stops a woken thread from preempting its waker, gained nothing that these runs could show, and was left out.
 
 ## Sharing a core after a move
 

@@ -4,6 +4,9 @@ use causeway_wire::cores::{Allotment, Binding, Demand, Level, Place};
 
 use crate::Topology;
 
+/// Teams that wake each other across shared cores lose about a third. Binding them may waste less than that.
+const IDLE_PERCENT_MAX: u64 = 20;
+
 /// One allotment for each demand, from all the jobs on the node.
 pub fn deal(topology: &Topology, demands: &[Demand]) -> Vec<Allotment> {
     let total: u64 = demands.iter().map(|demand| u64::from(demand.cores.max(1))).sum();
@@ -14,14 +17,22 @@ pub fn deal(topology: &Topology, demands: &[Demand]) -> Vec<Allotment> {
     let finest = if total <= cores.len() as u64 { &cores } else { &threads };
     let node: Place = threads.concat();
 
-    let (mut cores_before, mut groups_before) = (0, 0);
+    let teams = even_teams(demands, finest.len() as u64);
+
+    let (mut cores_before, mut groups_before, mut teams_before) = (0, 0, 0);
     let deal_one = |demand: &Demand| {
         let wanted = u64::from(demand.cores.max(1));
         let span = cores_before..cores_before + wanted;
         cores_before = span.end;
         let places = match demand.binding {
-            // Ranks that share cores are left to the kernel, which gives an idle rank's time to the others.
-            None if wanted == 1 || is_crowded || !topology.owns_its_processors() => Vec::new(),
+            // These are left to the kernel, which gives an idle rank's time to the others.
+            None if wanted == 1 || !topology.owns_its_processors() => Vec::new(),
+            None if is_crowded => {
+                teams_before += 1;
+                teams.map_or(Vec::new(), |teams| {
+                    share(finest, teams_before - 1..teams_before, teams)
+                })
+            }
             None => share(finest, span, total),
             Some(Binding { level: Level::None, .. }) => Vec::new(),
             Some(binding) if binding.counts_cores() => {
@@ -38,6 +49,20 @@ pub fn deal(topology: &Topology, demands: &[Demand]) -> Vec<Allotment> {
         Allotment { places, node: node.clone(), is_crowded }
     };
     demands.iter().map(deal_one).collect()
+}
+
+/// How many threaded ranks have asked for no binding, if they are alike and share out this many places evenly.
+fn even_teams(demands: &[Demand], places: u64) -> Option<u64> {
+    let mut sizes =
+        demands.iter().filter(|demand| demand.cores > 1).map(|it| (it.cores, it.binding));
+    let (first, teams) = (sizes.clone().next()?, sizes.clone().count() as u64);
+    // All wait for the team that has the smallest share.
+    let used_percent = if teams >= places {
+        100 * teams / (teams.div_ceil(places) * places)
+    } else {
+        100 * (places / teams * teams) / places
+    };
+    (sizes.all(|size| size == first) && 100 - used_percent <= IDLE_PERCENT_MAX).then_some(teams)
 }
 
 /// The part of `places` that `span` is of `total`, and at least one.
@@ -73,8 +98,17 @@ mod tests {
     }
 
     #[test]
-    fn on_a_crowded_node_only_those_are_bound_that_ask() {
-        assert_eq!(dealt(8, &[(8, ""), (8, "")]), [(vec![], true), (vec![], true)]);
+    fn on_a_crowded_node_like_teams_are_bound_if_that_leaves_few_cores_idle() {
+        let halves = [(vec![0, 4, 1, 5], true), (vec![], true), (vec![2, 6, 3, 7], true)];
+        assert_eq!(dealt(8, &[(8, ""), (1, ""), (8, "")]), halves);
+        assert!(places(8, &[(2, ""); 15]).iter().all(|place| place.len() == 1));
+        for uneven in [&[(4, ""); 3][..], &[(2, ""); 9], &[(8, ""), (2, "")]] {
+            assert!(places(8, uneven).iter().all(Vec::is_empty), "{uneven:?}");
+        }
+    }
+
+    #[test]
+    fn on_a_crowded_node_those_that_ask_are_bound() {
         assert_eq!(places(8, &[(8, "core"), (8, "core")]), [[0, 4, 1, 5], [2, 6, 3, 7]]);
         assert!(places(8, &[(1, "core"); 20]).iter().all(|place| place.len() == 1));
     }
