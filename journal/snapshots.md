@@ -137,3 +137,16 @@ The rank now asks its agent for the descriptor that the mount still holds, and d
 Each image checked the disk's free space and took it only as it arrived, so 180 at once all counted on the same space, and a lab's disk filled to 99% under its registrars. Room is now set aside with `fallocate`.
 That does not cure the other half. While 3 GB of dirty pages were written out, the worst `fdatasync` of a small append took 0.68 and 0.46 s, and 0.39 and 0.36 s with the room set aside (ext4, a loaded machine).
 A registrar that waits over 6 s leaves a command *pending*. Answering heartbeats from another thread would hide a dead disk, and was not built.
+
+## The hours
+
+[The runs that lose nodes for an hour](../docs/performance/recovery.md#an-hour-of-losses) found nothing. MITgcm is slow across the reference link and often went back, so it made most of its steps afterwards.
+
+| Soak, one hour | Jobs | Faults | Resizes done | |
+|---|---|---|---|---|
+| Seed 0 | 135 | 1,364 | 738 | Clean |
+| Seed 2 | 86 | 1,318 | 720 | Clean |
+| Seed 1 | 11 | | | Failed in its eleventh job: `causeway check` took a rollback that left the same seats for a refused move that had been made |
+| Seed 1, with the check mended | 94 | 1,319 | 662 | Clean |
+
+That failed run also showed a fault that is still there. Spawns are quick now that they cause no snapshot, and each is an epoch. A `shrink` of the medley found its plan stale for 30 s on end, and was refused.
