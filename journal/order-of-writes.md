@@ -73,3 +73,6 @@ The third failed for a file that a cloud had made and closed. Its number was the
 The table is an extended attribute, since opening a directory for an `ioctl` would wait for home. It is needed on arrival too: the rank may be coming back to the mount that numbered its
 files. Its rules hold for regular files alone, because ext4 gives a removed file's number to the next directory. `readdir` translates by the rules of the stay in which the C library
 filled its buffer, which a move may have ended since.
+
+The fourth failed when a copied file was removed, in two ways. Its rule outlived it and gave its numbers to the next file with the copy's inode, so a rule now holds a time of birth. And a file
+that got the *original's* inode was shown another number only until the next move, so a copy's number is now retired for good.

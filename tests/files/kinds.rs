@@ -26,6 +26,11 @@ fn closed_files_keep_their_numbers_in_stat_and_in_listings() {
 }
 
 #[test]
+fn a_file_that_gets_a_removed_copys_number_keeps_its_own() {
+    holds_through_moves("recycled");
+}
+
+#[test]
 fn a_file_without_a_name_can_be_given_one_on_any_node() {
     holds_through_moves("unnamed");
 }

@@ -56,6 +56,23 @@ static void numbers(void) {
     }
 }
 
+/* Home's file system may give the number of a scratch file's copy to the next file, in any directory. */
+static void recycled(void) {
+    struct stat now;
+    char name[32];
+    for (int stay = 0; stay < STAYS; stay++) {
+        int scratch[FILES];
+        for (int at = 0; at < FILES; at++) scratch[at] = open(".", O_TMPFILE | O_RDWR, 0600);
+        pause_for_test();
+        for (int at = 0; at < stay * FILES; at++)
+            sprintf(name, "%d", at), REQUIRE(stat(name, &now) == 0 && now.st_ino == first[at].st_ino);
+        for (int at = stay * FILES; at < (stay + 1) * FILES; at++) {
+            sprintf(name, "%d", at), close(scratch[at % FILES]);
+            REQUIRE(close(creat(name, 0644)) == 0 && stat(name, &first[at]) == 0);
+        }
+    }
+}
+
 static void publish(int file, const char *name) {
     char link[32], text[8] = "";
     struct stat status;
@@ -114,7 +131,7 @@ static void pipes(void) {
 
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
-    struct { const char *name; void (*run)(void); } cases[] = {CASE(numbers), CASE(unnamed), CASE(attributes), CASE(pipes)};
+    struct { const char *name; void (*run)(void); } cases[] = {CASE(numbers), CASE(recycled), CASE(unnamed), CASE(attributes), CASE(pipes)};
     MPI_Init(&argc, &argv);
     umask(022);
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++)

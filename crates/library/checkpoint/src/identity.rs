@@ -18,17 +18,21 @@ use rustix::fs::{CWD, FileType, Mode, OFlags, getxattr};
 use crate::birth::{self, Inode};
 use crate::list::List;
 use crate::procfs;
+use crate::shared::sys::syscall;
 use crate::shared::text::{Failure, PathText, Text};
 use crate::temporary::TemporaryFiles;
 
 /// Names the job's directories, as `PATH` does. Files there keep their numbers even if none is open.
 pub const DIRECTORIES_VARIABLE: &str = "CAUSEWAY_DIRECTORIES";
 
-/// Set in a number that would otherwise be taken for another file's.
+/// Set in a device's number that would otherwise be taken for another's.
 const OTHER_BIT: u64 = 1 << 62;
 
 /// Set in a provisional number.
 pub(crate) const PROVISIONAL_BIT: u64 = 1 << 63;
+
+/// Far above the numbers that a disk gives out.
+const NEXT_NUMBER_STEP: u64 = 1 << 52;
 
 static DIRECTORIES: OnceLock<Vec<CString>> = OnceLock::new();
 
@@ -66,14 +70,53 @@ fn join_mounts() -> Result<(), Failure> {
     if rules.devices.len() > 1 { rules.install() } else { Ok(()) }
 }
 
+/// When a file was made, if its file system says.
+type Birth = Option<(i64, u32)>;
+
+/// A file as `statx` takes it: a directory, a path and flags.
+#[derive(Clone, Copy)]
+pub struct Place(pub RawFd, pub *const libc::c_char, pub libc::c_int);
+
+impl Place {
+    fn birth(self) -> Birth {
+        let status = self.status().filter(|status| status.stx_mask & libc::STATX_BTIME != 0)?;
+        Some((status.stx_btime.tv_sec, status.stx_btime.tv_nsec))
+    }
+
+    fn status(self) -> Option<libc::statx> {
+        let mut status = std::mem::MaybeUninit::<libc::statx>::zeroed();
+        let flags = self.2 & !libc::AT_STATX_SYNC_TYPE | libc::AT_STATX_DONT_SYNC;
+        // SAFETY: the kernel checks the path, and writes only in `status`, for which zeros are valid too.
+        unsafe {
+            let (path, into) = (self.1, status.as_mut_ptr());
+            syscall!(
+                libc::SYS_statx,
+                self.0,
+                path,
+                flags,
+                libc::STATX_BTIME | libc::STATX_NLINK,
+                into
+            )
+            .ok()?;
+            Some(status.assume_init())
+        }
+    }
+
+    fn named(path: &CStr) -> Self {
+        Self(libc::AT_FDCWD, path.as_ptr(), libc::AT_SYMLINK_NOFOLLOW)
+    }
+}
+
 struct Rules {
     devices: List<DeviceRule>,
     /// Regular files that a device's rule would not show as before, in order of what it would show.
     renumbered: List<(Inode, Inode)>,
-    /// Pairs of real and shown numbers, in order of the real.
-    files: List<(Inode, Inode)>,
+    /// Real and shown numbers, in order of the real. The birth tells a later file that has got the same number.
+    files: List<(Inode, Inode, Birth)>,
     /// The shown numbers among `files`, in order.
     taken: List<Inode>,
+    /// Those of all copies so far, in order. A file that got its original's number must go on avoiding it.
+    retired: List<Inode>,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +134,7 @@ impl Rules {
             renumbered: List::new(),
             files: List::new(),
             taken: List::new(),
+            retired: List::new(),
         }
     }
 
@@ -120,12 +164,20 @@ impl Rules {
         find(&self.renumbered, plain).filter(|_| is_regular).unwrap_or(plain)
     }
 
-    fn show(&self, real: Inode, is_regular: bool) -> Inode {
-        find(&self.files, real).unwrap_or_else(|| {
-            let (device, inode) = self.by_number(real, is_regular);
-            let is_taken = self.taken.binary_search(&(device, inode)).is_ok();
-            (device, if is_taken { inode ^ OTHER_BIT } else { inode })
-        })
+    fn show(&self, real: Inode, is_regular: bool, born: impl FnOnce() -> Birth) -> Inode {
+        let rule = self.files.binary_search_by_key(&real, |rule| rule.0).map(|at| self.files[at]);
+        let is_alive = |&(.., birth): &(_, _, Birth)| birth.zip(born()).is_none_or(|(a, b)| a == b);
+        rule.ok().filter(is_alive).map_or_else(|| self.untaken(real, is_regular), |rule| rule.1)
+    }
+
+    /// As [`Self::by_number`], but never a number that a copy shows or has shown.
+    fn untaken(&self, real: Inode, is_regular: bool) -> Inode {
+        let (device, mut inode) = self.by_number(real, is_regular);
+        let is_in = |list: &[Inode], inode| list.binary_search(&(device, inode)).is_ok();
+        while is_in(&self.taken, inode) || is_in(&self.retired, inode) {
+            inode = inode.wrapping_add(NEXT_NUMBER_STEP);
+        }
+        (device, inode)
     }
 }
 
@@ -160,8 +212,8 @@ impl Translation {
     }
 
     /// The device and inode numbers to show, for those that the kernel gave.
-    pub fn show(self, real: (u64, u64), is_regular: bool) -> (u64, u64) {
-        self.rules().map_or(real, |rules| rules.show(real, is_regular))
+    pub fn show(self, real: (u64, u64), is_regular: bool, place: Place) -> (u64, u64) {
+        self.rules().map_or(real, |rules| rules.show(real, is_regular, || place.birth()))
     }
 }
 
@@ -201,6 +253,14 @@ enum Way {
 }
 
 impl Way {
+    fn place(self) -> Place {
+        match self {
+            Way::WorkingDirectory => Place::named(c"."),
+            Way::Directory(path) => Place(libc::AT_FDCWD, path.as_ptr(), 0),
+            Way::Descriptor(number) => Place(number, c"".as_ptr(), libc::AT_EMPTY_PATH),
+        }
+    }
+
     fn identify(self) -> Option<(Inode, FileType)> {
         match self {
             Way::WorkingDirectory => identify_directory(c"."),
@@ -241,12 +301,17 @@ impl Identities {
         let translation = Translation::current();
         for way in ways.chain(descriptors.map(Way::Descriptor)) {
             if let Some((real, kind)) = way.identify() {
-                known.push((way, translation.show(real, kind.is_file())))?;
+                known.push((way, translation.show(real, kind.is_file(), way.place())))?;
             }
         }
         let mut temporary = List::new();
-        for (_, real, kind) in files.identities() {
-            temporary.push(translation.show(real, kind.is_file()))?;
+        for (path, real, kind) in files.identities() {
+            let path = PathText::from_bytes(path);
+            temporary.push(translation.show(
+                real,
+                kind.is_file(),
+                Place::named(path.as_c_str()),
+            ))?;
         }
         let no_rules = Rules::new();
         let rules = translation.rules().unwrap_or(&no_rules);
@@ -269,10 +334,17 @@ impl Identities {
     /// Call this in a new copy, once its directory and descriptors are in place.
     pub fn restore(&self, files: &TemporaryFiles) -> Result<(), Failure> {
         let mut rules = Rules::new();
+        // The old copy's rules have come along in its memory.
+        let before = Translation::current().rules().into_iter().flat_map(|old| old.retired.iter());
+        before.copied().try_for_each(|shown| rules.retired.push(shown))?;
+        let mut copies = List::new();
         let mut found = List::new();
         for &(way, shown) in self.known.iter() {
             let Some((real, kind)) = way.identify() else { continue };
-            found.push((real, kind.is_file(), shown))?;
+            found.push((real, kind.is_file(), shown, way.place().birth()))?;
+            if kind.is_file() && way.place().status().is_some_and(|file| file.stx_nlink == 0) {
+                copies.push(shown)?;
+            }
             let inode_difference = real.1 ^ shown.1;
             // A copy's inode number may match by chance, but a directory is never copied.
             let is_same_system = inode_difference as u32 == 0 && kind == FileType::Directory;
@@ -285,9 +357,11 @@ impl Identities {
             }
         }
         for ((path, _, kind), &shown) in files.identities().zip(self.temporary.iter()) {
-            if let Ok(copy) = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str())
-            {
-                found.push(((copy.st_dev, copy.st_ino), kind.is_file(), shown))?;
+            let path = PathText::from_bytes(path);
+            if let Ok(copy) = causeway_watch::lstat_unwatched(path.as_c_str()) {
+                copies.push(shown)?;
+                let birth = Place::named(path.as_c_str()).birth();
+                found.push(((copy.st_dev, copy.st_ino), kind.is_file(), shown, birth))?;
             }
         }
         let mut renumbered = List::new();
@@ -298,12 +372,17 @@ impl Identities {
         })?;
         renumbered.sort_unstable();
         rules.renumbered = renumbered;
-        for &(real, is_regular, shown) in found.iter() {
-            if rules.by_number(real, is_regular) != shown {
-                rules.files.push((real, shown))?;
-                rules.taken.push(shown)?;
+        copies.iter().try_for_each(|&shown| rules.retired.push(shown))?;
+        rules.retired.sort_unstable();
+        rules.retired.dedup_by(PartialEq::eq);
+        let mut taken = List::new();
+        for &(real, is_regular, shown, birth) in found.iter() {
+            if rules.untaken(real, is_regular) != shown {
+                rules.files.push((real, shown, birth))?;
+                taken.push(shown)?;
             }
         }
+        rules.taken = taken;
         rules.install()
     }
 }

@@ -4,7 +4,7 @@
 
 use std::ffi::{c_char, c_int, c_long, c_uint};
 
-use causeway_checkpoint::Translation;
+use causeway_checkpoint::{Place, Translation};
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW};
 
 use crate::looks::{Seen, Subject, look};
@@ -20,7 +20,7 @@ fn is_regular(mode: libc::mode_t) -> bool {
 unsafe fn translate(
     number: c_long,
     arguments: [usize; 5],
-    subject: Subject,
+    (subject, place): (Subject, Place),
     status: Status,
 ) -> c_int {
     // SAFETY: the kernel checks the caller's arguments, and has written the status when it is read.
@@ -33,20 +33,23 @@ unsafe fn translate(
     // SAFETY: the kernel has just written there.
     let status = unsafe { &mut *status };
     (status.st_dev, status.st_ino) =
-        translation.show((status.st_dev, status.st_ino), is_regular(status.st_mode));
+        translation.show((status.st_dev, status.st_ino), is_regular(status.st_mode), place);
     0
 }
 
 unsafe fn by_path(directory: c_int, path: Path, status: Status, flags: c_int) -> c_int {
     let arguments = [directory as usize, path as usize, status as usize, flags as usize, 0];
+    let file = (Subject::Path(path, flags), Place(directory, path, flags));
     // SAFETY: these are the caller's arguments.
-    unsafe { translate(libc::SYS_newfstatat, arguments, Subject::Path(path, flags), status) }
+    unsafe { translate(libc::SYS_newfstatat, arguments, file, status) }
 }
 
 unsafe fn by_descriptor(descriptor: c_int, status: Status) -> c_int {
     let arguments = [descriptor as usize, status as usize, 0, 0, 0];
+    let file =
+        (Subject::Descriptor(descriptor), Place(descriptor, c"".as_ptr(), libc::AT_EMPTY_PATH));
     // SAFETY: these are the caller's arguments.
-    unsafe { translate(libc::SYS_fstat, arguments, Subject::Descriptor(descriptor), status) }
+    unsafe { translate(libc::SYS_fstat, arguments, file, status) }
 }
 
 /// Defines one call under its four names. Programs built before glibc 2.33 use the last two.
@@ -96,7 +99,8 @@ unsafe extern "C" fn statx(
     // SAFETY: the kernel has just written there.
     let status = unsafe { &mut *status };
     let real = (libc::makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
-    let (device, inode) = translation.show(real, is_regular(status.stx_mode.into()));
+    let (device, inode) =
+        translation.show(real, is_regular(status.stx_mode.into()), Place(directory, path, flags));
     (status.stx_dev_major, status.stx_dev_minor) = (libc::major(device), libc::minor(device));
     status.stx_ino = inode;
     0

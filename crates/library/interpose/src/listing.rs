@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::sync::atomic::AtomicPtr;
 
-use causeway_checkpoint::Translation;
+use causeway_checkpoint::{Place, Translation};
 use libc::{AT_FDCWD, DIR, dirent64};
 
 use crate::next::find;
@@ -51,12 +51,15 @@ impl Numbering {
     }
 
     /// `entry` must be valid. It may be shorter than its type, so no reference is made.
-    unsafe fn apply(self, entry: *mut dirent64) {
+    unsafe fn apply(self, directory: c_int, entry: *mut dirent64) {
         // SAFETY: the caller vouches for it.
         unsafe {
             // Where the type is left out, most entries are regular files all the same.
             let is_regular = matches!((*entry).d_type, libc::DT_REG | libc::DT_UNKNOWN);
-            (*entry).d_ino = self.translation.show((self.device, (*entry).d_ino), is_regular).1;
+            let name = (&raw const (*entry).d_name).cast();
+            let place = Place(directory, name, libc::AT_SYMLINK_NOFOLLOW);
+            (*entry).d_ino =
+                self.translation.show((self.device, (*entry).d_ino), is_regular, place).1;
         }
     }
 }
@@ -98,7 +101,7 @@ unsafe extern "C" fn readdir64(stream: *mut DIR) -> *mut dirent64 {
         };
         place.set(Some(Batch { stream, last: entry, numbering }));
         // SAFETY: the C library has just given it, and gives it only once.
-        unsafe { numbering.apply(entry) };
+        unsafe { numbering.apply(directory, entry) };
     });
     entry
 }
@@ -114,9 +117,12 @@ unsafe fn scan(at: c_int, path: Path, list: *mut *mut *mut dirent64, hooks: [Hoo
     // SAFETY: these are the caller's arguments, and the C library lists as many entries as it says.
     unsafe {
         let count = hidden().1(at, path, list, hooks[0], hooks[1]);
-        if count > 0 {
+        if count > 0 && Translation::current() != Translation::NONE {
+            let flags = libc::O_PATH | libc::O_CLOEXEC;
+            let directory = libc::syscall(libc::SYS_openat, at, path, flags) as c_int;
             let numbering = Numbering::of(at, path);
-            (0..count as usize).for_each(|index| numbering.apply(*(*list).add(index)));
+            (0..count as usize).for_each(|index| numbering.apply(directory, *(*list).add(index)));
+            libc::syscall(libc::SYS_close, directory);
         }
         count
     }
