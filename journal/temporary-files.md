@@ -51,3 +51,8 @@ The independent check found two faults in this design on the day that it landed.
 directory. When the program then removed that name, which is not recorded, a rollback took the loss for another writer's and ended the job. The record now says that its name may go. And a file with one name in the job's
 directory and one in `$TMPDIR` came back from an image as two files, with exit 0. No copy can keep that link on another node, so a rank that has made or written such a name cannot move, and its job is told that it has no snapshots.
 A link that a job script made, and that the rank has only read, still follows as a copy. A later write through it would miss the other name.
+
+## What a mover leaves
+
+A move deletes nothing, and a census learnt who wrote what only from the ledgers of ranks that were still there. So a mover's old version counted as staged, followed its former neighbour, and came back to a rank
+that had deleted it. The independent check found that too. A mover's ledger is now kept beside the records. In the agent's memory it would have been lost to a restart or a rollback.

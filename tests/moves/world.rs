@@ -150,6 +150,13 @@ fn a_temporary_file_that_has_changed_its_name_goes_back() {
 }
 
 #[test]
+fn what_a_rank_left_on_a_node_does_not_follow_its_old_neighbour() {
+    let world = World::start("home-0", 2, "leaves");
+    ["1:east-0", "0:east-0"].into_iter().for_each(|moves| world.move_and_look(moves));
+    world.finish();
+}
+
+#[test]
 fn a_temporary_name_of_one_of_the_jobs_files_holds_its_rank() {
     let world = World::start("home-0", 1, "links_in");
     world.refuses("0:east", "has a hard link that cannot follow it");

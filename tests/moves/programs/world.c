@@ -122,6 +122,14 @@ static void relinks(void) {
     CHECK(write(file, ".", 1) == 1 && close(file) == 0 && (looks == 0 || unlink(old) == 0));
 }
 
+/* The last rank writes a temporary file, and removes it at its second look. */
+static void leaves(void) {
+    const char *name = in_temporary("left");
+    if (rank == size - 1 && looks == 0) CHECK(close(creat(name, 0644)) == 0);
+    if (rank == size - 1 && looks == 1) CHECK(unlink(name) == 0);
+    if (rank == size - 1 && looks > 1) CHECK(access(name, F_OK) != 0);
+}
+
 /* A file of the job's has a second name among the temporary ones, until the second look. */
 static void links_in(void) {
     if (looks == 0) CHECK(link("table", in_temporary("table")) == 0);
@@ -258,6 +266,7 @@ int main(int count, char **arguments) {
         PART(appends);
         PART(stages);
         PART(relinks);
+        PART(leaves);
         PART(links_in);
         PART(unseen);
         PART(obeys);

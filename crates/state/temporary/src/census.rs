@@ -38,7 +38,7 @@ impl Ledger {
     }
 
     /// The lock lasts until this is dropped.
-    fn lock_and_read(&mut self) -> io::Result<Vec<u8>> {
+    pub(crate) fn lock_and_read(&mut self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.0.lock()?;
         self.0.rewind()?;
@@ -79,9 +79,13 @@ struct Writers {
 
 impl Writers {
     fn gather(directories: &Directories, ledgers: Vec<(u32, Ledger)>) -> io::Result<Self> {
-        let mut this = Self::default();
+        let (mut this, journal) = (Self::default(), Journal::new(directories.clone()));
+        let mut texts = journal.kept_ledgers();
         for (member, mut ledger) in ledgers {
-            for record in records(&ledger.lock_and_read()?) {
+            texts.push((member, ledger.lock_and_read()?));
+        }
+        for (member, text) in texts {
+            for record in records(&text) {
                 let written = Entry::Written.of(record).map(|path| (&mut this.of_names, path));
                 let tree = Entry::Tree.of(record).map(|path| (&mut this.of_trees, path));
                 if let Some((writers, path)) = written.or(tree) {
@@ -89,7 +93,7 @@ impl Writers {
                 }
             }
         }
-        Journal::new(directories.clone()).each(|record| {
+        journal.each(|record| {
             if record.deed != Deed::Placed {
                 this.of_names.entry(path_of(record.path).into()).or_default().push(record.member);
             }

@@ -11,15 +11,18 @@ use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use causeway_checkpoint::temporary::{Deed, JournalRecord, each_record};
+use causeway_checkpoint::temporary::{Deed, Entry, JournalRecord, each_record};
 
 use crate::Directories;
-use crate::census::path_of;
+use crate::census::{Ledger, path_of, records};
 use crate::counted::PathHash;
 
 /// A node may die between a call and its keeper's look at what it made. The name was free when the record was
 /// written, and a keeper lets a call run within this time of that.
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// In a store, the member's number follows this in the name of a mover's last ledger.
+const LEDGER_PREFIX: &str = "ledger-";
 
 /// Of a file that is yet to be made.
 pub const UNKNOWN: (u64, u64) = (0, 0);
@@ -55,14 +58,7 @@ impl Journal {
 
     pub(crate) fn write(&self, record: JournalRecord) -> io::Result<()> {
         let place = self.place(path_of(record.path)).ok_or(io::ErrorKind::PermissionDenied)?;
-        let records = place.parent().expect("a record is in a directory");
-        let store = records.parent().expect("that is in the store");
-        if !records.exists() {
-            DirBuilder::new().recursive(true).mode(0o700).create(records)?;
-        }
-        if !is_users(&store.symlink_metadata()?) {
-            return Err(io::Error::other(format!("{} is another user's", store.display())));
-        }
+        let store = make_store(&place)?;
         let text = record.text();
         symlink(OsStr::from_bytes(&text), &place).or_else(|_| {
             let draft = store.join(format!("draft-{}", record.member));
@@ -80,6 +76,28 @@ impl Journal {
             let records = root.join(self.directories.records()).into_os_string().into_vec();
             CString::new(records).iter().for_each(|records| each_record(records, &mut visit));
         }
+    }
+
+    /// Keeps what a mover has written, so that the versions that it leaves are not taken for staged inputs.
+    pub fn keep_ledger(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
+        let bytes = ledger.lock_and_read()?;
+        let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
+        let Some(place) =
+            records(&bytes).filter_map(written).find_map(|it| self.place(path_of(it)))
+        else {
+            return Ok(());
+        };
+        fs::write(make_store(&place)?.join(format!("{LEDGER_PREFIX}{member}")), bytes)
+    }
+
+    pub(crate) fn kept_ledgers(&self) -> Vec<(u32, Vec<u8>)> {
+        let is_own = |store: &PathBuf| store.symlink_metadata().is_ok_and(|it| is_users(&it));
+        let stores = self.directories.stores().filter(is_own);
+        let read = |entry: fs::DirEntry| {
+            let member = entry.file_name().to_str()?.strip_prefix(LEDGER_PREFIX)?.parse().ok()?;
+            Some((member, fs::read(entry.path()).ok()?))
+        };
+        stores.flat_map(fs::read_dir).flatten().flatten().filter_map(read).collect()
     }
 
     /// Whether this is the very file that the record is about.
@@ -128,6 +146,19 @@ impl Journal {
     pub fn discard(&self) {
         self.directories.stores().for_each(|store| _ = fs::remove_dir_all(store));
     }
+}
+
+/// Makes the directories around a record's place, and gives the outer one.
+fn make_store(place: &Path) -> io::Result<&Path> {
+    let records = place.parent().expect("a record is in a directory");
+    let store = records.parent().expect("that is in the store");
+    if !records.exists() {
+        DirBuilder::new().recursive(true).mode(0o700).create(records)?;
+    }
+    if !is_users(&store.symlink_metadata()?) {
+        return Err(io::Error::other(format!("{} is another user's", store.display())));
+    }
+    Ok(store)
 }
 
 fn is_users(status: &Metadata) -> bool {

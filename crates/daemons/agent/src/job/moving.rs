@@ -107,6 +107,7 @@ impl LocalJob {
                         ledger.staged.borrow_mut().remove(&passage.member).unwrap_or_default();
                     let sent = job.node.mover.prepare(passage, &source, staged, stream).await?;
                     tracing::debug!("prepared {passage:?}: {sent:?}");
+                    job.keep_ledger(source.copy).await?;
                     Ok(())
                 });
                 let receive = async {

@@ -100,6 +100,16 @@ impl LocalJob {
         spawn_blocking(enter).await?
     }
 
+    /// For a mover that has stopped, and may be about to end here.
+    pub async fn keep_ledger(&self, copy: CopyId) -> io::Result<()> {
+        let own = self.rank_pids().into_iter().find(|(other, _)| *other == copy);
+        let (Some(setting), Some((_, pid))) = (self.setting.get(), own) else { return Ok(()) };
+        let journal = Journal::new(self.temporary_directories(setting));
+        let keep =
+            move || Ledger::of(pid).map_or(Ok(()), |it| journal.keep_ledger(copy.member.0, it));
+        spawn_blocking(keep).await?
+    }
+
     /// Removes what abandoned timelines have made in this node's temporary directories. No rank may start before.
     pub async fn undo_temporary_files(&self, setting: &Setting) -> io::Result<()> {
         let job = self.replica().await;
