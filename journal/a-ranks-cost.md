@@ -62,6 +62,9 @@ So 3 µs for ranks and daemons together is below what this benchmark allows on a
 
 That is one run each of 192 ranks, at a load of over 200; the first figure of the last row, and the 2%, are from the run above. Against the benchmark's own share, the library's fell by a ninth.
 
+On a quiet machine the gain did not show at all. At 256 ranks and 10,000 a second, three runs each in turn, ranks took 4.1 µs a message *offered* before and 4.2 to 4.6 after. The runs are not alike: the daemons had changed too, and the
+old build fell seconds behind in all three and the new in two, so the old carried fewer messages than it was offered, by a share that was not recorded.
+
 **We expected half, and were wrong about the kind of miss.** Afterwards the samples sat on the prefetch instructions themselves. A prefetch does not wait for its line, so it must have waited for its page:
 in a virtual machine a miss in the TLB walks two sets of page tables, and a core walks few at once. That is our reading; these machines have no hardware counters. What would help next is fewer *pages*: one log of kept copies for a rank,
 written in order, in place of an allocation for each pair. It was not built, because one silent peer would pin the log, and so needs its records moved out.
@@ -79,8 +82,16 @@ Confirmations hardly show: `Pair::signal` has 0.5 to 1.5% of the samples. So the
 | Four threads in blocking calls | Every change of turn parked one thread and woke another | They spin for the lock and for news first, if each has a core |
 | Starting many ranks, cubic | Each arrival and exit sent every rank the whole list of neighbours | A list is sent when it has doubled or is whole |
 
-[performance/messaging.md](../docs/performance/messaging.md) has the figures. The probe's change did not show in them, and the threads' closed
-less than half of the gap.
+Neither the probe's change nor the threads' was enough. A second round went further, timed beside MPICH on a busy machine, two runs each:
+
+| Gap | Cause | Change | Before, after, MPICH |
+|---|---|---|---|
+| The probe | Three looks at thread-local data, which in a shared library are calls, and a round of progress that found nothing | The last communicator is kept under the lock, and a poll first asks whether there is anything to do | 137 and 162, 105 and 133, 44 and 52 ns |
+| The threads | Threads slept as soon as one yield seemed slow, and that time included waiting for the lock | They yield before they sleep, and take the lock back with a spin | 211 and 143, 91 and 75, 50 and 51 ms |
+
+The lock's two atomic operations are a fifth of a probe, and MPICH takes no lock in a program of one thread. We cannot leave it out, since the background thread shares the state.
+On a quiet machine the threads still take three times MPICH's time. Every message still wakes all waiting threads to look; waking only the owner of its request is the next thing to try.
+[performance/messaging.md](../docs/performance/messaging.md) has the figures.
 
 ## Why small messages on a node became slower
 
