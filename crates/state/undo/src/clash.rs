@@ -60,7 +60,9 @@ fn at_name(
         }
     }
     let id = volumes.lock().unwrap().identify(&found, name);
-    Ok(if past.kept.contains_key(&id) { None } else { in_bytes(past, name, id, &found) })
+    // An empty file holds nobody's bytes, and the tally under its number may be a removed file's.
+    let is_harmless = past.kept.contains_key(&id) || found.stat.stx_size == 0;
+    Ok(if is_harmless { None } else { in_bytes(past, name, id, &found) })
 }
 
 fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash> {

@@ -334,3 +334,13 @@ fn owners_and_extended_attributes_go_back() {
     job.roll_back(1).unwrap();
     assert_eq!((describe(&job), job.tree()), before);
 }
+
+#[test]
+fn an_empty_file_is_not_blamed_for_the_one_whose_number_it_got() {
+    let mut job = Job::new("true");
+    let before = job.tree();
+    // On ext4 one of so many gets a number again. The pause outlasts the stamps that a write may cause.
+    job.run("for n in {1..20}; do echo $n > old-$n; done; sleep 2.2; rm old-*; for n in {1..20}; do : > flag-$n; done");
+    job.roll_back(1).unwrap();
+    assert_eq!(job.tree(), before);
+}
