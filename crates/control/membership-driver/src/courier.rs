@@ -10,18 +10,22 @@ use tokio::time::timeout;
 use crate::PARCEL_SERVICE;
 
 /// The most messages on their way in and out. Past it they are dropped.
-const ERRANDS_MAX: usize = 256;
+const TRANSFERS_MAX: usize = 256;
 
 pub struct Courier {
     mesh: Mesh,
     listener: Listener,
     /// One that receives gives the message.
-    errands: JoinSet<Option<(NodeId, BetweenAgents)>>,
+    transfers: JoinSet<Option<(NodeId, BetweenAgents)>>,
 }
 
 impl Courier {
     pub fn new(mesh: &Mesh) -> Self {
-        Self { mesh: mesh.clone(), listener: mesh.listen(PARCEL_SERVICE), errands: JoinSet::new() }
+        Self {
+            mesh: mesh.clone(),
+            listener: mesh.listen(PARCEL_SERVICE),
+            transfers: JoinSet::new(),
+        }
     }
 
     pub fn post(&mut self, posts: Vec<(NodeId, BetweenAgents)>) {
@@ -39,7 +43,7 @@ impl Courier {
     pub async fn next(&mut self) -> (NodeId, BetweenAgents) {
         loop {
             tokio::select! {
-                Some(ended) = self.errands.join_next() => {
+                Some(ended) = self.transfers.join_next() => {
                     if let Ok(Some(received)) = ended {
                         return received;
                     }
@@ -61,10 +65,10 @@ impl Courier {
 
     fn start(
         &mut self,
-        errand: impl Future<Output = Option<(NodeId, BetweenAgents)>> + Send + 'static,
+        transfer: impl Future<Output = Option<(NodeId, BetweenAgents)>> + Send + 'static,
     ) {
-        if self.errands.len() < ERRANDS_MAX {
-            self.errands.spawn(async { timeout(PARCEL_LIFE, errand).await.ok()? });
+        if self.transfers.len() < TRANSFERS_MAX {
+            self.transfers.spawn(async { timeout(PARCEL_LIFE, transfer).await.ok()? });
         }
     }
 }

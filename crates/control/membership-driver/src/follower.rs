@@ -155,11 +155,11 @@ async fn follow(
     let mut drain_changes = drain.subscribe();
     drain_changes.mark_changed();
     let mut clock = Clock::new(BEAT);
-    let mut heralds = Links::new(&mesh, FEED_SERVICE);
+    let mut aggregators = Links::new(&mesh, FEED_SERVICE);
     let (mut courier, mut waiting_clock) = (Courier::new(&mesh), Clock::new(TICK));
     loop {
         tokio::select! {
-            (herald, link) = heralds.next() => core.handle_herald(herald, link),
+            (aggregator, link) = aggregators.next() => core.handle_aggregator(aggregator, link),
             (node, message) = courier.next() => core.handle_agent(node, message),
             _ = waiting_clock.tick(), if core.is_waiting() => core.tick(clock.now()),
             _ = drain_changes.changed() => core.set_drained(*drain.borrow() != DrainState::Open),
@@ -169,16 +169,16 @@ async fn follow(
             },
             now = clock.tick() => {
                 let cluster = mesh.cluster();
-                heralds.dial(cluster.domain(mesh.id().domain()).iter().flat_map(|at| at.relay_ids()));
+                aggregators.dial(cluster.domain(mesh.id().domain()).iter().flat_map(|at| at.relay_ids()));
                 core.tick(now);
             }
         }
         let output = core.poll();
         courier.post(output.to_agents);
-        heralds.post(output.to_heralds);
-        for (herald, rejection) in output.rejected {
+        aggregators.post(output.to_aggregators);
+        for (aggregator, rejection) in output.rejected {
             let cluster = mesh.cluster();
-            let name = cluster.host_name(herald).unwrap_or("a relay");
+            let name = cluster.host_name(aggregator).unwrap_or("a relay");
             tracing::warn!("{} does not follow {name}: {rejection}", mesh.name());
         }
         if output.is_vacated {

@@ -1,18 +1,18 @@
-//! Runs the epoch protocol's parts over the mesh: a [`Follower`] in each agent, a herald in each
-//! relay ([`run_herald`]) and a [`Client`] in each command. The logic is in `causeway-membership`.
+//! Runs the epoch protocol's parts over the mesh: a [`Follower`] in each agent, an aggregator in each
+//! relay ([`run_aggregator`]) and a [`Client`] in each command. The logic is in `causeway-membership`.
 
+mod aggregator;
 mod client;
 mod clock;
 mod courier;
 pub mod drain;
 mod follower;
-mod herald;
 mod links;
 
+pub use aggregator::run_aggregator;
 pub use client::{Client, NoLeader};
 pub use clock::Clock;
 pub use follower::{Capacity, Follower};
-pub use herald::run_herald;
 pub use links::Links;
 
 /// A relay's service for its domain's agents.
@@ -22,7 +22,7 @@ const FEED_SERVICE: &str = "control/feed";
 const PARCEL_SERVICE: &str = "control/parcel";
 
 /// A registrar's service for relays.
-pub const HERALD_SERVICE: &str = "control/herald";
+pub const AGGREGATOR_SERVICE: &str = "control/aggregator";
 
 /// A registrar's service for commands.
 pub const COMMAND_SERVICE: &str = "control/command";

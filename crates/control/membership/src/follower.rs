@@ -21,7 +21,7 @@ pub struct FollowerOutput {
     pub is_vacated: bool,
     /// The relays that it does not believe. Their links are closed.
     pub rejected: Vec<(HostId, Rejection)>,
-    pub to_heralds: Vec<Post<FromAgent>>,
+    pub to_aggregators: Vec<Post<FromAgent>>,
     pub to_agents: Vec<(NodeId, BetweenAgents)>,
 }
 
@@ -32,7 +32,7 @@ pub struct Follower {
     is_drain_changed: bool,
     replica: Replica,
     /// The relays that have answered their hello.
-    heralds: BTreeMap<HostId, Backlog>,
+    aggregators: BTreeMap<HostId, Backlog>,
     shelf: Shelf,
     reports: BTreeMap<JobId, Report>,
     next_beat: Duration,
@@ -50,9 +50,9 @@ struct Backlog {
 }
 
 impl Backlog {
-    fn give_up(&mut self, herald: HostId) -> Post<FromAgent> {
+    fn give_up(&mut self, aggregator: HostId) -> Post<FromAgent> {
         *self = Self { is_broken: true, ..Self::default() };
-        Post::Send(herald, FromAgent::Reopen)
+        Post::Send(aggregator, FromAgent::Reopen)
     }
 }
 
@@ -62,7 +62,7 @@ impl Follower {
             node,
             is_drain_changed: false,
             replica: Replica::resume(bookmark),
-            heralds: BTreeMap::new(),
+            aggregators: BTreeMap::new(),
             shelf: Shelf::default(),
             reports: BTreeMap::new(),
             next_beat: Duration::ZERO,
@@ -82,33 +82,35 @@ impl Follower {
 
     /// Whether it waits for a parcel, and so wants ticks more often than its beat.
     pub fn is_waiting(&self) -> bool {
-        self.heralds.values().any(|backlog| !backlog.records.is_empty())
+        self.aggregators.values().any(|backlog| !backlog.records.is_empty())
     }
 
-    pub fn handle_herald(&mut self, herald: HostId, link: Link<ToAgent>) {
+    pub fn handle_aggregator(&mut self, aggregator: HostId, link: Link<ToAgent>) {
         match link {
             Link::Up | Link::Down => {
-                self.heralds.remove(&herald);
+                self.aggregators.remove(&aggregator);
                 if matches!(link, Link::Up) {
                     let (node, seen) = (self.node.clone(), self.replica.position());
                     self.output
-                        .to_heralds
-                        .push(Post::Send(herald, FromAgent::Hello { node, seen }));
+                        .to_aggregators
+                        .push(Post::Send(aggregator, FromAgent::Hello { node, seen }));
                 }
             }
             Link::Message(ToAgent::Welcome) => {
-                self.heralds.insert(herald, Backlog::default());
+                self.aggregators.insert(aggregator, Backlog::default());
                 if self.is_drain_changed {
                     let drained = FromAgent::Drained(self.node.is_drained);
-                    self.output.to_heralds.push(Post::Send(herald, drained));
+                    self.output.to_aggregators.push(Post::Send(aggregator, drained));
                 }
                 let reports =
                     self.reports.iter().map(|(&job, at)| FromAgent::Report(job, at.clone()));
-                self.output.to_heralds.extend(reports.map(|report| Post::Send(herald, report)));
+                self.output
+                    .to_aggregators
+                    .extend(reports.map(|report| Post::Send(aggregator, report)));
             }
             Link::Message(ToAgent::Vacated) => self.output.is_vacated = self.node.is_drained,
             Link::Message(ToAgent::Parcel(parcel)) => self.shelf.put(parcel.digest(), parcel),
-            Link::Message(ToAgent::Feed(record)) => self.queue(herald, record),
+            Link::Message(ToAgent::Feed(record)) => self.queue(aggregator, record),
         }
         self.read_feeds();
     }
@@ -141,9 +143,11 @@ impl Follower {
             self.tell_all(&FromAgent::Beat);
         }
         self.shelf.tick(now);
-        for (&herald, backlog) in self.heralds.iter_mut().filter(|(_, at)| !at.records.is_empty()) {
+        for (&aggregator, backlog) in
+            self.aggregators.iter_mut().filter(|(_, at)| !at.records.is_empty())
+        {
             if now >= *backlog.since.get_or_insert(now) + PARCEL_WAIT {
-                self.output.to_heralds.push(backlog.give_up(herald));
+                self.output.to_aggregators.push(backlog.give_up(aggregator));
             }
         }
     }
@@ -153,8 +157,8 @@ impl Follower {
         std::mem::take(&mut self.output)
     }
 
-    fn queue(&mut self, herald: HostId, record: Feed) {
-        let Some(backlog) = self.heralds.get_mut(&herald) else { return };
+    fn queue(&mut self, aggregator: HostId, record: Feed) {
+        let Some(backlog) = self.aggregators.get_mut(&aggregator) else { return };
         match record {
             Feed::All(..) => *backlog = Backlog::default(),
             _ if backlog.is_broken => return,
@@ -168,7 +172,7 @@ impl Follower {
 
     /// Takes every record that is at hand. One feed can bring what another waits for.
     fn read_feeds(&mut self) {
-        while let Some((herald, taken)) = self.read_record() {
+        while let Some((aggregator, taken)) = self.read_record() {
             match taken {
                 Ok(false) => {}
                 Ok(true) => {
@@ -176,9 +180,9 @@ impl Follower {
                     self.withdraw_reports();
                 }
                 Err(rejection) => {
-                    self.heralds.remove(&herald);
-                    self.output.to_heralds.push(Post::Close(herald));
-                    self.output.rejected.push((herald, rejection));
+                    self.aggregators.remove(&aggregator);
+                    self.output.to_aggregators.push(Post::Close(aggregator));
+                    self.output.rejected.push((aggregator, rejection));
                 }
             }
         }
@@ -186,8 +190,8 @@ impl Follower {
 
     /// Takes one record, and gives its relay and whether it was news.
     fn read_record(&mut self) -> Option<(HostId, Result<bool, Rejection>)> {
-        let Self { heralds, replica, shelf, output, .. } = self;
-        heralds.iter_mut().find_map(|(&herald, backlog)| {
+        let Self { aggregators, replica, shelf, output, .. } = self;
+        aggregators.iter_mut().find_map(|(&aggregator, backlog)| {
             let taken = match backlog.records.front()? {
                 Feed::All(position, jobs) => match replica.replace(*position, jobs.clone()) {
                     // Another relay is ahead. This one's next records will pass that point.
@@ -196,7 +200,7 @@ impl Follower {
                 },
                 Feed::Marks(position, marks) => {
                     if !replica.confirm(*position, marks) {
-                        output.to_heralds.push(backlog.give_up(herald));
+                        output.to_aggregators.push(backlog.give_up(aggregator));
                     }
                     Ok(false)
                 }
@@ -208,7 +212,7 @@ impl Follower {
             };
             backlog.records.pop_front();
             backlog.since = None;
-            Some((herald, taken))
+            Some((aggregator, taken))
         })
     }
 
@@ -221,7 +225,8 @@ impl Follower {
     }
 
     fn tell_all(&mut self, message: &FromAgent) {
-        let posts = self.heralds.keys().map(|&herald| Post::Send(herald, message.clone()));
-        self.output.to_heralds.extend(posts);
+        let posts =
+            self.aggregators.keys().map(|&aggregator| Post::Send(aggregator, message.clone()));
+        self.output.to_aggregators.extend(posts);
     }
 }

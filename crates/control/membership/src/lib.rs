@@ -2,17 +2,18 @@
 //!
 //! The registrars keep a log of [`Event`]s, and a [`Job`] is what that log adds up to. Each node
 //! compares its copy of the job with its own processes ([`review`]), does what is missing and says
-//! how things stand in a [`Report`]. A relay's [`Herald`] folds its domain's reports into one, and
+//! how things stand in a [`Report`]. A relay's [`Aggregator`] folds its domain's reports into one, and
 //! the leading registrar's [`Coordinator`] reads them and logs the next event. A report holds for
 //! exactly one version of a job, so nothing is ever decided on a fact from another time.
 //!
 //! ```text
-//! Coordinator ── Feed ──▶ Herald ── Feed ──▶ Follower ──▶ review ──▶ Action
+//! Coordinator ── Feed ──▶ Aggregator ── Feed ──▶ Follower ──▶ review ──▶ Action
 //!      ▲  ◀── Report ──          ◀── Report ──        ◀── Report ──
 //!   Requester (a command)
 //! ```
 
 mod account;
+mod aggregator;
 mod attempt;
 mod chain;
 mod console;
@@ -22,7 +23,6 @@ mod event;
 mod fold;
 mod follower;
 mod forgetting;
-mod herald;
 mod history;
 mod job;
 pub mod messages;
@@ -44,6 +44,7 @@ mod snapshot;
 pub mod timing;
 
 pub use account::{Account, AccountPhase, DomainAccount, Measure, PhaseKind, WallTime};
+pub use aggregator::{Aggregator, AggregatorOutput};
 pub use attempt::{Attempt, Outcome, Phase, Resize, Spawn, Token, Verdict};
 pub use chain::Mark;
 pub use console::ConsoleSite;
@@ -51,7 +52,6 @@ pub use coordinator::{Coordinator, Order, Settings};
 pub use ending::{Cause, Death, Ending, Exit};
 pub use event::{Event, Misfit};
 pub use follower::{Follower, FollowerOutput};
-pub use herald::{Herald, HeraldOutput};
 pub use history::History;
 pub use job::{Job, Leaver, Life, MEMBERS_MAX};
 pub use node::{Incarnation, NodeEntry, NodeInfo};

@@ -72,7 +72,7 @@ pub enum BetweenAgents {
 
 /// From a relay to the leading registrar.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum FromHerald {
+pub enum FromAggregator {
     /// Opens the link, to every registrar. Only the one that leads answers.
     Hello,
     /// Changes to the list of nodes that can take ranks.
@@ -93,7 +93,7 @@ pub enum FromHerald {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ToHerald {
+pub enum ToAggregator {
     /// The sender leads, and these are the domain's jobs. It closes the link when it stops leading.
     Lead {
         term: u64,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use causeway_membership::messages::{Link, Post};
 use causeway_membership::{Redundancy, Settings, WallTime};
-use causeway_membership_driver::{COMMAND_SERVICE, Clock, HERALD_SERVICE, Links};
+use causeway_membership_driver::{AGGREGATOR_SERVICE, COMMAND_SERVICE, Clock, Links};
 use causeway_mesh::Mesh;
 use causeway_wire::{DomainId, HostId, Role};
 use tokio::sync::watch;
@@ -60,7 +60,8 @@ pub async fn serve(
         .with_context(|| format!("{} cannot use the log in {}", mesh.name(), state.display()))?;
     let mut inbound =
         Links::<_, ()>::listen(&mesh, PEER_SERVICE, |_, peer| is_at_home(peer, Role::Registrar));
-    let mut heralds = Links::listen(&mesh, HERALD_SERVICE, |_, peer| peer.role() == Role::Relay);
+    let mut aggregators =
+        Links::listen(&mesh, AGGREGATOR_SERVICE, |_, peer| peer.role() == Role::Relay);
     let mut commands =
         Links::listen(&mesh, COMMAND_SERVICE, |_, peer| is_at_home(peer, Role::Operator));
     let (mut next_complaint, mut next_count) = (COMPLAINT_PERIOD, Duration::ZERO);
@@ -72,7 +73,7 @@ pub async fn serve(
                     registrar.handle_peer(peer, message, clock.now());
                 }
             }
-            (herald, link) = heralds.next() => registrar.handle_herald(herald, link, clock.now()),
+            (aggregator, link) = aggregators.next() => registrar.handle_aggregator(aggregator, link, clock.now()),
             (command, link) = commands.next() => registrar.handle_command(command, link, clock.now()),
             now = clock.tick() => {
                 registrar.set_domain_names(domain_names(&mesh));
@@ -102,7 +103,7 @@ pub async fn serve(
             tracing::info!(%id, name = ?job.spec().name, %epoch, ?life, ?attempt, ?snapshots, ?rollback, "logged");
         }
         outbound.post(output.to_peers.into_iter().map(|(peer, message)| Post::Send(peer, message)));
-        heralds.post(output.to_heralds);
+        aggregators.post(output.to_aggregators);
         commands.post(output.to_commands);
     }
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::messages::{FromCommand, FromHerald, Link, Post, ToCommand, ToHerald};
+use causeway_membership::messages::{
+    FromAggregator, FromCommand, Link, Post, ToAggregator, ToCommand,
+};
 use causeway_membership::timing::{TICK, Vigil};
 use causeway_membership::{Coordinator, Job, Order, Record, Registry, Settings};
 use causeway_wire::{DomainId, HostId};
@@ -60,7 +62,7 @@ pub enum PeerMessage {
 #[derive(Debug, Default)]
 pub struct Output {
     pub to_peers: Vec<(HostId, PeerMessage)>,
-    pub to_heralds: Vec<Post<ToHerald>>,
+    pub to_aggregators: Vec<Post<ToAggregator>>,
     pub to_commands: Vec<Post<ToCommand>>,
     /// Each version of a job that it has applied. After a restart it applies old ones again.
     pub changed: Vec<Arc<Job>>,
@@ -79,7 +81,7 @@ pub struct Registrar<D> {
     /// The term in which it proposed to found the log.
     founding: Option<u64>,
     /// Open links. They idle until it leads.
-    heralds: BTreeSet<HostId>,
+    aggregators: BTreeSet<HostId>,
     commands: BTreeSet<HostId>,
     heard: BTreeMap<HostId, Duration>,
     /// When each registrar, this one included, was last known to have a full disk.
@@ -119,7 +121,7 @@ impl<D: Disk> Registrar<D> {
             disk,
             coordinator: None,
             founding: None,
-            heralds: BTreeSet::new(),
+            aggregators: BTreeSet::new(),
             commands: BTreeSet::new(),
             heard: BTreeMap::new(),
             full: BTreeMap::new(),
@@ -179,10 +181,15 @@ impl<D: Disk> Registrar<D> {
         }
     }
 
-    pub fn handle_herald(&mut self, herald: HostId, link: Link<FromHerald>, now: Duration) {
-        track(&mut self.heralds, herald, &link);
+    pub fn handle_aggregator(
+        &mut self,
+        aggregator: HostId,
+        link: Link<FromAggregator>,
+        now: Duration,
+    ) {
+        track(&mut self.aggregators, aggregator, &link);
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.handle_herald(herald, link, now);
+            coordinator.handle_aggregator(aggregator, link, now);
         }
     }
 
@@ -303,8 +310,8 @@ impl<D: Disk> Registrar<D> {
                         proposed = true;
                         member.propose(&record)?;
                     }
-                    Order::ToHerald(to, message) => {
-                        self.output.to_heralds.push(Post::Send(to, message))
+                    Order::ToAggregator(to, message) => {
+                        self.output.to_aggregators.push(Post::Send(to, message))
                     }
                     Order::ToCommand(to, message) => {
                         self.output.to_commands.push(Post::Send(to, message))
@@ -324,7 +331,9 @@ impl<D: Disk> Registrar<D> {
         let coordinator =
             self.coordinator.insert(Coordinator::new(own, term, settings, registry, now));
         coordinator.set_registrars(self.config.roll_call(&self.heard, now));
-        self.heralds.iter().for_each(|&herald| coordinator.handle_herald(herald, Link::Up, now));
+        self.aggregators
+            .iter()
+            .for_each(|&aggregator| coordinator.handle_aggregator(aggregator, Link::Up, now));
         self.commands
             .iter()
             .for_each(|&command| coordinator.handle_command(command, Link::Up, now));
@@ -335,8 +344,8 @@ impl<D: Disk> Registrar<D> {
         if self.coordinator.take().is_some() {
             tracing::info!("leads no more");
             self.output
-                .to_heralds
-                .extend(std::mem::take(&mut self.heralds).into_iter().map(Post::Close));
+                .to_aggregators
+                .extend(std::mem::take(&mut self.aggregators).into_iter().map(Post::Close));
             self.output
                 .to_commands
                 .extend(std::mem::take(&mut self.commands).into_iter().map(Post::Close));

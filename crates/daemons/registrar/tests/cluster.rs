@@ -1,13 +1,13 @@
-//! Registrars, heralds, a follower and a client in one process, on real sockets and disks.
+//! Registrars, aggregators, a follower and a client in one process, on real sockets and disks.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use causeway_membership::Settings;
-use causeway_membership::messages::{FromCommand, FromHerald};
+use causeway_membership::messages::{FromAggregator, FromCommand};
 use causeway_membership_driver::{
-    COMMAND_SERVICE, Capacity, Client, Follower, HERALD_SERVICE, run_herald,
+    AGGREGATOR_SERVICE, COMMAND_SERVICE, Capacity, Client, Follower, run_aggregator,
 };
 use causeway_mesh::{Loopback, Mesh};
 use causeway_registrar::{Config, Directory, Gauges, Registrar, Timeouts, serve};
@@ -40,7 +40,7 @@ impl Site {
     async fn start() -> Self {
         let loopback = Loopback::new(&["home", "east"], 1, 3);
         let relays = loopback.start_relays().await;
-        relays.iter().for_each(|relay| drop(tokio::spawn(run_herald(relay.clone()))));
+        relays.iter().for_each(|relay| drop(tokio::spawn(run_aggregator(relay.clone()))));
         let mut site =
             Self { loopback, state: TempDir::new().unwrap(), registrars: vec![], relays };
         site.start_registrars().await;
@@ -156,14 +156,14 @@ async fn only_operators_command_and_only_relays_report() {
     let (client, _follower) = site.job().await;
     let leader = patiently(|| client.overview()).await.leader;
     let agent = site.loopback.join(Role::Agent, "home", "home-0").await;
-    let (beat, hello) = (codec::frame(&FromCommand::Beat), codec::frame(&FromHerald::Hello));
+    let (beat, hello) = (codec::frame(&FromCommand::Beat), codec::frame(&FromAggregator::Hello));
     let other = patiently(|| Mesh::operator(&site.loopback.cluster)).await;
     for (mesh, service, greeting, is_admitted) in [
         (&other, COMMAND_SERVICE, &beat, true),
         (&agent, COMMAND_SERVICE, &beat, false),
         (&site.relays[1], COMMAND_SERVICE, &beat, false),
-        (&agent, HERALD_SERVICE, &hello, false),
-        (&other, HERALD_SERVICE, &hello, false),
+        (&agent, AGGREGATOR_SERVICE, &hello, false),
+        (&other, AGGREGATOR_SERVICE, &hello, false),
     ] {
         let mut stream = mesh.connect(leader, service, Lane::Control);
         stream.write_all(greeting).await.unwrap();

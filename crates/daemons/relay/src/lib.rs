@@ -1,4 +1,4 @@
-//! The relay daemon. The mesh forwards; beside it run the domain's herald and its file cache.
+//! The relay daemon. The mesh forwards; beside it run the domain's aggregator and its file cache.
 //! A relay keeps nothing on disk, and nothing in memory that is not also somewhere else.
 
 use std::time::Duration;
@@ -49,10 +49,11 @@ impl Relay {
     /// Runs the domain's services, and returns only if one fails. A relay that forwarded without
     /// them would look healthy and not be.
     pub async fn serve(self) -> anyhow::Error {
-        let herald = tokio::spawn(causeway_membership_driver::run_herald(self.mesh.clone()));
+        let aggregator =
+            tokio::spawn(causeway_membership_driver::run_aggregator(self.mesh.clone()));
         let cache = tokio::spawn(causeway_files::serve_domain(self.mesh.clone()));
         tokio::select! {
-            ended = herald => anyhow!("the herald stopped: {ended:?}"),
+            ended = aggregator => anyhow!("the aggregator stopped: {ended:?}"),
             ended = cache => anyhow!("the file cache stopped: {ended:?}"),
         }
     }

@@ -15,7 +15,7 @@ use crate::agenda::Event;
 use crate::hosts::Command;
 use crate::scenario::{host, pick};
 use crate::world::World;
-use crate::{Cost, Errand, Script};
+use crate::{Cost, Script, Task};
 
 pub const PERIOD: Duration = Duration::from_millis(250);
 const JOBS_START: Duration = Duration::from_secs(1);
@@ -34,7 +34,7 @@ pub enum Act {
     Disturbing,
     /// Waits for this command, the last of so many.
     Measuring(usize, Option<(HostId, Duration)>),
-    /// Waits for the rollback that is the last of so many errands.
+    /// Waits for the rollback that is the last of so many tasks.
     Losing(usize),
     /// All is healed. Waits for this command, and tries again until one is done.
     Proving(Option<HostId>),
@@ -78,8 +78,8 @@ impl World {
                 Act::Proving(None)
             }
             (Act::Measuring(..), _) if now < since + JOBS_START => act,
-            (Act::Measuring(count, last), Script::Measure(errands)) => {
-                self.measure(&errands, count, last)
+            (Act::Measuring(count, last), Script::Measure(tasks)) => {
+                self.measure(&tasks, count, last)
             }
             (Act::Losing(count), _) => self.measure_rollback(count),
             (Act::Proving(command), _) => self.prove(command),
@@ -175,22 +175,22 @@ impl World {
             return;
         }
         let size = agenda.random.random_range(1..=size);
-        let errands = [Errand::Move(size), Errand::Join(size), Errand::Leave(size)];
-        let errand = match agenda.random.random_range(0..100) {
-            0 => Errand::Cancel,
-            1..=10 => Errand::Offer,
-            11..=15 => Errand::Release,
-            16..=19 if is_protected => Errand::Abandon,
-            20..=39 if is_protected => Errand::Snapshot,
-            _ if is_protected => Errand::Move(size),
-            _ => pick(&mut agenda.random, &errands),
+        let tasks = [Task::Move(size), Task::Join(size), Task::Leave(size)];
+        let task = match agenda.random.random_range(0..100) {
+            0 => Task::Cancel,
+            1..=10 => Task::Offer,
+            11..=15 => Task::Release,
+            16..=19 if is_protected => Task::Abandon,
+            20..=39 if is_protected => Task::Snapshot,
+            _ if is_protected => Task::Move(size),
+            _ => pick(&mut agenda.random, &tasks),
         };
         // Most faults are aimed at the few round trips of a resize.
         if agenda.chance(0.5) {
             agenda.within(900, Event::Strike);
         }
         if let Some(job) = self.running_job() {
-            self.send_on(&job, errand);
+            self.send_on(&job, task);
         }
     }
 
@@ -202,79 +202,74 @@ impl World {
                 Some(job) => {
                     let is_snapshot =
                         self.context.scenario.is_protected() && self.context.agenda.chance(0.5);
-                    let errand = if is_snapshot { Errand::Snapshot } else { Errand::Move(1) };
-                    Act::Proving(Some(self.send_on(&job, errand)))
+                    let task = if is_snapshot { Task::Snapshot } else { Task::Move(1) };
+                    Act::Proving(Some(self.send_on(&job, task)))
                 }
                 None => Act::Finishing,
             },
         }
     }
 
-    fn measure(
-        &mut self,
-        errands: &[Errand],
-        count: usize,
-        last: Option<(HostId, Duration)>,
-    ) -> Act {
+    fn measure(&mut self, tasks: &[Task], count: usize, last: Option<(HostId, Duration)>) -> Act {
         if let Some((command, asked)) = last {
             let Some((Outcome::Done { .. }, ended)) = self.commands[&command].outcome else {
                 self.context
                     .checks
-                    .fail(format!("{:?} was not done within a second", errands[count - 1]));
+                    .fail(format!("{:?} was not done within a second", tasks[count - 1]));
                 return Act::Over;
             };
-            self.record_cost(errands[count - 1], ended - asked);
+            self.record_cost(tasks[count - 1], ended - asked);
         }
         self.context.network.work = Some(Default::default());
-        let (Some(&errand), Some(job)) = (errands.get(count), self.running_job()) else {
+        let (Some(&task), Some(job)) = (tasks.get(count), self.running_job()) else {
             return Act::Finishing;
         };
-        if errand == Errand::Lose {
+        if task == Task::Lose {
             let seat = job.map().seats().iter().find(|seat| seat.node.domain() != DomainId::HOME);
             self.cut_power(seat.expect("a measured job spans the domains").node, STEP_TIME_MAX / 4);
             return Act::Losing(count + 1);
         }
-        Act::Measuring(count + 1, Some((self.send_on(&job, errand), self.context.agenda.now)))
+        Act::Measuring(count + 1, Some((self.send_on(&job, task), self.context.agenda.now)))
     }
 
     fn measure_rollback(&mut self, count: usize) -> Act {
         let rollback =
             self.running_job().and_then(|job| self.context.checks.last_rollback(job.id()));
         let Some(times) = rollback else { return Act::Losing(count) };
-        self.record_cost(Errand::Lose, times.end - times.start);
+        self.record_cost(Task::Lose, times.end - times.start);
         Act::Measuring(count, None)
     }
 
-    fn record_cost(&mut self, errand: Errand, span: Duration) {
-        let mut cost = Cost::new(errand, span, self.context.scenario.round_trip);
+    fn record_cost(&mut self, task: Task, span: Duration) {
+        let mut cost = Cost::new(task, span, self.context.scenario.round_trip);
         for (host, work) in self.context.network.work.take().unwrap_or_default() {
             cost.add(host, work, self.context.network.links(host));
         }
         self.context.checks.summary.costs.push(cost);
     }
 
-    fn send_on(&mut self, job: &Job, errand: Errand) -> HostId {
-        let request = match errand {
-            Errand::Cancel => {
+    fn send_on(&mut self, job: &Job, task: Task) -> HostId {
+        let request = match task {
+            Task::Cancel => {
                 self.context.checks.see_cancel(job.id());
                 Request::Cancel(job.id())
             }
-            Errand::Snapshot => Request::Protect(job.id(), ProtectionRequest::Snapshot),
-            Errand::Abandon => {
+            Task::Snapshot => Request::Protect(job.id(), ProtectionRequest::Snapshot),
+            Task::Abandon => {
                 let domain = DomainId(self.context.scenario.domains - 1);
                 let nodes = self.nodes.keys().copied().filter(|node| node.domain() == domain);
                 self.context.checks.see_abandon(nodes);
                 Request::Protect(job.id(), ProtectionRequest::Abandon([domain].into()))
             }
-            _ => Request::Resize(job.id(), self.plan(job, errand)),
+            _ => Request::Resize(job.id(), self.plan(job, task)),
         };
         let command = self.launch(|_| request);
-        self.context.trace(|| format!("{command:?} asks {} for {errand:?}", job.id()));
+        self.context.trace(|| format!("{command:?} asks {} for {task:?}", job.id()));
         command
     }
 
     /// A measured resize touches the domains in turn, so that any size touches them all alike.
-    fn plan(&mut self, job: &Job, errand: Errand) -> Resize {
+    fn plan(&mut self, job: &Job, task: Task) -> Resize {
         let (scenario, random) = (&self.context.scenario, &mut self.context.agenda.random);
         let (mut nodes, spares) = scenario.nodes_and_spares();
         let mut members = job.map().seats().to_vec();
@@ -288,23 +283,23 @@ impl World {
         }
         let (mut offer, mut release) = (Vec::new(), Vec::new());
         let targets = nodes.iter().copied().cycle();
-        let change = match errand {
-            Errand::Join(count) => Change::Join(seats(targets.take(count))),
-            Errand::Burst(count) => {
+        let change = match task {
+            Task::Join(count) => Change::Join(seats(targets.take(count))),
+            Task::Burst(count) => {
                 Change::Join(seats(spares.iter().flat_map(|&node| [node; 4]).take(count)))
             }
-            Errand::Leave(count) => {
+            Task::Leave(count) => {
                 Change::Leave(members.iter().take(count).map(|at| at.member).collect())
             }
-            Errand::Move(count) => Change::Move(
+            Task::Move(count) => Change::Move(
                 members.iter().map(|seat| seat.member).zip(targets.skip(1)).take(count).collect(),
             ),
-            Errand::Cancel | Errand::Snapshot | Errand::Abandon | Errand::Lose => {
+            Task::Cancel | Task::Snapshot | Task::Abandon | Task::Lose => {
                 unreachable!("it is no resize")
             }
-            Errand::Offer | Errand::Release => {
-                offer.extend(targets.take(usize::from(errand == Errand::Offer)));
-                release.extend(job.offered().iter().filter(|_| errand == Errand::Release));
+            Task::Offer | Task::Release => {
+                offer.extend(targets.take(usize::from(task == Task::Offer)));
+                release.extend(job.offered().iter().filter(|_| task == Task::Release));
                 Change::Move(Vec::new())
             }
         };

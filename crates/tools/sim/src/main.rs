@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use causeway_sim::load::Load;
-use causeway_sim::{Cost, Errand, Scenario, Script, Summary, sweep};
+use causeway_sim::{Cost, Scenario, Script, Summary, Task, sweep};
 use clap::Parser;
 
 const FAILURES_SHOWN_MAX: usize = 20;
@@ -48,12 +48,12 @@ fn main() -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let script = match measure.map(|size| size as usize) {
-        Some(_) if protected => Script::Measure(vec![Errand::Snapshot, Errand::Lose]),
+        Some(_) if protected => Script::Measure(vec![Task::Snapshot, Task::Lose]),
         Some(size) => Script::Measure(vec![
-            Errand::Join(size),
-            Errand::Leave(size),
-            Errand::Move(size),
-            Errand::Burst(size),
+            Task::Join(size),
+            Task::Leave(size),
+            Task::Move(size),
+            Task::Burst(size),
         ]),
         None => Script::Faults { span: Duration::from_secs(10), size: 500 },
     };
@@ -71,8 +71,8 @@ fn main() -> ExitCode {
     }
     let (summary, failures) = sweep(seed..seed.saturating_add(count), threads.into(), scenario);
     for cost in &summary.costs {
-        let Cost { errand, round_trips, dialled, .. } = cost;
-        println!("{errand:?}: {round_trips} round trips, {} new connections", dialled / 2);
+        let Cost { task, round_trips, dialled, .. } = cost;
+        println!("{task:?}: {round_trips} round trips, {} new connections", dialled / 2);
         cost.busiest.iter().for_each(|(role, work)| println!("  busiest {role:?}: {work:?}"));
     }
     println!("{:?}", Summary { costs: Vec::new(), ..summary });

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use causeway_membership::messages::{
-    FromAgent, FromCommand, FromHerald, Link, Post, ToAgent, ToCommand, ToHerald,
+    FromAgent, FromAggregator, FromCommand, Link, Post, ToAgent, ToAggregator, ToCommand,
 };
 use causeway_wire::{DomainId, HostId, Role, codec};
 use rand::Rng;
@@ -21,8 +21,8 @@ const REDIAL_DELAY: Duration = Duration::from_millis(100);
 pub enum Wire {
     FromAgent(FromAgent),
     ToAgent(ToAgent),
-    FromHerald(FromHerald),
-    ToHerald(ToHerald),
+    FromAggregator(FromAggregator),
+    ToAggregator(ToAggregator),
     FromCommand(FromCommand),
     ToCommand(ToCommand),
 }
@@ -32,8 +32,8 @@ impl Wire {
         matches!(
             self,
             Self::FromAgent(FromAgent::Beat)
-                | Self::FromHerald(FromHerald::Pong { .. })
-                | Self::ToHerald(ToHerald::Ping { .. })
+                | Self::FromAggregator(FromAggregator::Pong { .. })
+                | Self::ToAggregator(ToAggregator::Ping { .. })
                 | Self::FromCommand(FromCommand::Beat)
                 | Self::ToCommand(ToCommand::Beat)
         )

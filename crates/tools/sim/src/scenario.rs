@@ -43,12 +43,12 @@ pub enum Script {
     /// Random resizes of up to `size` ranks and random faults, for this long.
     Faults { span: Duration, size: usize },
     /// These resizes, one after the other, with no fault and with their cost counted.
-    Measure(Vec<Errand>),
+    Measure(Vec<Task>),
 }
 
 /// What a command asks of a job, with the number of ranks that it touches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Errand {
+pub enum Task {
     Move(usize),
     Join(usize),
     /// A join on spare nodes, four ranks to each.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use causeway_wire::{HostId, Role};
 
-use crate::{Errand, Scenario, run};
+use crate::{Scenario, Task, run};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Failure {
@@ -76,7 +76,7 @@ pub struct Work {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cost {
-    pub errand: Errand,
+    pub task: Task,
     /// From the request to its outcome, when local work takes no time.
     pub round_trips: u32,
     /// The most that any host of each role did.
@@ -86,9 +86,9 @@ pub struct Cost {
 }
 
 impl Cost {
-    pub(crate) fn new(errand: Errand, span: Duration, round_trip: Duration) -> Self {
+    pub(crate) fn new(task: Task, span: Duration, round_trip: Duration) -> Self {
         let round_trips = span.div_duration_f64(round_trip).round() as u32;
-        Self { errand, round_trips, busiest: BTreeMap::new(), dialled: 0 }
+        Self { task, round_trips, busiest: BTreeMap::new(), dialled: 0 }
     }
 
     pub(crate) fn add(&mut self, host: HostId, work: Work, links: u64) {

@@ -1,7 +1,7 @@
 //! What a resize costs, counted on the real protocol.
 
 use causeway_membership::Fanout;
-use causeway_sim::{Cost, Errand, Scenario, Script, Work, run};
+use causeway_sim::{Cost, Scenario, Script, Task, Work, run};
 use causeway_wire::Role;
 
 /// A join, a leave and a move of `size` ranks, in a job of four ranks to a node.
@@ -16,8 +16,8 @@ fn costs_in(
     size: usize,
     fanout: Fanout,
 ) -> Vec<Cost> {
-    let errands = vec![Errand::Join(size), Errand::Leave(size), Errand::Move(size)];
-    let large = Scenario::large(0, ranks, Script::Measure(errands));
+    let tasks = vec![Task::Join(size), Task::Leave(size), Task::Move(size)];
+    let large = Scenario::large(0, ranks, Script::Measure(tasks));
     let costs = run(Scenario { domains, nodes_each, fanout, ..large }).unwrap().costs;
     assert_eq!(costs.len(), 3);
     costs
@@ -37,7 +37,7 @@ fn five_hundred_ranks_take_the_round_trips_and_messages_of_five() {
 #[test]
 fn a_snapshot_and_a_rollback_of_two_thousand_ranks_take_the_round_trips_of_sixteen() {
     let wide_area = |ranks, nodes_each| {
-        let script = Script::Measure(vec![Errand::Snapshot, Errand::Lose]);
+        let script = Script::Measure(vec![Task::Snapshot, Task::Lose]);
         let scenario =
             Scenario { domains: 4, nodes_each, ..Scenario::large_protected(0, ranks, script) };
         let costs = run(scenario).unwrap().costs.into_iter();
@@ -64,7 +64,7 @@ fn a_relay_sends_its_nodes_plus_the_change_and_not_their_product() {
 #[test]
 fn a_join_opens_a_few_connections_for_each_new_node() {
     for ranks in [40, 500] {
-        let scenario = Scenario::large(0, 2000, Script::Measure(vec![Errand::Burst(ranks)]));
+        let scenario = Scenario::large(0, 2000, Script::Measure(vec![Task::Burst(ranks)]));
         let connections = run(scenario).unwrap().costs[0].dialled / 2;
         assert!(connections <= ranks as u64 / 4 * 3, "{connections} for {ranks} ranks");
     }
@@ -132,7 +132,7 @@ fn the_default_tree_adds_at_most_its_width_to_what_an_agent_does() {
 #[test]
 fn a_node_that_is_new_to_the_job_costs_some_bytes_for_each_rank_and_no_more_messages() {
     let [small, large] = [512, 4096].map(|ranks| {
-        let scenario = Scenario::large(0, ranks, Script::Measure(vec![Errand::Burst(32)]));
+        let scenario = Scenario::large(0, ranks, Script::Measure(vec![Task::Burst(32)]));
         run(Scenario { nodes_each: 16, ..scenario }).unwrap().costs.remove(0)
     });
     for (role, bytes_a_rank) in [(Role::Agent, 40), (Role::Relay, 16), (Role::Registrar, 0)] {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use causeway_wire::{DomainId, HostId, JobId, NodeId};
 
 use crate::job::span;
-use crate::messages::FromHerald;
+use crate::messages::FromAggregator;
 use crate::planted::{Bug, planted};
 use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, TICK, Vigil};
 use crate::{NodeInfo, Rejection, Report};
@@ -19,7 +19,7 @@ const NAME_MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
 pub(super) struct Domains {
-    heralds: BTreeMap<HostId, HeraldView>,
+    aggregators: BTreeMap<HostId, AggregatorView>,
     /// The newest ping that each domain has answered. It outlives the link that it came by.
     answered: BTreeMap<DomainId, Duration>,
     /// Since when every live relay of its domain has called each node silent.
@@ -31,7 +31,7 @@ pub(super) struct Domains {
 }
 
 #[derive(Debug, Default)]
-struct HeraldView {
+struct AggregatorView {
     /// When the newest ping that it has answered was sent.
     answered: Option<Duration>,
     last_ping: Option<Duration>,
@@ -53,26 +53,26 @@ pub(super) enum Cut {
 }
 
 impl Domains {
-    pub fn connect(&mut self, herald: HostId, now: Duration) {
-        self.disconnect(herald, now);
-        self.heralds.insert(herald, HeraldView::default());
+    pub fn connect(&mut self, aggregator: HostId, now: Duration) {
+        self.disconnect(aggregator, now);
+        self.aggregators.insert(aggregator, AggregatorView::default());
     }
 
-    pub fn disconnect(&mut self, herald: HostId, now: Duration) {
-        let nodes = self.heralds.remove(&herald).unwrap_or_default().nodes;
+    pub fn disconnect(&mut self, aggregator: HostId, now: Duration) {
+        let nodes = self.aggregators.remove(&aggregator).unwrap_or_default().nodes;
         remember(&mut self.unlisted, nodes.into_values(), now);
     }
 
-    pub fn heralds(&self) -> impl Iterator<Item = HostId> {
-        self.heralds.keys().copied()
+    pub fn aggregators(&self) -> impl Iterator<Item = HostId> {
+        self.aggregators.keys().copied()
     }
 
     /// A relay speaks for its own domain only.
-    pub fn handle(&mut self, herald: HostId, message: FromHerald, now: Duration) {
-        let Some(view) = self.heralds.get_mut(&herald) else { return };
-        let own = span(herald.domain());
+    pub fn handle(&mut self, aggregator: HostId, message: FromAggregator, now: Duration) {
+        let Some(view) = self.aggregators.get_mut(&aggregator) else { return };
+        let own = span(aggregator.domain());
         match message {
-            FromHerald::Nodes { up, down } => {
+            FromAggregator::Nodes { up, down } => {
                 for node in down.iter().chain(up.iter().map(|node| &node.id)) {
                     view.drained.remove(node);
                 }
@@ -88,47 +88,49 @@ impl Domains {
                     view.nodes.insert(node.id, node);
                 }
             }
-            FromHerald::Silent(nodes) => {
+            FromAggregator::Silent(nodes) => {
                 // At once, since a node that is back may be given ranks before the next tick.
                 self.silent_since.retain(|node, _| {
                     !own.contains(node) || nodes.contains(node) || planted(Bug::OneWitness)
                 });
                 view.silent = nodes.range(own).copied().collect();
             }
-            FromHerald::Pong { stamp, unreachable } => {
+            FromAggregator::Pong { stamp, unreachable } => {
                 let stamp = stamp.min(now);
                 (view.answered, view.unreachable) = (Some(stamp), unreachable);
                 view.pings_open = view.pings_open.saturating_sub(1);
-                let newest = self.answered.entry(herald.domain()).or_default();
+                let newest = self.answered.entry(aggregator.domain()).or_default();
                 *newest = stamp.max(*newest);
-                self.objections.remove(&herald.domain());
+                self.objections.remove(&aggregator.domain());
             }
-            FromHerald::Objection(rejection) => {
-                self.objections.insert(herald.domain(), rejection);
+            FromAggregator::Objection(rejection) => {
+                self.objections.insert(aggregator.domain(), rejection);
             }
-            FromHerald::Hello | FromHerald::Report(..) => {}
+            FromAggregator::Hello | FromAggregator::Report(..) => {}
         }
     }
 
     /// The relays to ping now. Pings do not pile up behind a cut.
     pub fn take_due_pings(&mut self, now: Duration) -> Vec<HostId> {
         let open_max = DOMAIN_SILENCE.div_duration_f32(TICK) as u32;
-        let due = self.heralds.iter_mut().filter(|(_, view)| {
+        let due = self.aggregators.iter_mut().filter(|(_, view)| {
             view.pings_open < open_max && view.last_ping.is_none_or(|last| now >= last + TICK / 2)
         });
-        due.map(|(&herald, view)| {
+        due.map(|(&aggregator, view)| {
             (view.last_ping, view.pings_open) = (Some(now), view.pings_open + 1);
-            herald
+            aggregator
         })
         .collect()
     }
 
-    pub fn set_report(&mut self, herald: HostId, job: JobId, report: Report) {
-        self.heralds.entry(herald).and_modify(|view| drop(view.reports.insert(job, report)));
+    pub fn set_report(&mut self, aggregator: HostId, job: JobId, report: Report) {
+        self.aggregators
+            .entry(aggregator)
+            .and_modify(|view| drop(view.reports.insert(job, report)));
     }
 
     pub fn clear_reports(&mut self, job: JobId) {
-        self.heralds.values_mut().for_each(|view| drop(view.reports.remove(&job)));
+        self.aggregators.values_mut().for_each(|view| drop(view.reports.remove(&job)));
     }
 
     /// What each relay of a domain says of a job's current version.
@@ -139,7 +141,7 @@ impl Domains {
     pub fn tick(&mut self, vigil: &Vigil) {
         let now = vigil.now();
         self.unlisted.retain(|_, (_, since)| now < *since + NAME_MEMORY);
-        let suspects = self.heralds.values().flat_map(|view| &view.silent).filter(|node| {
+        let suspects = self.aggregators.values().flat_map(|view| &view.silent).filter(|node| {
             let mut witnesses = self.live(node.domain(), now).peekable();
             witnesses.peek().is_some()
                 && witnesses.all(|(_, view)| view.silent.contains(node) || planted(Bug::OneWitness))
@@ -162,8 +164,12 @@ impl Domains {
             .map(|(&node, _)| node)
     }
 
-    pub fn live_heralds(&self, domain: DomainId, now: Duration) -> impl Iterator<Item = HostId> {
-        self.live(domain, now).map(|(herald, _)| herald)
+    pub fn live_aggregators(
+        &self,
+        domain: DomainId,
+        now: Duration,
+    ) -> impl Iterator<Item = HostId> {
+        self.live(domain, now).map(|(aggregator, _)| aggregator)
     }
 
     pub fn is_live(&self, domain: DomainId, now: Duration) -> bool {
@@ -215,19 +221,19 @@ impl Domains {
 
     /// The live nodes that have drained themselves. One may come more than once.
     pub fn self_drained(&self, now: Duration) -> impl Iterator<Item = NodeId> {
-        let nodes = self.heralds.values().flat_map(|view| view.drained.keys().copied());
+        let nodes = self.aggregators.values().flat_map(|view| view.drained.keys().copied());
         nodes.filter(move |&node| self.node(node, now).is_some_and(|node| node.is_drained))
     }
 
     /// For each relay, the nodes that have drained themselves, are free and have not been told.
     pub fn take_vacated(&mut self, is_free: impl Fn(NodeId) -> bool) -> Vec<(HostId, Vec<NodeId>)> {
-        let news = self.heralds.iter_mut().map(|(&herald, view)| {
+        let news = self.aggregators.iter_mut().map(|(&aggregator, view)| {
             let untold = view.drained.iter_mut().filter(|(node, told)| !**told && is_free(**node));
             let nodes = untold.map(|(&node, told)| {
                 *told = true;
                 node
             });
-            (herald, Vec::from_iter(nodes))
+            (aggregator, Vec::from_iter(nodes))
         });
         news.filter(|(_, nodes)| !nodes.is_empty()).collect()
     }
@@ -237,12 +243,18 @@ impl Domains {
         self.objections.get(&domain).copied().filter(|_| !self.is_live(domain, now))
     }
 
-    fn of(&self, domain: DomainId) -> impl Iterator<Item = (HostId, &HeraldView)> {
+    fn of(&self, domain: DomainId) -> impl Iterator<Item = (HostId, &AggregatorView)> {
         let span = span(domain);
-        self.heralds.range(span.start().0..=span.end().0).map(|(&herald, view)| (herald, view))
+        self.aggregators
+            .range(span.start().0..=span.end().0)
+            .map(|(&aggregator, view)| (aggregator, view))
     }
 
-    fn live(&self, domain: DomainId, now: Duration) -> impl Iterator<Item = (HostId, &HeraldView)> {
+    fn live(
+        &self,
+        domain: DomainId,
+        now: Duration,
+    ) -> impl Iterator<Item = (HostId, &AggregatorView)> {
         let is_fresh = move |stamp| now.saturating_sub(stamp) <= DOMAIN_SILENCE;
         self.of(domain).filter(move |(_, view)| view.answered.is_some_and(is_fresh))
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use causeway_wire::NodeId;
 
 use super::{Coordinator, Order};
-use crate::messages::{Reply, ToHerald};
+use crate::messages::{Reply, ToAggregator};
 use crate::{Drain, Job, Record};
 
 /// With names of at most 63 bytes, they take about 1 MB of the log.
@@ -73,8 +73,8 @@ impl Coordinator {
         }
         let held =
             BTreeSet::from_iter(self.registry.live().values().flat_map(|job| job.held_nodes()));
-        for (herald, nodes) in self.domains.take_vacated(|node| !held.contains(&node)) {
-            self.orders.push(Order::ToHerald(herald, ToHerald::Vacated(nodes)));
+        for (aggregator, nodes) in self.domains.take_vacated(|node| !held.contains(&node)) {
+            self.orders.push(Order::ToAggregator(aggregator, ToAggregator::Vacated(nodes)));
         }
     }
 }

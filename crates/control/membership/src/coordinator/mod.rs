@@ -28,7 +28,7 @@ use causeway_wire::{DomainId, HostId, JobId, NodeId};
 use self::decide::Timers;
 use self::domains::Domains;
 use self::requests::Held;
-use crate::messages::{FromCommand, FromHerald, Link, ToCommand, ToHerald};
+use crate::messages::{FromAggregator, FromCommand, Link, ToAggregator, ToCommand};
 use crate::planted::{Bug, planted};
 use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, Vigil};
 use crate::{Event, Item, Job, Record, Redundancy, Registry, WallTime};
@@ -67,7 +67,7 @@ impl Settings {
 pub enum Order {
     /// Append this to the log. It must come back through [`Coordinator::commit`], or the term must end.
     Propose(Record),
-    ToHerald(HostId, ToHerald),
+    ToAggregator(HostId, ToAggregator),
     ToCommand(HostId, ToCommand),
 }
 
@@ -151,29 +151,34 @@ impl Coordinator {
         self.disks_full.then(full).or_else(|| self.registry.overflow())
     }
 
-    pub fn handle_herald(&mut self, herald: HostId, link: Link<FromHerald>, now: Duration) {
+    pub fn handle_aggregator(
+        &mut self,
+        aggregator: HostId,
+        link: Link<FromAggregator>,
+        now: Duration,
+    ) {
         self.vigil.observe(now);
         match link {
             Link::Up => {
-                let concerned = |job: &&Arc<Job>| job.domains().contains(&herald.domain());
-                let lead = ToHerald::Lead {
+                let concerned = |job: &&Arc<Job>| job.domains().contains(&aggregator.domain());
+                let lead = ToAggregator::Lead {
                     term: self.term,
                     node_timeout: self.settings.node_timeout,
                     position: self.registry.position(),
                     jobs: self.registry.live().values().filter(concerned).cloned().collect(),
                 };
-                self.orders.push(Order::ToHerald(herald, lead));
-                self.domains.connect(herald, now);
+                self.orders.push(Order::ToAggregator(aggregator, lead));
+                self.domains.connect(aggregator, now);
                 self.ping();
             }
-            Link::Down => self.domains.disconnect(herald, now),
-            Link::Message(FromHerald::Report(job, report)) => {
+            Link::Down => self.domains.disconnect(aggregator, now),
+            Link::Message(FromAggregator::Report(job, report)) => {
                 if self.registry.live().get(&job).is_some_and(|at| at.version() == report.version) {
-                    self.domains.set_report(herald, job, report);
+                    self.domains.set_report(aggregator, job, report);
                     self.stale.insert(job);
                 }
             }
-            Link::Message(message) => self.domains.handle(herald, message, now),
+            Link::Message(message) => self.domains.handle(aggregator, message, now),
         }
     }
 
@@ -233,11 +238,11 @@ impl Coordinator {
             _ => Item::Whole(job.clone()),
         };
         let after = job.domains();
-        for herald in self.domains.heralds() {
-            let concerned = Some(&job).filter(|_| after.contains(&herald.domain()));
-            if let Some(item) = item.narrow(before.contains(&herald.domain()), concerned) {
-                let next = ToHerald::Next(self.registry.position(), item);
-                self.orders.push(Order::ToHerald(herald, next));
+        for aggregator in self.domains.aggregators() {
+            let concerned = Some(&job).filter(|_| after.contains(&aggregator.domain()));
+            if let Some(item) = item.narrow(before.contains(&aggregator.domain()), concerned) {
+                let next = ToAggregator::Next(self.registry.position(), item);
+                self.orders.push(Order::ToAggregator(aggregator, next));
             }
         }
         for (&command, _) in self.commands.iter().filter(|(_, jobs)| jobs.contains(&job.id())) {
@@ -299,6 +304,7 @@ impl Coordinator {
     fn ping(&mut self) {
         let (stamp, position) = (self.vigil.now(), self.registry.position());
         let due = self.domains.take_due_pings(stamp).into_iter();
-        self.orders.extend(due.map(|to| Order::ToHerald(to, ToHerald::Ping { stamp, position })));
+        self.orders
+            .extend(due.map(|to| Order::ToAggregator(to, ToAggregator::Ping { stamp, position })));
     }
 }

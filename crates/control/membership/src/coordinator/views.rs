@@ -41,7 +41,7 @@ impl Coordinator {
         let view = |(&id, name): (&DomainId, &String)| DomainView {
             id,
             name: name.clone(),
-            relays: self.domains.live_heralds(id, now).collect(),
+            relays: self.domains.live_aggregators(id, now).collect(),
             nodes: self.domains.nodes(id, now).into_iter().cloned().collect(),
             uses: uses.range(crate::job::span(id)).map(|(&id, at)| (id, at.clone())).collect(),
             silent: self.silent_nodes(id),

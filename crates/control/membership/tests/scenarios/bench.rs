@@ -9,8 +9,8 @@ use causeway_membership::messages::{
 };
 use causeway_membership::timing::TICK;
 use causeway_membership::{
-    Coordinator, CopyId, Exit, Facts, Herald, Incarnation, Job, NodeInfo, Order, Process, Record,
-    Registry, Settings, Token, review,
+    Aggregator, Coordinator, CopyId, Exit, Facts, Incarnation, Job, NodeInfo, Order, Process,
+    Record, Registry, Settings, Token, review,
 };
 use causeway_wire::local::{RankState, Stage};
 use causeway_wire::{
@@ -66,7 +66,7 @@ pub fn spec(elastic: bool) -> JobSpec {
 pub struct Bench {
     pub now: Duration,
     pub coordinator: Coordinator,
-    pub heralds: [Herald; 2],
+    pub aggregators: [Aggregator; 2],
     /// Whether the second domain's relay reaches the leader, and whether its node speaks.
     pub is_linked: bool,
     pub node_speaks: bool,
@@ -93,7 +93,7 @@ impl Bench {
                 registry.clone(),
                 now,
             ),
-            heralds: [0, 1].map(|domain| Herald::new(DomainId(domain), now)),
+            aggregators: [0, 1].map(|domain| Aggregator::new(DomainId(domain), now)),
             is_linked: true,
             node_speaks: true,
             console_speaks: true,
@@ -103,7 +103,7 @@ impl Bench {
             delayed: Vec::new(),
         };
         for domain in [0, 1] {
-            bench.coordinator.handle_herald(host(domain, Role::Relay), Link::Up, now);
+            bench.coordinator.handle_aggregator(host(domain, Role::Relay), Link::Up, now);
             bench.agent_says(domain, FromAgent::Hello { node: node(domain), seen: None });
         }
         bench.coordinator.handle_command(host(0, Role::Operator), Link::Up, now);
@@ -125,7 +125,7 @@ impl Bench {
     }
 
     pub fn agent_says(&mut self, domain: u8, message: FromAgent) {
-        self.heralds[usize::from(domain)].handle_agent(
+        self.aggregators[usize::from(domain)].handle_agent(
             node(domain).id,
             Link::Message(message),
             self.now,
@@ -135,7 +135,7 @@ impl Bench {
     pub fn pass(&mut self, seconds: u32) {
         for _ in 0..Duration::from_secs(seconds.into()).div_duration_f32(TICK) as u32 {
             self.now += TICK;
-            self.heralds.iter_mut().for_each(|herald| herald.tick(self.now));
+            self.aggregators.iter_mut().for_each(|aggregator| aggregator.tick(self.now));
             self.coordinator.tick(self.now);
             if self.console_speaks {
                 self.command_says(FromCommand::Beat);
@@ -150,9 +150,9 @@ impl Bench {
         for _ in 0..20 {
             for domain in [0, 1] {
                 self.report(domain);
-                for post in self.heralds[usize::from(domain)].poll().to_registrars {
+                for post in self.aggregators[usize::from(domain)].poll().to_registrars {
                     if let (Post::Send(_, message), true) = (post, domain == 0 || self.is_linked) {
-                        self.coordinator.handle_herald(
+                        self.coordinator.handle_aggregator(
                             host(domain, Role::Relay),
                             Link::Message(message),
                             self.now,
@@ -170,13 +170,13 @@ impl Bench {
                 self.registry.apply(&record);
                 self.coordinator.commit(&record, self.now);
             }
-            Order::ToHerald(to, message) if to.domain().0 == 1 && !self.is_linked => {
-                self.delayed.push(Order::ToHerald(to, message))
+            Order::ToAggregator(to, message) if to.domain().0 == 1 && !self.is_linked => {
+                self.delayed.push(Order::ToAggregator(to, message))
             }
-            Order::ToHerald(to, message) => {
-                let (herald, leader) =
-                    (&mut self.heralds[to.domain().index()], host(0, Role::Registrar));
-                herald.handle_registrar(leader, Link::Message(message), self.now).unwrap();
+            Order::ToAggregator(to, message) => {
+                let (aggregator, leader) =
+                    (&mut self.aggregators[to.domain().index()], host(0, Role::Registrar));
+                aggregator.handle_registrar(leader, Link::Message(message), self.now).unwrap();
             }
             Order::ToCommand(_, ToCommand::Reply(token, reply)) => {
                 drop(self.replies.insert(token, reply))

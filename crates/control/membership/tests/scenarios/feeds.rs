@@ -21,8 +21,8 @@ fn feed(lineage: u64, signals: &[i32]) -> Link<ToAgent> {
 
 /// Whether the opening of a feed was news.
 fn read(follower: &mut Follower, feed: Link<ToAgent>) -> Result<bool, Rejection> {
-    follower.handle_herald(host(0, Role::Relay), Link::Message(ToAgent::Welcome));
-    follower.handle_herald(host(0, Role::Relay), feed);
+    follower.handle_aggregator(host(0, Role::Relay), Link::Message(ToAgent::Welcome));
+    follower.handle_aggregator(host(0, Role::Relay), feed);
     let output = follower.poll();
     output.rejected.first().map_or(Ok(output.is_changed), |&(_, rejection)| Err(rejection))
 }
@@ -51,9 +51,9 @@ fn a_feed_that_only_names_its_jobs_is_reopened_unless_the_agent_has_them() {
     let asks_again = |follower: &mut Follower, index, marks| {
         let named = Feed::Marks(Position { lineage: 1, index }, marks);
         for message in [ToAgent::Welcome, ToAgent::Feed(named)] {
-            follower.handle_herald(host(0, Role::Relay), Link::Message(message));
+            follower.handle_aggregator(host(0, Role::Relay), Link::Message(message));
         }
-        matches!(follower.poll().to_heralds[..], [Post::Send(_, FromAgent::Reopen)])
+        matches!(follower.poll().to_aggregators[..], [Post::Send(_, FromAgent::Reopen)])
     };
     assert!(!asks_again(&mut follower, 5, vec![held]));
     assert!(asks_again(&mut follower, 6, vec![]));

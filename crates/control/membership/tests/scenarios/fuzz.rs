@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_membership::messages::{FromAgent, FromCommand, FromHerald, Link, Request};
+use causeway_membership::messages::{FromAgent, FromAggregator, FromCommand, Link, Request};
 use causeway_membership::{Cause, Finding, Life, Report, Resize, Token};
 use causeway_wire::local::{SpawnPart, SpawnRequest};
 use causeway_wire::{Change, Epoch, MemberId, Role, codec};
@@ -59,16 +59,17 @@ fn damaged_messages_are_refused_or_obeyed() {
         FromAgent::Hello { node: node(1), seen: None },
         FromAgent::Report(JOB, reports[0].clone()),
     ];
-    let pong = FromHerald::Pong { stamp: Duration::MAX, unreachable: [node(0).id.domain()].into() };
-    let mut heralds = vec![pong, FromHerald::Nodes { up: vec![node(0)], down: vec![] }];
-    heralds.extend(reports.map(|report| FromHerald::Report(JOB, report)));
+    let pong =
+        FromAggregator::Pong { stamp: Duration::MAX, unreachable: [node(0).id.domain()].into() };
+    let mut aggregators = vec![pong, FromAggregator::Nodes { up: vec![node(0)], down: vec![] }];
+    aggregators.extend(reports.map(|report| FromAggregator::Report(JOB, report)));
 
     let (random, mut changed) = (&mut StdRng::seed_from_u64(1), 0);
     for _ in 0..3000 {
         let mut bench = Bench::new(true);
         bench.node_speaks = false;
-        if let Some(message) = damaged(&heralds, random) {
-            bench.coordinator.handle_herald(
+        if let Some(message) = damaged(&aggregators, random) {
+            bench.coordinator.handle_aggregator(
                 host(1, Role::Relay),
                 Link::Message(message),
                 bench.now,

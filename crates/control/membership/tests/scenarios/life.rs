@@ -154,7 +154,7 @@ fn a_live_connection_speaks_for_a_busy_agent_but_not_for_ever() {
     bench.node_speaks = false;
     for second in 0..80 {
         assert!(second > 60 || bench.job().death_count() == 0);
-        bench.heralds[1].hear_connection(crate::bench::node(1).id, bench.now);
+        bench.aggregators[1].hear_connection(crate::bench::node(1).id, bench.now);
         bench.pass(1);
     }
     assert_eq!(bench.job().death_count(), 1);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use causeway_membership::messages::{
-    FromAgent, FromCommand, FromHerald, Link, Reply, Request, ToHerald,
+    FromAgent, FromAggregator, FromCommand, Link, Reply, Request, ToAggregator,
 };
 use causeway_membership::{NodeInfo, Order, Outcome, Record, Resize, Token};
 use causeway_wire::{Change, DomainId, Epoch, MemberId, NodeId, Role};
@@ -15,8 +15,8 @@ fn spare() -> NodeInfo {
 }
 
 fn list(bench: &mut Bench, node: NodeInfo) {
-    let listing = FromHerald::Nodes { up: vec![node], down: vec![] };
-    bench.coordinator.handle_herald(host(1, Role::Relay), Link::Message(listing), bench.now);
+    let listing = FromAggregator::Nodes { up: vec![node], down: vec![] };
+    bench.coordinator.handle_aggregator(host(1, Role::Relay), Link::Message(listing), bench.now);
 }
 
 fn move_to_spare() -> Request {
@@ -39,7 +39,11 @@ fn propose(bench: &mut Bench, request: Request) -> Record {
 fn vacated(bench: &mut Bench) -> Vec<NodeId> {
     bench.coordinator.tick(bench.now);
     let nodes = |order| {
-        if let Order::ToHerald(_, ToHerald::Vacated(nodes)) = order { nodes } else { vec![] }
+        if let Order::ToAggregator(_, ToAggregator::Vacated(nodes)) = order {
+            nodes
+        } else {
+            vec![]
+        }
     };
     bench.coordinator.poll().into_iter().flat_map(nodes).collect()
 }
@@ -79,7 +83,7 @@ fn a_node_can_drain_only_itself() {
     let as_another =
         FromAgent::Hello { node: NodeInfo { is_drained: true, ..node(1) }, seen: None };
     for message in [as_another, FromAgent::Drained(true)] {
-        bench.heralds[1].handle_agent(spare().id, Link::Message(message), bench.now);
+        bench.aggregators[1].handle_agent(spare().id, Link::Message(message), bench.now);
     }
     list(&mut bench, NodeInfo { is_drained: true, ..node(0) });
     bench.pass(1);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_membership::messages::{FromHerald, Link, Reply, Request};
+use causeway_membership::messages::{FromAggregator, Link, Reply, Request};
 use causeway_membership::{NodeInfo, Outcome, Resize, Token};
 use causeway_wire::{Change, DomainId, Epoch, MemberId, NodeId, Role};
 
@@ -123,12 +123,16 @@ fn a_lost_node_that_returns_can_take_ranks_at_once() {
     let mut bench = Bench::new(false);
     let other = NodeInfo { id: NodeId::new(DomainId(1), "other"), ..node(1) };
     let relay_says = |bench: &mut Bench, message| {
-        bench.coordinator.handle_herald(host(1, Role::Relay), Link::Message(message), bench.now);
+        bench.coordinator.handle_aggregator(
+            host(1, Role::Relay),
+            Link::Message(message),
+            bench.now,
+        );
     };
-    relay_says(&mut bench, FromHerald::Silent([other.id].into()));
+    relay_says(&mut bench, FromAggregator::Silent([other.id].into()));
     bench.pass(5);
-    relay_says(&mut bench, FromHerald::Silent([].into()));
-    relay_says(&mut bench, FromHerald::Nodes { up: vec![other.clone()], down: vec![] });
+    relay_says(&mut bench, FromAggregator::Silent([].into()));
+    relay_says(&mut bench, FromAggregator::Nodes { up: vec![other.clone()], down: vec![] });
     let change = Change::Move(vec![(MemberId(0), other.id)]);
     bench.ask(Token(1), false, Request::Resize(JOB, resize(change)));
     assert_eq!(refusal(&bench, 1), None);

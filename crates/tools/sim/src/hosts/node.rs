@@ -386,7 +386,7 @@ impl Node {
     fn flush(&mut self, context: &mut Context) {
         let Some(follower) = &mut self.follower else { return };
         let (output, Context { network, agenda, checks, .. }) = (follower.poll(), &mut *context);
-        network.post(self.id.0, output.to_heralds, Wire::FromAgent, agenda);
+        network.post(self.id.0, output.to_aggregators, Wire::FromAgent, agenda);
         for (node, message) in output.to_agents {
             network.count_datagram(self.id.0, node.0, &message);
             for delay in network.copies(self.id.0, node.0, agenda) {
@@ -442,7 +442,7 @@ impl Host for Node {
 
     fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, _: Duration) {
         if let Some(follower) = &mut self.follower {
-            follower.handle_herald(peer, typed!(link, ToAgent));
+            follower.handle_aggregator(peer, typed!(link, ToAgent));
         }
         self.flush(context);
     }

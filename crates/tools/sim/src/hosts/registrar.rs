@@ -56,7 +56,7 @@ impl Registrar {
                 agenda.after(delay, Event::Peer(self.id, to, Box::new(message.clone())));
             }
         }
-        network.post(self.id, output.to_heralds, Wire::ToHerald, agenda);
+        network.post(self.id, output.to_aggregators, Wire::ToAggregator, agenda);
         network.post(self.id, output.to_commands, Wire::ToCommand, agenda);
     }
 }
@@ -95,7 +95,7 @@ impl Host for Registrar {
     fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration) {
         match (&mut self.daemon, peer.role()) {
             (Some(daemon), Role::Relay) => {
-                daemon.handle_herald(peer, typed!(link, FromHerald), now)
+                daemon.handle_aggregator(peer, typed!(link, FromAggregator), now)
             }
             (Some(daemon), _) => daemon.handle_command(peer, typed!(link, FromCommand), now),
             (None, _) => {}

@@ -1,10 +1,10 @@
-//! A relay: its herald. Its forwarding is part of the network.
+//! A relay: its aggregator. Its forwarding is part of the network.
 
 use std::time::Duration;
 
 use causeway_membership::messages::Link;
 use causeway_membership::timing::TICK;
-use causeway_membership::{Herald, Rejection};
+use causeway_membership::{Aggregator, Rejection};
 use causeway_wire::{HostId, NodeId, Role};
 
 use super::{Host, typed};
@@ -16,18 +16,18 @@ const BATCH_TIME: Duration = Duration::from_micros(10);
 
 pub struct Relay {
     id: HostId,
-    herald: Herald,
+    aggregator: Aggregator,
 }
 
 impl Relay {
     pub fn new(id: HostId) -> Self {
-        Self { id, herald: Herald::new(id.domain(), Duration::ZERO) }
+        Self { id, aggregator: Aggregator::new(id.domain(), Duration::ZERO) }
     }
 
     pub fn flush(&mut self, Context { network, agenda, .. }: &mut Context) {
-        let output = self.herald.poll();
+        let output = self.aggregator.poll();
         network.post(self.id, output.to_agents, Wire::ToAgent, agenda);
-        network.post(self.id, output.to_registrars, Wire::FromHerald, agenda);
+        network.post(self.id, output.to_registrars, Wire::FromAggregator, agenda);
     }
 }
 
@@ -37,22 +37,24 @@ impl Host for Relay {
     }
 
     fn start(&mut self, context: &mut Context, now: Duration) -> Vec<HostId> {
-        self.herald = Herald::new(self.id.domain(), now).with_fanout(context.scenario.fanout);
+        self.aggregator =
+            Aggregator::new(self.id.domain(), now).with_fanout(context.scenario.fanout);
         context.scenario.registrar_ids()
     }
 
     fn tick(&mut self, context: &mut Context, now: Duration) {
-        self.herald.set_unreachable(context.network.unreachable(self.id.domain()).collect());
-        self.herald.tick(now);
+        self.aggregator.set_unreachable(context.network.unreachable(self.id.domain()).collect());
+        self.aggregator.tick(now);
         self.flush(context);
     }
 
     fn link(&mut self, peer: HostId, link: Link<Wire>, context: &mut Context, now: Duration) {
         if peer.role() == Role::Agent {
-            self.herald.handle_agent(NodeId(peer), typed!(link, FromAgent), now);
+            self.aggregator.handle_agent(NodeId(peer), typed!(link, FromAgent), now);
             return context.agenda.after(BATCH_TIME, Event::Flush(self.id));
         }
-        if let Err(rejection) = self.herald.handle_registrar(peer, typed!(link, ToHerald), now)
+        if let Err(rejection) =
+            self.aggregator.handle_registrar(peer, typed!(link, ToAggregator), now)
             && rejection != Rejection::Behind
         {
             context.checks.fail(format!("{:?} rejects a leader: {rejection}", self.id));

@@ -10,7 +10,7 @@ use causeway_wire::{DomainId, HostId, JobId, NodeId};
 
 use crate::fold::Fold;
 use crate::job::span;
-use crate::messages::{FromAgent, FromHerald, Link, Post, ToAgent, ToHerald};
+use crate::messages::{FromAgent, FromAggregator, Link, Post, ToAgent, ToAggregator};
 use crate::replica::Replica;
 use crate::timing::{
     BEAT, BUSY_TIMEOUTS_MAX, NODE_SUSPECT, NODE_TIMEOUT, PROTECTED_TIMEOUT_PERCENT, Vigil,
@@ -22,13 +22,13 @@ use crate::{Fanout, Feed, Item, Job, NodeInfo, Position, Rejection, Report};
 const REPORTS_MAX: usize = 2 * crate::coordinator::JOBS_MAX;
 
 #[derive(Debug, Default)]
-pub struct HeraldOutput {
+pub struct AggregatorOutput {
     pub to_agents: Vec<Post<ToAgent>>,
-    pub to_registrars: Vec<Post<FromHerald>>,
+    pub to_registrars: Vec<Post<FromAggregator>>,
 }
 
 #[derive(Debug)]
-pub struct Herald {
+pub struct Aggregator {
     domain: DomainId,
     fanout: Fanout,
     vigil: Vigil,
@@ -49,7 +49,7 @@ pub struct Herald {
     unreachable: BTreeSet<DomainId>,
     stale_folds: BTreeSet<JobId>,
     stale_listings: BTreeSet<NodeId>,
-    output: HeraldOutput,
+    output: AggregatorOutput,
 }
 
 /// A node that is connected, or that a job counts on.
@@ -66,7 +66,7 @@ struct Agent {
     reports: BTreeMap<JobId, Report>,
 }
 
-impl Herald {
+impl Aggregator {
     pub fn new(domain: DomainId, now: Duration) -> Self {
         Self {
             domain,
@@ -85,7 +85,7 @@ impl Herald {
             unreachable: BTreeSet::new(),
             stale_folds: BTreeSet::new(),
             stale_listings: BTreeSet::new(),
-            output: HeraldOutput::default(),
+            output: AggregatorOutput::default(),
         }
     }
 
@@ -148,7 +148,7 @@ impl Herald {
     pub fn handle_registrar(
         &mut self,
         registrar: HostId,
-        link: Link<ToHerald>,
+        link: Link<ToAggregator>,
         now: Duration,
     ) -> Result<(), Rejection> {
         let leads = self.leader.is_some_and(|(leader, _)| leader == registrar);
@@ -156,39 +156,42 @@ impl Herald {
             Link::Up | Link::Down => {
                 self.leader.take_if(|_| leads);
                 if matches!(link, Link::Up) {
-                    self.output.to_registrars.push(Post::Send(registrar, FromHerald::Hello));
+                    self.output.to_registrars.push(Post::Send(registrar, FromAggregator::Hello));
                     if let Some(rejection) = self.rejections.remove(&registrar) {
-                        let objection = FromHerald::Objection(rejection);
+                        let objection = FromAggregator::Objection(rejection);
                         self.output.to_registrars.push(Post::Send(registrar, objection));
                     }
                 }
                 Ok(())
             }
-            Link::Message(ToHerald::Lead { term, .. })
+            Link::Message(ToAggregator::Lead { term, .. })
                 if self.leader.is_some_and(|(_, current)| term < current) =>
             {
                 self.output.to_registrars.push(Post::Close(registrar));
                 Ok(())
             }
-            Link::Message(ToHerald::Lead { term, node_timeout, position, jobs }) => {
+            Link::Message(ToAggregator::Lead { term, node_timeout, position, jobs }) => {
                 self.node_timeout = node_timeout;
                 let has_gap = self.replica.position() != Some(position);
                 let replaced = self.replica.replace(position, jobs);
                 replaced.map(|()| self.follow(registrar, term, has_gap, now))
             }
             Link::Message(_) if !leads => Ok(()),
-            Link::Message(ToHerald::Next(position, item)) => self.pass_on(position, &item, now),
-            Link::Message(ToHerald::Vacated(nodes)) => {
+            Link::Message(ToAggregator::Next(position, item)) => self.pass_on(position, &item, now),
+            Link::Message(ToAggregator::Vacated(nodes)) => {
                 let posts = nodes.into_iter().map(|node| Post::Send(node.0, ToAgent::Vacated));
                 self.output.to_agents.extend(posts);
                 Ok(())
             }
-            Link::Message(ToHerald::Ping { stamp, position }) => {
+            Link::Message(ToAggregator::Ping { stamp, position }) => {
                 self.check_witness(now);
                 self.leader_heard = now;
                 // A pong vouches for all that is known here, so that goes first.
                 self.flush();
-                self.tell_leader(FromHerald::Pong { stamp, unreachable: self.unreachable.clone() });
+                self.tell_leader(FromAggregator::Pong {
+                    stamp,
+                    unreachable: self.unreachable.clone(),
+                });
                 self.replica.advance(position, None).map(drop)
             }
         };
@@ -233,12 +236,12 @@ impl Herald {
         }
         if silent != self.silent {
             self.silent = silent;
-            self.tell_leader(FromHerald::Silent(self.silent.clone()));
+            self.tell_leader(FromAggregator::Silent(self.silent.clone()));
         }
     }
 
     /// What to send. Calling it after a run of inputs, not after each, merges their reports.
-    pub fn poll(&mut self) -> HeraldOutput {
+    pub fn poll(&mut self) -> AggregatorOutput {
         self.open_feeds();
         self.flush();
         std::mem::take(&mut self.output)
@@ -248,7 +251,7 @@ impl Herald {
         if now.saturating_sub(self.leader_heard) > WITNESS_SILENCE {
             self.witness_since = now;
             if !std::mem::take(&mut self.silent).is_empty() {
-                self.tell_leader(FromHerald::Silent(BTreeSet::new()));
+                self.tell_leader(FromAggregator::Silent(BTreeSet::new()));
             }
         }
     }
@@ -268,7 +271,7 @@ impl Herald {
         for job in self.replica.jobs().cloned().unwrap_or_default().values() {
             self.refold(job, now);
         }
-        self.tell_leader(FromHerald::Silent(self.silent.clone()));
+        self.tell_leader(FromAggregator::Silent(self.silent.clone()));
     }
 
     fn reopen(&mut self, node: NodeId) {
@@ -377,7 +380,7 @@ impl Herald {
             self.stale_listings.insert(node);
         }
         if is_alive && self.silent.remove(&node) {
-            self.tell_leader(FromHerald::Silent(self.silent.clone()));
+            self.tell_leader(FromAggregator::Silent(self.silent.clone()));
         }
     }
 
@@ -390,16 +393,16 @@ impl Herald {
             }
         }
         if !up.is_empty() || !down.is_empty() {
-            self.tell_leader(FromHerald::Nodes { up, down });
+            self.tell_leader(FromAggregator::Nodes { up, down });
         }
         for job in std::mem::take(&mut self.stale_folds) {
             if let Some(report) = self.folds.get_mut(&job).and_then(Fold::news) {
-                self.tell_leader(FromHerald::Report(job, report));
+                self.tell_leader(FromAggregator::Report(job, report));
             }
         }
     }
 
-    fn tell_leader(&mut self, message: FromHerald) {
+    fn tell_leader(&mut self, message: FromAggregator) {
         if let Some((leader, _)) = self.leader {
             self.output.to_registrars.push(Post::Send(leader, message));
         }

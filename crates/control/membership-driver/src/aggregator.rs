@@ -1,26 +1,26 @@
-//! The herald that each relay runs.
+//! The aggregator that each relay runs.
 
 use std::collections::BTreeSet;
 
-use causeway_membership::Herald;
+use causeway_membership::Aggregator;
 use causeway_membership::messages::{FromAgent, Link};
 use causeway_membership::timing::TICK;
 use causeway_mesh::Mesh;
 use causeway_wire::{HostId, NodeId, Role};
 
-use crate::{Clock, FEED_SERVICE, HERALD_SERVICE, Links};
+use crate::{AGGREGATOR_SERVICE, Clock, FEED_SERVICE, Links};
 
 /// The most messages that are handled before any is answered.
 const BATCH_MAX: usize = 1024;
 
 /// Carries epoch traffic between the registrars and this relay's domain. It never returns.
-pub async fn run_herald(mesh: Mesh) {
+pub async fn run_aggregator(mesh: Mesh) {
     let mut clock = Clock::new(TICK);
-    let mut herald = Herald::new(mesh.id().domain(), clock.now());
+    let mut aggregator = Aggregator::new(mesh.id().domain(), clock.now());
     let admits =
         |own: HostId, peer: HostId| peer.role() == Role::Agent && peer.domain() == own.domain();
     let mut agents = Links::listen(&mesh, FEED_SERVICE, admits);
-    let mut registrars = Links::new(&mesh, HERALD_SERVICE);
+    let mut registrars = Links::new(&mesh, AGGREGATOR_SERVICE);
     let mut neighbours = BTreeSet::new();
     let reach = mesh.reach();
     loop {
@@ -31,11 +31,11 @@ pub async fn run_herald(mesh: Mesh) {
                     if matches!(link, Link::Message(FromAgent::Reopen)) {
                         tracing::info!(?agent, "a node lacks a record, and is sent its jobs whole");
                     }
-                    herald.handle_agent(NodeId(agent), link, clock.now());
+                    aggregator.handle_agent(NodeId(agent), link, clock.now());
                 }
             }
             (registrar, link) = registrars.next() => {
-                if let Err(rejection) = herald.handle_registrar(registrar, link, clock.now()) {
+                if let Err(rejection) = aggregator.handle_registrar(registrar, link, clock.now()) {
                     let cluster = mesh.cluster();
                     let name = cluster.host_name(registrar).unwrap_or("a registrar");
                     tracing::warn!("{} does not follow {name}: {rejection}", mesh.name());
@@ -43,19 +43,19 @@ pub async fn run_herald(mesh: Mesh) {
             }
             now = clock.tick() => {
                 registrars.dial(mesh.cluster().registrar_ids());
-                herald.set_unreachable(reach.borrow().unreachable.clone());
+                aggregator.set_unreachable(reach.borrow().unreachable.clone());
                 // A stream outlives its socket, but a node whose socket closed should get no ranks.
                 let hosts = mesh.neighbours();
                 let connected: BTreeSet<_> = hosts.iter().map(|host| host.id).collect();
                 neighbours.difference(&connected).for_each(|&host| agents.fail(host));
                 neighbours = connected;
                 for host in hosts {
-                    herald.hear_connection(NodeId(host.id), now.saturating_sub(host.silence));
+                    aggregator.hear_connection(NodeId(host.id), now.saturating_sub(host.silence));
                 }
-                herald.tick(now);
+                aggregator.tick(now);
             }
         }
-        let output = herald.poll();
+        let output = aggregator.poll();
         agents.post(output.to_agents);
         registrars.post(output.to_registrars);
     }
