@@ -4,6 +4,7 @@ use std::os::fd::{OwnedFd, RawFd};
 
 use rustix::fs::{Mode, OFlags};
 
+use crate::lending::Lender;
 use crate::mappings::{self, Kind, Region};
 use crate::shared::image::{Fingerprint, Header, Index, Mapping, Opening, READ, Record, Run, Span};
 use crate::shared::sys::{self, Attempt, Errno, PAGE, syscall};
@@ -23,20 +24,24 @@ pub fn write<'a>(
 ) -> Result<(), Failure> {
     let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
     let pagemap = pagemap.or_cannot("open /proc/self/pagemap")?;
-    let mut table = Table { socket, page: [0; PAGE], length: 0 };
-    table.push(header.bytes())?;
+    // The header tells the agent that the process has stopped, and the mappings take milliseconds to list.
+    sys::send(socket, header.bytes()).or_cannot("send the image")?;
+    let sent = size_of::<Header>();
+    let mut table = Table { socket, page: [0; PAGE], sent, length: sent };
     for (flags, path) in openings {
         table.push(Opening { flags: flags.bits() as usize, path_length: path.len() }.bytes())?;
         table.push(path)?;
     }
     write_mappings(table, &pagemap)?;
-    let mut pages = Pages { socket, pagemap, index: Index::zeroed(), bytes: 0 };
+    let mut pages =
+        Pages { socket, lender: Lender::new(socket), pagemap, index: Index::zeroed(), bytes: 0 };
     mappings::each(|region| match region.classify()? {
         Kind::Kernel | Kind::File { shared: true } => Ok(()),
         kind => pages.add_region(region, kind).or_cannot("send the image"),
     })?;
     let end = Index::zeroed();
-    pages.flush().and_then(|()| sys::send(socket, end.bytes())).or_cannot("send the image")
+    let sent = pages.flush().and_then(|()| pages.lender.await_return());
+    sent.and_then(|()| sys::send(socket, end.bytes())).or_cannot("send the image")
 }
 
 fn write_mappings(mut table: Table, pagemap: &OwnedFd) -> Result<(), Failure> {
@@ -89,6 +94,8 @@ fn fingerprint(
 struct Table {
     socket: RawFd,
     page: [u8; PAGE],
+    /// So much of the page's start has gone already.
+    sent: usize,
     length: usize,
 }
 
@@ -98,7 +105,8 @@ impl Table {
             self.page[self.length] = byte;
             self.length = (self.length + 1) % PAGE;
             if self.length == 0 {
-                sys::send(self.socket, &self.page).or_cannot("send the image")?;
+                let unsent = &self.page[core::mem::take(&mut self.sent)..];
+                sys::send(self.socket, unsent).or_cannot("send the image")?;
             }
         }
         Ok(())
@@ -107,6 +115,7 @@ impl Table {
 
 struct Pages {
     socket: RawFd,
+    lender: Lender,
     pagemap: OwnedFd,
     index: Index,
     /// In the runs of the index.
@@ -173,7 +182,7 @@ impl Pages {
         if self.index.count > 0 {
             sys::send(self.socket, self.index.bytes())?;
             for run in &self.index.runs[..self.index.count] {
-                sys::send_range(self.socket, run.span.start, run.span.length())?;
+                self.lender.send(run.span)?;
             }
             (self.index, self.bytes) = (Index::zeroed(), 0);
         }
@@ -200,5 +209,17 @@ fn is_backed(page: usize, region: &Region) -> bool {
 
 fn is_zero(page: usize) -> bool {
     // SAFETY: the page is mapped and readable. The reads are volatile since it may be this very stack.
-    (0..PAGE / 8).all(|at| unsafe { (page as *const u64).add(at).read_volatile() } == 0)
+    let word = |at| unsafe { (page as *const u64).add(at).read_volatile() };
+    // A cache line at a time, without a branch for each word.
+    (0..PAGE / 8).step_by(8).all(|at| {
+        word(at)
+            | word(at + 1)
+            | word(at + 2)
+            | word(at + 3)
+            | word(at + 4)
+            | word(at + 5)
+            | word(at + 6)
+            | word(at + 7)
+            == 0
+    })
 }

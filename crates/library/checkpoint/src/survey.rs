@@ -64,9 +64,18 @@ pub enum Usage {
     Writes,
 }
 
+/// The slow part of a survey, which comes just before the rest.
+pub struct Review(Result<(), Failure>);
+
+/// Looks up the names of the mapped files. That may cross the wide area, so the caller should hold no
+/// lock that the program needs.
+pub fn review() -> Review {
+    Review(replaced::review())
+}
+
 /// Looks at the calling process, which runs on. The descriptors and address ranges given are the
 /// caller's own, which it will have dropped before a [`freeze`](crate::freeze).
-pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey {
+pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey {
     let kilobytes = ["RssAnon:", "VmSwap:"].map(|name| procfs::status(name, 10).unwrap_or(0));
     let mut survey = Survey {
         bytes: kilobytes.iter().sum::<u64>() * 1024,
@@ -80,7 +89,7 @@ pub fn survey(our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey 
         birth::loader::check(),
         Timers::save().map(drop),
         survey.add_descriptors(our_descriptors),
-        replaced::review(),
+        review.0,
         survey.add_mappings(our_ranges),
         procfs::directory().map(|directory| survey.directory = owned(directory.bytes())),
         survey.add_temporary_files(),

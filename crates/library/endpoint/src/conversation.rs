@@ -10,6 +10,7 @@ use causeway_shared_memory::Port;
 use causeway_wire::cores::Allotment;
 use causeway_wire::local::{Origin, Question, RankState, Ticket, ToAgent, ToRank, Wait, Welcome};
 use causeway_wire::{AttemptId, codec};
+use parking_lot::MutexGuard;
 
 use crate::connection::{self, Connection};
 use crate::paths::fenced::Fenced;
@@ -123,8 +124,10 @@ impl Conversation {
         endpoint.membership.agent = None;
     }
 
-    pub fn answer<L: Layer>(&self, question: Question, locked: &Locked<L>) {
-        let Locked { layer, endpoint } = locked;
+    pub fn answer<L: Layer>(&self, question: Question, locked: &mut MutexGuard<'_, Locked<L>>) {
+        let review = (question == Question::Survey)
+            .then(|| MutexGuard::unlocked(locked, causeway_checkpoint::review));
+        let Locked { layer, endpoint } = &**locked;
         let threads = &endpoint.threads;
         let answer = match question {
             Question::Survey => {
@@ -136,7 +139,7 @@ impl Conversation {
                 descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));
                 descriptors.extend(endpoint.paths.direct.socket().map(|socket| socket.as_raw_fd()));
                 descriptors.extend(self.connection.iter().flat_map(Connection::footprint));
-                moving::survey(&descriptors, &ranges)
+                moving::survey(review.expect("a survey has its review"), &descriptors, &ranges)
             }
             Question::Watch(watcher) => moving::watch(watcher),
             Question::Profile => codec::encode(&causeway_placement::Profile {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::fd::{OwnedFd, RawFd};
 use std::sync::Weak;
 
-use causeway_checkpoint::Outcome;
+use causeway_checkpoint::{Outcome, Review};
 use causeway_wire::local::Ticket;
 use causeway_wire::{AttemptId, MemberId, codec};
 use parking_lot::Mutex;
@@ -27,8 +27,8 @@ pub fn keep_together(members: Vec<MemberId>, reason: Weak<dyn Any + Send + Sync>
 
 /// The answer to `Question::Survey`. The descriptors and mapped ranges are those that tie this rank
 /// to its node, which the caller drops before it calls [`freeze`].
-pub(crate) fn survey(descriptors: &[RawFd], ranges: &[Range<usize>]) -> Vec<u8> {
-    let mut survey = causeway_checkpoint::survey(descriptors, ranges);
+pub(crate) fn survey(review: Review, descriptors: &[RawFd], ranges: &[Range<usize>]) -> Vec<u8> {
+    let mut survey = causeway_checkpoint::survey(review, descriptors, ranges);
     for tie in TIES.lock().iter().filter(|tie| tie.reason.strong_count() > 0) {
         survey.companions.extend(tie.members.iter().map(|member| member.0));
     }

@@ -45,7 +45,11 @@ fn obey(socket: &mut String) -> io::Result<()> {
                 return Ok(());
             }
             _ => {
-                let survey = causeway_checkpoint::survey(&[agent.as_raw_fd()], &[]);
+                let survey = causeway_checkpoint::survey(
+                    causeway_checkpoint::review(),
+                    &[agent.as_raw_fd()],
+                    &[],
+                );
                 agent.write_all(&codec::frame(&codec::encode(&survey)))?;
             }
         }

@@ -44,6 +44,24 @@ async fn a_broken_stream_resumes_the_source_without_a_verdict() {
 }
 
 #[tokio::test]
+async fn a_stream_that_breaks_among_lent_pages_sends_the_program_no_signal() {
+    let mut subject = Subject::running("fields.c", &[]);
+    subject.stage().await.unwrap();
+    let (near, far) = tokio::io::duplex(4096);
+    let (reader, writer) = tokio::io::split(far);
+    let broken = tokio::io::join(reader.take(2 << 20), writer);
+    assert!(subject.prepare_over(near, broken).await.is_err());
+    subject.agent();
+    for task in std::fs::read_dir(format!("/proc/{}/task", subject.pid())).unwrap() {
+        let status = std::fs::read_to_string(task.unwrap().path().join("status")).unwrap();
+        assert!(status.contains("SigPnd:\t0000000000000000"), "{status}");
+    }
+    subject.abort();
+    subject.relocate().await;
+    subject.finish();
+}
+
+#[tokio::test]
 async fn signals_and_exit_status_pass_through_a_restorer() {
     for (sent, code, fatal) in [(Signal::USR1, Some(7), None), (Signal::TERM, None, Some(15))] {
         let mut subject = Subject::running("counter.c", &[]);
