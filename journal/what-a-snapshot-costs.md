@@ -30,8 +30,8 @@ still had them, and 0.08 s to fill from the rank.
 | No buffer: pack while the rank stands still | Chosen for those that come with a resize, whose buffer would be new and used once |
 | `fork`, and copy on write | Not built. A model writes most of its pages in a step, so it would pay a fault and a copy for each, and lose its huge pages |
 | Copy while the rank runs, and then the dirty pages | Not built, for the same reason |
-| `vmsplice` into the socket | 0.06 s of the rank's time for 400 MB in place of 0.08, and no shorter. Not built |
-| `process_vm_readv` | 0.46 s of the agent's time, on pages shared with a forked child. Not built |
+| `vmsplice` into the socket | 0.06 s of the rank's time for 400 MB in place of 0.08, and no shorter. With six at once it was 0.05 for 0.13, so it was [built](#the-pause) |
+| `process_vm_readv` | 0.31 to 0.38 s of the agent's time. Not built |
 | The move's stream as the snapshot's image | Not built. It would save the second on the way out, but a home node could not be lost until the move had ended |
 
 The files' own new pages are still the largest item of that profile.
@@ -39,7 +39,18 @@ The files' own new pages are still the largest item of that profile.
 ## The pause
 
 A node used to report its ranks frozen once they were copied, so the pause was the copy and then a round trip. The cut needs only that they have stopped. Now the copy runs beside the agreement, and a rank goes on when both are done.
-That gave 0.21 to 0.36 s for 0.25 to 0.35, which is far less than we expected, and why is not known. Two round trips of 60 ms are the floor: one for the last writes and output, and one for the vote.
+That gave 0.21 to 0.36 s for 0.25 to 0.35, which is far less than we expected. Two round trips of 60 ms are the floor: one for the last writes and output, and one for the vote.
+
+Time stamps in the agents, beside the job's step lines, showed the rest. These are milliseconds for 500 MB, on a development build and a shared machine.
+
+| Cause | Cure | Before | After |
+|---|---|---|---|
+| The job stopped before the freeze. A survey looked up the program's name at home, with the library's lock held | It looks without the lock | about 60 | 0 |
+| The agent learnt of the stop only after the rank had read `smaps`, and the last writes waited for that | The header goes first | 17 to 50 | 4 to 20 |
+| The copy took turns: the rank examined 16 MB while the socket held 2, and then copied them | Pages are lent with `vmsplice`, to a socket that holds 8 MB | 144 to 287 | 112 to 185 |
+
+Lending gained nothing until the socket was larger, and a host whose `net.core.wmem_max` is small keeps the slower copy. The rank's share is now four walks over its pages of about 20 ms each: `smaps`, the pagemap, the search for zeros, and pinning.
+We had blamed `MADV_FREE` for a slower second snapshot, but a copy into a lent buffer takes as long as into a new one. One step soon after a snapshot is still about a round trip late, which was not traced.
 
 Counting round trips on a link of 400 ms found a fault that one rank a node had hidden. Each rank's wait for its node's writes stood behind the others', so eight ranks a node stood still for 9 to 10 round trips, and one for 2.2. One request for
 all that wait gave 4.3, and sending each at once gave 2.2 and 3.4.
