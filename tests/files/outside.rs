@@ -89,6 +89,24 @@ fn inputs_behind_links_stay_after_a_move() {
 }
 
 #[test]
+fn closed_inputs_behind_links_keep_their_numbers() {
+    let lab = lab_after(
+        LAB,
+        "mkdir outside/grids; touch outside/wind outside/grids/sst; ln -s ../outside/wind ../outside/grids job",
+    );
+    for start in ["home-0", "east-1"] {
+        let rank = Shell::start(&lab, &format!("--hosts {start}"));
+        let numbers = || ["wind", "grids/sst"].map(|name| rank.ask(&format!("inode {name}")));
+        let first = numbers();
+        for place in ["east-0", "east-1", "home-0", "east-0"] {
+            lab.resize(&format!("move j 0:{place}")).done();
+            assert_eq!(numbers(), first, "on {place}, after a start on {start}");
+        }
+        rank.end().succeeded();
+    }
+}
+
+#[test]
 fn a_served_directory_has_all_its_names() {
     let lab = lab_after(
         LAB,

@@ -3,6 +3,7 @@
  *   open PATH   opens a file for reading and writing, as Fortran does
  *   read        prints that file's next byte
  *   load PATH   opens a library, and prints what its `answer` returns
+ *   inode PATH  prints a file's device and inode numbers
  *   otherwise   a shell command
  *
  * It prints "done" after each.
@@ -13,6 +14,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 static void load(const char *path) {
@@ -35,6 +37,10 @@ int main(void) {
             printf("byte %c\n", read(file, &byte, 1) == 1 ? byte : '?');
         } else if (!strncmp(line, "load ", 5)) {
             load(line + 5);
+        } else if (!strncmp(line, "inode ", 6)) {
+            struct stat status;
+            if (stat(line + 6, &status)) abort();
+            printf("%lu %lu\n", status.st_dev, status.st_ino);
         } else if (system(line)) {
             puts("failed");
         }

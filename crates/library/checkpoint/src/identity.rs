@@ -18,8 +18,8 @@ use rustix::fs::{CWD, FileType, Mode, OFlags, getxattr};
 use crate::birth::{self, Inode};
 use crate::list::List;
 use crate::procfs;
-use crate::shared::sys::syscall;
-use crate::shared::text::{Failure, PathText, Text};
+use crate::shared::sys::{each_line_in, syscall};
+use crate::shared::text::{Failure, PathText, Text, number, words};
 use crate::temporary::TemporaryFiles;
 
 /// Names the job's directories, as `PATH` does. Files there keep their numbers even if none is open.
@@ -56,18 +56,30 @@ extern "C" fn at_load() {
 /// Shows all mounts of home's files as one device. Their inode numbers differ anyway, and once two of them
 /// have become one device at home, no rule could tell their files apart.
 fn join_mounts() -> Result<(), Failure> {
-    let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
-    let table = String::from_utf8_lossy(&table);
     let mut rules = Rules::new();
-    for line in table.lines().filter(|line| line.contains(" - fuse.causeway ")) {
-        let numbers = line.split(' ').nth(2).and_then(|device| device.split_once(':'));
-        if let Some((Ok(major), Ok(minor))) = numbers.map(|both| (both.0.parse(), both.1.parse())) {
-            let real = rustix::fs::makedev(major, minor);
-            let shown = rules.devices.first().map_or(real, |first| first.shown);
-            rules.devices.push(DeviceRule { real, shown, inode_difference: 0 })?;
-        }
+    let mounts = mounted_devices()?;
+    for &real in mounts.iter() {
+        rules.devices.push(DeviceRule { real, shown: mounts[0], inode_difference: 0 })?;
     }
     if rules.devices.len() > 1 { rules.install() } else { Ok(()) }
+}
+
+/// The devices of the mounts of home's files, which include the view.
+fn mounted_devices() -> Result<List<u64>, Failure> {
+    /// A line has a path, in which a byte may take four, and some short fields.
+    const LINE_BYTES_MAX: usize = 5 * libc::PATH_MAX as usize;
+    let (mut buffer, mut devices) = (List::new(), List::new());
+    buffer.grow(LINE_BYTES_MAX)?;
+    each_line_in(&mut buffer[..], format_args!("/proc/self/mountinfo"), |line| {
+        let kind = words(line).skip_while(|word| *word != b"-").nth(1);
+        let mut numbers = words(line).nth(2).unwrap_or_default().split(|&byte| byte == b':');
+        let mut next = || number(numbers.next()?, 10);
+        match next().zip(next()).filter(|_| kind == Some(b"fuse.causeway")) {
+            Some((major, minor)) => devices.push(rustix::fs::makedev(major as u32, minor as u32)),
+            None => Ok(()),
+        }
+    })?;
+    Ok(devices)
 }
 
 /// When a file was made, if its file system says.
@@ -144,6 +156,19 @@ impl Rules {
         let mut place = List::new();
         place.push(self)?;
         RULES.store(std::mem::ManuallyDrop::new(place).as_mut_ptr(), SeqCst);
+        Ok(())
+    }
+
+    /// Gives a served directory's rule to the view, which numbers the targets of links in the same way.
+    fn cover_view(&mut self) -> Result<(), Failure> {
+        let mounts = mounted_devices()?;
+        let served = self.devices.iter().find(|rule| mounts.contains(&rule.real)).copied();
+        let Some(served) = served else { return Ok(()) };
+        for &real in mounts.iter() {
+            if self.devices.iter().all(|rule| rule.real != real) {
+                self.devices.push(DeviceRule { real, ..served })?;
+            }
+        }
         Ok(())
     }
 
@@ -356,6 +381,7 @@ impl Identities {
                 })?;
             }
         }
+        rules.cover_view()?;
         for ((path, _, kind), &shown) in files.identities().zip(self.temporary.iter()) {
             let path = PathText::from_bytes(path);
             if let Ok(copy) = causeway_watch::lstat_unwatched(path.as_c_str()) {
