@@ -89,6 +89,19 @@ fn a_rank_that_wants_what_stayed_behind_stops_the_job() {
 }
 
 #[test]
+fn a_link_in_the_jobs_directory_to_what_stayed_behind_stops_the_job() {
+    let script = "truncate -s 65M $TMPDIR/large; ln -s $TMPDIR/large link";
+    let world = World::start_after("home-0", 1, "obeys", script);
+    world.lab.resize("move j 0:east-0").done();
+    // Like a file on a compute node's own disk, it is not on the machine that serves the link.
+    fs::remove_file(world.temporary.path().join("large")).unwrap();
+    world.obey("test -L link");
+    world.order("test -e link; true");
+    world.job.close_input();
+    world.job.wait().failed().said("large\", which stayed");
+}
+
+#[test]
 fn what_stayed_behind_is_there_again_at_home() {
     let world = World::start_after("home-0", 1, "obeys", "truncate -s 65M $TMPDIR/large");
     ["0:east-0", "0:home-0"]

@@ -157,7 +157,10 @@ impl Guard {
 
     fn resolve(&mut self, path: &Path, follows: bool) -> PathBuf {
         let directories = &self.plan.directories;
-        self.resolver.resolve(path, follows, |name| directories.root_of(name).is_some())
+        // A link anywhere may lead to a file that stayed. Looking may wait for home, so it takes such a file.
+        let has_left_any = self.left_behind.has_users_files;
+        let is_suspect = |name: &Path| has_left_any || directories.root_of(name).is_some();
+        self.resolver.resolve(path, follows, is_suspect)
     }
 
     /// The rank has been stopped, for a move or a snapshot, and is about to run on.

@@ -13,6 +13,8 @@ pub struct LeftBehind {
     names: HashMap<PathHash, Counted>,
     /// Names whose state here is the rank's own doing.
     settled: HashSet<PathHash>,
+    /// Whether any of the user's files may be among them.
+    pub has_users_files: bool,
 }
 
 /// What a call needs of its name.
@@ -29,7 +31,10 @@ pub enum Need {
 impl LeftBehind {
     pub fn new(names: impl Iterator<Item = Counted>, settled: HashSet<PathHash>) -> Self {
         let names = names.filter(|it| it.kind != Kind::Origin && !settled.contains(&it.name));
-        Self { names: names.map(|it| (it.name, it)).collect(), settled }
+        let names: HashMap<_, _> = names.map(|it| (it.name, it)).collect();
+        let may_be_file = |kind: Kind| !kind.is_directory() || kind == Kind::UncountedDirectory;
+        let has_users_files = names.values().any(|it| it.is_users && may_be_file(it.kind));
+        Self { names, settled, has_users_files }
     }
 
     pub fn is_empty(&self) -> bool {
