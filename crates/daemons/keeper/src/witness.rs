@@ -85,6 +85,13 @@ impl Witness {
         if plan.at_once && !causeway_watch::is_watched(pid) {
             let cause = "its node cannot watch its file calls, for want of seccomp or of the right to trace";
             self.shared.note(Channel::Irreversible, cause);
+            if plan.temporary.is_restored {
+                let warning = format!(
+                    "causeway: warning: a temporary file that stayed behind will look absent to a \
+                     moved rank, since {cause}\n"
+                );
+                self.shared.note(Channel::Error, &warning);
+            }
         }
     }
 
@@ -200,5 +207,32 @@ impl Observer {
     fn record(&self, call: &Call) -> Result<(), Refusal> {
         let new = || Recorder::new(self.plan.places.clone(), Some(self.plan.timeline));
         self.shared.recorder.lock().unwrap().get_or_insert_with(new).before(call)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn warnings_for_an_unwatched_rank(is_restored: bool) -> Vec<String> {
+        let plan = WatchPlan {
+            name: 0,
+            watched: Watched::Names,
+            places: Places::default(),
+            leases: None,
+            temporary: causeway_temporary::Plan { is_restored, ..Default::default() },
+            timeline: Timeline(0),
+            at_once: true,
+        };
+        let witness = Witness::new().unwrap();
+        witness.check_launch(&plan, std::process::id());
+        let untold = std::mem::take(&mut witness.shared.effects.lock().unwrap().untold);
+        untold.into_iter().filter(|it| it.0 == Channel::Error).map(|it| it.1).collect()
+    }
+
+    #[test]
+    fn the_user_hears_of_a_moved_rank_that_cannot_be_watched() {
+        assert!(warnings_for_an_unwatched_rank(true).concat().contains("temporary file"));
+        assert!(warnings_for_an_unwatched_rank(false).is_empty());
     }
 }
