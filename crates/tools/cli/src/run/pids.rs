@@ -58,7 +58,11 @@ impl Pids {
     pub fn follow(&self, job: &Job) {
         self.own.send_modify(|own| {
             own.job = Some(job.id());
-            own.pids.retain(|&member, _| member >= job.next_member() || job.seat(member).is_some());
+            // A joiner reports its pid before the commit gives it a seat.
+            let is_joining = |member| job.joiners().iter().any(|seat| seat.member == member);
+            own.pids.retain(|&member, _| {
+                member >= job.next_member() || job.seat(member).is_some() || is_joining(member)
+            });
         });
     }
 
