@@ -31,6 +31,11 @@ fn a_file_that_gets_a_removed_copys_number_keeps_its_own() {
 }
 
 #[test]
+fn so_does_one_that_waited_for_home_to_make_it() {
+    holds_through_moves("recycled_exclusively");
+}
+
+#[test]
 fn a_file_without_a_name_can_be_given_one_on_any_node() {
     holds_through_moves("unnamed");
 }

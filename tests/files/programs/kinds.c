@@ -57,7 +57,7 @@ static void numbers(void) {
 }
 
 /* Home's file system may give the number of a scratch file's copy to the next file, in any directory. */
-static void recycled(void) {
+static void recycle(int flags) {
     struct stat now;
     char name[32];
     for (int stay = 0; stay < STAYS; stay++) {
@@ -68,10 +68,15 @@ static void recycled(void) {
             sprintf(name, "%d", at), REQUIRE(stat(name, &now) == 0 && now.st_ino == first[at].st_ino);
         for (int at = stay * FILES; at < (stay + 1) * FILES; at++) {
             sprintf(name, "%d", at), close(scratch[at % FILES]);
-            REQUIRE(close(creat(name, 0644)) == 0 && stat(name, &first[at]) == 0);
+            REQUIRE(close(open(name, O_WRONLY | O_CREAT | flags, 0644)) == 0 && stat(name, &first[at]) == 0);
         }
     }
 }
+
+static void recycled(void) { recycle(O_TRUNC); }
+
+/* A mount waits for home to make these, and so gives them home's numbers. */
+static void recycled_exclusively(void) { recycle(O_EXCL); }
 
 static void publish(int file, const char *name) {
     char link[32], text[8] = "";
@@ -131,7 +136,8 @@ static void pipes(void) {
 
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
-    struct { const char *name; void (*run)(void); } cases[] = {CASE(numbers), CASE(recycled), CASE(unnamed), CASE(attributes), CASE(pipes)};
+    struct { const char *name; void (*run)(void); } cases[] = {CASE(numbers), CASE(recycled), CASE(recycled_exclusively),
+        CASE(unnamed), CASE(attributes), CASE(pipes)};
     MPI_Init(&argc, &argv);
     umask(022);
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++)

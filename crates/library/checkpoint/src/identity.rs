@@ -95,6 +95,10 @@ impl Place {
         Some((status.stx_btime.tv_sec, status.stx_btime.tv_nsec))
     }
 
+    fn has_no_name(self) -> bool {
+        self.status().is_some_and(|file| file.stx_nlink == 0)
+    }
+
     fn status(self) -> Option<libc::statx> {
         let mut status = std::mem::MaybeUninit::<libc::statx>::zeroed();
         let flags = self.2 & !libc::AT_STATX_SYNC_TYPE | libc::AT_STATX_DONT_SYNC;
@@ -122,13 +126,27 @@ impl Place {
 struct Rules {
     devices: List<DeviceRule>,
     /// Regular files that a device's rule would not show as before, in order of what it would show.
-    renumbered: List<(Inode, Inode)>,
+    renumbered: List<(Inode, Renumbering)>,
     /// Real and shown numbers, in order of the real. The birth tells a later file that has got the same number.
     files: List<(Inode, Inode, Birth)>,
     /// The shown numbers among `files`, in order.
     taken: List<Inode>,
     /// Those of all copies so far, in order. A file that got its original's number must go on avoiding it.
     retired: List<Inode>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Renumbering {
+    shown: Inode,
+    /// It is the number of a copy that has gone, and so is not to be avoided. A mount tells no time of birth,
+    /// and the file that got the copy's place there was taken for it.
+    is_inherited: bool,
+}
+
+impl Renumbering {
+    fn to(shown: Inode) -> Self {
+        Self { shown, is_inherited: false }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -183,10 +201,10 @@ impl Rules {
     }
 
     /// What is shown for a file that is not a copy.
-    fn by_number(&self, real: Inode, is_regular: bool) -> Inode {
+    fn by_number(&self, real: Inode, is_regular: bool) -> Renumbering {
         let plain = self.by_device(real);
         // A removed file's number may have gone to a directory, which no mount renumbers.
-        find(&self.renumbered, plain).filter(|_| is_regular).unwrap_or(plain)
+        find(&self.renumbered, plain).filter(|_| is_regular).unwrap_or(Renumbering::to(plain))
     }
 
     fn show(&self, real: Inode, is_regular: bool, born: impl FnOnce() -> Birth) -> Inode {
@@ -197,16 +215,17 @@ impl Rules {
 
     /// As [`Self::by_number`], but never a number that a copy shows or has shown.
     fn untaken(&self, real: Inode, is_regular: bool) -> Inode {
-        let (device, mut inode) = self.by_number(real, is_regular);
+        let Renumbering { shown: (device, mut inode), is_inherited } =
+            self.by_number(real, is_regular);
         let is_in = |list: &[Inode], inode| list.binary_search(&(device, inode)).is_ok();
-        while is_in(&self.taken, inode) || is_in(&self.retired, inode) {
+        while !is_inherited && (is_in(&self.taken, inode) || is_in(&self.retired, inode)) {
             inode = inode.wrapping_add(NEXT_NUMBER_STEP);
         }
         (device, inode)
     }
 }
 
-fn find(pairs: &[(Inode, Inode)], key: Inode) -> Option<Inode> {
+fn find(pairs: &[(Inode, Renumbering)], key: Inode) -> Option<Renumbering> {
     pairs.binary_search_by_key(&key, |pair| pair.0).ok().map(|at| pairs[at].1)
 }
 
@@ -313,7 +332,7 @@ pub(crate) struct Identities {
     /// For each of [`TemporaryFiles::identities`].
     temporary: List<Inode>,
     /// As in [`Rules`], by home's numbers alone.
-    renumbered: List<(Inode, Inode)>,
+    renumbered: List<(Inode, Renumbering)>,
 }
 
 impl Identities {
@@ -322,11 +341,14 @@ impl Identities {
         let numbers = procfs::descriptors()?;
         let descriptors = numbers.iter().copied().filter(|&number| number != stream);
         let ways = [Way::WorkingDirectory].into_iter().chain(directories);
-        let mut known = List::new();
+        let (mut known, mut copies) = (List::new(), List::new());
         let translation = Translation::current();
         for way in ways.chain(descriptors.map(Way::Descriptor)) {
             if let Some((real, kind)) = way.identify() {
                 known.push((way, translation.show(real, kind.is_file(), way.place())))?;
+                if way.place().has_no_name() {
+                    copies.push(real)?;
+                }
             }
         }
         let mut temporary = List::new();
@@ -340,19 +362,32 @@ impl Identities {
         }
         let no_rules = Rules::new();
         let rules = translation.rules().unwrap_or(&no_rules);
-        let mut renumbered = List::new();
-        each_provisional(|here, at_home| {
-            renumbered.push((rules.by_device(at_home), rules.by_number(here, true)))
-        })?;
-        renumbered.sort_unstable();
-        let count = renumbered.len();
-        for &(plain, shown) in rules.renumbered.iter() {
-            // A file of this mount's overrules an older one that had its number at home.
-            if plain.1 & PROVISIONAL_BIT == 0 && find(&renumbered[..count], plain).is_none() {
-                renumbered.push((plain, shown))?;
+        let mut inherited = List::new();
+        for &(real, shown, birth) in rules.files.iter() {
+            let is_served = rules.devices.iter().any(|rule| rule.real == real.0);
+            if birth.is_none() && is_served && !copies.contains(&real) {
+                inherited
+                    .push((rules.by_device(real), Renumbering { shown, is_inherited: true }))?;
             }
         }
+        inherited.sort_unstable();
+        let mut renumbered = List::new();
+        each_provisional(|here, at_home| {
+            let shown =
+                find(&inherited, rules.by_device(here)).unwrap_or(rules.by_number(here, true));
+            renumbered.push((rules.by_device(at_home), shown))
+        })?;
         renumbered.sort_unstable();
+        // A later file overrules an older one that had its number at home.
+        for older in [&inherited, &rules.renumbered] {
+            let count = renumbered.len();
+            for &(plain, shown) in older.iter() {
+                if plain.1 & PROVISIONAL_BIT == 0 && find(&renumbered[..count], plain).is_none() {
+                    renumbered.push((plain, shown))?;
+                }
+            }
+            renumbered.sort_unstable();
+        }
         Ok(Self { known, temporary, renumbered })
     }
 
@@ -367,7 +402,7 @@ impl Identities {
         for &(way, shown) in self.known.iter() {
             let Some((real, kind)) = way.identify() else { continue };
             found.push((real, kind.is_file(), shown, way.place().birth()))?;
-            if kind.is_file() && way.place().status().is_some_and(|file| file.stx_nlink == 0) {
+            if kind.is_file() && way.place().has_no_name() {
                 copies.push(shown)?;
             }
             let inode_difference = real.1 ^ shown.1;
@@ -394,7 +429,10 @@ impl Identities {
         self.renumbered.iter().try_for_each(|&pair| renumbered.push(pair))?;
         each_provisional(|here, at_home| {
             let plain = rules.by_device(at_home);
-            renumbered.push((rules.by_device(here), find(&self.renumbered, plain).unwrap_or(plain)))
+            renumbered.push((
+                rules.by_device(here),
+                find(&self.renumbered, plain).unwrap_or(Renumbering::to(plain)),
+            ))
         })?;
         renumbered.sort_unstable();
         rules.renumbered = renumbered;
