@@ -67,3 +67,21 @@ left 22 ms. An idle pair has a p99 round trip of 4 ms, and under traffic the hos
 - The console ran out of descriptors. It opens a served library once for each rank, where once for each file would do. The machine's hard limit could not be raised, so the second try gave every node the libraries.
 - The plan put the same model's memory at 52 GB in one try and 102 GB in the other. We guess that the first came before all ranks had touched theirs. It does not count compression either, so the forecast stall was twice the real one.
 - Home's copy stayed the one from before the move out for the whole burst of six minutes.
+
+With the libraries in the job's directory that `grow` was refused after 25 s, at a hard limit of 20,000 descriptors. Readers now share one.
+
+## What a relay's raw port carries
+
+A move's share of the raw ports depends on how they are measured. On one set of 141 machines, three home relays sent this much with `iperf3`:
+
+| How | Gbit/s |
+|---|---|
+| Each to one cloud relay | 2.7, of which one pair had 1.7 and the others 0.5 each |
+| Each to all six | 5.3 |
+| The same, while as much came in from nodes | 3.8 |
+
+Only the last is what a relay does, since one tunnel carries both ways. A move of `30b4910` got 2.8 to 3.2 Gbit/s there, or 72 to 84%. The next set of machines carried 4.7 raw, and a move of `f2849d2` 2.9 to 3.7, or 61 to 79%. So a move
+did not follow the ports up, and something else bounds it. The 32 sending nodes' one core each is our guess. An earlier move of 64 ranks of 20 MB had made 2.5 and 2.3 Gbit/s.
+
+256 ranks at 10,000 messages a second had a p99 of 72 ms within a domain and 104 across before hosts wrote in step, and 45 and 88 at 3,000. `30b4910` had 70 and 100 at 10,000, and did not hold 20,000. In step they had 52 and 82, for a median
+within a domain that rose from 17 ms to 24.

@@ -91,7 +91,8 @@ now waits up to 20 s after such a signal, and a `SIGKILL` still ends it at once.
 
 ## On 130 machines
 
-[The run](../docs/performance/recovery.md) was rehearsed on 13, where a rollback took 1.2 s and an abandoned cloud 3.7 s. On 130 the move out took 15.0 s with its first snapshot,
+The first run, on a development build of `8c84d18`, had 96 ranks of 50 MB. A snapshot was safe after 3.7 s. Rollbacks took 3.2 s after a power loss, 6.2 s with a second loss during the first, 3.5 s after a
+pause and 12.9 s for an abandoned cloud, and the job ended with the checksum and all 43,299 files of an undisturbed one. [The manual](../docs/performance/recovery.md) has a later run. The first was rehearsed on 13, where a rollback took 1.2 s and an abandoned cloud 3.7 s. On 130 the move out took 15.0 s with its first snapshot,
 of which the job stood still for 10.1 s, and 2.1 GB crossed. Each step with output took 4.5 s in place of 0.2. That looked like the file server's
 fault, and was the model's 110 MB of output through a 0.7 Gbit/s port.
 
