@@ -2,13 +2,23 @@
 
 The logs lie in one of the job's directories, so in the end they hold only the timeline that survived."""
 
+import io
 import os
 import threading
 import time
 from pathlib import Path
+from typing import BinaryIO
 
 # A rollback kills the ranks, and takes their files back some round trips later. A record that falls in one period is missed.
 PERIOD_SECONDS = 0.02
+
+
+def open_or_empty(log: Path) -> BinaryIO:
+    """A rollback removes the log of a child that was spawned since the snapshot."""
+    try:
+        return open(log, "rb")
+    except FileNotFoundError:
+        return io.BytesIO()
 
 
 class Follower:
@@ -26,13 +36,13 @@ class Follower:
 
     def _follow(self) -> None:
         while not self.end.wait(PERIOD_SECONDS):
-            for log in self.logs.glob("*.log"):
+            for log in {*self.logs.glob("*.log"), *self.seen}:
                 self._catch_up(log, self.seen.setdefault(log, bytearray()))
 
     def _catch_up(self, log: Path, seen: bytearray) -> None:
         """Each record has its time, so one that is written again differs."""
         last = seen.rfind(b"\n", 0, len(seen) - 1) + 1
-        with open(log, "rb") as file:
+        with open_or_empty(log) as file:
             file.seek(last)
             if not (text := file.read()).startswith(seen[last:]):
                 file.seek(0)

@@ -16,7 +16,7 @@ PLAN_TO_FORGE = Plan(
     sends="confirmed",
     has_send_timeout=False,
     bytes_max=100_000,
-    features=["collect", "baton", "ping-pong", "halo", "parts", "notes"],
+    features=["collect", "baton", "ping-pong", "halo", "parts", "notes", "trees", "forcing"],
     ending="finish",
 )
 
@@ -201,6 +201,23 @@ def write_on_in_an_abandoned_timeline(record: Record) -> None:
     record.entries += record.abandoned[0][1][-1:]
 
 
+def find_a_tree_changed(kind: str) -> Forgery:
+    def forge(record: Record) -> None:
+        entry = Facts(record).of[kind][-1]
+        record.entries.append(entry._replace(words=["found", "mode:0", *entry.words[2:]]))
+
+    return forge
+
+
+def share_a_pid(record: Record) -> None:
+    record.entries.append(first(record, "barrier")._replace(client=-1))
+
+
+def fail_a_spawn_in_the_calm(record: Record) -> None:
+    record.account.update(faults=[], resizes=[])
+    invent("spawning -1", "spawned -1 26")(record)
+
+
 Forgeries = list[tuple[Rule, Forgery]]
 
 OF_A_DRAWN_JOB: Forgeries = [
@@ -235,6 +252,8 @@ OF_A_DRAWN_JOB: Forgeries = [
     (collectives.each_access_to_a_window_counts_once, invent("ticket 0 0", "ticket 0 0")),
     (collectives.each_access_to_a_window_counts_once, invent("ticket 0 0", "ticket 0 2")),
     (collectives.all_children_start_or_none, invent("spawned 1 0", "child 1")),
+    (collectives.a_child_speaks_once, lambda record: record.stderr.extend(["[9] a child speaks"] * 2)),
+    (collectives.a_child_speaks_once, invent("child 1")),
     (streams.output_is_whole_and_in_order, lambda record: record.stdout.pop()),
     (streams.output_is_whole_and_in_order, lambda record: record.stdout.append(record.stdout[0])),
     (streams.output_is_whole_and_in_order, lambda record: record.stdout.append(record.stdout.pop() + "z")),
@@ -244,6 +263,7 @@ OF_A_DRAWN_JOB: Forgeries = [
     (streams.a_write_comes_before_a_later_message, change("saw", 3, "0")),
     (streams.a_write_comes_before_a_later_message, change("saw", 4, "0")),
     (streams.a_write_comes_before_a_later_message, change("saw", 5, "0")),
+    (streams.a_reopened_input_is_the_newest, change("forced", 2, "0")),
     (streams.one_rank_takes_a_file, invent("claimed -1 0", "claimed -1 0")),
     (streams.one_rank_takes_a_file, invent("claimed -1 2")),
     (streams.a_file_is_read_on_at_the_same_byte, repeat("read")),
@@ -257,6 +277,9 @@ OF_A_DRAWN_JOB: Forgeries = [
     (processes.only_a_remote_nodes_own_disk_is_read_only, trespass_unhindered),
     (processes.a_file_keeps_its_identity, change("identity", 0, "-1")),
     (processes.a_temporary_file_follows_its_rank, change("temporary", 1, "-1")),
+    (processes.names_stay_as_they_were_left, find_a_tree_changed("temporary-tree")),
+    (processes.names_stay_as_they_were_left, find_a_tree_changed("served-tree")),
+    (processes.no_two_ranks_have_one_pid, share_a_pid),
     (endings.the_exit_status_is_true, invent("tried unnamed east-0 30")),
     (rollbacks.a_rollback_is_announced, lambda record: record.abandoned.append((0, record.entries[:1]))),
     (endings.nothing_hangs, lambda record: last_done(record, "leave").update(status=4)),
@@ -286,6 +309,7 @@ OF_A_RECOVERING_JOB: Forgeries = [
     (rollbacks.only_a_loss_causes_a_rollback, lambda record: record.account["plan"].update(snapshots="off")),
     (rollbacks.a_rollback_is_announced, lambda record: record.stderr.clear()),
     (rollbacks.a_safe_snapshot_is_kept, take_back_all),
+    (rollbacks.a_loss_fails_no_spawn, fail_a_spawn_in_the_calm),
     (messages.what_arrives_was_sent, receive_from_an_abandoned_timeline),
     (epochs.one_copy_of_a_rank_runs, write_on_in_an_abandoned_timeline),
     (

@@ -80,13 +80,15 @@ class Plan:
         plan.features += ["notes"] * (extras.random() < 0.7) + ["trespass"] * (extras.random() < 0.2)
         if not (is_elastic or plan.is_deadly or plan.ending == "lose a node"):
             plan.snapshots = extras.choice(["off", "auto", "2"])
+        plan.features += [feature for feature in ("trees", "forcing") if extras.random() < 0.7]
         return plan
 
     @staticmethod
     def draw_recovering(draws: random.Random, nodes_each: int) -> "Plan":
-        """A spawn leaves a job without a snapshot for a moment."""
         while (plan := Plan.draw(draws, nodes_each)).is_elastic or plan.is_deadly or "spawn" in plan.features:
             pass
+        # From a stream of its own, so that a seed keeps the rest of its jobs and their faults.
+        plan.features += ["spawn"] * (random.Random(str(plan)).random() < 0.5)
         # At home, `auto` takes none.
         snapshots = draws.choice(["auto", "2"]) if len(plan.places) > 1 else "2"
         ending = "finish" if plan.ending == "lose a node" else plan.ending

@@ -71,13 +71,27 @@ def abandon_a_cloud(job: Job, draws: random.Random) -> None:
     job.wait_for_steps()
     with job.faults.cutting("east", draws.choice([[], ["--one-way"]])):
         time.sleep(draws.uniform(0, 2))
+        # A spawn into east would wait for the cut to heal.
+        (job.logs / "spawn-at-home").touch()
         job.resize("shrink", "east", "--abandon", expected=DONE)
         job.wait_for_steps()
+    (job.logs / "spawn-at-home").unlink()
+
+
+def lose_a_node_during_a_spawn(job: Job, draws: random.Random) -> None:
+    def spawns() -> int:
+        return sum(log.count(b" spawning ") for log in list(job.follower.seen.values()))
+
+    earlier = spawns()
+    eventually("a spawn begins", lambda: job.has_ended() or spawns() > earlier)
+    time.sleep(draws.uniform(0, 4 * job.faults.round_trip_seconds))
+    lose(job, [draws.choice(job.lab.nodes)], draws)
 
 
 def outlive_each_loss(job: Job, draws: random.Random) -> None:
     """The same kinds for every seed, so that each record holds the evidence for each."""
-    for loss in (pause_a_node_until_it_is_given_up, lose_a_pair, abandon_a_cloud):
+    aimed = [lose_a_node_during_a_spawn] * 2 * ("spawn" in job.plan.features)
+    for loss in (*aimed, pause_a_node_until_it_is_given_up, lose_a_pair, abandon_a_cloud):
         job.settle()
         protect(job)
         job.wait_for_steps()

@@ -79,6 +79,13 @@ void read_a_note(const char *occasion, int writer);
 void post_a_task(void);
 void claim_the_task(int is_its_maker);
 
+/* forcing.c */
+void renew_the_forcing(void);
+void read_the_forcing(void);
+
+/* trees.c */
+void change_a_tree(const char *folder, int is_temporary);
+
 /* process.c */
 void read_clocks(void);
 void churn_memory(void);

@@ -227,18 +227,29 @@ void spawn_children(const char *program, const char *folder) {
     MPI_Comm children;
     MPI_Info info;
     MPI_Info_create(&info);
-    MPI_Info_set(info, "domain", domains[mix(world.step) % 3]);
+    MPI_Info_set(info, "domain", domains[is_told("spawn-at-home") ? 0 : mix(world.step) % 3]);
+    record("spawning %d", world.step);
     int code = MPI_Comm_spawn(program, arguments, 2, info, 0, MPI_COMM_WORLD, &children, MPI_ERRCODES_IGNORE);
     MPI_Info_free(&info);
     record("spawned %d %d", world.step, class_of(code));
     if (code != MPI_SUCCESS) return;
     succeeded("Bcast", MPI_Bcast(&world.step, 1, MPI_INT, world.rank ? MPI_PROC_NULL : MPI_ROOT, children));
+    uint32_t answers[2][2];
+    int root = world.rank ? MPI_PROC_NULL : MPI_ROOT;
+    if (succeeded("Gather", MPI_Gather(NULL, 0, MPI_UINT32_T, answers, 2, MPI_UINT32_T, root, children)) && !world.rank)
+        for (int child = 0; child < 2; child++) record("got %d %u -3 %u", world.step, answers[child][0], answers[child][1]);
     succeeded("Comm_disconnect", MPI_Comm_disconnect(&children));
 }
 
+/* Some live long enough to be in a snapshot or a move. */
 void be_a_child(MPI_Comm parent) {
     int step;
     MPI_Bcast(&step, 1, MPI_INT, 0, parent);
     record("child %d", step);
+    fputs("a child speaks\n", stderr);
+    usleep(mix(step + 1) % 3 ? 0 : 800000);
+    uint32_t answer[2] = {me, salt()};
+    record("offered %d -3 %u", step, answer[1]);
+    MPI_Gather(answer, 2, MPI_UINT32_T, NULL, 0, MPI_UINT32_T, 0, parent);
     MPI_Comm_disconnect(&parent);
 }

@@ -1,4 +1,5 @@
 /* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [parts] [thread] [window] [spawn] [baton] [notes]
+ *        [trees] [forcing]
  *
  * Logs to FOLDER, and steps until the file FOLDER/order says how to end. A step that meets an error is given up,
  * and the next barrier begins a new one. */
@@ -137,6 +138,9 @@ static void step(void) {
     try_the_disk();
     rewrite_temporary_file();
     if (world.step % 4 == 1) identify_files();
+    if (has("trees")) change_a_tree(getenv("TMPDIR"), 1);
+    if (has("trees") && world.step % 4 == 3) change_a_tree(".", 0);
+    if (has("forcing") && world.rank == noter) renew_the_forcing();
     if (passes_baton) write_baton();
     linger("linger", exchange_once);
     linger("murmur", murmur_once);
@@ -148,12 +152,13 @@ static void step(void) {
     if (races) claim_the_task(world.rank == noter);
     if (passes_notes) read_a_note("barrier", world.clients[noter]);
     if (passes_baton) read_baton();
+    if (has("forcing")) read_the_forcing();
     if (!call_collectives()) return;
     if (has("ping-pong") && world.step % 4 == 0 && !play_ping_pong(has("notes"))) return;
     if (has("halo") && world.step % 4 == 2) exchange_halos();
     if (has("parts") && world.step % 2) call_collectives_in_parts();
     if (has("window") && world.step % 3 == 0) take_a_ticket();
-    if (has("spawn") && world.step % 16 == 0) spawn_children(words[0], words[1]);
+    if (has("spawn") && world.step % 8 == 0) spawn_children(words[0], words[1]);
 }
 
 int main(int count, char **arguments) {

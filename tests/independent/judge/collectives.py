@@ -51,7 +51,7 @@ def a_barrier_waits_for_all(facts: Facts) -> Iterator[str]:
 
 
 def what_is_got_was_offered(facts: Facts) -> Iterator[str]:
-    """In a broadcast or all-gather (-1), through a file that was closed before it was opened (-2), or to one rank."""
+    """In a broadcast or all-gather (-1), through a file that was closed before it was opened (-2), from a child (-3), or to one rank."""
     offers = {(entry.values[0], entry.client, entry.values[1]): entry.values[2] for entry in facts.of["offered"]}
     for entry in facts.of["got"]:
         step, giver, way, digest = entry.values
@@ -115,6 +115,14 @@ def all_children_start_or_none(facts: Facts) -> Iterator[str]:
             yield f"{entry}, but {children[step]} children ran"
 
 
+def a_child_speaks_once(facts: Facts) -> Iterator[str]:
+    """Also if it is spawned again in a replay. An abandoned timeline may have had more children than the last."""
+    lines = Counter(line for line in facts.record.stderr if line.endswith("a child speaks"))
+    yield from (f"{line}: {count} times" for line, count in lines.items() if count > 1)
+    if len(lines) < len(facts.of["child"]) and facts.account["status"] == 0 and not facts.has_deaths:
+        yield f"{len(lines)} of {len(facts.of['child'])} children were heard"
+
+
 RULES = [
     sums_follow_the_documented_tree,
     a_barrier_waits_for_all,
@@ -123,4 +131,5 @@ RULES = [
     a_call_fails_only_after_a_death,
     each_access_to_a_window_counts_once,
     all_children_start_or_none,
+    a_child_speaks_once,
 ]

@@ -51,10 +51,28 @@ def a_temporary_file_follows_its_rank(facts: Facts) -> Iterator[str]:
             yield f"{before}, and then {after}"
 
 
+def names_stay_as_they_were_left(facts: Facts) -> Iterator[str]:
+    """With their kinds, modes, bytes, links and numbers, in a temporary directory and in the job's."""
+    for before, after in (*successive(facts, "temporary-tree"), *successive(facts, "served-tree")):
+        if after.words[0] == "found" and after.client in facts.intact:
+            pairs = zip(before.words[1:], after.words[1:], strict=True)
+            if changed := [f"{old} became {new}" for old, new in pairs if old != new]:
+                yield f"{changed}: {before}, and then {after}"
+
+
+def no_two_ranks_have_one_pid(facts: Facts) -> Iterator[str]:
+    owners: dict[tuple[str, str], int] = {}
+    for entry in facts.of["barrier"]:
+        if owners.setdefault((entry.words[0], entry.words[4]), entry.client) != entry.client:
+            yield str(entry)
+
+
 RULES = [
     clocks_neither_go_back_nor_leap,
     memory_stays_as_it_was_left,
     only_a_remote_nodes_own_disk_is_read_only,
     a_file_keeps_its_identity,
     a_temporary_file_follows_its_rank,
+    names_stay_as_they_were_left,
+    no_two_ranks_have_one_pid,
 ]

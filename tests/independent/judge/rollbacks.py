@@ -71,4 +71,15 @@ def a_safe_snapshot_is_kept(facts: Facts) -> Iterator[str]:
                 yield f"{entries[1]} was gone at {noticed:.3f}, in spite of {command}"
 
 
-RULES = [only_a_loss_causes_a_rollback, a_rollback_is_announced, a_safe_snapshot_is_kept]
+def a_loss_fails_no_spawn(facts: Facts) -> Iterator[str]:
+    """It causes a rollback instead. Any other fault, or a resize, may cause a refusal."""
+    others = facts.resizes + [fault for fault in facts.faults if not fault.get("is_loss")]
+    began = {(entry.client, entry.values[0]): entry.time for entry in facts.of["spawning"]}
+    for entry in facts.of["spawned"] if facts.plan["loses_nodes"] else []:
+        step, error = entry.values
+        since = began[entry.client, step] - DEATH_KNOWN_SECONDS
+        if error and not any(other["began"] < entry.time and since < other.get("ended", inf) for other in others):
+            yield str(entry)
+
+
+RULES = [only_a_loss_causes_a_rollback, a_rollback_is_announced, a_safe_snapshot_is_kept, a_loss_fails_no_spawn]

@@ -63,6 +63,16 @@ def a_write_comes_before_a_later_message(facts: Facts) -> Iterator[str]:
             yield f"{entry}, but the note was {number}"
 
 
+def a_reopened_input_is_the_newest(facts: Facts) -> Iterator[str]:
+    """A writer that dies may leave a version that is in no log, or half of one."""
+    versions = sorted(entry.values for entry in facts.of["renewed"])
+    for entry in facts.of["forced"] if not facts.has_deaths else []:
+        step, *found = entry.values
+        newest = [version for written, version in versions if written <= step][-1:]
+        if found != newest * 2:
+            yield f"{entry}, but the newest was {newest}"
+
+
 def one_rank_takes_a_file(facts: Facts) -> Iterator[str]:
     """Of all that rename or remove it at once. The others find it gone."""
     errors = defaultdict(list)
@@ -107,6 +117,7 @@ RULES = [
     files_hold_every_write_once,
     files_hold_the_last_timeline,
     a_write_comes_before_a_later_message,
+    a_reopened_input_is_the_newest,
     one_rank_takes_a_file,
     a_file_is_read_on_at_the_same_byte,
     input_goes_on_at_the_same_byte,
