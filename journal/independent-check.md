@@ -99,6 +99,28 @@ The recovering jobs found faults in their first minutes. More than half ended be
 on a node that knew the file by another identity. And two lost nodes ended a job whose copy at home had not been made whole again after an earlier loss. Trying the manual's limits by hand found that a
 file's maker and another rank could both remove it, since the maker's node answered for the name itself. The race that the clients now run showed that within three short jobs.
 
+## Names that keep changing
+
+The clients' files were tame: one temporary file that was rewritten in place, and served files that only grew. When temporary files got a new design, each client was given five names in
+its temporary directory and five in the job's. At each turn it describes them, makes two random changes (create, append, cut, link, rename, `chmod`, remove), and describes them again. The one rule is that
+it finds what it left. That needs no model of a file system, and it found four faults in its first twenty minutes, on code that passed every other test. Programs of ten lines then repeated each, and one written around the first found a fifth.
+
+| Finding | Cause |
+|---|---|
+| A rollback blamed another process for a temporary file, and ended the job | A write to a file with two names went into the job's journal, but the removal of a temporary name did not |
+| A job's file that was linked into `$TMPDIR` came back as two files, and the job exited with 0 | The image carried the temporary name as a copy. Such a rank is now refused, with the cause |
+| A closed file changed its numbers in a move | It had got the inode of a removed temporary file, whose rule for translating numbers had outlived it |
+| A deleted temporary file came back after a move | What a rank leaves on a node counted as staged for its former neighbour, which carried it along |
+| A rollback blamed another process for an empty file | It had got the inode of a file that the job had written and removed, and with that its last time of writing |
+
+Two of the five need the kernel to reuse an inode, which it does only for a program that removes files. The new rule for pids found a sixth: a console forgot the pid of a joiner that
+was reported before its join was decided.
+
+Rollbacks across spawns broke no rule. Two jobs stood still, but that was the check's own error: it waited for steps inside a cut while the client spawned into the abandoned domain, and the manual lets a spawn wait a cut out.
+Telling the client to spawn at home did not cure that, since a snapshot can hold a spawn that has already been asked for.
+
+One forgery needed a mover to write a record inside a cut, and failed once on a busy machine, where the mover sat in a call throughout. It now forges that record too.
+
 ## The run before release 0.4.0
 
 This was a debug build of 75feef8. All six runs went side by side, on 32 cores that other tests kept at a load of 30 to 140. None was repeated.

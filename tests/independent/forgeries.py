@@ -2,7 +2,6 @@
 
 import copy
 from collections.abc import Callable
-from math import inf
 from typing import Any
 
 from job import Plan
@@ -173,12 +172,21 @@ def prolong_the_cuts(record: Record) -> None:
 
 
 def complete_a_send_to_the_mover(record: Record) -> None:
-    """At once, and from the domain that it left. There is such a send only if the scene hit its instant."""
+    """At once, and from the domain that it left. A mover may be silent all through the cut, so its arrival is forged too."""
     facts = Facts(record)
-    mover = next(client for client in facts.members if facts.domains(client, 0, inf) == {"east", "home"})
-    sends = (sent for sent, _ in messages.sends_into_cuts(facts) if sent.post.time > facts.cuts[-1]["certain_from"])
-    sent = next(sent for sent in sends if sent.receiver == mover and sent.completion)
-    record.entries.append(sent.post._replace(kind="sent", words=[sent.post.words[0], "0"]))
+    cut = facts.cuts[-1]
+    began = cut["certain_from"]
+    stayers = [client for client in facts.members if facts.domains(client, began, cut["certain_until"]) == {"east"}]
+    mover = next(client for client, log in facts.logs.items() if log[0].domain == "east" and client != stayers[0])
+    sent = next(
+        sent for sent in messages.ledger(facts).values() if (sent.post.client, sent.receiver) == (stayers[0], mover)
+    )
+    record.entries = [entry for entry in record.entries if entry.client != mover or entry.time < began]
+    record.entries += [
+        facts.logs[mover][0]._replace(time=began + 0.01, node="home-0", kind="waiting", words=[]),
+        sent.post._replace(time=began + 0.02),
+        sent.post._replace(time=began + 0.03, kind="sent", words=[sent.post.words[0], "0"]),
+    ]
 
 
 def take_back_all(record: Record) -> None:

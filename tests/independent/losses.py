@@ -71,11 +71,10 @@ def abandon_a_cloud(job: Job, draws: random.Random) -> None:
     job.wait_for_steps()
     with job.faults.cutting("east", draws.choice([[], ["--one-way"]])):
         time.sleep(draws.uniform(0, 2))
-        # A spawn into east would wait for the cut to heal.
-        (job.logs / "spawn-at-home").touch()
         job.resize("shrink", "east", "--abandon", expected=DONE)
-        job.wait_for_steps()
-    (job.logs / "spawn-at-home").unlink()
+        # A spawn into east waits for the cut to heal, and a snapshot may hold one that has been asked for.
+        if "spawn" not in job.plan.features:
+            job.wait_for_steps()
 
 
 def lose_a_node_during_a_spawn(job: Job, draws: random.Random) -> None:

@@ -227,7 +227,7 @@ void spawn_children(const char *program, const char *folder) {
     MPI_Comm children;
     MPI_Info info;
     MPI_Info_create(&info);
-    MPI_Info_set(info, "domain", domains[is_told("spawn-at-home") ? 0 : mix(world.step) % 3]);
+    MPI_Info_set(info, "domain", domains[mix(world.step) % 3]);
     record("spawning %d", world.step);
     int code = MPI_Comm_spawn(program, arguments, 2, info, 0, MPI_COMM_WORLD, &children, MPI_ERRCODES_IGNORE);
     MPI_Info_free(&info);
