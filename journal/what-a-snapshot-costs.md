@@ -82,3 +82,15 @@ Staging read all of every rank that had company on its target, for a second, and
 
 4 GB of noise put 1.068 to 1.078 bytes on a link of 4 Gbit/s for each one moved, at 0.1% loss. In the link's model the same transfer costs 1.068, and 1.047 after its first three seconds. So headers take 4.6%, and the start about 90 MB, while the rate overshoots
 and the first blocks get parity. By that, a move passes 1.06 below about 7 GB.
+
+## The shorter pause on an idle machine
+
+Release builds of `aa910a4` and `ee89b14` each ran `bench/recovery --ranks 6 --work 10 --rounds 2` three times, on two machines of one kind and not in turn. [The manual](../docs/performance/recovery.md) has the later runs.
+
+| Seconds | `aa910a4` | `ee89b14` |
+|---|---|---|
+| The pause | 0.21 to 0.36 | 0.15 to 0.26 |
+| Until safe | 2.2 to 2.6 | 2.2 to 2.3 for a run's second, and 4.3 to 4.6 for its first |
+| After a node is given up | 1.4 to 1.6 | 1.7 to 1.8 |
+
+Packing harder seems to cost a rollback 0.2 s. Why the first snapshot took twice as long was not traced; that machine hands free memory back to its host, which makes a first touch dear.
