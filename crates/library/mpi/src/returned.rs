@@ -1,6 +1,7 @@
 //! Errors that arrive when their request is gone: messages that a leaver never received, or that the
 //! dead may not have.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -33,6 +34,11 @@ static LATE: Mutex<Late> = Mutex::new(Late { errors: VecDeque::new(), messages: 
 
 /// Whether there are errors, so that each call can check without a lock.
 static WAITING: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    /// A handler's own MPI calls must not start on the next error, whose text would replace the one that it reads.
+    static IS_IN_HANDLER: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Keeps the error of a request that was freed, for the next call to report.
 pub(crate) fn defer(mut error: Error) {
@@ -99,10 +105,9 @@ pub fn are_waiting() -> bool {
 /// One whose handler is `MPI_ERRORS_RETURN` becomes this call's code if it
 /// communicates, and the rest wait their turn.
 pub fn report_at(call: &str) -> i32 {
-    if crate::task::is_running() {
+    if crate::task::is_running() || IS_IN_HANDLER.get() {
         return 0;
     }
-    // A handler's own MPI calls must not start on the next error.
     WAITING.store(false, Ordering::Relaxed);
     loop {
         let Some(error) = locked(&LATE).errors.pop_front() else { return 0 };
@@ -118,7 +123,11 @@ pub fn report_at(call: &str) -> i32 {
                 WAITING.store(true, Ordering::Relaxed);
                 return code;
             }
-            scope => _ = scope.invoke(code()),
+            scope => {
+                IS_IN_HANDLER.set(true);
+                scope.invoke(code());
+                IS_IN_HANDLER.set(false);
+            }
         }
     }
 }
