@@ -121,7 +121,7 @@ Telling the client to spawn at home did not cure that, since a snapshot can hold
 
 One forgery needed a mover to write a record inside a cut, and failed once on a busy machine, where the mover sat in a call throughout. It now forges that record too.
 
-## The run before release 0.4.0
+## The run on 75feef8
 
 This was a debug build of 75feef8. All six runs went side by side, on 32 cores that other tests kept at a load of 30 to 140. None was repeated.
 
@@ -147,6 +147,26 @@ Those runs were on 4ea1392, which also has three small changes to delivery and t
 
 Small programs that try the manual's limits found three more differences after a move. A temporary file that a static command wrote is absent. `O_TMPFILE`, `mkfifo` and `setxattr` fail in
 a served directory. And an append to the rank's own file in `/var/tmp` fails the job, with its cause. The first two are in the manual, but the job exits with 0.
+
+## The runs up to ee89b14
+
+These were debug builds, on 32 cores that other tests kept at a load of 5 to 500. Every finished job is counted.
+
+| Build | Runs | Jobs | Faults | Resizes done | Rollbacks | Messages | Jobs that broke a rule |
+|---|---|---|---|---|---|---|---|
+| Before f0e00fb | Seeds 1 and 3, recovering; stopped after one job each | 2 | | | | | **2**: the temporary file with two names |
+| The same, with no hard links in temporary trees | Seeds 1, 3, 5, and 6 with `--nodes 5` and parity groups | 6 | 100 | 39 | 24 | 762,164 | **3**: changed numbers; the deleted file; the check's own wait |
+| About cbf94c5 | Seeds 2 (`--nodes 4`), 3 and 4 (`--nodes 8`), and CI's five jobs | 12 | 189 | 90 | 32 | 1,270,866 | **4**: the empty file; changed numbers; the deleted file; a pid |
+| About 8d6d54c | Seeds 0 to 3 with `--seconds 600`, and 5 recovering with `--nodes 5` | 29 | 503 | 259 | 74 | 2,609,885 | **1**: the check's own wait |
+| The same | CI's five jobs | 5 | 49 | 26 | 5 | 173,007 | **2**: a pid; a returned message without its tag |
+| ee89b14 | Seed 0 with `--forge`, seed 11, seed 1's job 5, and seed 3's recovering job 1 | 4 | 57 | 28 | 9 | 341,887 | None |
+
+The rollbacks took back 180 spawned children. The second case of changed numbers was not traced: it looked like the first, and its job passed on ee89b14.
+
+The message without its tag did come back. But while its error handler ran, the library's other thread queued more errors, the handler's own `MPI_Error_class` reported 136 of them, and their texts replaced the
+first. 5e0d14e reports none inside a handler; that was read, and not run by this check.
+
+In one job a snapshot timed out near the end of a spawned world, and the ranks stood still for 15 s with no fault active. That breaks no promise, and its cause was not found.
 
 ## Trying the old test on the new code
 
