@@ -128,3 +128,9 @@ job's frozen ranks. Checking only the leader's disk would have let the followers
 | After a rollback, `mkdir` found its own folder from the undone timeline (the independent check) | Only regular files were set aside | Folders and links are too |
 | 16 MiB of noise packed to under 15, now and then | By reading: a linear generator's low bytes have a short period, and bytes are shuffled only when the link is behind | The test's noise is mixed. Its bounds are unchanged |
 | `cp -a` of a running agent's disk failed | It raced with a snapshot's files | The test stops the agent for the copy |
+
+## A leak test that failed under load
+
+`load::ten_bursts_leak_nothing` failed once with "the ranks grew", while the whole suite and the fault matrix ran together at a load of 290. It had passed in the three runs before, and the test of a hundred bursts passed at the same time.
+Three more runs at that load went from 72 to 78 MB to 112 to 122, where the limit was 124 to 133. By hand, six ranks held 50 to 57 MB through seven cycles and 66 after the eighth, and the growth was in `malloc`'s heaps. So it looks like the
+high-water mark of the backlog after a long stall, and not a loss at each move. How much of it is the test program's own was not separated. Neither the test nor the library was changed.
