@@ -53,3 +53,23 @@ The burst phase went from 7.58 to 10.17 steps a second, and the longest steps at
 and 0.7 s. At the baseline about 33 ms of each step was not compute. A pipeline ran almost as slowly with the links'
 delay taken away, which pointed at exchanges inside a domain, each through two agents that shared the ranks' cores.
 Direct paths between ranks, and QUIC between relays, both came in between; they were not measured apart here.
+
+## The reference cycle at a fifth of its size
+
+    bench/burst --reference --scale 0.2 --burst-only
+
+Release 0.3.0 and `50771b4` in turn, at a fifth of the size, with default settings, so the later one takes snapshots.
+
+| | 0.3.0 | `50771b4` | Ceiling |
+|---|---|---|---|
+| Steps an hour | 6,600, 6,600, 6,500 | 16,500, 17,700, 18,100 | 29,700 |
+| Steps a second at home | 0.93, 0.91, 0.91 | 2.57, 2.58, 2.59 | 2.94 |
+| Steps a second in the burst | 2.72, 2.72, 2.70 | 6.96, 7.10, 7.21 | 11.0 |
+| `grow` and its stall, s | 5.4, 5.4, 5.7; 0.75, 0.59, 0.61 | 5.5, 3.6, 3.6; 1.00, 1.08, 1.18 | 0.21 |
+| `shrink` and its stall, s | 1.4, 1.3, 1.3; 0.96, 0.87, 0.90 | 6.2, 5.3, 3.7; 1.96, 1.17, 1.11 | 0.21 |
+
+That is 2.7 times as many steps, and 60% of the ceiling where the aim is 90%. Resizes stalled for longer than in 0.3.0. In the burst, ranks still waited for home to open the forcing file
+and for the coupler's sends to be confirmed; the shares of those were not separated.
+
+[The full size](../docs/performance/burst.md#the-reference-cycle), timed at `083da49`, gave the same ratio and a larger share of the ceiling. Size and commit both changed, so the
+two do not show what either gains. It also timed the habits, and forcing, which we had named as a cause, cost under 1% of the burst there.
