@@ -1,0 +1,13 @@
+# A cache that Fortran keeps on the world outlives a join, so sums leave the joiners out
+
+- Status: open
+- Test: `tests/bugs/messages/a-fortran-cache-on-the-world-survives-a-join-and-sums-leave-joiners-out`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: plain use
+- Promise: E7, E10 (docs/elastic.md: an attribute with a delete function and no copy function is deleted when the world changes)
+- Shows: a Fortran library keeps a private duplicate of the world under a key with `MPI_COMM_NULL_COPY_FN` and a delete function. Expected the join to delete it, and a sum of ones of 3. Got 2 on the old ranks, with no error, and the joiner hangs in its own new duplicate. After a leave the next sum aborts the job.
+- Repeats: 3 of 3; the control (the same program in C) is right 3 of 3.
+- The tester's cause: crates/library/mpi-abi/src/attribute.rs:85 (read). `is_cache` tests for a null pointer, which is C's `MPI_COMM_NULL_COPY_FN`. Fortran's is a real subroutine of libmpifort.
+- The tester's idea for a fix: compare with the addresses of Fortran's null functions (`mpi_comm_null_copy_fn_`, `mpi_null_copy_fn_` and those of `mpi_f08`), for the delete function too; or call the copy function and take a false flag for "none".
+- Found by: the elastic tester (a model)

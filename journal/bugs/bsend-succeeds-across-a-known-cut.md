@@ -1,0 +1,13 @@
+# MPI_Bsend succeeds across a cut that has been known for seconds
+
+- Status: open
+- Test: `tests/bugs/messages/bsend-succeeds-across-a-known-cut`
+- Rank: 1 (model-labelled)
+- Kind: broken promise
+- Takes: an ordinary fault
+- Promise: B8 (D1; X2 excuses it, and the MPI standard makes this call local, so the brief may be what has to change)
+- Shows: expected it to block or give an error 8 s into a cut. Got MPI_SUCCESS. A standard send under `--sends buffered` does block by then (one run).
+- Repeats: 3 of 3 runs; the control is right in 3 of 3.
+- The tester's cause: by design, a buffered send completes once it is copied (crates/library/mpi/src/buffered.rs keeps the allowance); not traced further.
+- The tester's idea for a fix: hold it back once the domain is known to be cut off, as `--sends buffered` does, or agree on the exception.
+- Found by: the known tester (a model)

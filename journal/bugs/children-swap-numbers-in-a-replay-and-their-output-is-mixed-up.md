@@ -1,0 +1,13 @@
+# Children that are spawned in another order in a replay swap numbers, so one's output is doubled and the other's is missing
+
+- Status: open
+- Test: `tests/bugs/rollback/children-swap-numbers-in-a-replay-and-their-output-is-mixed-up`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: an ordinary fault (two ranks that each spawn)
+- Promise: R11, R1 (X46 excuses it)
+- Shows: every process prints the same lines in every run. Expected "child of 0" and "child of 1". Got "child of 0" twice on standard output, and status 0.
+- Repeats: 4 of 4 runs; the control is right in 3 of 3.
+- The tester's cause: crates/control/membership/src/coordinator/spawn.rs:76 numbers children in order of arrival, from a counter that rewinding.rs:66 turns back (read; the control agrees).
+- The tester's idea for a fix: key a child's lines by its parent, that parent's count of spawns and its own rank, and not by its member number.
+- Found by: the known tester (a model)

@@ -1,0 +1,13 @@
+# A closed file on a second file system in the job's directory gets other device and inode numbers in a move
+
+- Status: open
+- Test: `tests/bugs/moves/closed-file-on-a-second-disk-changes-its-numbers-in-a-move`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: plain use (a disk mounted below the job's directory; the script needs root for that)
+- Promise: F12, V2 (X31 excuses it)
+- Shows: expected the same `stat` before and after. Got 188:2 and then 65024:3676254489389563906.
+- Repeats: 4 of 4 runs; the control is right in 3 of 3.
+- The tester's cause: crates/library/checkpoint/src/identity.rs:339 makes rules only for the working and served directories' own devices, and for open and temporary files (read).
+- The tester's idea for a fix: let the mount give each file's device and inode at home, and show those.
+- Found by: the known tester (a model)

@@ -1,0 +1,13 @@
+# An exclusive lock is never granted while other ranks keep taking MPI_Win_lock_all
+
+- Status: open
+- Test: `tests/bugs/messages/exclusive-lock-starves-behind-lock-all`
+- Rank: 2 (model-labelled)
+- Kind: hang
+- Takes: plain use
+- Promise: I1 (the standard asks for no fairness of locks, but the job never ends, and it does under stock MPICH)
+- Shows: five workers each loop over `MPI_Win_lock_all`, a read of a stop flag, 0.1 to 0.3 s of work and `MPI_Win_unlock_all`. Rank 0 takes an exclusive lock to set the flag. Expected the job to end in about 2 s, as under stock MPICH. The lock is not granted in 30 s.
+- Repeats: 3 of 3; the control (the workers take `MPI_LOCK_SHARED`) is right 3 of 3.
+- The tester's cause: crates/library/mpi/src/window/target.rs:120 (read). `Lock::Assumed` passes every waiting exclusive lock for as long as any shared holder is left, so overlapping epochs shut the writer out for good.
+- The tester's idea for a fix: let an origin pass a given waiter only once, for the epoch that was open when the waiter came. Its next `MPI_Win_lock_all` then queues behind it.
+- Found by: the mpi tester (a model)

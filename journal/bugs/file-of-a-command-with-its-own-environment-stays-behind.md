@@ -1,0 +1,13 @@
+# A temporary file that a command wrote does not follow its rank if the command was given an environment of its own
+
+- Status: open
+- Test: `tests/bugs/moves/file-of-a-command-with-its-own-environment-stays-behind`
+- Rank: 3 (model-labelled)
+- Kind: broken promise
+- Takes: an unusual case (`env -i` or `subprocess.run(env={...})` before the rank's first move or snapshot; the file is private, large or in /tmp)
+- Promise: V13 (X24 excepts only statically linked commands)
+- Shows: the rank should read what its `sort` wrote. The move says done, and the job is then killed (137): it used a file "which stayed on a node that it has left".
+- Repeats: 3 of 3 runs; the control (the same move, with the environment passed on) 0 of 3
+- The tester's cause: before the first watch, a command's files are known only through the preloaded library and its variables, and crates/library/interpose/src/exec.rs:71 adds neither to an environment that lacks the ticket (read).
+- The tester's idea for a fix: add the library and the ledger's variables there too, or begin the watch at a rank's first command. Files that `posix_spawn`'s own actions open should be missed alike.
+- Found by: the moves tester (a model)

@@ -1,0 +1,13 @@
+# A private temporary file that a statically linked command wrote does not follow its rank
+
+- Status: open
+- Test: `tests/bugs/moves/file-that-a-static-command-wrote-stays-behind`
+- Rank: 3 (model-labelled)
+- Kind: broken promise
+- Takes: an unusual case (a static tool, run before the rank's first move or snapshot)
+- Promise: V13 (X24 excuses it)
+- Shows: expected the file after the move, as when the same command is linked dynamically. Got a move that is done, and then the job killed (137): it used a file "which stayed on a node that it has left".
+- Repeats: 3 of 3 runs; the control is right in 3 of 3.
+- The tester's cause: before the first watch only the preloaded library notes files (crates/library/checkpoint/src/temporary/ledger.rs, `note`), and a static program has none (read; the control agrees).
+- The tester's idea for a fix: begin the watch at a rank's first command, which would also mend file-of-a-command-with-its-own-environment-stays-behind.
+- Found by: the known tester (a model)

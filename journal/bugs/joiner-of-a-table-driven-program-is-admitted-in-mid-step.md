@@ -1,0 +1,13 @@
+# A joiner is admitted in mid-step if one call stands for both of a step's barriers, and stays out of step for good
+
+- Status: open
+- Test: `tests/bugs/messages/joiner-of-a-table-driven-program-is-admitted-in-mid-step`
+- Rank: 2 (model-labelled)
+- Kind: wrong answer
+- Takes: an unusual case (a loop that runs a table of phases, and asks for the size after each barrier)
+- Promise: E8 (docs/elastic.md excuses it)
+- Shows: expected 600 cells in each step, or the join refused. Got "summed 400 of 600" in every later step, and status 0. The same steps with two calls written out are right.
+- Repeats: 4 of 4 runs; the control is right in 3 of 3.
+- The tester's cause: crates/library/mpi/src/elastic/sites.rs, `admits`, sees one site that is always heeded (read).
+- The tester's idea for a fix: also compare the sites of the MPI calls that follow each visit, and refuse a site whose visits differ; or admit only programs that say where their step begins.
+- Found by: the known tester (a model)

@@ -1,0 +1,13 @@
+# A leaver exits inside a solver's loop if one step takes 100 times as many barriers as those before
+
+- Status: open
+- Test: `tests/bugs/messages/leaver-exits-in-mid-step-during-a-long-inner-loop`
+- Rank: 2 (model-labelled)
+- Kind: wrong answer
+- Takes: an unusual case (the program follows the manual, but one step's solver needs many passes)
+- Promise: E9, B1 (X9 excuses it)
+- Shows: expected the leave to wait for the head of the loop, as it does at 100 passes. At 3,000 got "step 5 summed 400 of 600 cells", with status 0 from `leave` and the job.
+- Repeats: 4 of 4 runs; the control is right in 3 of 3.
+- The tester's cause: crates/library/mpi/src/elastic/sites.rs:21 and `releases` take the main loop for a set-up loop once it has been absent for long (read; the control agrees).
+- The tester's idea for a fix: never give up a head after which the program has asked for its size; let the leave wait, and be refused at its deadline.
+- Found by: the known tester (a model)

@@ -1,0 +1,13 @@
+# A cloud rank's shared mapping never shows later changes unless a message comes
+
+- Status: open
+- Test: `tests/bugs/files/mapped-file-stays-stale-for-good-without-messages`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer (a hang, for a rank that waits on the word)
+- Takes: plain use (a mapped progress word or flag that another rank changes and syncs)
+- Promise: F3
+- Shows: expected each version within a second. The mapping shows version 1 for the remaining 15 s, while versions 2 to 6 are written and synced. The other way too: a cloud rank's stores with no msync had not reached home after 14 s.
+- Repeats: 3 of 3 runs; the control (pread) 0 of 3
+- The tester's cause: crates/state/files/src/remote/leases.rs:163 (read). Only the watch of a held lease drops pages by time. The first change by a rank recalls the lease, and only a read in doubt seeks another, but the kernel makes no read while it has the page. Otherwise only messages refresh mappings (remote/mappings.rs:106).
+- The tester's idea for a fix: refresh every exposed mapping twice a second, with or without a lease.
+- Found by: the files tester (a model)

@@ -1,0 +1,13 @@
+# A file that a cloud rank filled through a mapping and renamed into place is read as zeros
+
+- Status: open
+- Test: `tests/bugs/files/mapped-store-is-unseen-by-whoever-finds-the-later-name`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: plain use (store to a shared mapping, then rename the file or make a marker, with no msync and the mapping still there)
+- Promise: F2
+- Shows: expected result.N to hold N for the rank that finds the name. It holds 0 in every step. Status 0.
+- Repeats: 3 of 3 runs; the control (msync before the rename) 0 of 3
+- The tester's cause: crates/state/files/src/remote/naming.rs (create and rename) and remote/mappings.rs:106 (read). Only a message has the kernel write a mapping's pages back, so a new name goes home ahead of the earlier stores.
+- The tester's idea for a fix: write exposed mappings back before a name is made or renamed. Locks have the same gap: see mapped-updates-under-a-file-lock-are-lost.
+- Found by: the files tester (a model)

@@ -1,0 +1,13 @@
+# For ten minutes after a move, a rank that loads a rebuilt plug-in afresh gets the old one
+
+- Status: open
+- Test: `tests/bugs/files/moved-rank-reloads-its-old-plug-in-long-after-it-was-rebuilt`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: plain use
+- Promise: F16, F3, V2 (X37 excuses it)
+- Shows: the plug-in is replaced at home, and 5 s later the rank calls `dlclose` and `dlopen`. Expected version 2, as without the move. Got version 1 and status 0.
+- Repeats: 4 of 4 runs; the control is right in 3 of 3.
+- The tester's cause: crates/state/files/src/remote/view/sights.rs:16 and :50 hold code that was fetched for an arriving rank for 600 s, also after it has arrived (read).
+- The tester's idea for a fix: end the hold when the move is decided.
+- Found by: the known tester (a model)

@@ -1,0 +1,13 @@
+# A rank that stays reads the outdated copy of a temporary file that its moved neighbour has since rewritten
+
+- Status: open
+- Test: `tests/bugs/moves/neighbour-reads-stale-temporary-file-of-moved-rank`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: plain use (one rank of a node keeps a file in $TMPDIR, another first reads it later; the writer moves)
+- Promise: V2, V1, V14 (X23 excepts only files that look absent)
+- Shows: rank 0 saves step 2, and after a barrier rank 1, with the same host name, should read 2, or the job should stop by name. It reads step 1; status 0, no warning.
+- Repeats: 3 of 3 runs; the control 0 of 3
+- The tester's cause: crates/daemons/agent/src/job/copying/ties.rs:101-108 ties ranks only if both have used the file already. The old version stays under its name (V15), and only a rank that has moved gets a list of names that stop it (crates/state/temporary/src/guard.rs:196) (read).
+- The tester's idea for a fix: tell the keepers of the ranks that stay which written files have left with a member, and stop one that then uses such a name.
+- Found by: the moves tester (a model)

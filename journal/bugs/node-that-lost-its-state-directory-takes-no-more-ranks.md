@@ -1,0 +1,13 @@
+# A cloud node whose state directory was removed refuses the job's ranks for as long as it has one
+
+- Status: open
+- Test: `tests/bugs/operations/node-that-lost-its-state-directory-takes-no-more-ranks`
+- Rank: 3 (model-labelled)
+- Kind: broken promise
+- Takes: an unusual case (the directory is removed, and the agent restarted)
+- Promise: E17, E16
+- Shows: the job runs on, and the node is up. Expected a move there to work, as after a plain restart. Got three refusals: it "takes no more of the job's ranks until the job has left it".
+- Repeats: 3 of 3 runs; the control is right in 3 of 3.
+- The tester's cause: crates/daemons/agent/src/job/mount.rs:167: a new rank would look for the mount's fence by its name in the old directory (read).
+- The tester's idea for a fix: give a new rank the fence's descriptor, as a frozen rank already gets it from the agent.
+- Found by: the known tester (a model)

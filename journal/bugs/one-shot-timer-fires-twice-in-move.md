@@ -1,0 +1,13 @@
+# A one-shot timer that expires as its rank is saved fires twice, and beyond 32 pending ones never
+
+- Status: open
+- Test: `tests/bugs/moves/one-shot-timer-fires-twice-in-move`
+- Rank: 3 (model-labelled)
+- Kind: broken promise
+- Takes: an unusual case (any timer can hit the window, which is short; 4000 timers make it sure)
+- Promise: V8 (pending signals and timers are kept)
+- Shows: each of 4000 one-shot timers should signal once. After two moves 8 to 17 have fired twice, and in one run 26 never did.
+- Repeats: 3 of 3 runs; the control 0 of 3
+- The tester's cause: crates/library/checkpoint/src/freeze.rs:120 reads each timer's time left while the timers run on, and parking.rs:231 notes pending signals later, so one that expires in between is in the image both ways. signals.rs (`take_all`, TIMER_SIGNALS_MAX) stops after 32 timer signals of one number, even if they are of different timers (read).
+- The tester's idea for a fix: disarm each timer as it is read (`timer_settime` gives the old value), and arm it again in whichever copy runs on. The cap is then needless. The same holds for `alarm` and `setitimer`.
+- Found by: the moves tester (a model)

@@ -1,0 +1,13 @@
+# A process that waits for an HDF5 file's lock gets it in a move, and reads the file half-written
+
+- Status: open
+- Test: `tests/bugs/moves/reader-gets-a-locked-hdf5-file-half-written-in-a-move`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: plain use (`flock -s out.h5 COMMAND` while the writer moves)
+- Promise: F5, V2, V5 (X25 excuses it)
+- Shows: the rank holds the exclusive lock from its first write to its last. Expected the reader to see "whole", or the move refused. Got "torn!" every time, and status 0 from all. The file here has only HDF5's signature, which is all that the move looks at.
+- Repeats: 4 of 4 runs; the control is right in 3 of 3.
+- The tester's cause: the new copy queues for the lock (crates/library/checkpoint/src/descriptors/locks.rs, `claim`), so an earlier waiter wins when the old copy dies. `take_over` notices only changes (read).
+- The tester's idea for a fix: hand the open file itself to whoever holds the lock next (the console, for a cloud), so that it is never dropped; or refuse the move if /proc/locks shows a waiter.
+- Found by: the known tester (a model)

@@ -1,0 +1,13 @@
+# Two cloud ranks that wait for each other's record locks hang, where at home one gets EDEADLK
+
+- Status: open
+- Test: `tests/bugs/files/record-lock-deadlock-is-not-detected-in-a-cloud`
+- Rank: 3 (model-labelled)
+- Kind: hang
+- Takes: an unusual case (a program that backs off at EDEADLK)
+- Promise: F5, V2 (X30 excuses it)
+- Shows: expected one rank to back off and the job to end, as at home. Got no progress in 30 s, with no fault.
+- Repeats: 3 of 3 runs; the control is right in 3 of 3.
+- The tester's cause: crates/state/files/src/remote/locks.rs:41-48 waits by trying again, so no kernel sees a waiter (read; the control agrees).
+- The tester's idea for a fix: let the console keep who waits for whom, and answer EDEADLK for a cycle.
+- Found by: the known tester (a model)

@@ -1,0 +1,13 @@
+# A directory that was removed before a barrier still has its name in a cloud, for 3 s
+
+- Status: open
+- Test: `tests/bugs/files/removed-directory-still-blocks-its-name-after-a-barrier`
+- Rank: 2 (model-labelled)
+- Kind: wrong answer
+- Takes: an unusual case (a directory's name is reused for a file or a link)
+- Promise: F1, F3
+- Shows: expected creat, unlink and readlink to succeed. Got EISDIR for a free name, EISDIR for a plain file and EINVAL for a link.
+- Repeats: 3 of 3 runs; the control (the cloud rank has not seen the directories) 0 of 3
+- The tester's cause: crates/state/files/src/remote/entries.rs:101 (read). The kernel keeps a directory's entry for 3 s, whatever messages come, and fails these calls by its type without asking the mount, so the check in following.rs never runs.
+- The tester's idea for a fix: a time to live of 0 for directories, answered from the mount's cache while that is current.
+- Found by: the files tester (a model)

@@ -1,0 +1,13 @@
+# A rollback does not take back a directory's time, a removed directory's inode or a link's owner
+
+- Status: open
+- Test: `tests/bugs/rollback/rollback-leaves-directory-times-inode-numbers-and-link-owners`
+- Rank: 2 (model-labelled)
+- Kind: broken promise
+- Takes: an ordinary fault
+- Promise: R12, R1 (X41 excuses it)
+- Shows: after a snapshot the job adds to one directory, removes another and changes a link's owner. Expected all three as at the snapshot, as they are for plain files. Got a newer time, another inode (by number and time of birth) and the new owner.
+- Repeats: 3 of 3 runs; the control is right in 3 of 3.
+- The tester's cause: crates/state/undo/src/recorder.rs:351 keeps only a directory's mode and id, restore.rs makes a removed one anew, and attributes.rs:28 follows links (read).
+- The tester's idea for a fix: record a directory's time at its first change, park a removed directory by renaming it, and use the calls that do not follow links.
+- Found by: the known tester (a model)

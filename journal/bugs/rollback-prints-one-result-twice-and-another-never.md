@@ -1,0 +1,13 @@
+# After a rollback, standard output has one result twice and lacks another
+
+- Status: open
+- Test: `tests/bugs/rollback/rollback-prints-one-result-twice-and-another-never`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: an ordinary fault (a manager that prints results as they arrive)
+- Promise: R1, R15 (X44 excuses it)
+- Shows: expected each result once, in either order. Got "result of task 1" twice and status 0, which no undisturbed run can print. Task 2's is only on standard error, after a note.
+- Repeats: 4 of 4 runs; the control is right in 3 of 3.
+- The tester's cause: crates/tools/cli/src/run/output/text.rs:79 skips lines by count, whatever their text (read).
+- The tester's idea for a fix: when the output is a file or a detached job's spool, cut it back with the job. Otherwise match replayed lines by hash, and print those that are new.
+- Found by: the known tester (a model)

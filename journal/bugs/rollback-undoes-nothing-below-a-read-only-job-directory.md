@@ -1,0 +1,13 @@
+# A rollback silently undoes no file if the user cannot write in the job's directory itself
+
+- Status: open
+- Test: `tests/bugs/rollback/rollback-undoes-nothing-below-a-read-only-job-directory`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: an ordinary fault
+- Promise: R12, R1, R4 (`snapshot` says done)
+- Shows: the job's directory is read-only (a shared or frozen case directory), and the job appends to `output/series` below it. A node is lost after a snapshot. Expected: one line, or a refusal of the snapshot or rollback with the cause. Got: "the job runs again", the line twice, status 0 and no warning. It takes a user other than root; the script drops root's override from `run`.
+- Repeats: 3 of 3 runs; the control (a writable job directory) is right in 3 of 3.
+- The tester's cause: crates/state/undo/src/journal.rs:39 gives such a directory no store, so `mark` and `roll_back` succeed on an empty list. The writer finds no notice, and recorder.rs:196 takes that for "no snapshot has been taken" and records nothing (read; the control agrees).
+- The tester's idea for a fix: fail the mark if no store can be made, or report such a change as irreversible. The file server uses the same recorder for cloud ranks.
+- Found by: the rollback tester (a model)

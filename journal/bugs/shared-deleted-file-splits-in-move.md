@@ -1,0 +1,13 @@
+# A move gives a rank a private copy of an unlinked file that a rank on another node has open too
+
+- Status: open
+- Test: `tests/bugs/moves/shared-deleted-file-splits-in-move`
+- Rank: 2 (model-labelled)
+- Kind: wrong answer
+- Takes: an unusual case (ranks open one scratch file in the job's directory and unlink it at once; one of them moves)
+- Promise: V2, F1, V11 (docs/moving.md: refused if it "has a deleted file that another process has open")
+- Shows: rank 0 writes 2 and syncs, and after a barrier and 2 s rank 1 should read 2. It reads the old 1, with status 0; the move said done.
+- Repeats: 4 of 4 runs; the control 0 of 4
+- The tester's cause: crates/library/checkpoint/src/descriptors/probing.rs:27 looks for other openers with a write lease, which sees only this node's mount. So saved.rs:114 lets the file travel as content (read).
+- The tester's idea for a fix: for a served file ask home how many openings it has, and refuse. On NFS, or when the rank has opened the file twice, the check is skipped altogether, with the same result.
+- Found by: the moves tester (a model)

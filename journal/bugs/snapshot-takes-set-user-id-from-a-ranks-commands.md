@@ -1,0 +1,13 @@
+# From a rank's first snapshot on, its set-user-id helpers silently run as the wrong user
+
+- Status: open
+- Test: `tests/bugs/trust/snapshot-takes-set-user-id-from-a-ranks-commands`
+- Rank: 2 (model-labelled)
+- Kind: wrong answer
+- Takes: an unusual case (a rank that runs `sudo` or a site's set-user-id tool; the script needs root to make one)
+- Promise: V2, B1 (X45 excuses it)
+- Shows: the rank never moves. Expected the helper to run as its owner both times, or a word from `run`. Got its owner before the snapshot and the caller after it, and status 0.
+- Repeats: 3 of 3 runs; the control is right in 3 of 3.
+- The tester's cause: crates/library/watch/src/filter.rs:171 sets `no_new_privs` to install the filter (read; the control agrees).
+- The tester's idea for a fix: the keeper sees each `execve`: have it stop the job by name, or warn, when the program is set-user-id.
+- Found by: the known tester (a model)

@@ -1,0 +1,13 @@
+# Of two `revoke` commands at once, one is lost, and both report success
+
+- Status: open
+- Test: `tests/bugs/trust/two-revokes-at-once-lose-one`
+- Rank: 2 (model-labelled)
+- Kind: false success
+- Takes: an unusual case (a script that revokes each cloud in the background)
+- Promise: S7
+- Shows: `revoke east & revoke west`. Expected: both generations rise, or one command fails. Got: both exit with 0, and one domain is still at generation 1, so its old credentials stay good. Its new ones work too, so nothing shows the loss.
+- Repeats: 3 of 3 runs; the control shows it in 0 of 2
+- The tester's cause: crates/core/cluster/src/init.rs:109 to :114 read, edit and replace the file with no lock (read).
+- The tester's idea for a fix: hold a lock on the file's directory from the first read to the rename. `add_domain` (:69) is the same, and two at once also choose the same id and generation.
+- Found by: the operator tester (a model)

@@ -1,0 +1,13 @@
+# unlink returns 0 in a cloud although home refuses it, and nobody is told
+
+- Status: open
+- Test: `tests/bugs/files/unlink-succeeds-but-the-file-stays`
+- Rank: 2 (model-labelled)
+- Kind: false success
+- Takes: an unusual case (the rank has a lease on the name's family, and the directory has just been made read-only; the run drops root's right to ignore modes)
+- Promise: F11 (a change that fails late ends the job), F15
+- Shows: expected EACCES, as at home, or a failed job. unlink returned 0, the file is still there, and the status is 0.
+- Repeats: 3 of 3 runs; the control (no lease) 0 of 3
+- The tester's cause: crates/state/files/src/home/session/caching.rs:209 (read) ignores every failure of a deferred Remove, and remote/naming.rs:51 keeps believing that the directory is writable after the node's own chmod.
+- The tester's idea for a fix: ignore only ENOENT, and forget writable_device when the directory's mode changes.
+- Found by: the files tester (a model)

@@ -1,0 +1,13 @@
+# A cloud rank's working directory counts as removed after a rename, once the job has used over 1,024 directories
+
+- Status: open
+- Test: `tests/bugs/files/working-directory-is-lost-in-a-rename-among-many`
+- Rank: 2 (model-labelled)
+- Kind: wrong answer
+- Takes: an unusual case (more than 1,024 directories in use, as with one for each rank or member, and another rank renames the working directory)
+- Promise: F1; docs/files.md allows this only on NFS
+- Shows: expected the rank to go on in the renamed directory. Making a file there fails with ENOENT.
+- Repeats: 3 of 3 runs; the control (100 other directories) 0 of 3
+- The tester's cause: crates/state/files/src/home/directories.rs:18 (read). Home holds only the 1,024 directories that were used last, for all nodes together. One that it has let go is not among the whereabouts, and remote/following.rs marks it is_gone.
+- The tester's idea for a fix: keep a file handle (name_to_handle_at) or search the parent for the number, or hold each rank's working directory for good; else state the limit.
+- Found by: the files tester (a model)
