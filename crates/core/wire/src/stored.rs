@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::codec;
 
 /// The format in which the registrars' log is written.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 thread_local! {
     static READING: Cell<u32> = const { Cell::new(FORMAT) };
@@ -43,6 +43,12 @@ pub fn since_5<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     input: D,
 ) -> Result<T, D::Error> {
     since(5, input)
+}
+
+pub fn since_6<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    since(6, input)
 }
 
 fn since<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(

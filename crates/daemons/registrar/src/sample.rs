@@ -24,11 +24,14 @@ fn path(version: u32) -> PathBuf {
 
 #[test]
 fn a_log_of_each_version_opens() {
-    (1..=format::VERSION).for_each(open);
+    // Today's format has no stored sample until it is released.
+    let newest = if path(format::VERSION).exists() { format::VERSION } else { format::VERSION - 1 };
+    (1..=newest).for_each(|version| open(version, &std::fs::read(path(version)).unwrap()));
+    open(format::VERSION, &sample());
 }
 
-fn open(version: u32) {
-    let (log, unread) = format::parse(&std::fs::read(path(version)).unwrap()).unwrap();
+fn open(version: u32, file: &[u8]) {
+    let (log, unread) = format::parse(file).unwrap();
     let registry = Member::replay(&log).unwrap();
     assert_eq!(unread, 0);
     // The first job ended before the snapshot, the second spans it, and the third follows it.
@@ -60,10 +63,17 @@ fn open(version: u32) {
     }
 }
 
-/// Run once for each new version.
+/// Run before a new format is released:
+/// `cargo test -p causeway-registrar write_the_sample -- --ignored`.
 #[test]
 #[ignore = "it writes the sample"]
 fn write_the_sample() {
+    assert!(!path(format::VERSION).exists(), "a released sample is never rewritten");
+    std::fs::write(path(format::VERSION), sample()).unwrap();
+}
+
+/// A log in today's format.
+fn sample() -> Vec<u8> {
     let mut records = vec![Record::Found { lineage: 7 }];
     records.extend(
         ["tidy", "first", "second", "third"]
@@ -86,8 +96,7 @@ fn write_the_sample() {
         let ballot = Ballot { term: 2, vote: 1, commit: from - 1 };
         file.extend(format::frame(&Amendment { ballot, from, entries: vec![entry(record)] }));
     }
-    assert!(!path(format::VERSION).exists(), "a stored sample is never rewritten");
-    std::fs::write(path(format::VERSION), file).unwrap();
+    file
 }
 
 fn settings() -> RankSettings {
