@@ -1,6 +1,6 @@
 # A home relay that restarts with an old cluster file lets a revoked domain back in
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/restarted-relay-admits-revoked-credentials`
 - Rank: 1 (model-labelled)
 - Kind: security
@@ -11,3 +11,9 @@
 - The tester's cause: crates/net/mesh/src/roster.rs:78 passes generations only down and between siblings, and a relay keeps none on its disk (read).
 - The tester's idea for a fix: keep the highest generations in the relay's `--state` and in the registrars' log, and let a relay take higher ones from home's registrars.
 - Found by: the guards tester (a model)
+
+## The fix
+
+A relay keeps the highest generations in its `--state`, in a file named after the cluster's authority, and reads them before it listens. Registrars also tell each relay that they connect to, which covers a wiped disk. Agents are not believed, since one could shut any domain out. Putting generations into the log was not needed, and would tie the mesh to membership.
+
+If a relay's disk is wiped and its file is old, it admits the revoked domain until a registrar or sibling reaches it. No job can start before that.

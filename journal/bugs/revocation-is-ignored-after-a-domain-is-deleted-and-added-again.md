@@ -1,6 +1,6 @@
 # Once a deleted domain is added again, running relays ignore every change of the file, revocations too
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/revocation-is-ignored-after-a-domain-is-deleted-and-added-again`
 - Rank: 1 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/net/mesh/src/roster.rs:150 never forgets a domain, so the running copy has the old east beside the new one. The check at :202 then finds "two domains are named east" and drops the whole update, with every raised generation in it, and does so at each later change too (read; the log has that line).
 - The tester's idea for a fix: raise generations whatever else is wrong with a merge, and let a newer id take a deleted domain's name. `revoke` or `doctor` could compare the file's generations with the relays' running ones.
 - Found by: the operator tester (a model)
+
+## The fix
+
+The cause was as read. Generations are raised first, whatever is wrong with the rest of the news. A name passes to the domain with the higher generation, which `add-domain` takes from the clock, and never back. The old domain is then unknown, so its credentials stay refused. Unit tests are in mesh's roster.rs.

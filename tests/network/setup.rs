@@ -105,6 +105,18 @@ fn a_deleted_domains_credentials_do_not_fit_the_one_that_gets_its_id() {
 }
 
 #[test]
+fn revoking_in_an_old_copy_ends_the_newest_credentials_and_keeps_the_files_mode() {
+    let site = Site::new();
+    let (old, file) = (site.read("cluster.toml"), site.0.path().join("site/cluster.toml"));
+    site.causeway("revoke east").succeeded();
+    site.write("cluster.toml", &old);
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o640)).unwrap();
+    let domains = &site.causeway("--json revoke east").succeeded().json()["domains"];
+    assert_eq!(domains[1]["generation"], 3);
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+}
+
+#[test]
 fn revoke_changes_the_file_that_a_link_names() {
     let site = Site::new();
     let [link, file] = ["cluster.toml", "kept"].map(|name| site.0.path().join("site").join(name));

@@ -1,13 +1,15 @@
 //! Making a cluster's file and credentials, and changing them later.
 
 use std::fmt::Write;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
-use causeway_wire::DomainId;
+use causeway_wire::{DomainId, Role};
 
-use crate::credentials::{Authority, replace_file};
+use crate::credentials::{Authority, Credentials, Grant, replace_file};
 use crate::file::{Cluster, Domain, Registrar, Relay};
 use crate::rules;
 
@@ -65,8 +67,32 @@ pub fn init(
     Ok(cluster)
 }
 
+/// Keeps other commands from changing a cluster file between its reading and its replacement.
+struct Editing<'a> {
+    file: &'a Path,
+    _lock: File,
+}
+
+impl<'a> Editing<'a> {
+    /// The lock is on the directory, since the file itself is replaced.
+    fn begin(file: &'a Path) -> anyhow::Result<Self> {
+        let lock = || {
+            let directory = File::open(file.canonicalize()?.with_file_name("."))?;
+            directory.lock().map(|()| directory)
+        };
+        let explain = || format!("cannot lock the cluster file {}", file.display());
+        Ok(Self { file, _lock: lock().with_context(explain)? })
+    }
+
+    fn finish(self, text: &str) -> anyhow::Result<Cluster> {
+        replace_file(self.file, text, self.file.metadata()?.mode() & 0o777)?;
+        Cluster::load(self.file)
+    }
+}
+
 /// Appends a domain to a cluster file, and writes its credentials.
 pub fn add_domain(file: &Path, plan: DomainPlan) -> anyhow::Result<Cluster> {
+    let editing = Editing::begin(file)?;
     let mut cluster = Cluster::load(file)?;
     let authority = Authority::load(&cluster)?;
     let last = cluster.domains.iter().map(|domain| domain.id.0).max().unwrap_or(0);
@@ -81,8 +107,7 @@ pub fn add_domain(file: &Path, plan: DomainPlan) -> anyhow::Result<Cluster> {
         format!("cannot add to {}; write each of its domains as [[domain]]", file.display())
     })?;
     authority.issue(&cluster, &domain)?;
-    replace_file(file, &text, 0o644)?;
-    Ok(cluster)
+    editing.finish(&text)
 }
 
 /// Ends a domain's credentials, and writes new ones for its next use.
@@ -97,13 +122,18 @@ pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
         generation: toml::Spanned<u32>,
     }
 
+    let editing = Editing::begin(file)?;
     let cluster = Cluster::load(file)?;
     let mut domain = cluster.domain_named(name)?.clone();
     ensure!(
         domain.id != DomainId::HOME,
         "home vouches for every other domain and cannot be revoked; make a new cluster instead"
     );
-    domain.generation = domain.generation.checked_add(1).context("no generation is left")?;
+    // This file may be an old copy, and the credentials beside it of a later generation.
+    let issued = Credentials::load(&cluster, &domain, Role::Relay).ok();
+    let issued = issued.map(|it| Grant::of(&it.certificate)).transpose()?;
+    let last = issued.map_or(domain.generation, |grant| grant.generation);
+    domain.generation = last.checked_add(1).context("no generation is left")?;
     Authority::load(&cluster)?.issue(&cluster, &domain)?;
     // Only the number is replaced, so that the operator's comments and layout stay.
     let mut text = std::fs::read_to_string(file)?;
@@ -111,8 +141,7 @@ pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
     let place = places.domain.iter().find(|place| place.name == name);
     let span = place.context("the cluster file changed meanwhile")?.generation.span();
     text.replace_range(span, &domain.generation.to_string());
-    replace_file(file, &text, 0o644)?;
-    Cluster::load(file)
+    editing.finish(&text)
 }
 
 /// Names and addresses have been checked, and hold nothing that needs an escape.

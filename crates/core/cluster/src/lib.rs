@@ -6,7 +6,7 @@ mod init;
 mod rules;
 mod tls;
 
-pub use credentials::{Credentials, Grant, SERVER_NAME, role_name};
+pub use credentials::{Credentials, Grant, SERVER_NAME, replace_file, role_name};
 pub use file::{Cluster, Domain, Registrar, Relay};
 pub use init::{CLUSTER_FILE, DomainPlan, add_domain, init, revoke};
 pub use rules::{Mistake, check, check_name};

@@ -1,12 +1,17 @@
 //! The relay daemon. The mesh forwards; beside it run the domain's aggregator and its file cache.
-//! A relay keeps nothing on disk, and nothing in memory that is not also somewhere else.
+//! A relay keeps nothing that is not also somewhere else.
 
+mod generations;
+
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::anyhow;
 use causeway_mesh::{Cluster, Mesh, Policy};
 use causeway_wire::DomainId;
 use tokio::runtime::Runtime;
+
+use crate::generations::Generations;
 
 /// More than this gains nothing at 10 Gbit/s.
 const THREADS_MAX: usize = 8;
@@ -37,9 +42,25 @@ impl Relay {
         cluster: &Cluster,
         domain: DomainId,
         name: &str,
+        state: &Path,
         tcp_only: bool,
     ) -> anyhow::Result<Relay> {
-        Ok(Relay { mesh: Mesh::relay(cluster, (domain, name), POLICY, tcp_only).await? })
+        let (mut generations, mut cluster) =
+            (Generations::load(state, cluster, domain)?, cluster.clone());
+        generations.raise(&mut cluster);
+        let mesh = Mesh::relay(&cluster, (domain, name), POLICY, tcp_only).await?;
+        let mut clusters = mesh.clusters();
+        clusters.mark_changed();
+        tokio::spawn(async move {
+            while clusters.changed().await.is_ok() {
+                let cluster = clusters.borrow_and_update().clone();
+                // The registrars still tell a relay whose disk is full.
+                if let Err(error) = tokio::task::block_in_place(|| generations.store(&cluster)) {
+                    tracing::warn!("{error:#}");
+                }
+            }
+        });
+        Ok(Relay { mesh })
     }
 
     pub fn mesh(&self) -> &Mesh {

@@ -130,6 +130,8 @@ pub fn admit(host: &Host, peer: Peer, dialled: bool) -> Option<Arc<HopIo>> {
     }
     if host.is_relay() {
         roster::welcome(host, &hop);
+    } else {
+        roster::tell_domains(host, &hop);
     }
     Some(hop)
 }

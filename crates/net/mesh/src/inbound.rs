@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Domain;
 use crate::hop_io::HopIo;
 use crate::host::Host;
+use crate::roster;
 
 /// What the hosts at the two ends of a hop say to each other, beside what their forwarders do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,7 +96,7 @@ impl Inbound {
             Notice::Addresses(addresses) if relation == Relation::Uplink => {
                 self.host.learn_addresses(addresses);
             }
-            Notice::Domain(domain) if from_above || relation == Relation::Sibling => {
+            Notice::Domain(domain) if from_above || roster::is_witness(self.hop.to, relation) => {
                 self.host.learn_domains(vec![domain], from_above);
             }
             _ => bail!("it sent a notice that is not its to send"),

@@ -216,6 +216,10 @@ impl Mesh {
         self.host.cluster()
     }
 
+    pub fn clusters(&self) -> watch::Receiver<Arc<Cluster>> {
+        self.host.cluster.subscribe()
+    }
+
     /// Sets who takes datagrams, once. Until then they are dropped.
     pub fn set_receiver(&self, receiver: impl Receiver) {
         assert!(self.host.receiver.set(Box::new(receiver)).is_ok(), "a host has one receiver");

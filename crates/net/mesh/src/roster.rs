@@ -74,8 +74,14 @@ fn tell_addresses(host: &Host, hop: &HopIo, addresses: &[(HostId, SocketAddr)]) 
     tell(host, hop, notices);
 }
 
-fn tell_domains(host: &Host, hop: &HopIo) {
-    if hop.relation.leads_down(host.id) || hop.relation == Relation::Sibling {
+/// Whether a relay takes this peer's word for a revocation, though not for an address.
+pub fn is_witness(peer: HostId, relation: Relation) -> bool {
+    relation == Relation::Sibling || relation == Relation::Member && peer.role() == Role::Registrar
+}
+
+pub fn tell_domains(host: &Host, hop: &HopIo) {
+    let reminds_relay = host.id.role() == Role::Registrar && hop.relation == Relation::Uplink;
+    if hop.relation.leads_down(host.id) || hop.relation == Relation::Sibling || reminds_relay {
         tell(host, hop, host.cluster().domains.iter().cloned().map(Notice::Domain));
     }
 }
@@ -145,17 +151,49 @@ pub async fn follow_file(host: Arc<Host>) {
     }
 }
 
-/// No domain is forgotten and no generation goes back, so an old file cannot undo a revocation.
-/// Addresses change only on the word of a file or of a relay nearer to home.
-fn merge(domains: &mut Vec<Domain>, news: Domain, authoritative: bool) {
-    let Some(known) = domains.iter_mut().find(|domain| domain.id == news.id) else {
-        return domains.push(news);
-    };
-    let generation = known.generation.max(news.generation);
-    if authoritative {
-        *known = news;
+/// No generation goes back, so an old file cannot undo a revocation.
+fn raise_generation(domains: &mut [Domain], news: &Domain) {
+    if let Some(known) = domains.iter_mut().find(|domain| domain.id == news.id) {
+        known.generation = known.generation.max(news.generation);
     }
-    known.generation = generation;
+}
+
+/// Addresses change only on the word of a file or of a relay nearer to home. A domain is forgotten only
+/// when its name passes to one that was added later, which has the higher generation.
+fn merge(domains: &mut Vec<Domain>, news: Domain, authoritative: bool) {
+    let known = domains.iter().position(|domain| domain.id == news.id);
+    let is_namesake = |other: &Domain| other.name == news.name && other.id != news.id;
+    let age = |domain: &Domain| (domain.generation, domain.id);
+    if domains.iter().any(|other| is_namesake(other) && age(other) > age(&news)) {
+        return;
+    }
+    match known {
+        None => {
+            domains.retain(|other| !is_namesake(other));
+            domains.push(news);
+        }
+        Some(at) if authoritative => {
+            domains[at] = Domain { generation: domains[at].generation, ..news };
+        }
+        Some(_) => {}
+    }
+}
+
+/// A revocation holds whatever else is wrong with the news.
+fn learn(known: &[Domain], news: Vec<Domain>, authoritative: bool) -> Vec<Domain> {
+    let mut raised = known.to_vec();
+    news.iter().for_each(|news| raise_generation(&mut raised, news));
+    let mut merged = raised.clone();
+    news.into_iter().for_each(|news| merge(&mut merged, news, authoritative));
+    match causeway_cluster::check(&merged) {
+        Ok(()) => merged,
+        Err(error) => {
+            tracing::warn!(
+                "keeping the cluster's names and addresses, since the change is wrong: {error:#}"
+            );
+            raised
+        }
+    }
 }
 
 impl Host {
@@ -194,15 +232,8 @@ impl Host {
 
     pub fn learn_domains(&self, news: Vec<Domain>, authoritative: bool) {
         let changed = self.cluster.send_if_modified(|cluster| {
-            let mut domains = cluster.domains.clone();
-            news.into_iter().for_each(|news| merge(&mut domains, news, authoritative));
+            let domains = learn(&cluster.domains, news, authoritative);
             if domains == cluster.domains {
-                return false;
-            }
-            if let Err(error) = causeway_cluster::check(&domains) {
-                tracing::warn!(
-                    "keeping the cluster as it was, since the change is wrong: {error:#}"
-                );
                 return false;
             }
             *cluster = Arc::new(Cluster { file: cluster.file.clone(), domains });
@@ -211,5 +242,36 @@ impl Host {
         if changed {
             self.follow_cluster();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_cluster::{Registrar, Relay};
+    use causeway_wire::DomainId;
+
+    use super::*;
+
+    fn domain(name: &str, id: u8, generation: u32) -> Domain {
+        let address = "10.0.0.1:1".to_owned();
+        let relay = Relay { name: "relay".into(), public: Some(address.clone()), address };
+        let registrar = Registrar { name: "registrar".into(), address: "10.0.0.2:1".into() };
+        let registrars = Vec::from_iter((id == 0).then_some(registrar));
+        Domain { name: name.into(), id: DomainId(id), generation, relays: vec![relay], registrars }
+    }
+
+    #[test]
+    fn a_name_passes_to_a_later_domain_and_never_back() {
+        let (home, old, new) = (domain("home", 0, 1), domain("east", 1, 2), domain("east", 2, 900));
+        let known = learn(&[home.clone(), old.clone()], vec![new.clone()], true);
+        assert_eq!(known, [home, new]);
+        assert_eq!(learn(&known, vec![old], true), known);
+    }
+
+    #[test]
+    fn a_revocation_holds_though_the_rest_of_the_news_is_wrong() {
+        let known = [domain("home", 0, 1), domain("east", 1, 1)];
+        let wrong = Domain { relays: Vec::new(), ..domain("east", 1, 2) };
+        assert_eq!(learn(&known, vec![wrong], true)[1], domain("east", 1, 2));
     }
 }

@@ -37,7 +37,7 @@ pub struct RelayArguments {
     /// The relay's name in the cluster file
     #[arg(long)]
     name: String,
-    /// A directory of its own. Nothing in it has to last
+    /// A directory of its own, where it remembers revocations
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
     /// Never use UDP between relays. TCP is chosen without this where UDP is blocked
@@ -67,7 +67,7 @@ fn relay(arguments: RelayArguments, globals: &Globals) -> anyhow::Result<()> {
     crate::heap::trim_when_large()?;
     causeway_relay::runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
-        let relay = Relay::start(&cluster, domain, &name, tcp_only).await?;
+        let relay = Relay::start(&cluster, domain, &name, &state, tcp_only).await?;
         metrics.serve(relay.mesh(), &state, || std::future::ready(Default::default())).await?;
         tokio::select! {
             error = relay.serve() => Err(error),
