@@ -1,6 +1,6 @@
 # On a site that is set up as the manual says, a moved rank may no longer write its own files, and `run` exits with 0
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/moved-rank-cannot-write-its-own-files-under-a-service-user`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,7 @@
 - The tester's cause: at home a rank's calls are the agent's user's, and in a cloud the console makes them as the user of `run` (crates/state/files/src/home/calls.rs:41, remote/replies.rs:35). Nothing compares the two users, and the mount shows each file as the rank's own. docs/files.md and commands.md each state one half, and neither draws the consequence (read).
 - The tester's idea for a fix: send the user's number with the job's context. Where home's agents have another and reach the directory directly, refuse the job or the move with the cause, or mount the directory for home's ranks too, which works today if the agents' user cannot enter it (seen once, through a rollback). `doctor` should say so.
 - Found by: the plain tester (a model)
+
+## The fix
+
+The cause was as read. A node whose agent is another user than `run` mounts the job's directories, at home too, so the console alone writes the files and the journal. It costs such a site the direct path to its disks. See [ordinary accounts](../ordinary-accounts.md).

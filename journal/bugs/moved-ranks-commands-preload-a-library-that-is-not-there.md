@@ -1,6 +1,6 @@
 # If the agents' user has another number in the cloud, each command of a moved rank prints a loader error into its output
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/moved-ranks-commands-preload-a-library-that-is-not-there`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/daemons/agent/src/job/launch.rs:93 puts the first node's library directory into the rank's environment, and its default holds the user's number (agent/src/state.rs:17). A move carries the mapped library, but nothing is at that path on the target, whose /var/tmp is its own (read).
 - The tester's idea for a fix: make the library appear at the first node's path in the rank's own mount namespace. That path is in the target's /var/tmp, where no agent has checked who owns it, so whoever makes it there would have their code loaded by the rank's commands (read, not tried).
 - Found by: the plain tester (a model)
+
+## The fix
+
+The cause was as read. The rank's note names its first node's library directory. The target installs the library there too, after the usual check of the owner, or refuses the move. See [ordinary accounts](../ordinary-accounts.md).

@@ -1,6 +1,6 @@
 # As `mpiexec`, `-env NAME=VALUE` takes the next word into the value, and the job runs with both wrong
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/mpiexec-env-with-an-equals-sign-swallows-the-next-word`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/tools/cli/src/run/hydra.rs:33 strips any number of dashes, and :39 and :40 always take two words (read).
 - The tester's idea for a fix: take one word if it has an `=`.
 - Found by: the operator tester (a model)
+
+## The fix
+
+`-env` and `-genv` take one word if it has an `=`, as MPICH 4.0.2 does (tried).

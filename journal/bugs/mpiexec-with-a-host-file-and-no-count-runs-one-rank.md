@@ -1,6 +1,6 @@
 # As `mpiexec`, a host file with no `-n` runs one rank, where MPICH runs one for each slot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/mpiexec-with-a-host-file-and-no-count-runs-one-rank`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/tools/cli/src/run/hydra.rs:24 adds `-n 1` whatever the hosts are (read).
 - The tester's idea for a fix: count the slots when there are hosts and no `-n`. Also, `-host a -n 2 p : -host b -n 2 q`, which MPICH refuses, deals both programs over both nodes (:41).
 - Found by: the operator tester (a model)
+
+## The fix
+
+MPICH 4.0.2 was tried: each program without `-n` gets a rank for every slot, `-ppn` replaces the slots, and with no hosts it counts one. `run` now does that where it reads the host file, since a pipe can be read only once. A second list of hosts is refused, as by MPICH.

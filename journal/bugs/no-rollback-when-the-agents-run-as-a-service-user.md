@@ -1,6 +1,6 @@
 # On a site that is set up as the manual says, a "safe" snapshot saves no job that has a writing rank at home
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/no-rollback-when-the-agents-run-as-a-service-user`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/store.rs:57 makes `.causeway-job-*` with mode 700, as the user of `run`. Home's keepers run as the agent's user, so recorder.rs:306 cannot open its notice, and :206 marks each change as irreversible. That is looked at only after the loss (read; the message agrees).
 - The tester's idea for a fix: give the agents' user a way into the journal, or have home's keepers send their records through the console. At the least, have each keeper try the journal when a snapshot is staged, fail the snapshot with the cause, and have `doctor` and deployment.md say that `run` must be the agents' user. `run` must also be able to undo files that the other user owns.
 - Found by: the plain tester (a model)
+
+## The fix
+
+The cause was as read. A node whose agent is another user than `run` mounts the job's directories, at home too, so the console alone writes the files and the journal. It costs such a site the direct path to its disks. See [ordinary accounts](../ordinary-accounts.md).

@@ -1,6 +1,6 @@
 # A Fortran rank that opens a linked input of someone else's in a cloud can never come home, by `shrink` or by a rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/rank-that-opens-a-read-only-input-in-a-cloud-cannot-come-home`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: Fortran tries O_RDWR and falls back to O_RDONLY, which is what it gets at home. In a cloud, crates/state/files/src/home/session/screen.rs:41 grants O_RDWR on a link's target without asking whether the user could have had it, and remote/view/filesystem.rs:152 does so for code and the node's own files. Home's restorer then asks for O_RDWR in earnest (checkpoint/src/descriptors/saved.rs:269). Read; the open also succeeded on the user's own file of mode 444, on /usr/share and on /etc.
 - The tester's idea for a fix: answer an open for writing as home would, by `access(W_OK)` there, so that EACCES and EROFS come back. Inputs on a file system that is mounted read-only should fail in the same way for root (not tried).
 - Found by: the plain tester (a model)
+
+## The fix
+
+The cause was as read. An open for writing outside the job's directories asks home for `access(W_OK)`: for a link's target in the `Open` itself, and for code and the node's own files by `Query::MayWrite`, which costs a round trip. Fortran then falls back to reading, as at home.

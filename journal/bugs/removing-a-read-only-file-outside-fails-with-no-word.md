@@ -1,6 +1,6 @@
 # A cloud rank's unlink of a read-only file in an unserved directory fails, and the job exits with 0 and no word
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/removing-a-read-only-file-outside-fails-with-no-word`
 - Rank: 2 (model-labelled)
 - Kind: false success
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/home/outside.rs:126 (read). Whether the change "would fail at home too" is judged by write access to the file itself. Removing and renaming need only its directory, and chmod and utimes only ownership.
 - The tester's idea for a fix: send the kind of change with Query::Change, and test what that change needs.
 - Found by: the files tester (a model)
+
+## The fix
+
+`Query::Change` says what kind of change it is. Home tests the directory for a name, the file for its content, and the file or its owner for attributes.

@@ -1,6 +1,6 @@
 # A rollback puts a rank on a home node that lacks the job's $TMPDIR, and kills it at its next temporary file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/rollback-onto-a-home-node-that-lacks-tmpdir-kills-the-job`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: a missing $TMPDIR is made only under a view (crates/state/files/src/remote/namespace.rs:75), which home's nodes lack (daemons/agent/src/job/setting.rs:83). state/temporary/src/left_behind.rs:80 tries `mkdir` at the first use, which an ordinary user may not do there, and takes the failure for a file that stayed. Nothing checks the directory when the node is chosen (read). Below a parent that the user can write, it works (3 of 3).
 - The tester's idea for a fix: make or check each named temporary directory as a node gets ready for the job, and refuse the node if that fails, so that a rollback tries another. That already happens if the rank has a file there at the snapshot (seen once).
 - Found by: the plain tester (a model)
+
+## The fix
+
+The rank's note lists the scratch directories that it could write in. The target makes them or refuses the rank, and the rollback then tries another node. See [ordinary accounts](../ordinary-accounts.md).

@@ -1,6 +1,6 @@
 # A rank is moved to a node on which it may not write in the job's $TMPDIR; its temporary files fail, and `run` exits with 0
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/tmpdir-that-the-cloud-user-cannot-write-is-used-with-no-word`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/remote/namespace.rs:75 makes a directory for the job only if the path does not exist. One that exists is used, and nobody asks whether the agent's user can write there (read).
 - The tester's idea for a fix: treat a $TMPDIR or `--scratch` directory that the user cannot write as missing, and cover it; on a node without a view, refuse the job's ranks with the cause.
 - Found by: the plain tester (a model)
+
+## The fix
+
+A node with a view refuses the job's ranks, by name, if a scratch directory exists and its user cannot write there. The tester's idea, to cover it, was not taken. See [ordinary accounts](../ordinary-accounts.md).

@@ -28,6 +28,8 @@ pub struct Context {
     pub environment: Variables,
     pub limits: Limits,
     pub baseline: Option<Cpu>,
+    /// The number of the user who ran `run`, as whom the console makes every file call.
+    pub user: u32,
     pub shares: Vec<Share>,
     /// For all of the job's directories. Each node takes out those that it mounts.
     pub places: Places,

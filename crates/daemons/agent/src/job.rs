@@ -10,6 +10,7 @@ mod process;
 mod rank;
 mod recovery;
 mod setting;
+mod surroundings;
 mod temporary;
 mod terminal;
 mod turns;

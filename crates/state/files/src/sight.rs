@@ -67,8 +67,20 @@ pub enum Query {
     Want { path: OsString, own: Option<Fingerprint> },
     /// A rank lists a directory, in which the node has these names.
     List { path: OsString, own: Vec<OsString> },
-    /// A rank tries to make, change or remove this path. It always fails.
-    Change(OsString),
+    /// A rank tries to change this path. It always fails.
+    Change(OsString, Change),
+    /// A rank asks whether it may write to this path, or opens it for writing.
+    MayWrite(OsString),
+}
+
+/// Each needs other rights.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Content,
+    /// Making, removing or renaming it.
+    Name,
+    /// Its mode, owner or times.
+    Attributes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

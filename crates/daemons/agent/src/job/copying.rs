@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::ties::tie;
 use crate::job::LocalJob;
 use crate::job::process::{Process, Tag};
+use crate::job::surroundings::Surroundings;
 
 /// A running rank, as the source of an image.
 pub struct Original<'a> {
@@ -36,6 +37,7 @@ pub struct Note {
     input_offset: u64,
     signals: usize,
     own_pid: Option<u32>,
+    surroundings: Surroundings,
 }
 
 impl Note {
@@ -125,12 +127,14 @@ impl Source for Original<'_> {
             self.job.running_command(self.copy).map_or(Ok(()), Err)?;
             let stopped = self
                 .job
-                .with_process(self.copy, |process| (process.flush(), process.tag().signals));
-            let (flushed, signals) = stopped.ok_or("it has ended")?;
+                .with_process(self.copy, |process| (process.flush(), process.tag().clone()));
+            let setting = self.job.setting.get().ok_or("its node is not ready")?;
+            let (flushed, tag) = stopped.ok_or("it has ended")?;
             self.job.sync_files().await?;
             Ok::<_, String>(Note {
                 input_offset: flushed.await.map_err(|_| "it has ended")?,
-                signals,
+                signals: tag.signals,
+                surroundings: self.job.surroundings(setting, &tag),
                 own_pid: self.job.own_pid(self.copy),
             })
         };
@@ -182,9 +186,14 @@ impl LocalJob {
     }
 
     pub fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
-        let Note { input_offset, signals, own_pid } = Note::decode(note)?;
+        let Note { input_offset, signals, own_pid, surroundings } = Note::decode(note)?;
+        let setting = self.setting.get().ok_or("its new copy has ended")?;
+        self.provide(setting, &surroundings).map_err(|error| format!("{error:#}"))?;
         let taken = self.with_process(copy, |process| {
-            process.retag(|tag| (tag.signals, tag.own_pid) = (signals, own_pid));
+            process.retag(|tag| {
+                (tag.signals, tag.own_pid) = (signals, own_pid);
+                tag.library = Some(surroundings.library);
+            });
             process.send(ToKeeper::InputFrom(input_offset));
         });
         self.report_pid(copy);

@@ -1,6 +1,7 @@
 //! One copy of a rank on this node, and what its keeper says about it.
 
 use std::collections::VecDeque;
+use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub struct Tag {
     pub stopped_for: Option<AttemptId>,
     /// Whether it arrived by a move, so that its keeper's child is the restorer.
     pub restored: bool,
+    /// If it arrived, the `--library` of its first node.
+    pub library: Option<OsString>,
     /// How many of the job's signals are behind it.
     pub signals: usize,
     /// How much of the log the agent had seen when it started the process.

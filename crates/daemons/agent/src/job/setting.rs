@@ -8,11 +8,12 @@ use std::rc::Rc;
 
 use anyhow::Context as _;
 use causeway_embedded_library::Installed;
-use causeway_files::{Cargo, Landed, MountTable};
+use causeway_files::{Cargo, Landed, MountTable, Share};
 use causeway_wire::{DomainId, HostId, Lane};
 
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext, TARGETS_SERVICE};
 use crate::job::LocalJob;
+use crate::job::surroundings::check_scratch_under_view;
 use crate::job::view::View;
 use crate::state::private_directory;
 
@@ -68,8 +69,10 @@ impl LocalJob {
         let context: Context =
             reader.expect().await.context("the job's `run` command does not answer")?;
         let in_home_domain = self.node.follower.node().domain() == DomainId::HOME;
-        let (shared, absent): (Vec<_>, Vec<_>) =
-            context.shares.iter().partition(|share| share.is_here(in_home_domain));
+        // Files that two users made could be changed neither from a cloud nor by a rollback.
+        let own_user = rustix::process::geteuid().as_raw();
+        let is_direct = |share: &&Share| own_user == context.user && share.is_here(in_home_domain);
+        let (shared, absent): (Vec<_>, Vec<_>) = context.shares.iter().partition(is_direct);
         let served: Vec<PathBuf> = absent.iter().map(|share| share.path().to_owned()).collect();
         drop((reader, writer));
         // Home's nodes stay, and have file systems in common that the job need not name.
@@ -82,11 +85,20 @@ impl LocalJob {
         let sees_all = context.mount_table == MountTable::of_this_host()?;
         let is_own_world = writable.contains(&Path::new("/")) || sees_all && served.is_empty();
         let view = (!is_own_world).then(|| View::new(self, &served, &writable));
+        if view.is_some() {
+            check_scratch_under_view(&context.scratch)?;
+        }
         let mut mounted_by = None;
         if view.is_some() || !served.is_empty() {
             let mounted = self.mount(&served, &writable, view.is_some()).await;
             mounted_by = Some(mounted.with_context(|| {
                 match served.first() {
+                    Some(first) if in_home_domain && own_user != context.user => format!(
+                        "its agent runs as user {own_user} and `run` as user {}, so it must mount \
+                         the job's directory {}, and cannot; start the job as the agent's user",
+                        context.user,
+                        first.display()
+                    ),
                     Some(first) => format!(
                         "it does not see the job's directory {}, and cannot mount it from home",
                         first.display()

@@ -43,7 +43,12 @@ impl LocalJob {
         named.dedup();
         let shares = setting.context.shares.iter().map(|share| share.path());
         let own = [self.node.state.directory(), &self.node.library_directory];
-        let lasting = shares.chain(own).chain(["/proc", "/sys"].map(Path::new));
+        let processes = self.processes.borrow();
+        let libraries = processes.values().filter_map(|it| it.tag().library.as_ref());
+        let lasting = shares
+            .chain(own)
+            .chain(libraries.map(Path::new))
+            .chain(["/proc", "/sys"].map(Path::new));
         let mut lasting: Vec<_> = lasting.flat_map(|path| [path.into(), real(path)]).collect();
         // Where one of the job's directories lies in a common one, the view shows the folder around it.
         let around = setting.served.iter().flat_map(|path| path.ancestors().skip(1));

@@ -22,7 +22,9 @@ use super::tree::is_public;
 use super::{Home, Server, Trouble};
 use crate::descriptors::{is_program, link_contents, open_plain, path_of, reopen};
 use crate::protocol::{Answer, Stat};
-use crate::sight::{Finding, Fingerprint, KERNEL, NameSet, Query, Sight, is_system, is_under};
+use crate::sight::{
+    Change, Finding, Fingerprint, KERNEL, NameSet, Query, Sight, is_system, is_under,
+};
 use code::Code;
 
 /// After so many the user has the idea.
@@ -87,7 +89,13 @@ impl Home {
             Query::FindStart => self.find_start(),
             Query::List { path, own } => Finding::Names(self.names(path.as_ref(), &own)?),
             Query::Want { path, own } => return self.compare(path.as_ref(), own),
-            Query::Change(path) => return Err(self.refuse_change(path.as_ref())),
+            Query::Change(path, change) => return Err(self.refuse_change(path.as_ref(), change)),
+            Query::MayWrite(path) => {
+                // Where home has nothing, the rank has the node's own file, which is read-only.
+                let found = open_outside(path.as_ref()).map_err(|_| Errno::ROFS)?;
+                rustix::fs::access(path_of(&found), Access::WRITE_OK)?;
+                return Ok(Answer::Done);
+            }
         };
         Ok(Answer::Found(finding))
     }
@@ -123,11 +131,15 @@ impl Home {
     }
 
     /// A change that would fail at home too is no difference.
-    pub fn refuse_change(&self, path: &Path) -> io::Error {
-        let existing = path.ancestors().find(|place| place.symlink_metadata().is_ok());
-        if let Some(Err(error)) = existing.map(|place| rustix::fs::access(place, Access::WRITE_OK))
-        {
-            return error.into();
+    pub fn refuse_change(&self, path: &Path, change: Change) -> io::Error {
+        let is_own = |found: Metadata| found.uid() == rustix::process::geteuid().as_raw();
+        let skipped = usize::from(matches!(change, Change::Name));
+        let existing = path.ancestors().skip(skipped).find(|it| it.symlink_metadata().is_ok());
+        match existing.map(|place| rustix::fs::access(place, Access::WRITE_OK)) {
+            Some(Err(Errno::ACCESS))
+                if matches!(change, Change::Attributes) && path.metadata().is_ok_and(is_own) => {}
+            Some(Err(error)) => return error.into(),
+            _ => {}
         }
         match is_cache(path) {
             true => Errno::ROFS.into(),

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, anyhow, ensure};
-use causeway_placement::{Node, PlacementError, Pool};
+use causeway_placement::{Node, PlacementError, Pool, RANKS_MAX};
 use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, Seat, WorldId};
 
 /// A node, and how many ranks it gets in each round.
@@ -90,6 +90,14 @@ fn node<'a>(pool: &'a Pool, host: &Host) -> anyhow::Result<&'a Node> {
 pub fn allocation(pool: &Pool, hosts: &[Host]) -> BTreeSet<NodeId> {
     let nodes = hosts.iter().filter_map(|host| node(pool, host).ok());
     nodes.map(|node| node.id).filter(|node| node.domain() == DomainId::HOME).collect()
+}
+
+/// How many ranks one round of [`deal`] gives the hosts. With none, MPICH counts one host.
+pub fn slots(hosts: &[Host], each: Option<u32>) -> anyhow::Result<u32> {
+    let slots = hosts.iter().map(|host| each.or(host.slots).unwrap_or(1));
+    let slots = slots.reduce(u32::saturating_add).or(each).unwrap_or(1);
+    ensure!(slots <= RANKS_MAX, "the hosts have over {RANKS_MAX} slots; give a count with -n");
+    Ok(slots)
 }
 
 /// Deals the programs' ranks to the hosts in turn. With no hosts, all of home's nodes take part.

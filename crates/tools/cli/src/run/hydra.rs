@@ -20,8 +20,8 @@ pub fn as_mpiexec(mut words: Vec<OsString>) -> Vec<OsString> {
     let mut counted = false;
     while let Some(word) = words.next() {
         let Some(flag) = word.to_str().filter(|word| word.starts_with('-')) else {
-            // A program runs once unless told otherwise, and its arguments are its own up to a colon.
-            parts.extend(["-n", "1"].into_iter().filter(|_| !counted).map(OsString::from));
+            // A program's arguments are its own up to a colon.
+            parts.extend((!counted).then(|| "--every-slot".into()));
             parts.push(word);
             parts.extend(words.by_ref().take_while(|word| word != ":"));
             parts.extend((words.len() > 0).then(|| ":".into()));
@@ -29,15 +29,18 @@ pub fn as_mpiexec(mut words: Vec<OsString>) -> Vec<OsString> {
             continue;
         };
         let mut value = || words.next().unwrap_or_default();
-        let assignment = |name: OsString, value: OsString| [name, value].join(OsStr::new("="));
+        let mut assignment = || match value() {
+            whole if whole.as_encoded_bytes().contains(&b'=') => whole,
+            name => [name, value()].join(OsStr::new("=")),
+        };
         match flag.trim_start_matches('-') {
             "n" | "np" => {
                 parts.extend(["-n".into(), value()]);
                 counted = true;
             }
             "wdir" => parts.extend(["--wdir".into(), value()]),
-            "env" => parts.extend(["--env".into(), assignment(value(), value())]),
-            "genv" => global.extend(["--genv".into(), assignment(value(), value())]),
+            "env" => parts.extend(["--env".into(), assignment()]),
+            "genv" => global.extend(["--genv".into(), assignment()]),
             "host" | "hosts" => global.extend(["--hosts".into(), value()]),
             "f" | "hostfile" | "machinefile" => global.extend(["--hostfile".into(), value()]),
             "ppn" => global.extend(["--ppn".into(), value()]),
@@ -80,7 +83,11 @@ mod tests {
             rewritten(
                 "/usr/bin/mpirun -np 4 --on east:5 -genv A 1 ocean -np 2 -l : -l -env B x=y air"
             ),
-            "causeway run --on east:5 --genv A=1 --label -n 4 ocean -np 2 -l : --env B=x=y -n 1 air"
+            "causeway run --on east:5 --genv A=1 --label -n 4 ocean -np 2 -l : --env B=x=y --every-slot air"
+        );
+        assert_eq!(
+            rewritten("mpiexec -genv A=1 -l -n 2 a"),
+            "causeway run --genv A=1 --label -n 2 a"
         );
         assert_eq!(rewritten("causeway mpiexec --elastic -n 2 a"), "causeway run --elastic -n 2 a");
         assert_eq!(rewritten("causeway run -n 1 mpiexec"), "causeway run -n 1 mpiexec");

@@ -202,6 +202,7 @@ async fn run(
         environment,
         limits,
         baseline: options.cpu_baseline,
+        user: rustix::process::geteuid().as_raw(),
         shares: Vec::new(),
         places,
         mount_table: MountTable::of_this_host()?,
@@ -264,7 +265,8 @@ async fn place(
         options.hostfile.as_deref().map_or_else(|| Ok(options.hosts.clone()), hosts::read)?;
     let named = options.on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
-    let sizes: Vec<_> = parts.iter().map(|part| part.ranks).collect();
+    let size = |part: &Part| part.ranks.map_or_else(|| hosts::slots(&hosts, options.ppn), Ok);
+    let sizes = parts.iter().map(size).collect::<anyhow::Result<Vec<_>>>()?;
     let began = Instant::now();
     loop {
         let pool = crate::resize::pool(&client.domains(&wanted).await?, None);

@@ -22,7 +22,7 @@ pub struct Options {
     #[arg(long, value_name = "DOMAIN:N", value_delimiter = ',')]
     pub on: Vec<Share>,
     /// Deal ranks to these nodes in turn, N at a time
-    #[arg(long, value_name = "NODE[:N]", value_delimiter = ',', conflicts_with = "on")]
+    #[arg(long, value_name = "NODE[:N]", value_delimiter = ',', action = clap::ArgAction::Set, conflicts_with = "on")]
     pub hosts: Vec<Host>,
     /// The same, from a file with one node a line
     #[arg(long, value_name = "FILE", conflicts_with_all = ["on", "hosts"])]
@@ -98,8 +98,11 @@ impl From<Sends> for SendMode {
 #[command(name = "causeway run ... :", no_binary_name = true, about = None)]
 pub struct Part {
     /// The number of ranks
-    #[arg(short = 'n', value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(RANKS_MAX)))]
-    pub ranks: u32,
+    #[arg(short = 'n', value_name = "N", required_unless_present = "every_slot", value_parser = clap::value_parser!(u32).range(1..=i64::from(RANKS_MAX)))]
+    pub ranks: Option<u32>,
+    /// What `mpiexec` does with no `-n`: a rank for each slot of the hosts, or else one
+    #[arg(long, hide = true, conflicts_with = "ranks")]
+    every_slot: bool,
     /// This program's working directory [default: the current one]
     #[arg(long, value_name = "DIR")]
     pub wdir: Option<PathBuf>,

@@ -40,6 +40,10 @@ impl Session {
             }
             Request::Open { target, handle, flags } => {
                 if let Some(found) = self.link_target(home, target)? {
+                    // Whoever may open it for writing here can do so again at home, after a move.
+                    if flags & libc::O_ACCMODE as u32 != 0 {
+                        rustix::fs::access(path_of(&found), Access::WRITE_OK)?;
+                    }
                     self.link_targets.insert(*handle);
                     let file = reopen(&found, OFlags::RDONLY)?;
                     return self.open.add(home, *handle, file, OFlags::RDONLY).map(Some);

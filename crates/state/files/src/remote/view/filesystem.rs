@@ -21,8 +21,8 @@ use super::numbers::stat_of;
 use super::{Node, View, error_number};
 use crate::protocol::{Answer, Stat};
 use crate::remote::filesystem::Filesystem;
-use crate::remote::replies::{attributes, errno, extended, kind, waypoint};
-use crate::sight::Query;
+use crate::remote::replies::{attributes, done, errno, extended, kind, waypoint};
+use crate::sight::{Change, Query};
 
 #[derive(Clone)]
 pub struct ViewFilesystem {
@@ -66,8 +66,9 @@ impl ViewFilesystem {
     }
 
     /// Home says whether a rank there could have made the change, and if so fails the job.
-    fn refuse(&self, path: PathBuf, reply: impl FnOnce(Errno) + Send + 'static) {
-        self.spawn(async |this| reply(errno(this.view.ask(Query::Change(path.into())).await)));
+    fn refuse(&self, path: PathBuf, change: Change, reply: impl FnOnce(Errno) + Send + 'static) {
+        let query = Query::Change(path.into(), change);
+        self.spawn(async |this| reply(errno(this.view.ask(query).await)));
     }
 
     fn new_handle(&self) -> FileHandle {
@@ -135,7 +136,7 @@ impl fuser::Filesystem for ViewFilesystem {
         if mask.contains(AccessFlags::X_OK) && cannot_run {
             reply.error(Errno::EACCES);
         } else if mask.contains(AccessFlags::W_OK) {
-            reply.error(Errno::EROFS);
+            self.spawn(async |this| done(reply, this.view.ask(Query::MayWrite(path.into())).await));
         } else {
             reply.ok();
         }
@@ -148,15 +149,20 @@ impl fuser::Filesystem for ViewFilesystem {
         }
     }
 
-    /// Fortran opens its inputs for writing too, so only the write itself fails.
+    /// Fortran opens its inputs for writing too, so where home allows that only the write itself fails.
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, kills: bool, reply: ReplyOpen) {
         if flags.0 & libc::O_TRUNC != 0 {
-            return self.refuse(self.path(ino), |error| reply.error(error));
+            return self.refuse(self.path(ino), Change::Content, |error| reply.error(error));
         }
         let Some((path, node)) = self.node(ino) else {
             return self.targets.open(caller, ino, flags, kills, reply);
         };
         self.spawn(async move |this| {
+            if flags.0 & libc::O_ACCMODE != libc::O_RDONLY
+                && let Err(number) = this.view.ask(Query::MayWrite(path.clone().into())).await
+            {
+                return reply.error(Errno::from_i32(number));
+            }
             let opened = match &node {
                 Node::Code(_, cargo) => this.view.open_code(cargo).await,
                 _ => this.view.own.open(&path).map_err(error_number),
@@ -314,7 +320,9 @@ impl fuser::Filesystem for ViewFilesystem {
             _ if self.is_target(ino) => {
                 self.targets.setlk(caller, ino, handle, owner, start, end, lock, pid, wait, reply)
             }
-            LockType::Write => self.refuse(self.path(ino), |error| reply.error(error)),
+            LockType::Write => {
+                self.refuse(self.path(ino), Change::Content, |error| reply.error(error))
+            }
             _ => reply.ok(),
         }
     }
@@ -365,19 +373,20 @@ impl fuser::Filesystem for ViewFilesystem {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        self.refuse(self.path(ino), |error| reply.error(error));
+        self.refuse(self.path(ino), Change::Content, |error| reply.error(error));
     }
 
     fn setattr(
         &self,
         _: &Caller,
         ino: INodeNo,
-        _: SetAttr,
+        changes: SetAttr,
         _: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
-        self.refuse(self.path(ino), |error| reply.error(error));
+        let change = if changes.size.is_some() { Change::Content } else { Change::Attributes };
+        self.refuse(self.path(ino), change, |error| reply.error(error));
     }
 
     fn create(
@@ -393,7 +402,7 @@ impl fuser::Filesystem for ViewFilesystem {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
-        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+        self.refuse(self.path(parent).join(name), Change::Name, |error| reply.error(error));
     }
 
     fn mkdir(
@@ -407,7 +416,7 @@ impl fuser::Filesystem for ViewFilesystem {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+        self.refuse(self.path(parent).join(name), Change::Name, |error| reply.error(error));
     }
 
     fn mknod(
@@ -423,7 +432,7 @@ impl fuser::Filesystem for ViewFilesystem {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+        self.refuse(self.path(parent).join(name), Change::Name, |error| reply.error(error));
     }
 
     fn getxattr(&self, caller: &Caller, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
@@ -455,7 +464,7 @@ impl fuser::Filesystem for ViewFilesystem {
     }
 
     fn removexattr(&self, _: &Caller, ino: INodeNo, _: &OsStr, reply: ReplyEmpty) {
-        self.refuse(self.path(ino), |error| reply.error(error));
+        self.refuse(self.path(ino), Change::Attributes, |error| reply.error(error));
     }
 
     fn symlink(
@@ -468,15 +477,15 @@ impl fuser::Filesystem for ViewFilesystem {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
-        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+        self.refuse(self.path(parent).join(name), Change::Name, |error| reply.error(error));
     }
 
     fn link(&self, _: &Caller, _: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+        self.refuse(self.path(parent).join(name), Change::Name, |error| reply.error(error));
     }
 
     fn unlink(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.refuse(self.path(parent).join(name), |error| reply.error(error));
+        self.refuse(self.path(parent).join(name), Change::Name, |error| reply.error(error));
     }
 
     fn rmdir(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {

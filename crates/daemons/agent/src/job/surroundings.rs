@@ -1,0 +1,74 @@
+//! The node's own directories that a rank's environment names, and that it must find again after a move.
+
+use std::ffi::OsString;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use rustix::fs::Access;
+use serde::{Deserialize, Serialize};
+
+use crate::job::LocalJob;
+use crate::job::process::Tag;
+use crate::job::setting::Setting;
+use crate::state::private_directory;
+
+#[derive(Serialize, Deserialize)]
+pub struct Surroundings {
+    /// Where the rank's commands load the MPI library from: its first node's `--library`.
+    pub library: OsString,
+    /// `$TMPDIR` and the scratch directories, as far as it can write in them.
+    scratch: Vec<OsString>,
+}
+
+fn check_writable(directory: &Path) -> std::io::Result<()> {
+    Ok(rustix::fs::access(directory, Access::WRITE_OK | Access::EXEC_OK)?)
+}
+
+fn unwritable(directory: &Path) -> String {
+    format!(
+        "its agent's user cannot write in the job's temporary directory {}; give that user the \
+         directory, or name another",
+        directory.display()
+    )
+}
+
+/// Fails if a view would show ranks a scratch directory that they cannot use. It makes those that are missing.
+pub fn check_scratch_under_view(scratch: &[OsString]) -> anyhow::Result<()> {
+    let mut present = scratch.iter().map(Path::new).filter(|directory| directory.exists());
+    present.try_for_each(|directory| check_writable(directory).context(unwritable(directory)))
+}
+
+impl LocalJob {
+    pub fn surroundings(&self, setting: &Setting, tag: &Tag) -> Surroundings {
+        let mut scratch = setting.context.scratch.clone();
+        scratch.retain(|path| setting.view.is_some() || check_writable(path.as_ref()).is_ok());
+        let own = || self.node.library_directory.clone().into();
+        Surroundings { library: tag.library.clone().unwrap_or_else(own), scratch }
+    }
+
+    /// Makes what an arriving rank would miss here, or says why this node cannot take it.
+    pub fn provide(&self, setting: &Setting, wanted: &Surroundings) -> anyhow::Result<()> {
+        let is_served = |path: &&Path| setting.view.is_some() || self.serves(path);
+        for directory in wanted.scratch.iter().map(Path::new).filter(|path| !is_served(path)) {
+            let made = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+            made.and_then(|()| check_writable(directory)).context(unwritable(directory))?;
+        }
+        let library = Path::new(&wanted.library);
+        if library == self.node.library_directory {
+            return Ok(());
+        }
+        let install = || {
+            let is_hidden = setting.view.as_ref().is_some_and(|view| view.covers(library));
+            ensure!(!is_hidden, "ranks there see home's files at that path");
+            Ok(causeway_embedded_library::install(&private_directory(library)?)?)
+        };
+        install().map(drop).with_context(|| {
+            format!(
+                "the rank's commands need the MPI library in {}; give all agents the same --library",
+                library.display()
+            )
+        })
+    }
+}
