@@ -84,8 +84,17 @@ A compiler that gave a macro's arguments their own positions would weaken it; gc
 
 At first a leave took the next barrier, wherever it was. A program with a second barrier in mid-step, for timing say, then grew correctly and shrank at a point
 after which it does not ask for its size. Now a leave waits for the barrier that would admit joiners. Two kinds of program have none, and could always shrink: those
-with a set-up barrier, and those with a set-up loop of barriers, as for printing in turn. The second kind looks like a main loop until it has been absent for long, hence the factor of 100. It is a guess, and
-when it is wrong the leave happens at another barrier after which the program asks for its size.
+with a set-up barrier, and those with a set-up loop of barriers, as for printing in turn. The second kind looks like a main loop until it has been absent for long, hence the factor of 100. That was a guess, and
+testers (models) broke it in three ways: in the first step, with a set-up barrier, and with a long inner loop. Each gave a wrong sum.
+
+| Option | Verdict |
+|---|---|
+| The one recurring barrier that the size follows | In the first step an inner loop recurs before the step's own barrier does |
+| Refuse if two such barriers recur | The same, and it refuses programs that are safe at the first of them |
+| **The first barrier that the size has followed, or its peeled twin** | Chosen. The program may use that size beyond any later barrier |
+
+The trace "barrier, size, then a loop of barrier and size" is both a set-up barrier and a first step with an inner loop, so it is refused unless the user vouches.
+One doubt is left: on its second visit, a site that the size follows only every other time looks like a loop's head.
 
 ## A death in mid-barrier
 

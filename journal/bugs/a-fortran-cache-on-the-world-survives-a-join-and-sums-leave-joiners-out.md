@@ -1,6 +1,6 @@
 # A cache that Fortran keeps on the world outlives a join, so sums leave the joiners out
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-fortran-cache-on-the-world-survives-a-join-and-sums-leave-joiners-out`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi-abi/src/attribute.rs:85 (read). `is_cache` tests for a null pointer, which is C's `MPI_COMM_NULL_COPY_FN`. Fortran's is a real subroutine of libmpifort.
 - The tester's idea for a fix: compare with the addresses of Fortran's null functions (`mpi_comm_null_copy_fn_`, `mpi_null_copy_fn_` and those of `mpi_f08`), for the delete function too; or call the copy function and take a false flag for "none".
 - Found by: the elastic tester (a model)
+
+## The fix
+
+The tester's cause was right. `is_cache` asks the loader for each function's name, and takes Fortran's null functions (of `mpif.h`, `mpi` and `mpi_f08`) for null.
+That is done only when the world changes. Calling the copy function to see its flag was rejected, as it may have side effects.

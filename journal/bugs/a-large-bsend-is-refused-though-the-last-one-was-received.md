@@ -1,6 +1,6 @@
 # A large `MPI_Bsend` finds no room, although the only earlier message has been received
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-large-bsend-is-refused-though-the-last-one-was-received`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/buffered.rs, `cost` (read). A copy counts until its confirmation has come, and a call that does not fit fails at once. A lost or late confirmation should do the same.
 - The tester's idea for a fix: before refusing, wait for the confirmations of copies that have been sent in full.
 - Found by: the leads tester (a model)
+
+## The fix
+
+Before a buffered send is refused, the copies whose payloads have wholly left are taken out of the count, since only those can have been received. The pairs' windows bound them.
+Waiting for their confirmations, as the tester proposed, would have made `MPI_Ibsend` block.

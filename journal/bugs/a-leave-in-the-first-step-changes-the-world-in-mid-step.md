@@ -1,6 +1,6 @@
 # A leave during a program's first step is made at its mid-step barrier, and the step's result is silently wrong
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-leave-in-the-first-step-changes-the-world-in-mid-step`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,10 @@
 - The tester's cause: crates/library/mpi/src/elastic/sites.rs:153 to :155, `releases` (read). The head does not count until it has been visited again, and nor does a barrier that was heeded once, so "no barrier is heeded" holds and any will do. X9 covers only a barrier after which the size is asked.
 - The tester's idea for a fix: if the program has asked for its size after any barrier, release only at such a one, and wait for it up to the deadline.
 - Found by: the leads tester (a model)
+
+## The fix
+
+Cause: `releases` guessed, and fell back on other barriers when its guess failed: before any barrier had recurred, every one would do.
+It has one rule instead: ranks leave at the first barrier after which the program asked for its size
+([the decision](../the-elastic-barrier.md#where-ranks-leave)). Cost: a program that asks between a set-up barrier and its loop
+needs `CAUSEWAY_ONE_BARRIER=1` to shrink. The unit tests in `sites.rs` hold this trace and its siblings.

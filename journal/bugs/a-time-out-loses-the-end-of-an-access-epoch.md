@@ -1,6 +1,6 @@
 # After `MPI_Win_complete` has timed out in a cut, the target's `MPI_Win_wait` hangs for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-time-out-loses-the-end-of-an-access-epoch`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/window/access.rs:132 (read). The end of an access epoch is the one message of a window that is sent in `Mode::Standard`, so its clock runs. The time-out buries it, and the origin forgets the epoch all the same.
 - The tester's idea for a fix: send it untimed, as a collective call's steps are, and wait for its confirmation; or report the time-out and leave the message queued.
 - Found by: the leads tester (a model)
+
+## The fix
+
+The end of an access epoch is sent untimed. It still waits for its confirmation, so `MPI_Win_complete` blocks in a cut and succeeds after the heal.

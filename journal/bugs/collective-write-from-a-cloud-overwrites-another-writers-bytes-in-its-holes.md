@@ -1,6 +1,6 @@
 # A collective write from a cloud wipes out what another process has written between its pieces
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/collective-write-from-a-cloud-overwrites-another-writers-bytes-in-its-holes`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/file/aggregate/plan.rs:134 and :143 take "all ranks are in the call" for "nobody else writes", and mod.rs:56 then reads the holes and writes them back with no lock (read; the control agrees).
 - The tester's idea for a fix: send the runs to home as one list, and write only those; or take a record lock on the stripe.
 - Found by: the known tester (a model)
+
+## The fix
+
+The library cannot know that nobody outside the job writes, so the reading and writing back of holes is deleted, with the guess that allowed it. A record lock would not stop a writer that takes none.
+Cost: a collective write that leaves many holes makes one write for each run, on NFS and in a served file too.

@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/mpi/src/elastic/sites.rs, `admits`, sees one site that is always heeded (read).
 - The tester's idea for a fix: also compare the sites of the MPI calls that follow each visit, and refuse a site whose visits differ; or admit only programs that say where their step begins.
 - Found by: the known tester (a model)
+
+## Why it is open
+
+Both barriers of this program have one stack, and are followed by the same MPI calls from the same stacks with the same arguments. Only the values summed differ.
+So the library sees exactly what it sees of a correct loop with one barrier a step, and the tester's comparison of later calls cannot tell them apart.
+The only fix is to refuse every join unless the program says where its step begins, which would end joins for unmodified programs. `causeway_pending` is that word, for programs that can give it.

@@ -1,6 +1,6 @@
 # A leaver exits inside a solver's loop if one step takes 100 times as many barriers as those before
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/leaver-exits-in-mid-step-during-a-long-inner-loop`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,10 @@
 - The tester's cause: crates/library/mpi/src/elastic/sites.rs:21 and `releases` take the main loop for a set-up loop once it has been absent for long (read; the control agrees).
 - The tester's idea for a fix: never give up a head after which the program has asked for its size; let the leave wait, and be refused at its deadline.
 - Found by: the known tester (a model)
+
+## The fix
+
+Cause: `releases` guessed, and fell back on other barriers when its guess failed: a head that stayed away for long was given up.
+It has one rule instead: ranks leave at the first barrier after which the program asked for its size
+([the decision](../the-elastic-barrier.md#where-ranks-leave)). Cost: a program that asks between a set-up barrier and its loop
+needs `CAUSEWAY_ONE_BARRIER=1` to shrink. The unit tests in `sites.rs` hold this trace and its siblings.

@@ -1,6 +1,6 @@
 # With a set-up barrier before the loop, a leaver exits at a barrier in mid-step and its share is lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/leaver-exits-in-mid-step-if-the-program-has-a-set-up-barrier`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,10 @@
 - The tester's cause: crates/library/mpi/src/elastic/sites.rs, `releases`: with no head, any barrier after which the size is asked will do (read; the control agrees).
 - The tester's idea for a fix: refuse, with the reason, when more than one recurring barrier is followed by a question for the size.
 - Found by: the known tester (a model)
+
+## The fix
+
+Cause: `releases` guessed, and fell back on other barriers when its guess failed: with no head, any barrier that the size followed would do.
+It has one rule instead: ranks leave at the first barrier after which the program asked for its size
+([the decision](../the-elastic-barrier.md#where-ranks-leave)). Cost: a program that asks between a set-up barrier and its loop
+needs `CAUSEWAY_ONE_BARRIER=1` to shrink. The unit tests in `sites.rs` hold this trace and its siblings.

@@ -1,6 +1,6 @@
 # A send that timed out is later received, with success, with whatever the sender has put in its buffer since
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/timed-out-send-is-delivered-with-later-bytes`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: read. A payload over 16 KiB for a neighbour is lent: its envelope holds the sender's address (crates/library/delivery/src/sending.rs:180-183). The warning of a move makes the pair `may_be_far` and, in a cut, `unreachable` (placement.rs:90-95), so the send times out. `abandon` (sending.rs:366-381) copies the payload and gives the buffer back, but the loan stays good: loans are voided only at an epoch (endpoint/src/membership.rs:192) or when the lender itself is frozen (background.rs:191). A refused move does neither, so the receiver reads the old address (receiving.rs:244-254).
 - The tester's idea for a fix: void the loans whenever `abandon` gives back a lent buffer, before its send completes; voiding them at a move's warning would do too. Any other early completion of an announced send needs the same.
 - Found by: the history tester (a model)
+
+## The fix
+
+The tester's cause was right. `Endpoint::next_completion` voids all loans before it hands over a time-out, which is the one way by which the
+buffer goes back to the program. The receiver then pulls the copy that `abandon` made. A cancelled send needs nothing: its receiver has dropped
+the envelope, or never had it. Voiding at a move's warning was not chosen, since a loan can be made after it. Cost: other open loans go through the ring once.

@@ -14,7 +14,9 @@ int main(int count, char **words) {
         puts("ready");
         await("go");
         for (int tag = 0; tag < UNWATCHED; tag += 2) {
-            CHECK(MPI_Bsend(data, tag ? LONG : 1, MPI_INT, 1, tag, WORLD) == MPI_SUCCESS);
+            CHECK(MPI_Ibsend(data, tag ? LONG : 1, MPI_INT, 1, tag, WORLD, &request) == MPI_SUCCESS);
+            CHECK(MPI_Test(&request, &flag, MPI_STATUS_IGNORE) == MPI_SUCCESS && !flag);
+            CHECK(MPI_Request_free(&request) == MPI_SUCCESS);
             CHECK(MPI_Isend(data, tag ? LONG : 1, MPI_INT, 1, tag + 1, WORLD, &request) == MPI_SUCCESS);
             CHECK(MPI_Request_free(&request) == MPI_SUCCESS);
         }

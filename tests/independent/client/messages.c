@@ -94,20 +94,17 @@ static int post_send_of(int bytes, int synchronous, int rank, int is_last) {
 
 static int post_send(int rank, int is_last) { return post_send_of(draw_size(), draw(12) == 0, rank, is_last); }
 
-/* A send that cannot tell of a failure later. Nothing says when a freed one is over, so its buffer is kept for good. */
+/* A send that cannot tell of a failure later. Nothing says when a freed one is over, so unless it is
+ * buffered its buffer is kept for good. */
 static void send_and_forget(int rank) {
     int bytes = BYTES_MIN + draw(200), code;
     struct head *payload = compose(0, rank, bytes, 0, 0);
     MPI_Request request;
-    if (draw(2)) {
-        code = MPI_Bsend(payload, bytes, MPI_BYTE, rank, payload->tag, MPI_COMM_WORLD);
-        record("buffered %d %d", payload->tag, class_of(code));
-        free(payload);
-    } else {
-        code = MPI_Isend(payload, bytes, MPI_BYTE, rank, payload->tag, MPI_COMM_WORLD, &request);
-        if (code == MPI_SUCCESS) code = MPI_Request_free(&request);
-        record("freed %d %d", payload->tag, class_of(code));
-    }
+    int is_buffered = draw(2);
+    code = (is_buffered ? MPI_Ibsend : MPI_Isend)(payload, bytes, MPI_BYTE, rank, payload->tag, MPI_COMM_WORLD, &request);
+    if (code == MPI_SUCCESS) code = MPI_Request_free(&request);
+    record("freed %d %d", payload->tag, class_of(code));
+    if (is_buffered) free(payload);
 }
 
 /* Gives the number still open. A finished send's buffer is overwritten, as a program's would be. */

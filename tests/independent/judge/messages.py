@@ -251,6 +251,11 @@ def no_send_succeeds_across_a_cut(facts: Facts) -> Iterator[str]:
         may_complete = facts.plan["sends"] == "buffered" and not message.is_synchronous and message.size <= 65536
         if message.completion and not message.error and message.completion.time < healed and not may_complete:
             yield f"{message.post}; {message.completion}; but the cut lasted until {healed:.3f}"
+    for entry in facts.of["buffered"] if facts.plan["sends"] != "buffered" else []:
+        message = ledger(facts)[entry.values[0]]
+        cut = facts.cut_between(message.post.client, message.receiver, message.post.time, entry.time)
+        if cut and not entry.values[1] and entry.time < cut["certain_until"]:
+            yield f"{message.post}; {entry}; but the cut lasted until {cut['certain_until']:.3f}"
 
 
 RULES = [

@@ -431,6 +431,11 @@ impl<B: Buffer> Delivery<B> {
         })
     }
 
+    /// The open sends whose payloads have all left, and so may have been received already.
+    pub fn sends_in_transit(&self) -> impl Iterator<Item = Token> {
+        self.pairs.values().flat_map(Pair::sends_in_transit)
+    }
+
     #[inline]
     pub fn settings(&self) -> &RankSettings {
         &self.common.settings

@@ -90,8 +90,6 @@ pub struct Pair<B> {
     pub cut: bool,
     /// The peer is far, or will have been if a move that this rank has not seen decided is committed.
     pub may_be_far: bool,
-    /// A move may have stopped the peer, so its silence says nothing about the network.
-    pub may_be_frozen: bool,
     /// A known cut keeps frames from the peer, wherever it is.
     pub unreachable: bool,
     /// Whether `Common`'s lists of the same names hold this pair.
@@ -118,8 +116,6 @@ pub struct Pair<B> {
     pub may_confirm_lazily: bool,
     /// This rank's newest message went so.
     pub is_lazy: bool,
-    /// The first tick since the last frame came at which something was unconfirmed.
-    pub silent_since: Option<Duration>,
     /// The count of records in both directions at the last tick.
     pub traffic_at_tick: u64,
 }
@@ -132,7 +128,6 @@ impl<B: Buffer> Pair<B> {
             far: true,
             cut: false,
             may_be_far: true,
-            may_be_frozen: false,
             unreachable: false,
             ready: false,
             blocked: [false; 2],
@@ -150,7 +145,6 @@ impl<B: Buffer> Pair<B> {
             untold_since: None,
             may_confirm_lazily: true,
             is_lazy: false,
-            silent_since: None,
             traffic_at_tick: 0,
         }
     }

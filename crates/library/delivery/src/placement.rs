@@ -89,7 +89,6 @@ impl Placement {
         let is_near = pair.peer == own || self.whereabouts(pair.peer) == Some(Whereabouts::Near);
         pair.may_be_far = pair.far || !is_near;
         let target = self.movers.get(&pair.peer);
-        pair.may_be_frozen = target.is_some() || self.is_stale();
         // Without home the decision cannot come, and the frames go on to the mover's old node.
         let is_lost = |target| self.cut.contains(target) || self.cut.contains(&DomainId::HOME);
         pair.unreachable = pair.cut || target.is_some_and(is_lost);

@@ -26,8 +26,8 @@ pub enum Bug {
     TimeOutUnwatched,
     /// A completed send is forgotten, although its receiver may die without receiving it.
     ForgetUnreceived,
-    /// A peer counts as silent while nothing asks it to speak.
-    SilenceWhileIdle,
+    /// A send times out although no cut is known.
+    TimeOutWithoutCut,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -1,6 +1,7 @@
 //! A message at its sender: how it travels, and when its send completes.
 
 use causeway_wire::SendMode;
+use rustc_hash::FxHashSet;
 
 use crate::common::Common;
 use crate::credit::cost;
@@ -246,7 +247,6 @@ impl<B: Buffer> Pair<B> {
     /// Acts on what any frame says of the messages that this rank sent.
     #[inline(always)]
     pub fn on_head(&mut self, head: Head, common: &mut Common<B>) {
-        self.silent_since = None;
         self.make_ticking(common);
         let in_flight = self.records.channel.unconfirmed();
         if self.waiting.is_empty() && self.payloads.in_use().is_none() {
@@ -350,6 +350,16 @@ impl<B: Buffer> Pair<B> {
             common.copies_bytes -= copy.len();
         }
         Some((envelope, source))
+    }
+
+    pub fn sends_in_transit(&self) -> impl Iterator<Item = Token> {
+        let queued: FxHashSet<u64> = self.payloads.pushing.iter().copied().collect();
+        let announced = self.payloads.outbound.iter().filter_map(move |(message, sent)| {
+            let Source::Open(send) = &sent.source else { return None };
+            (sent.pushed && !queued.contains(message)).then_some(send.token)
+        });
+        let has_left = |waiting: &&Waiting<B>| self.records.channel.was_sent(waiting.number);
+        self.waiting.iter().filter(has_left).map(|waiting| waiting.send.token).chain(announced)
     }
 
     /// Whether no frame of an announced message has been sent.

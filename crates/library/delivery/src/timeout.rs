@@ -57,28 +57,17 @@ impl<B: Buffer> Pair<B> {
         }
     }
 
-    /// How long the peer has owed a confirmation and said nothing.
-    fn silence(&mut self, now: Duration) -> Duration {
-        let owes_nothing = self.is_flushed() && !planted(Bug::SilenceWhileIdle);
-        if owes_nothing || self.may_be_frozen {
-            self.silent_since = None;
-            return Duration::ZERO;
-        }
-        now - *self.silent_since.get_or_insert(now)
-    }
-
-    /// Fails the sends that have waited too long for a peer in another domain that is cut off or silent.
-    /// A send that only waits for its receive is left alone. Returns whether any clock still runs.
+    /// Fails the sends that have waited too long, if a known cut keeps them from their peer. Silence is no
+    /// cause: a peer may be starting, stopped for a snapshot, or waiting for its files to reach home.
+    /// Returns whether any clock still runs.
     pub fn time_out(&mut self, now: Duration, common: &mut Common<B>) -> bool {
         let Some(timeout) = common.settings.send_timeout.filter(|_| self.is_timed(common)) else {
-            self.silent_since = None;
             return false;
         };
-        let is_silent = self.silence(now) >= timeout && !self.is_flushed();
-        let unheard = self.unreachable || is_silent;
+        let is_cut_off = self.unreachable || planted(Bug::TimeOutWithoutCut);
         let failure = Err(Failure::TimedOut(self.peer));
         for mut waiting in std::mem::take(&mut self.waiting) {
-            if waiting.send.clock.has_passed(now, timeout) && unheard {
+            if waiting.send.clock.has_passed(now, timeout) && is_cut_off {
                 // If the message is on its way, it or the tombstone wins, and the other is a repeat.
                 self.bury(waiting.number, cost(waiting.envelope.length));
                 common.complete(waiting.send.token, waiting.send.buffer, failure);
@@ -91,7 +80,7 @@ impl<B: Buffer> Pair<B> {
         for (&message, outbound) in &mut self.payloads.outbound {
             if let Source::Open(send) = &mut outbound.source {
                 running = true;
-                late.extend((send.clock.has_passed(now, timeout) && unheard).then_some(message));
+                late.extend((send.clock.has_passed(now, timeout) && is_cut_off).then_some(message));
             }
         }
         for message in late {

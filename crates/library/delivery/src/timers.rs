@@ -33,9 +33,7 @@ impl<B: Buffer> Pair<B> {
     #[inline]
     pub fn choose_haste(&mut self, is_awaited: bool, common: &mut Common<B>) -> Haste {
         common.has_sent = true;
-        // A time-out would take a lazy peer for a silent one.
-        let may_wait = common.ticks_a_visit > 1 && common.settings.send_timeout.is_none();
-        self.is_lazy = may_wait && !is_awaited;
+        self.is_lazy = common.ticks_a_visit > 1 && !is_awaited;
         if self.is_lazy { Haste::Lazy } else { Haste::prompt_if(is_awaited) }
     }
 
@@ -70,7 +68,6 @@ impl<B: Buffer> Pair<B> {
         let is_unconfirmed = (is_untold || !self.is_flushed()) && !self.cut;
         let is_unsettled = has_gaps || is_timing || is_busy || is_unconfirmed;
         if !is_unsettled {
-            self.silent_since = None;
             self.records.shrink();
             self.waiting.shrink_to(4);
         }

@@ -230,6 +230,11 @@ impl<B: Buffer> Endpoint<B> {
         self.transmit();
     }
 
+    /// The open sends whose payloads have all left.
+    pub fn sends_in_transit(&self) -> impl Iterator<Item = Token> {
+        self.delivery.sends_in_transit()
+    }
+
     /// For a send whose request the program has freed.
     pub fn never_time_out(&mut self, to: MemberId, token: Token) {
         self.delivery.never_time_out(to, token);
@@ -237,7 +242,12 @@ impl<B: Buffer> Endpoint<B> {
 
     #[inline]
     pub fn next_completion(&mut self) -> Option<Completion<B>> {
-        self.delivery.next_completion()
+        let completion = self.delivery.next_completion()?;
+        // Its receiver has yet to read it, and the buffer is about to be the program's again.
+        if let Err(Failure::TimedOut(_)) = completion.outcome {
+            self.paths.void_loans();
+        }
+        Some(completion)
     }
 
     #[inline]

@@ -56,7 +56,7 @@ impl Paths {
         self.set_neighbours(FxHashMap::default());
     }
 
-    /// After a move, a send may time out and free what it lent, and a rank's old copy may still be readable.
+    /// Makes receivers pull instead: a lent buffer is being given back, or a rank's old copy may still be readable.
     pub fn void_loans(&mut self) {
         self.mark.iter_mut().for_each(Mark::renew);
     }

@@ -1,6 +1,7 @@
 //! Attributes and their keys, for C and for MPICH's Fortran and C++ libraries.
 
 use std::any::Any;
+use std::ffi::CStr;
 use std::sync::{Arc, OnceLock};
 
 use causeway_mpi::attribute::{self, Attributes, Form, INVALID_KEY, Value};
@@ -35,6 +36,25 @@ struct Callbacks {
     delete: Option<DeleteFunction>,
     state: usize,
     proxies: OnceLock<(CopyProxy, DeleteProxy)>,
+}
+
+/// Whether `function` is Fortran's `MPI_COMM_NULL_COPY_FN` or one of its like. They are real
+/// subroutines, where C's are null pointers.
+fn is_fortran_null(function: usize) -> bool {
+    // SAFETY: `Dl_info` is plain data, which `dladdr` fills with strings that the loader keeps.
+    let name = unsafe {
+        let mut found = std::mem::zeroed::<libc::Dl_info>();
+        if libc::dladdr(function as *const libc::c_void, &mut found) == 0
+            || found.dli_sname.is_null()
+        {
+            return false;
+        }
+        CStr::from_ptr(found.dli_sname).to_string_lossy().to_ascii_lowercase()
+    };
+    // Each has several names, in which compilers put their own marks around the standard one.
+    ["mpi_comm_null_copy_fn", "mpi_null_copy_fn", "mpi_comm_null_delete_fn", "mpi_null_delete_fn"]
+        .iter()
+        .any(|null| name.trim_end_matches('_').ends_with(null))
 }
 
 impl attribute::Callbacks for Callbacks {
@@ -82,7 +102,8 @@ impl attribute::Callbacks for Callbacks {
     }
 
     fn is_cache(&self) -> bool {
-        self.delete.is_some() && self.copy.is_none()
+        let is_given = |function: Option<usize>| function.is_some_and(|it| !is_fortran_null(it));
+        is_given(self.delete.map(|it| it as usize)) && !is_given(self.copy.map(|it| it as usize))
     }
 
     fn as_any(&self) -> &dyn Any {

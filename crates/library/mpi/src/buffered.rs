@@ -1,12 +1,17 @@
-//! The room that a program attaches for buffered sends.
+//! Buffered sends, and the room that a program attaches for them.
 //!
 //! Stock MPICH frees a small message's room at once, and programs size their buffers by that. Here a
 //! message is held until it is confirmed, so the copies live on the heap, and all buffers make one allowance.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
+use causeway_endpoint::{Label, Mode, Whereabouts};
+use causeway_wire::{MemberId, SendMode};
+
+use crate::engine::{Engine, Outcome, RequestId};
 use crate::handle::locked;
-use crate::{Result, runtime};
+use crate::task::{Io, Task};
+use crate::{Buffer, Communicator, Result, Status, runtime};
 
 /// `MPI_BSEND_OVERHEAD`.
 const OVERHEAD_BYTES: usize = 96;
@@ -36,15 +41,67 @@ fn room_except(owner: Option<i32>) -> usize {
     locked(&ATTACHED).iter().filter(|buffer| Some(buffer.owner) != owner).map(room).sum()
 }
 
-/// What a message of `length` bytes takes of the allowance, if it fits beside the `used` bytes.
-pub(crate) fn cost(length: usize, used: usize) -> Result<usize> {
+/// What a message of `length` bytes takes of the allowance, if it fits.
+fn cost(engine: &Engine, length: usize) -> Result<usize> {
     let (room, bytes) = (room_except(None), length + OVERHEAD_BYTES);
+    let mut used = engine.requests.buffered_bytes;
+    if used + bytes > room + SPARE_BYTES {
+        // These may have been received, and the program may know that before their confirmations come.
+        let share = |token| engine.requests.table[RequestId::of(token).0].buffered_bytes;
+        used -= engine.endpoint.sends_in_transit().map(share).sum::<usize>();
+    }
     ensure!(
         length <= room && room > 0 && used + bytes <= room + SPARE_BYTES,
         Buffer,
         "the message needs {bytes} bytes; {room} are attached and {used} in use"
     );
     Ok(bytes)
+}
+
+/// Sends a copy of `buffer`. The request never waits for the receiver's program, but nothing may succeed
+/// across a cut, so to another domain it waits until the receiver's library has the envelope.
+pub(crate) fn send(
+    engine: &mut Engine,
+    communicator: &Arc<Communicator>,
+    (to, label): (MemberId, Label),
+    buffer: &Buffer,
+) -> Result<RequestId> {
+    let bytes = cost(engine, buffer.len())?;
+    let id =
+        engine.send(communicator, (to, label), Buffer::from_vec(buffer.to_vec()), Mode::Untimed);
+    if engine.requests.is_done(id) {
+        return Ok(id);
+    }
+    engine.requests.table[id.0].buffered_bytes = bytes;
+    engine.requests.buffered_bytes += bytes;
+    engine.requests.detach(id);
+    let is_near = to == communicator.member()
+        || engine.endpoint.placement().whereabouts(to) == Some(Whereabouts::Near);
+    Ok(if is_near || engine.endpoint.settings().sends == SendMode::Buffered {
+        engine.requests.finished(Outcome::EMPTY)
+    } else {
+        engine.start(Confirmation { to, is_asked: false })
+    })
+}
+
+/// Ends once `to` has all the envelopes that were sent to it before.
+struct Confirmation {
+    to: MemberId,
+    is_asked: bool,
+}
+
+impl Task for Confirmation {
+    fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
+        if !std::mem::replace(&mut self.is_asked, true) {
+            io.ping(0, self.to);
+        }
+        // If the receiver has gone, the message itself reports its fate.
+        io.ended().map(|_| Ok(Status::EMPTY))
+    }
+
+    fn describe(&self) -> Option<String> {
+        Some(format!("the confirmation of a buffered send to member {}", self.to))
+    }
 }
 
 pub fn attach(owner: i32, address: isize, size: usize) -> Result<()> {

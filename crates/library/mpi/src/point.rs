@@ -10,7 +10,7 @@ use crate::engine::{Engine, Outcome, RequestId, Work, status_of};
 use crate::handle::Table;
 use crate::runtime::Library;
 use crate::{
-    ANY_SOURCE, ANY_TAG, Buffer, Class, Communicator, PROC_NULL, Result, Status, TAG_MAX,
+    ANY_SOURCE, ANY_TAG, Buffer, Class, Communicator, PROC_NULL, Result, Status, TAG_MAX, buffered,
     communicator, request, runtime,
 };
 
@@ -100,18 +100,7 @@ pub fn post_send(
     Ok(match mode {
         SendMode::Standard => engine.send(communicator, address, buffer, Mode::Standard),
         SendMode::Synchronous => engine.send(communicator, address, buffer, Mode::Synchronous),
-        SendMode::Buffered => {
-            let bytes = crate::buffered::cost(buffer.len(), engine.requests.buffered_bytes)?;
-            let copy = Buffer::from_vec(buffer.to_vec());
-            let id = engine.send(communicator, address, copy, Mode::Untimed);
-            if engine.requests.is_done(id) {
-                return Ok(id);
-            }
-            engine.requests.table[id.0].buffered_bytes = bytes;
-            engine.requests.buffered_bytes += bytes;
-            engine.requests.detach(id);
-            engine.requests.finished(Outcome::EMPTY)
-        }
+        SendMode::Buffered => buffered::send(engine, communicator, address, &buffer)?,
     })
 }
 

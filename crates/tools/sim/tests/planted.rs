@@ -37,7 +37,7 @@ caught! { random, causeway_delivery:
     completing_a_one_way_collective_early = CompleteUnanswered,
     timing_out_a_send_that_nobody_watches = TimeOutUnwatched,
     forgetting_what_the_dead_never_received = ForgetUnreceived,
-    counting_silence_while_nothing_is_asked = SilenceWhileIdle,
+    timing_out_with_no_cut = TimeOutWithoutCut,
 }
 
 caught! { random, causeway_membership::planted:

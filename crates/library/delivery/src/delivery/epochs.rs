@@ -40,13 +40,10 @@ impl<B: Buffer> Delivery<B> {
     fn locate_pairs(&mut self, now: Duration) {
         self.placement.note_change();
         for pair in self.pairs.values_mut() {
-            let (was_cut, was_frozen) = (pair.cut, pair.may_be_frozen);
+            let was_cut = pair.cut;
             self.placement.locate(pair, self.common.member);
             if pair.cut != was_cut {
                 pair.suspect(now, &mut self.common);
-            }
-            if pair.may_be_frozen != was_frozen {
-                pair.silent_since = None;
             }
             if pair.is_timed(&self.common) {
                 pair.make_ticking(&mut self.common);

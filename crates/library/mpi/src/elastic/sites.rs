@@ -17,39 +17,6 @@ use super::stack::Stack;
 /// Past this many, no barrier is taken for a copy.
 const SITES_MAX: usize = 256;
 
-/// The program has left a loop once it has stayed away for this many times its longest absence.
-const ABSENCES_MAX: u64 = 100;
-
-/// When something has happened, in counts of world barriers.
-#[derive(Default)]
-struct Rhythm {
-    /// Zero until it has happened.
-    last: u64,
-    /// Zero until it recurs.
-    longest_absence: u64,
-}
-
-impl Rhythm {
-    fn beat(&mut self, now: u64) {
-        if self.has_begun() {
-            self.longest_absence = self.longest_absence.max(now - self.last);
-        }
-        self.last = now;
-    }
-
-    fn has_begun(&self) -> bool {
-        self.last > 0
-    }
-
-    fn recurs(&self) -> bool {
-        self.longest_absence > 0
-    }
-
-    fn goes_on(&self, now: u64) -> bool {
-        self.recurs() && now - self.last <= ABSENCES_MAX * self.longest_absence
-    }
-}
-
 /// A call that the program has made.
 struct Seen {
     site: CallSite,
@@ -68,10 +35,16 @@ struct Visited {
     call: Seen,
     /// Other calls that the program has made between this barrier and the next.
     witnesses: Vec<Seen>,
-    visits: Rhythm,
-    /// The visits after which the program asked for the world's size, and those after which it did not.
-    heeded: Rhythm,
-    ignored: Rhythm,
+    recurs: bool,
+    /// The program has asked for the world's size after a visit, and has not after one.
+    is_heeded: bool,
+    is_ignored: bool,
+}
+
+impl Visited {
+    fn is_mixed(&self) -> bool {
+        self.is_heeded && self.is_ignored
+    }
 }
 
 /// Why the world does not change at this barrier.
@@ -86,35 +59,38 @@ pub(super) enum Objection {
     Dispatched,
     /// The program asks for its size after only some of its visits to this site.
     Mixed,
+    /// The first barrier after which it asked has not come round again. That may have been a set-up
+    /// barrier, or the head of a step whose inner loop this is.
+    Headless,
 }
 
 /// The world barriers that this rank has been to, in the order of their first visits.
 pub(super) struct Sites {
     visited: Vec<Visited>,
-    barriers: u64,
     here: Option<CallSite>,
     source_of: fn(&Stack) -> Source,
 }
 
 impl Sites {
     pub const fn new(source_of: fn(&Stack) -> Source) -> Self {
-        Self { visited: Vec::new(), barriers: 0, here: None, source_of }
+        Self { visited: Vec::new(), here: None, source_of }
     }
 
     /// `has_asked` is whether the program has asked for the world's size since the barrier before.
     /// Says whether this barrier is a new one.
     pub fn visit(&mut self, stack: Stack, has_asked: bool) -> bool {
-        let (call, before, now) = (Seen::new(stack), self.barriers, self.barriers + 1);
+        let call = Seen::new(stack);
         if let Some(left) = self.current_mut() {
-            (if has_asked { &mut left.heeded } else { &mut left.ignored }).beat(before);
+            left.is_heeded |= has_asked;
+            left.is_ignored |= !has_asked;
         }
-        (self.here, self.barriers) = (Some(call.site), now);
+        self.here = Some(call.site);
+        self.current_mut().into_iter().for_each(|here| here.recurs = true);
         let is_new = self.current().is_none() && self.visited.len() < SITES_MAX;
         if is_new {
-            let [visits, heeded, ignored] = Default::default();
-            self.visited.push(Visited { call, witnesses: Vec::new(), visits, heeded, ignored });
+            let (witnesses, [recurs, is_heeded, is_ignored]) = Default::default();
+            self.visited.push(Visited { call, witnesses, recurs, is_heeded, is_ignored });
         }
-        self.current_mut().into_iter().for_each(|here| here.visits.beat(now));
         is_new
     }
 
@@ -135,7 +111,7 @@ impl Sites {
         let witnesses = self.visited.iter().flat_map(|known| &known.witnesses);
         if here.call.stack.is_dispatched(witnesses.map(|witness| &witness.stack)) {
             Err(Objection::Dispatched)
-        } else if here.heeded.has_begun() && here.ignored.has_begun() {
+        } else if here.is_mixed() {
             Err(Objection::Mixed)
         } else if !twins.iter().all(|twin| self.ends_a_pass(twin, &twins)) {
             Err(Objection::Unproven)
@@ -144,25 +120,42 @@ impl Sites {
         }
     }
 
-    /// Whether ranks may leave at the barrier that was visited last. A program that admits joiners at
-    /// one barrier need not look at its size after the others.
+    /// Whether ranks may leave at the barrier that was visited last. A step begins at the first barrier
+    /// after which the program has asked for its size. It may use that size beyond any later one.
     pub fn releases(&self, is_vouched: bool) -> Result<(), Objection> {
-        let now = self.barriers;
-        let is_here = match self.head().filter(|head| head.visits.goes_on(now)) {
-            Some(head) => self.is_here(head),
-            None => {
-                self.current().is_some_and(|here| here.heeded.goes_on(now))
-                    || !self.visited.iter().any(|known| known.heeded.goes_on(now))
-            }
+        let here = self.current().ok_or(Objection::Elsewhere)?;
+        let head = match self.first_heeded() {
+            Some(first) if first.recurs => Some(first),
+            Some(first) => self.recurring_twin(first),
+            // A program that does not ask has no size to go wrong by.
+            None if self.visited.len() == 1 => Some(here),
+            None => self.visited.iter().find(|known| known.recurs),
         };
-        let is_mixed = |here: &Visited| here.heeded.goes_on(now) && here.ignored.goes_on(now);
-        if !is_here {
-            Err(Objection::Elsewhere)
-        } else if !is_vouched && self.current().is_some_and(is_mixed) {
-            Err(Objection::Mixed)
-        } else {
-            Ok(())
+        match head {
+            Some(head) if !self.is_here(head) => Err(Objection::Elsewhere),
+            Some(_) if here.is_mixed() && !is_vouched => Err(Objection::Mixed),
+            None if !here.recurs => Err(Objection::Elsewhere),
+            None if !is_vouched => Err(Objection::Headless),
+            _ => Ok(()),
         }
+    }
+
+    /// A peeled first pass counts if the loop's own barrier does.
+    fn first_heeded(&self) -> Option<&Visited> {
+        let heeded = || self.visited.iter().filter(|known| known.is_heeded);
+        self.visited.iter().find(|known| {
+            known.is_heeded || !known.recurs && heeded().any(|other| self.are_twins(known, other))
+        })
+    }
+
+    /// The loop's barrier of which `peeled` is a copy, if there is just one.
+    fn recurring_twin(&self, peeled: &Visited) -> Option<&Visited> {
+        let mut twins = self.visited.iter().filter(|it| it.recurs && self.are_twins(it, peeled));
+        twins.next().filter(|_| twins.next().is_none())
+    }
+
+    fn are_twins(&self, one: &Visited, other: &Visited) -> bool {
+        self.source(&one.call).is_twin_of(self.source(&other.call))
     }
 
     fn is_here(&self, known: &Visited) -> bool {
@@ -183,13 +176,11 @@ impl Sites {
 
     /// The first barrier and those that have its place in the source, unless the first has recurred.
     fn twins(&self) -> Vec<&Visited> {
-        let first = self.visited.first().filter(|first| !first.visits.recurs());
+        let first = self.visited.first().filter(|first| !first.recurs);
         let Some(first) = first.filter(|_| (2..SITES_MAX).contains(&self.visited.len())) else {
             return Vec::new();
         };
-        let is_twin =
-            |known: &&Visited| self.source(&known.call).is_twin_of(self.source(&first.call));
-        self.visited.iter().filter(is_twin).collect()
+        self.visited.iter().filter(|known| self.are_twins(known, first)).collect()
     }
 
     /// The twins, if `theirs` is the first of them and this barrier is another.
@@ -200,7 +191,7 @@ impl Sites {
         let twins = self.twins();
         if twins.iter().any(|twin| self.is_here(twin)) {
             Ok(twins)
-        } else if twins.len() == 1 && self.visited.iter().any(|known| known.visits.recurs()) {
+        } else if twins.len() == 1 && self.visited.iter().any(|known| known.recurs) {
             Err(Objection::LeftBehind)
         } else {
             Err(Objection::Elsewhere)
@@ -213,17 +204,8 @@ impl Sites {
         let own = self.source(&twin.call);
         let shared = twins.iter().map(|other| own.shared_depth(self.source(&other.call)));
         let shared = shared.min().unwrap_or(0);
-        self.is_here(twin) && !twin.visits.recurs()
+        self.is_here(twin) && !twin.recurs
             || twin.witnesses.iter().any(|witness| own.is_left_for(self.source(witness), shared))
-    }
-
-    /// The barrier at the head of the program's loop: the first, or else its only twin that recurs.
-    fn head(&self) -> Option<&Visited> {
-        let recurs = |known: &&Visited| known.visits.recurs();
-        self.visited.first().filter(recurs).or_else(|| {
-            let mut twins = self.twins().into_iter().filter(recurs);
-            twins.next().filter(|_| twins.next().is_none())
-        })
     }
 }
 
@@ -293,7 +275,8 @@ mod tests {
         assert_eq!(admits(&calls), Err(Objection::Mixed));
         assert!(!releases(&calls));
         let after_a_set_up = [10, 10, ASK, 10, ASK, 10];
-        assert!(admits(&after_a_set_up).is_err() && releases(&after_a_set_up));
+        assert!(admits(&after_a_set_up).is_err() && !releases(&after_a_set_up));
+        assert_eq!(after(&after_a_set_up).releases(true), Ok(()));
     }
 
     #[test]
@@ -301,13 +284,29 @@ mod tests {
         assert!(releases(&[10, 20, 10]));
         assert!(!releases(&[10, 20, 10, 20]));
         assert!(!releases(&[10, 20, 11, 21, 11, 21]), "a peeled loop");
-        assert!(releases(&[10, 20, 30, 20, 30]), "a set-up barrier");
-        assert!(releases(&[&[10, 10][..], &[20; 101]].concat()), "a set-up loop");
+        assert!(releases(&[10, 20, 30, 20]), "a set-up barrier");
+        assert!(releases(&[10, 10, 20, ASK, 20]), "a set-up loop");
     }
 
     #[test]
-    fn without_a_head_they_leave_where_the_program_asks_for_its_size() {
+    fn they_leave_only_at_the_first_barrier_after_which_the_program_asked_for_its_size() {
         assert!(releases(&[10, 20, ASK, 30, 20, ASK, 30, 20]));
         assert!(!releases(&[10, 20, ASK, 30, 20, ASK, 30]));
+        assert!(!releases(&[10, ASK, 20]), "the first step's second barrier");
+        assert!(releases(&[10, 20, ASK, 30, ASK, 20]));
+        assert!(!releases(&[10, 20, ASK, 30, ASK, 20, ASK, 30]), "it asks again in mid-step");
+        let long_solve = [&[10, ASK, 20, ASK, 10, ASK][..], &[20, ASK].repeat(1000), &[20]];
+        assert!(!releases(&long_solve.concat()));
+        let peeled = [10, 20, ASK, 11, ASK, 21, ASK, 11];
+        assert!(releases(&peeled) && !releases(&[&peeled[..], &[ASK, 21]].concat()));
+    }
+
+    #[test]
+    fn a_loop_that_may_lie_inside_the_first_step_releases_only_on_the_users_word() {
+        let sites = after(&[10, ASK, 20, ASK, 20, ASK, 20]);
+        assert_eq!(
+            (sites.releases(false), sites.releases(true)),
+            (Err(Objection::Headless), Ok(()))
+        );
     }
 }

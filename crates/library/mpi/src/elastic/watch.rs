@@ -90,6 +90,10 @@ fn explain(objection: Objection) -> Option<String> {
             "new ranks wait in an MPI_Barrier that is either a copy of the loop's or another one in \
              the same macro"
         }
+        Objection::Headless => {
+            "the program has not come back to the first MPI_Barrier after which it asked for its size, \
+             and the present loop of barriers may lie inside a step"
+        }
         Objection::Dispatched => "an interpreter hides which of the program's barriers this is",
         Objection::Mixed => {
             "the program asks for its size after only some of its passes through one MPI_Barrier"
@@ -97,6 +101,6 @@ fn explain(objection: Objection) -> Option<String> {
     };
     Some(format!(
         "{doubt}, so the world could change at the wrong one; if the only barrier on MPI_COMM_WORLD \
-         is the one that begins each step, run the job with {ONE_BARRIER_VARIABLE}=1"
+         in the program's loop is the one that begins each step, run the job with {ONE_BARRIER_VARIABLE}=1"
     ))
 }

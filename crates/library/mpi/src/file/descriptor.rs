@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -18,10 +18,6 @@ use crate::{Class, Error, Result, runtime};
 /// Runs that lie this close are read in one call, gaps and all.
 const GAP_BYTES_MAX: u64 = 8 * 1024;
 const SIEVE_BYTES_MAX: u64 = 4 << 20;
-
-/// On NFS this many writes take longer than reading and writing a stripe. From a cloud they take a tenth
-/// of the round trip for that read, but may each become a write to NFS at home.
-const PATCHED_RUNS_MIN: usize = 128;
 
 /// An offset in the file, and a length.
 pub type Run = (u64, usize);
@@ -180,27 +176,6 @@ impl Descriptor {
                 self.file.write_all_at(piece, offset)
             })
         })
-    }
-
-    /// As [`Self::write`], for ascending runs between which nobody else is writing. Where each would be
-    /// a call to a server, the bytes between them are read and written back.
-    pub fn patch(&self, runs: &[Run], mut bytes: &[u8]) -> Result<()> {
-        if runs.len() < PATCHED_RUNS_MIN || self.storage()? == Storage::Coherent {
-            return self.write(runs, bytes);
-        }
-        // The program may have opened the file for writing only, and perhaps may not read it.
-        let own = format!("/proc/self/fd/{}", self.file.as_raw_fd());
-        let Ok(reader) = fs::File::open(own) else { return self.write(runs, bytes) };
-        let ((start, _), (last, last_bytes)) = (runs[0], runs[runs.len() - 1]);
-        let mut span = vec![0; (last - start) as usize + last_bytes];
-        let mut read = || read_fully(&reader, start, &mut span);
-        let is_nfs = self.storage()? == Storage::Nfs;
-        self.check("read", if is_nfs { uncached(&reader, read) } else { read() })?;
-        for &(offset, length) in runs {
-            let piece = bytes.split_off(..length).expect("the runs add up to the bytes");
-            span[(offset - start) as usize..][..length].copy_from_slice(piece);
-        }
-        self.write(&[(start, span.len())], &span)
     }
 
     /// Gives the number of bytes read, which is short only at the end of the file.

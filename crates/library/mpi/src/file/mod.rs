@@ -60,6 +60,8 @@ struct State {
     /// In elementary types.
     position: u64,
     atomic: bool,
+    /// Since the last sync, a collective call has had some ranks write the data of others.
+    has_delegated: bool,
     /// The outcome of the split collective call that has begun.
     split: Option<Status>,
 }
@@ -86,8 +88,9 @@ pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32) -> Result<i32> {
 
     let memory =
         Memory::given(Flavour::Allocated, Segment { address: 0, size: SHARED_BYTES as _, unit: 1 });
+    let view = Arc::new(View::of_bytes()?);
     let state =
-        State { view: Arc::new(View::of_bytes()?), views: 0, position, atomic: false, split: None };
+        State { view, views: 0, position, atomic: false, has_delegated: false, split: None };
     let file = File {
         mode,
         path: std::path::absolute(path).unwrap_or_else(|_| path.into()),
@@ -190,7 +193,11 @@ impl File {
     /// A served file needs no sync to show others' writes. The kernel would also run a node's one by one,
     /// at a round trip each.
     pub fn sync(&self) -> Result<()> {
-        if self.descriptor.is_served() { self.descriptor.flush() } else { self.descriptor.sync() }
+        let descriptor = &self.descriptor;
+        let synced = if descriptor.is_served() { descriptor.flush() } else { descriptor.sync() };
+        // This rank's data is safe only when whoever wrote it has synced too.
+        let has_delegated = std::mem::take(&mut locked(&self.state).has_delegated);
+        if has_delegated { agree(self.communicator(), synced) } else { synced }
     }
 
     pub fn is_atomic(&self) -> bool {

@@ -196,7 +196,10 @@ impl File {
         let moved = match (Plan::agree(&access, direction)?, direction) {
             (None, _) => return self.move_bytes(direction, view, visible?, data),
             (Some(plan), Direction::Read) => access.read(&plan),
-            (Some(plan), Direction::Write) => access.write(&plan).map(|()| data.len()),
+            (Some(plan), Direction::Write) => {
+                locked(&self.state).has_delegated = true;
+                access.write(&plan).map(|()| data.len())
+            }
         };
         visible.and(moved)
     }

@@ -129,7 +129,7 @@ impl Window {
     pub(super) fn signal(&self, library: &mut Library, target: MemberId, request: Request) {
         let reply = (request == Request::Flush).then_some(Reply::Verdict);
         // Nothing answers the end of an access epoch, so only its confirmation can show a cut.
-        let mode = if request == Request::Complete { Mode::Standard } else { Mode::Collective };
+        let mode = if request == Request::Complete { Mode::Untimed } else { Mode::Collective };
         let id = self.exchange(library, target, request.encode(&[]), reply, mode, None);
         library.engine().requests.abandon(id);
     }

@@ -42,8 +42,6 @@ pub struct Rank {
     open_sends: BTreeMap<u64, MessageId>,
     /// To whom, and since when.
     open_pings: BTreeMap<u64, (MemberId, Duration)>,
-    /// When all that it had sent was last confirmed. Nobody was silent to it then.
-    flushed_at: Duration,
     /// Deaths that it has heard of since it last ran.
     deaths: Vec<MemberId>,
     is_receiving: bool,
@@ -98,7 +96,6 @@ impl Rank {
             burst: 1,
             open_sends: BTreeMap::new(),
             open_pings: BTreeMap::new(),
-            flushed_at: Duration::ZERO,
             deaths: Vec::new(),
             is_receiving: false,
             sleeps_until: Duration::ZERO,
@@ -228,9 +225,6 @@ impl Rank {
 
     /// Runs until it has to wait, or exits.
     pub fn run(&mut self, outbox: &mut Outbox, context: &mut Context) -> Option<Exit> {
-        if self.delivery.is_flushed() {
-            self.flushed_at = context.agenda.now;
-        }
         self.delivery.tick(context.agenda.now);
         self.delivery.unblock();
         match self.delivery.map().map(|map| map.seat(self.member).is_some()) {
@@ -348,11 +342,9 @@ impl Rank {
         context: &mut Context,
     ) {
         if let Some(id) = self.open_sends.remove(&completion.token) {
-            let silence = context.agenda.now - self.flushed_at;
-            let has_cause =
-                !self.delivery.cut().is_empty() || Some(silence) >= self.settings.send_timeout;
-            if matches!(completion.outcome, Err(Failure::TimedOut(_))) && !has_cause {
-                context.checks.fail(format!("{id:?} timed out after {silence:?} of silence"));
+            let is_timed_out = matches!(completion.outcome, Err(Failure::TimedOut(_)));
+            if is_timed_out && self.delivery.cut().is_empty() {
+                context.checks.fail(format!("{id:?} timed out with no cut"));
             }
             return context.checks.see_completion(id, completion.outcome.map(drop));
         }

@@ -53,10 +53,7 @@ impl Access<'_> {
             let lists = pack(plan, &pieces, &chunk.bytes());
             let received = exchange(self.communicator, &plan.owners, lists, &plan.clients)?;
             for (runs, bytes) in join(&received, plan.stripe_bytes) {
-                outcome = outcome.and(match plan.is_exclusive {
-                    true => self.descriptor.patch(&runs, &bytes),
-                    false => self.descriptor.write(&runs, &bytes),
-                });
+                outcome = outcome.and(self.descriptor.write(&runs, &bytes));
             }
         }
         agree(self.communicator, outcome)
@@ -227,14 +224,7 @@ mod tests {
     #[test]
     fn interleaved_runs_become_one_run_a_stripe() {
         let (stripe_bytes, owners) = (1 << 20, vec![0, 1]);
-        let plan = Plan {
-            chunk_bytes: 4,
-            rounds: 1,
-            owners,
-            stripe_bytes,
-            clients: vec![0, 1],
-            is_exclusive: false,
-        };
+        let plan = Plan { chunk_bytes: 4, rounds: 1, owners, stripe_bytes, clients: vec![0, 1] };
         let deal = |offset, bytes: &[u8]| {
             let mut pieces = Vec::new();
             Stride { offset, length: 2, count: 2, step: 4 }

@@ -7,8 +7,7 @@ use causeway_wire::DomainId;
 
 use super::Access;
 use crate::file::Direction;
-use crate::lifecycle::{THREAD_MULTIPLE, thread_level};
-use crate::{Communicator, Result, collective, runtime};
+use crate::{Communicator, Result, collective};
 
 /// When runs are short enough on average, and many enough, to repay an exchange.
 struct Threshold {
@@ -51,8 +50,6 @@ pub struct Plan {
     pub stripe_bytes: u64,
     /// The ranks that deal to this one.
     pub clients: Vec<usize>,
-    /// Nobody but a stripe's owner can be writing in it, so it may read the holes and write them back.
-    pub is_exclusive: bool,
 }
 
 /// What all ranks know after their first allreduce.
@@ -61,8 +58,6 @@ struct Survey {
     /// Of the rank that has most.
     data_bytes: usize,
     extent: u64,
-    /// All of the job's ranks are in this call, and none has a thread that could be in another.
-    is_alone: bool,
 }
 
 impl Plan {
@@ -93,19 +88,13 @@ impl Plan {
             !start,
             end,
             (!is_served).into(),
-            (direction == Direction::Write && may_have_company(communicator)?).into(),
         ];
-        let [wanted, tiny, data_bytes, not_start, end, any_unserved, company] =
+        let [wanted, tiny, data_bytes, not_start, end, any_unserved] =
             collective::maxima(communicator, own)?;
 
         let (extent, total) =
             (end.saturating_sub(!not_start), data_bytes.saturating_mul(communicator.size() as u64));
-        let survey = Survey {
-            has_tiny_runs: tiny != 0,
-            data_bytes: data_bytes as usize,
-            extent,
-            is_alone: company == 0,
-        };
+        let survey = Survey { has_tiny_runs: tiny != 0, data_bytes: data_bytes as usize, extent };
         if direction == Direction::Write
             && any_unserved == 0
             && (1..=GATHERED_BYTES_MAX).contains(&total)
@@ -131,7 +120,6 @@ impl Plan {
             owners: vec![0],
             stripe_bytes: STRIPE_BYTES_MIN,
             clients,
-            is_exclusive: survey.is_alone,
         }
     }
 
@@ -140,7 +128,6 @@ impl Plan {
         let share = |group: &Group| ROUND_BYTES * group.candidates.len() / group.clients.len();
         let chunk_bytes = groups.iter().map(share).min().unwrap_or_default().max(CHUNK_BYTES_MIN);
         let rounds = survey.data_bytes.div_ceil(chunk_bytes);
-        let is_exclusive = survey.is_alone && groups.len() == 1;
         let own = groups.into_iter().find(|group| group.clients.contains(&communicator.rank));
         let Group { clients, candidates } = own.expect("every rank is in a group");
 
@@ -156,22 +143,13 @@ impl Plan {
         let owners: Vec<_> =
             (0..count).map(|owner| candidates[owner * candidates.len() / count]).collect();
         let clients = if owners.contains(&communicator.rank) { clients } else { Vec::new() };
-        Plan { chunk_bytes, rounds, owners, stripe_bytes, clients, is_exclusive }
+        Plan { chunk_bytes, rounds, owners, stripe_bytes, clients }
     }
 
     /// The position among the owners of the one that has this byte.
     pub fn owner_of(&self, offset: u64) -> usize {
         (offset / self.stripe_bytes % self.owners.len() as u64) as usize
     }
-}
-
-/// Whether another rank or thread could write to the file during a collective call.
-fn may_have_company(communicator: &Communicator) -> Result<bool> {
-    let ranks = runtime::lock()?.endpoint().map().map(|map| map.seats().len());
-    // A directory has two links of its own, and the library has one thread.
-    let is_threaded =
-        || rustix::fs::stat("/proc/self/task").map_or(true, |all| all.st_nlink > 2 + 2);
-    Ok(ranks != Some(communicator.size()) || thread_level() == THREAD_MULTIPLE && is_threaded())
 }
 
 /// Ranks that exchange data, and those of them that may own stripes.
