@@ -1,6 +1,6 @@
 # In a rollback, surviving cloud ranks lose their files before they are killed, and what they then print stands
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/dying-ranks-false-lines-stay-on-standard-output`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/daemons/agent/src/job.rs:184-185 (read). `disown` only queues Kill for the keepers, and then `stop_mount` (job/mount.rs:194) removes the view's directory at once, which takes the mounts from under ranks that still run. The fence is gone too, so job/terminal.rs passes their output on unchecked, after it has emptied the chunks before (:84). The console hears the old timeline until the Undoing step (run/protection.rs `undo`), and keeps a line's first version.
 - The tester's idea for a fix: forward no output of a timeline once it is abandoned, and stop the mount only after its ranks have ended. Let the console fence at the RollBack entry.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The cause was as read: the agent removed the view while the ranks of the abandoned timeline still ran, and went on carrying their output. It now carries nothing of a timeline once that is abandoned, and removes the view only after the processes have ended. The mount's calls still fail at once, since a rank that waits in one cannot die.
+
+Dropping output cannot hide a call that rules the rollback out: such a call waits until the console has confirmed its notice, so it never runs. Fencing at the console alone would not have done, since the console may learn of the rollback after the agent. It costs nothing.

@@ -1,6 +1,6 @@
 # A rollback ends the job if cloud ranks are making temporary files, since its own teardown counts as irreversible
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-is-refused-when-cloud-ranks-are-making-temporary-files`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/daemons/agent/src/job.rs:184-185 (read). `disown` only queues Kill, and `stop_mount` (job/mount.rs:191 and :194) ends the mount and removes the view while ranks and keepers still run. A keeper's guard then cannot read or write its record (state/temporary/src/guard.rs `before_change`, `note`) and reports Irreversible. The console still hears the old timeline, and run/protection.rs `undo` gives up.
 - The tester's idea for a fix: as for dying-ranks-false-lines-stay-on-standard-output, which has the same root: end the ranks before their mount. Note that real effects from before the Kill must still be heard.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The same cause and fix as [the false lines](dying-ranks-false-lines-stay-on-standard-output.md): the view was taken from under a keeper that still ran, and its complaint was heard.

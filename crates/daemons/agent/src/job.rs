@@ -58,6 +58,7 @@ pub struct LocalJob {
     /// The job's log. After a restart the processes are known before it is.
     pub replica: watch::Sender<Option<Arc<Job>>>,
     disowned: Cell<bool>,
+    abandoned: Cell<bool>,
     pub processes: RefCell<BTreeMap<CopyId, Process>>,
     pub moving: RefCell<Option<Move>>,
     pub recovery: Recovery,
@@ -79,6 +80,7 @@ impl LocalJob {
             id,
             replica: watch::Sender::default(),
             disowned: Cell::new(false),
+            abandoned: Cell::new(false),
             processes: RefCell::default(),
             moving: RefCell::default(),
             recovery: Recovery::default(),
@@ -172,6 +174,7 @@ impl LocalJob {
             .iter()
             .for_each(|(&copy, process)| self.dismiss_keeper(copy, process));
         self.terminal.take();
+        self.remove_view();
         self.forget_leases();
         self.discard_temporary_journal();
         self.touch();
@@ -189,7 +192,9 @@ impl LocalJob {
     }
 
     /// As [`Self::disown`], for a timeline that was rolled back. Its ranks will print their output again.
+    /// What they say as they die, with their files gone, is not heard.
     pub fn abandon(&self) {
+        self.abandoned.set(true);
         self.disown();
         self.processes.borrow().values().for_each(|process| process.send(ToKeeper::Quit));
     }

@@ -191,8 +191,15 @@ impl LocalJob {
             mount.keeper.send(ToKeeper::Quit);
             mount.fence.fail();
             let _ = std::fs::remove_file(self.node.state.fence(self.id));
-            let _ = std::fs::remove_dir_all(self.view_directory());
             let _ = std::fs::remove_file(self.node.state.keeper_socket(self.id, Kept::Mount));
+        }
+    }
+
+    /// This takes the mounts from under any rank that still runs, which would find its files absent.
+    /// If the job has a fence here, it has come back to the node, and the view is a newer mount's.
+    pub fn remove_view(&self) {
+        if !self.node.state.fence(self.id).exists() {
+            let _ = std::fs::remove_dir_all(self.view_directory());
         }
     }
 

@@ -83,7 +83,11 @@ impl LocalJob {
                     {
                         chunk.bytes.clear();
                     }
-                    writer.send(&message).await?;
+                    // A call that cannot be undone waits until the console has confirmed its notice,
+                    // so none runs unheard.
+                    if !self.abandoned.get() {
+                        writer.send(&message).await?;
+                    }
                 }
                 io::Result::Ok(())
             };
