@@ -1,6 +1,6 @@
 # With UDP blocked, one TCP flow between two relays that goes dark stops messages, and nothing notices
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/one-dead-tcp-flow-between-relays-stalls-messages-unnoticed`
 - Rank: 1 (model-labelled)
 - Kind: hang
@@ -11,3 +11,7 @@
 - The tester's cause: crates/net/forward/src/forwarder/watching.rs:55 and crates/net/transport/src/tcp.rs:100 (read). A link's pings travel only on its control connection, and wide-area connections alone have no `TCP_USER_TIMEOUT`. The ranks' probes take the same dead connection.
 - The tester's idea for a fix: give stripes a user time-out, or ping each lane's connection, and end the hop when one is silent. A dead bulk stripe holds back all later chunks in the same way (crates/net/mesh/src/carrier/stripes.rs, `Arrivals`).
 - Found by: the stress tester (a model)
+
+## The fix
+
+The cause was as read. Every wide-area connection has a `TCP_USER_TIMEOUT` of 12 s, and one that ends takes its link along, which is dialled again from new ports. A ping on each connection would notice sooner, but waits behind seconds of bulk data on a slow link and would then end healthy ones. The 3 s of local connections is under five retransmissions at 160 ms. It costs a stall of 12 s when it happens.

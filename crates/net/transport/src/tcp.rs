@@ -18,6 +18,9 @@ const LOCAL_BUFFER_BYTES: usize = 1 << 20;
 /// It is enough for 4 Gbit/s at a round trip of 0.5 ms, and a stream uses all of a domain's relays.
 const MEMBER_BUFFER_BYTES: usize = 256 << 10;
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
+/// Pings use only one of a link's connections, and the path of another can fail alone. This allows for
+/// five losses in a row of one segment on the longest link.
+const WIDE_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(12);
 
 /// What a connection joins.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,10 +98,9 @@ pub fn tune(connection: &Connection, span: Span) {
     if !wide && buffer_bytes <= *BUFFER_BYTES_MAX {
         let _ = socket.set_recv_buffer_size(buffer_bytes);
     }
-    if !wide {
-        // A host that was unplugged would otherwise stay silent all through TCP's back-off.
-        let _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX));
-    }
+    // A dead connection would otherwise stay silent all through TCP's back-off.
+    let patience = if wide { WIDE_UNACKNOWLEDGED_MAX } else { UNACKNOWLEDGED_MAX };
+    let _ = socket.set_tcp_user_timeout(Some(patience));
     if wide {
         // Cubic collapses under random loss.
         let _ = socket.set_tcp_congestion(b"bbr");

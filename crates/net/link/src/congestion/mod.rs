@@ -6,12 +6,14 @@
 //! rests for longer each time, which is what leaves room for TCP. The rate does not decay when
 //! idle, because the traffic that matters most comes in bursts.
 
+mod descent;
 mod path;
 mod streak;
 mod tuning;
 
 use std::time::Duration;
 
+use self::descent::{Descent, Swing};
 use self::path::{LOSS_MAX, Path, QUEUE_AT_LOSS, Stretch};
 use self::streak::Streak;
 use self::tuning::*;
@@ -39,6 +41,8 @@ pub struct Congestion {
     judge_from: Duration,
     tentative: Option<Tentative>,
     streak: Option<Streak>,
+    descent: Descent,
+    swing: Option<Swing>,
     /// The most that the path has delivered.
     best_rate: f64,
     rest_until: Duration,
@@ -78,6 +82,8 @@ impl Congestion {
             judge_from: now,
             tentative: None,
             streak: None,
+            descent: Descent::default(),
+            swing: None,
             best_rate: 0.0,
             rest_until: now,
             rest: Duration::ZERO,
@@ -154,6 +160,8 @@ impl Congestion {
         if self.path.last_report_reaches_before(self.judge_from) {
             self.path.forget_losses();
         }
+        self.descent.observe(self.path.queue(), self.path.fell_steeply());
+        self.swing = self.swing.and_then(|swing| swing.observe(self.path.queue(), now));
         self.review(sent_at, now);
         let noise = self.path.noise();
         let span = |share| (round / share).max(ROUND_MIN) + Duration::from_secs_f64(2.0 * noise);
@@ -213,8 +221,10 @@ impl Congestion {
         }
     }
 
+    /// The queue that is no reason to slow down.
     fn spare(&self) -> f64 {
-        if self.is_overloaded { QUEUE_IN_OVERLOAD } else { 0.0 }
+        let foreign = self.swing.map_or(0.0, |swing| swing.queue);
+        foreign + if self.is_overloaded { QUEUE_IN_OVERLOAD } else { 0.0 }
     }
 
     fn is_congestive(&self, stretch: &Stretch) -> bool {
@@ -253,6 +263,7 @@ impl Congestion {
         if self.undo_needless_cuts(now) {
             return;
         }
+        (self.descent, self.swing) = (Descent::default(), None);
         (self.proven_rate, self.losses_unwarned) = (0.0, self.losses_unwarned + 1);
         self.queue_at_loss = longer.queue_max.max(QUEUE_AT_LOSS);
         if now < self.rest_until && self.rest >= REST_LONG {
@@ -339,12 +350,25 @@ impl Congestion {
                 now,
             );
             self.tentative = Some(Tentative { at: now, judged_to: sent_at, rate, rounds_grown });
+            self.undo_vain_descent(rate, now);
         } else {
             // A light flow is seldom the cause either, so it first waits to see whether the queue lasts.
             self.judge_from = now;
         }
         if self.cuts == 1 {
             self.first_cut_rate = self.rate;
+        }
+    }
+
+    /// `rate` is the one before the last cut.
+    fn undo_vain_descent(&mut self, rate: f64, now: Duration) {
+        let all = self.path.stretch(self.round(), Duration::ZERO);
+        self.descent.cut(all.map_or(0.0, |all| all.delivery_rate.min(rate)), now);
+        if let Some(swing) = self.descent.swing() {
+            self.rate = self.rate.max(std::mem::take(&mut self.descent).delivered_max);
+            tracing::trace!(self.rate, swing.queue, "in vain");
+            (self.swing, self.tentative) = (Some(swing), None);
+            (self.drain.1, self.rounds_grown) = (now, CAUTIOUS_ROUNDS + 2.0);
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::streak::Tally;
+use super::tuning::QUEUE_MAX;
 use crate::datagram::Arrivals;
 
 /// The least delay is forgotten after one to two of these, since clocks drift and routes change.
@@ -11,6 +12,8 @@ const BASE_LIFETIME: Duration = Duration::from_secs(10);
 /// In seconds. A host with several busy threads for each core is this late, and none of it is a queue.
 const FALL_MAX: f64 = 0.05;
 const NOISE_MAX: f64 = 0.1;
+/// A queue falls by this many seconds a second if the path has four times the rate that is sent.
+const STEEP: f64 = 0.75;
 const SAMPLES_MAX: usize = 1024;
 /// The loss estimate remembers about this many datagrams, and starts as if at 1%.
 const LOSS_MEMORY: f64 = 30_000.0;
@@ -87,6 +90,16 @@ impl Path {
     /// The queue at the last report, in seconds.
     pub fn queue(&self) -> f64 {
         self.samples.back().map_or(0.0, |last| last.queue)
+    }
+
+    /// Whether the last report shows a queue that emptied several times as fast as this link sends.
+    /// One that a TCP flow shares with it shrinks far more slowly.
+    pub fn fell_steeply(&self) -> bool {
+        let mut latest = self.samples.iter().rev();
+        latest.next().zip(latest.next()).is_some_and(|(last, before)| {
+            let sending = last.sent_at.saturating_sub(before.sent_at).as_secs_f64();
+            before.queue - last.queue > (sending * STEEP).max(QUEUE_MAX)
+        })
     }
 
     /// Takes the present delay for that of an empty path.

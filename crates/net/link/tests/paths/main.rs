@@ -110,6 +110,20 @@ fn a_longer_route_is_not_taken_for_a_queue() {
 }
 
 #[test]
+fn delay_that_comes_and_goes_by_itself_does_not_starve_the_link() {
+    let mut settings = Vec::new();
+    for (swing_ms, jump_ms) in [(30, 0), (100, 0), (300, 0), (0, 30), (0, 100), (0, 400)] {
+        for (messages_a_second, bulk) in [(5000.0, false), (50_000.0, false), (5000.0, true)] {
+            let rest = Setting { mbit: 1000.0, seconds: 30, ..QUIET };
+            settings.push(Setting { swing_ms, jump_ms, messages_a_second, bulk, ..rest });
+        }
+    }
+    check(settings, |setting, outcome| {
+        outcome.p99 < 1000.0 && (!setting.bulk || outcome.goodput > 0.1)
+    });
+}
+
+#[test]
 fn a_path_that_stalls_is_not_taken_for_a_full_one() {
     let rest = Setting { bulk: true, mbit: 1000.0, links: 3, loss: 0.001, ..QUIET };
     check([2, 10, 30].map(|stall_ms| Setting { stall_ms, ..rest }), |_, outcome| {

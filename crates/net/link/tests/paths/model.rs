@@ -29,6 +29,10 @@ pub struct Setting {
     pub tcp_from: Option<u64>,
     /// What the way out grows by after one second.
     pub detour_ms: u64,
+    /// What the way out grows by in each half second, in ten steps and whatever is sent.
+    pub swing_ms: u64,
+    /// The most that it is longer by, drawn anew every 50 ms.
+    pub jump_ms: u64,
     /// Millionths by which the far clock runs fast, so that the way out seems to keep growing.
     pub drift_ppm: f64,
     /// The longest time for which the path stands still, which it does about half of the time.
@@ -63,6 +67,8 @@ pub const QUIET: Setting = Setting {
     bulk: false,
     tcp_from: None,
     detour_ms: 0,
+    swing_ms: 0,
+    jump_ms: 0,
     drift_ppm: 0.0,
     stall_ms: 0,
     burst_ms: 0,
@@ -157,7 +163,7 @@ pub fn run(setting: Setting) -> Outcome {
     let (mut forth, mut back) = (VecDeque::new(), VecDeque::new());
     let (mut now, mut free_at, mut stalled_until) = (zero, zero, zero);
     let (mut latencies, mut delivered, mut tcp_bytes, mut wire_bytes) = (Vec::new(), 0, 0, 0);
-    let mut run_from = [zero; 2];
+    let (mut run_from, mut jump_ms) = ([zero; 2], 0);
     while now < Duration::from_secs(setting.seconds) {
         now += STEP;
         let spell =
@@ -199,8 +205,12 @@ pub fn run(setting: Setting) -> Outcome {
             let flow: &mut Flow = &mut flows[at as usize];
             flow.ends[0].receive(datagram, now - due, now).unwrap();
         }
-        let detour =
-            Duration::from_millis(if now.as_secs() >= 1 { setting.detour_ms } else { 0 }) + drift;
+        if setting.jump_ms > 0 && now.as_micros().is_multiple_of(50_000) {
+            jump_ms = random.random_range(0..setting.jump_ms);
+        }
+        let swing_ms = setting.swing_ms * (now.as_millis() as u64 / 50 % 10) / 10;
+        let detour_ms = setting.detour_ms + swing_ms + jump_ms;
+        let detour = Duration::from_millis(if now.as_secs() >= 1 { detour_ms } else { 0 }) + drift;
         let mut offered = Vec::new();
         for (at, Flow { ends, messages_sent, .. }) in flows.iter_mut().enumerate() {
             let mut source = |lane| match lane {
