@@ -1,6 +1,6 @@
 # A one-shot timer that expires as its rank is saved fires twice, and beyond 32 pending ones never
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/one-shot-timer-fires-twice-in-move`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/checkpoint/src/freeze.rs:120 reads each timer's time left while the timers run on, and parking.rs:231 notes pending signals later, so one that expires in between is in the image both ways. signals.rs (`take_all`, TIMER_SIGNALS_MAX) stops after 32 timer signals of one number, even if they are of different timers (read).
 - The tester's idea for a fix: disarm each timer as it is read (`timer_settime` gives the old value), and arm it again in whichever copy runs on. The cap is then needless. The same holds for `alarm` and `setitimer`.
 - Found by: the moves tester (a model)
+
+Timers were read, and pending signals noted later, so a timer that expired in between was in the image both ways. Now each timer whose signal is then pending is read again. The cap of 32 signals is gone: a timer's signals are merged into one, as in the kernel, and the taking ends when a timer has come round again.
+
+The tester's idea, to disarm each timer as it is read, was not used. From Linux 6.13 `timer_settime` drops the timer's pending signal (read, not tried), and the copy that stays would lose its phase at each snapshot.

@@ -1,6 +1,6 @@
 # A snapshot or move can restart a sigsuspend that the program's own signal has just ended, and the thread waits for ever
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/stop-swallows-the-end-of-a-sigsuspend`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/interrupted.rs:56 takes any context with -EINTR just after a `syscall` for one that the stop signal interrupted. A stop signal that arrives during the `sigreturn` of the program's handler finds just that, and the call is made again (read).
 - The tester's idea for a fix: restart only if the stop is what ended the call: for example, have every handler's return note that it ran, or stand in for `sigsuspend`, `pause` and the sleeps. A handler whose mask blocks signal 33 widens the window to its whole run.
 - Found by: the moves tester (a model)
+
+After `sigreturn` the kernel sets `orig_rax` to -1, so the tracer sees that the thread is in no call, and the `EINTR` of the program's own signal stands. See [Stopping a thread](../stopping-a-thread.md).

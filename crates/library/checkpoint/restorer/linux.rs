@@ -17,6 +17,7 @@ pub const KILL: i64 = 62;
 pub const CHDIR: i64 = 80;
 pub const GETEUID: i64 = 107;
 pub const GETEGID: i64 = 108;
+pub const SETPGID: i64 = 109;
 pub const GETPPID: i64 = 110;
 pub const RT_SIGQUEUEINFO: i64 = 129;
 pub const PRCTL: i64 = 157;

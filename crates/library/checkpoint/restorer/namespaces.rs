@@ -4,10 +4,11 @@
 //! in pid and time namespaces of its own, with a /proc to match. Programs make names unique with their
 //! host name and pid, so it keeps both, in a UTS namespace:
 //!
-//!     keeper ─ warden ─┬─ init     pid 1; exits when the warden does, which kills the rest
-//!                      └─ process  with its old pid
+//!     keeper ─ warden ─┬─ init     pid 1; its exit kills the rest, so it outlasts the warden and every orphan
+//!                      └─ process  with its old pid, as the leader of a process group
 //!
-//! The warden is the process that the keeper started. It passes signals in and the exit status out.
+//! The warden is the process that the keeper started. It passes signals in and the exit status out. The keeper
+//! decides how long the commands of an ended process may go on, and then kills init.
 
 use core::convert::Infallible;
 use core::ffi::CStr;
@@ -51,8 +52,11 @@ pub fn enter(header: &Header) -> Result<bool, Failure> {
     drop(watch);
     let process = fork(Some(header.pid as i32))
         .or_cannot(format_args!("take pid {} on the target (see kernel.pid_max)", header.pid))?;
+    // Both sides do this, so that the group is there before either goes on.
+    // SAFETY: the call takes no pointer.
+    unsafe { syscall!(linux::SETPGID, process, 0) }.or_cannot("make a process group")?;
     if process != 0 {
-        be_warden(process, init, lifeline);
+        be_warden(process, lifeline);
     }
 
     // SAFETY: the strings end in zeros, and the mounts are this namespace's own.
@@ -173,10 +177,12 @@ fn be_init(watch: &File) -> ! {
     // The kernel then reaps orphans by itself.
     set_action(linux::SIGCHLD, linux::SIG_IGN);
     let _ = watch.fill(&mut [0]);
+    // SAFETY: the call takes no pointer but null ones. It fails once the last child has gone.
+    while unsafe { syscall!(linux::WAIT4, -1_isize) } == Err(Errno::INTERRUPTED) {}
     sys::exit(0)
 }
 
-fn be_warden(process: usize, init: usize, lifeline: File) -> ! {
+fn be_warden(process: usize, lifeline: File) -> ! {
     close_inherited_descriptors();
     let mut status = 0i32;
     // SAFETY: the only pointers are to `status` and `info`, which outlive the calls.
@@ -192,11 +198,10 @@ fn be_warden(process: usize, init: usize, lifeline: File) -> ! {
                 (signal, SignalInfo::QUEUED) => {
                     syscall!(linux::RT_SIGQUEUEINFO, process, signal, &raw const info)
                 }
-                (signal, _) => syscall!(linux::KILL, process, signal),
+                (signal, _) => syscall!(linux::KILL, process.wrapping_neg(), signal),
             };
         }
         drop(lifeline);
-        let _ = syscall!(linux::WAIT4, init);
 
         let signal = status & 0x7f;
         if signal != 0 {

@@ -3,8 +3,8 @@
 pub(crate) mod loader;
 
 use std::os::fd::BorrowedFd;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, OnceLock};
 
 use rustix::fs::{AtFlags, FileType, StatxFlags};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use crate::cpu::{BASELINE_VARIABLE, Cpu};
 use crate::libraries::{self, Libraries};
 use crate::procfs;
 use crate::shared::image::HOST_NAME_BYTES;
+use crate::thread::Rseq;
 
 /// Set to `allow` in a job's environment, lets its ranks move to nodes that forbid namespaces.
 pub const NEW_IDS_VARIABLE: &str = "CAUSEWAY_NEW_IDS";
@@ -42,6 +43,7 @@ pub fn identify(file: BorrowedFd) -> Option<(Inode, FileType)> {
 
 /// The launcher's standard streams. A program may later redirect them, or keep them under other numbers.
 static STREAMS: Mutex<[Option<Inode>; 3]> = Mutex::new([None; 3]);
+static RSEQ: OnceLock<Option<Rseq>> = OnceLock::new();
 static BASELINE: Mutex<Option<Cpu>> = Mutex::new(None);
 static RELIANCE: Mutex<Option<Reliance>> = Mutex::new(None);
 /// How many the launcher had installed.
@@ -56,12 +58,18 @@ static AT_LOAD: extern "C" fn() = at_load;
 extern "C" fn at_load() {
     note_launcher();
     loader::widen_save_area();
+    rseq();
     *BASELINE.lock().unwrap() =
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
     let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");
     ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
     let sees = std::env::var_os(REAL_NODES_VARIABLE).is_some_and(|value| value == "1");
     SEES_REAL_NODES.store(sees, Ordering::Relaxed);
+}
+
+/// This is first called at load. Later the dynamic linker's lock may be held by a constructor that waits for ours.
+pub fn rseq() -> Option<Rseq> {
+    *RSEQ.get_or_init(Rseq::find)
 }
 
 /// The host name that the process is to keep, padded with zeros. With none it takes its target's.

@@ -13,6 +13,11 @@ pub use crate::verdict::{children, release};
 /// A static executable that reads an image from descriptor 3 and becomes that process.
 pub static RESTORER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/restorer"));
 
+/// Whether this node lets a process trace its threads, without which none can be stopped.
+pub fn allows_tracing() -> bool {
+    crate::tracer::check().is_ok()
+}
+
 /// With this argument the restorer exits with status zero if [`Mode::Namespaces`] works here.
 pub const PROBE_ARGUMENT: &str = "probe";
 

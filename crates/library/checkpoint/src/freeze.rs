@@ -111,13 +111,15 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     temporary.note_versions()?;
     let descriptors = Descriptors::save(stream.as_raw_fd(), &temporary)?;
     temporary.read_contents()?;
-    // The checkpoint notes pending signals after this, so a timer that fires in between is not lost.
+    // Pending signals are noted after this, so a timer that fires in between is not lost.
+    let mut timers = Timers::save()?;
+    timers.note_pending(parking.seal()?)?;
     let carried = Carried {
         attributes: Attributes::save()?,
         descriptors,
         identities: Identities::save(stream.as_raw_fd(), &temporary)?,
         temporary,
-        timers: Timers::save()?,
+        timers,
         actions: Actions::save(),
         raw_clock_lead: clock::raw_lead(),
         spent: [Account::Process, Account::Children].map(|account| (account, account.total())),
@@ -149,7 +151,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         finish_new_copy(&carried, &parking, handoff);
         verdict::wait(token);
         locks.take_over().unwrap_or_else(|failure| end(&failure));
-        carried.timers.start();
+        carried.timers.start().unwrap_or_else(|failure| end(&failure));
         carried.spent.into_iter().for_each(|(account, total)| account.resume(total));
     } else {
         if written.is_ok() && is_accepted(stream) {
@@ -211,10 +213,12 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
         let thread = parking.threads().find(|thread| thread.id == old);
         thread.map_or(old, |thread| thread.new_id.load(Ordering::Acquire))
     };
-    carried.actions.restore();
     let ready = carried
-        .restore_files(handoff)
+        .actions
+        .restore()
+        .and_then(|()| carried.restore_files(handoff))
         .and_then(|()| carried.timers.restore(new_id))
+        .and_then(|()| parking.queue_signals())
         .and_then(|()| sys::send(stream, &[image::READY]).or_cannot("reach the agent"));
     if let Err(failure) = ready {
         parking::abandon(stream, &failure);

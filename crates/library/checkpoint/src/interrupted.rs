@@ -1,124 +1,263 @@
-//! Makes a system call that the stop signal interrupted start again.
+//! Makes a system call that the stop signal interrupted go on as if nothing had happened.
 //!
-//! Sleeps and waits fail with EINTR after any handler, whatever its flags, and the signal frame no
-//! longer says which call it was. The sender looks that up beforehand, and the handler checks it.
+//! The tracer sees the call's number and its raw result, before the kernel turns that into `EINTR`. Most calls are
+//! just made again. A transfer that was cut short, and a wait with a relative time, go on as a [`Continuation`].
 
-use libc::{REG_R10, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI};
+mod continuation;
 
-use crate::shared::sys::{PAGE, each_line};
-use crate::shared::text::{number, words};
+use std::time::Duration;
 
-const SYSCALL: [u8; 2] = [0x0f, 0x05];
-const MOV_EAX: u8 = 0xb8;
-const LOOK_BACK_BYTES: usize = 24;
+use libc::{REG_R10, REG_R11, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, user_regs_struct};
+use rustix::fs::FileType;
 
-const WAITS: [i64; 11] = [
-    libc::SYS_nanosleep,
-    libc::SYS_clock_nanosleep,
-    libc::SYS_poll,
-    libc::SYS_ppoll,
-    libc::SYS_select,
-    libc::SYS_pselect6,
-    libc::SYS_pause,
-    libc::SYS_rt_sigsuspend,
-    libc::SYS_rt_sigtimedwait,
-    libc::SYS_futex,
-    libc::SYS_epoll_wait,
-];
+use self::continuation::Continuation;
+use crate::clock;
+use crate::tracer::{Tracee, WORD_BYTES};
 
-/// The call that a thread is blocked in, its stack pointer, and the address after the call.
-fn blocked(thread: i32) -> Option<[u64; 3]> {
-    let mut found = None;
-    let read = each_line(format_args!("/proc/self/task/{thread}/syscall"), |line| {
-        let call = words(line).next().and_then(|word| number(word, 10));
-        let register = |at| number(words(line).nth(at)?.strip_prefix(b"0x")?, 16);
-        found = call.and_then(|call| Some([call, register(7)?, register(8)?]));
-        Ok(())
-    });
-    read.ok().and(found)
+const SYSCALL_BYTES: u64 = 2;
+
+// The kernel's own results, which no program sees.
+const ERESTARTSYS: i64 = -512;
+const ERESTARTNOHAND: i64 = -514;
+const ERESTART_RESTARTBLOCK: i64 = -516;
+const EINTR: i64 = -libc::EINTR as i64;
+
+// A thread that is about to go on with a call has one of these in r11, which the call then overwrites.
+const ENDED_BY_ANY_HANDLER: u64 = u64::from_le_bytes(*b"cw-eintr");
+const ENDED_UNLESS_RESTARTING: u64 = u64::from_le_bytes(*b"cw-again");
+
+/// The major number of /dev/zero and /dev/urandom.
+const MEMORY_DEVICES: u32 = 1;
+const MILLISECOND_NANOSECONDS: u128 = 1_000_000;
+
+/// A call's number, and the arguments that a continuation may change.
+#[derive(Clone, Copy)]
+struct Call {
+    number: i64,
+    arguments: [u64; 4],
 }
 
-pub fn stack_pointer(thread: i32) -> Option<usize> {
-    blocked(thread).map(|[_, pointer, _]| pointer as usize)
-}
-
-/// The call that a thread is blocked in and the address after it, packed to fit in a signal.
-/// Without /proc/*/syscall there is no hint, and the handler reads the code instead.
-pub fn hint(thread: i32) -> u64 {
-    blocked(thread).map_or(0, |[call, _, address]| address << 16 | call & 0xffff)
-}
-
-/// Rewinds a context that has just seen EINTR to the start of its call, and says whether it did.
-pub fn restart(context: &mut libc::ucontext_t, hint: u64) -> bool {
-    let registers = &mut context.uc_mcontext.gregs;
-    let address = registers[REG_RIP as usize];
-    // The instruction leaves its return address in rcx.
-    if registers[REG_RAX as usize] != -i64::from(libc::EINTR)
-        || registers[REG_RCX as usize] != address
-    {
-        return false;
+impl Call {
+    fn at(number: i64, registers: &user_regs_struct) -> Call {
+        Call { number, arguments: [registers.rdi, registers.rsi, registers.rdx, registers.r10] }
     }
-    let length = LOOK_BACK_BYTES.min((address as usize - SYSCALL.len()) % PAGE + SYSCALL.len());
-    // SAFETY: these bytes share their pages with the instruction that the thread has just run.
-    let code =
-        unsafe { std::slice::from_raw_parts((address as usize - length) as *const u8, length) };
-    let hinted = (hint >> 16 == address as u64).then_some((hint & 0xffff) as i64);
-    let call = hinted.filter(|&call| call != libc::SYS_restart_syscall).or_else(|| decode(code));
-    let Some(call) = call.filter(|_| code.ends_with(&SYSCALL)) else { return false };
-    registers[REG_RAX as usize] = call;
-    registers[REG_RIP as usize] = address - SYSCALL.len() as i64;
-    true
+
+    fn load(self, registers: &mut user_regs_struct) {
+        registers.rax = self.number as u64;
+        [registers.rdi, registers.rsi, registers.rdx, registers.r10] = self.arguments;
+    }
 }
 
-/// Undoes [`restart`], for a wait that a signal of the program's would have ended meanwhile.
-pub fn cancel_restart(context: &mut libc::ucontext_t) {
-    context.uc_mcontext.gregs[REG_RAX as usize] = -i64::from(libc::EINTR);
-    context.uc_mcontext.gregs[REG_RIP as usize] += SYSCALL.len() as i64;
+/// How far a call has come, over all the stops that it has met.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    bytes: u64,
+    deadline: Option<Duration>,
 }
 
-/// Makes a restarted wait that ends at a monotonic time end as soon, on a clock that is behind by
-/// `nanoseconds`. Otherwise it could last for the difference between two nodes' uptimes.
-pub fn rebase_deadline(context: &libc::ucontext_t, nanoseconds: i64) {
-    const SECOND: i64 = 1_000_000_000;
-    let register = |which: i32| context.uc_mcontext.gregs[which as usize];
-    let (first, second) = (register(REG_RDI) as i32, register(REG_RSI) as i32);
-    let address = match register(REG_RAX) {
-        libc::SYS_clock_nanosleep
-            if (first, second) == (libc::CLOCK_MONOTONIC, libc::TIMER_ABSTIME) =>
-        {
-            register(REG_RDX)
-        }
-        libc::SYS_futex if second & !libc::FUTEX_PRIVATE_FLAG == libc::FUTEX_WAIT_BITSET => {
-            register(REG_R10)
-        }
-        _ => return,
+/// What remains of a call.
+enum Rest {
+    /// One call with these arguments.
+    Plain([u64; 4]),
+    /// The same, and the argument at this place is to point to these words.
+    Pointing([u64; 4], usize, [u64; 2]),
+    /// The end of one buffer of a vector, and then the buffers that follow.
+    Vector { arguments: [u64; 4], end: [u64; 2], next: [u64; 4] },
+}
+
+/// The registers with which a thread is to take the stop signal, or nothing if it must not take it yet.
+pub fn mend(thread: Tracee, given: user_regs_struct) -> Option<user_regs_struct> {
+    let (number, result) = (given.orig_rax as i64, given.rax as i64);
+    // The instruction leaves its return address in rcx. `close` has done its work even if it was interrupted.
+    if number < 0 || given.rcx != given.rip || number == libc::SYS_close {
+        return Some(given);
+    }
+    let mark = match result {
+        ERESTARTSYS => ENDED_UNLESS_RESTARTING,
+        ERESTARTNOHAND | ERESTART_RESTARTBLOCK | EINTR | 1.. => ENDED_BY_ANY_HANDLER,
+        _ => return Some(given),
     };
-    // SAFETY: the kernel has just read a timespec there, and one that was worked out from a clock
-    // is in writable memory. A constant one, such as "never", is too large to be touched.
-    if let Some(deadline) = unsafe { (address as *mut libc::timespec).as_mut() }
-        && (1..i64::from(i32::MAX)).contains(&deadline.tv_sec)
-    {
-        let rebased = (deadline.tv_sec * SECOND + deadline.tv_nsec - nanoseconds).max(0);
-        (deadline.tv_sec, deadline.tv_nsec) = (rebased / SECOND, rebased % SECOND);
+    let mut registers = given;
+    let (call, mut progress) = match Continuation::leave(thread, &mut registers) {
+        Some(under_way) => under_way,
+        None if number == libc::SYS_restart_syscall && result < 0 => {
+            (restarted_wait(thread, &given)?, Progress::default())
+        }
+        None => (Call::at(number, &given), Progress::default()),
+    };
+    progress.bytes += result.max(0) as u64;
+    let rest = if progress.bytes > 0 {
+        let Some(rest) = rest_of_transfer(thread, call, progress.bytes) else { return Some(given) };
+        Some(rest)
+    } else {
+        rest_of_wait(thread, call, &mut progress.deadline)
+    };
+    registers.r11 = mark;
+    match rest {
+        Some(rest) => {
+            Continuation::enter(thread, &mut registers, call, progress, rest)?;
+            registers.r11 = ENDED_BY_ANY_HANDLER;
+        }
+        None => {
+            call.load(&mut registers);
+            registers.rip -= SYSCALL_BYTES;
+        }
     }
+    (registers.rcx, registers.orig_rax) = (registers.rip + SYSCALL_BYTES, u64::MAX);
+    Some(registers)
 }
 
-/// The wait whose number `code` loads last, for a thread that entered it after the hint was taken.
-fn decode(code: &[u8]) -> Option<i64> {
-    let loads = code.windows(5).rev().filter(|bytes| bytes[0] == MOV_EAX);
-    loads
-        .map(|bytes| i64::from(u32::from_le_bytes(std::array::from_fn(|at| bytes[at + 1]))))
-        .find(|call| WAITS.contains(call))
+/// Nothing if the call is whole, or may end early by its nature. Where a write was short for another reason, as
+/// on a full disk, its rest fails, and the program gets the same count.
+fn rest_of_transfer(thread: Tracee, call: Call, done: u64) -> Option<Rest> {
+    let [first, second, third, fourth] = call.arguments;
+    let fills_its_buffer = || {
+        // SAFETY: the number is only asked about.
+        let file = unsafe { std::os::fd::BorrowedFd::borrow_raw((first as i32).max(0)) };
+        let how = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
+        rustix::fs::statx(file, c"", how, rustix::fs::StatxFlags::TYPE).is_ok_and(|file| {
+            let kind = FileType::from_raw_mode(file.stx_mode.into());
+            kind.is_file() || kind.is_char_device() && file.stx_rdev_major == MEMORY_DEVICES
+        })
+    };
+    let left = |whole: u64| whole.checked_sub(done).filter(|&left| left > 0);
+    let (is_vector, is_read, has_offset) = match call.number {
+        libc::SYS_getrandom => {
+            return Some(Rest::Plain([first + done, left(second)?, third, fourth]));
+        }
+        libc::SYS_write | libc::SYS_sendto => (false, false, false),
+        libc::SYS_pwrite64 => (false, false, true),
+        libc::SYS_writev => (true, false, false),
+        libc::SYS_pwritev | libc::SYS_pwritev2 => (true, false, fourth as i64 >= 0),
+        libc::SYS_read => (false, true, false),
+        libc::SYS_pread64 => (false, true, true),
+        libc::SYS_readv => (true, true, false),
+        libc::SYS_preadv | libc::SYS_preadv2 => (true, true, fourth as i64 >= 0),
+        _ => return None,
+    };
+    let offset = |bytes: u64| if has_offset { fourth + bytes } else { fourth };
+    let rest = if is_vector {
+        let (mut whole, entry) = (0, |index: u64| second + index * 2 * WORD_BYTES);
+        (0..third).find_map(|index| {
+            let [start, length] = thread.read(entry(index))?;
+            whole += length;
+            let end = [start + length - left(whole)?, left(whole)?];
+            let next = [first, entry(index + 1), third - index - 1, offset(whole)];
+            Some(Rest::Vector { arguments: [first, 0, 1, offset(done)], end, next })
+        })?
+    } else {
+        Rest::Plain([first, second + done, left(third)?, offset(done)])
+    };
+    (!is_read || fills_its_buffer()).then_some(rest)
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// Nothing if the call can be made again as it is. A wait that does not say how much of its time is left is taken
+/// to have begun at its first stop, so that it never ends early, and later stops add nothing.
+fn rest_of_wait(thread: Tracee, call: Call, deadline: &mut Option<Duration>) -> Option<Rest> {
+    let mut arguments = call.arguments;
+    let [first, second, ..] = arguments.map(|argument| argument as i32);
+    let mut left = |whole: Duration| {
+        let now = clock::now();
+        deadline.get_or_insert(now.saturating_add(whole)).saturating_sub(now)
+    };
+    let (place, remainder) = match call.number {
+        libc::SYS_poll | libc::SYS_epoll_wait | libc::SYS_epoll_pwait => {
+            let place = if call.number == libc::SYS_poll { 2 } else { 3 };
+            let whole = Duration::from_millis(u64::try_from(arguments[place] as i32).ok()?);
+            arguments[place] = left(whole).as_nanos().div_ceil(MILLISECOND_NANOSECONDS) as u64;
+            return Some(Rest::Plain(arguments));
+        }
+        libc::SYS_nanosleep => (0, arguments[1]),
+        libc::SYS_clock_nanosleep if second & libc::TIMER_ABSTIME == 0 => (2, arguments[3]),
+        libc::SYS_futex if second & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT => (3, 0),
+        libc::SYS_rt_sigtimedwait => (2, 0),
+        libc::SYS_semtimedop | libc::SYS_epoll_pwait2 => (3, 0),
+        _ => return None,
+    };
+    let counts_processor_time = call.number == libc::SYS_clock_nanosleep
+        && (first < 0 || first == libc::CLOCK_PROCESS_CPUTIME_ID);
+    let left = match remainder {
+        0 if counts_processor_time => return None,
+        0 => left(read_time(thread, arguments[place])?),
+        _ => read_time(thread, remainder)?,
+    };
+    Some(Rest::Pointing(arguments, place, [left.as_secs(), left.subsec_nanos().into()]))
+}
 
-    #[test]
-    fn only_a_wait_is_read_from_the_code() {
-        let sleep = [0xb8, 0xe6, 0, 0, 0, 0x48, 0x89, 0xde, 0x0f, 0x05];
-        assert_eq!(decode(&sleep), Some(libc::SYS_clock_nanosleep));
-        assert_eq!(decode(&[0xb8, 3, 0, 0, 0, 0x0f, 0x05]), None);
+fn read_time(thread: Tracee, address: u64) -> Option<Duration> {
+    let [seconds, nanoseconds] = thread.read(address)?;
+    let is_valid = seconds as i64 >= 0 && nanoseconds < 1_000_000_000;
+    is_valid.then(|| Duration::new(seconds, nanoseconds as u32))
+}
+
+/// After `SIGSTOP` or a debugger, the kernel goes on with one of four waits, and does not say which. They are told
+/// apart by their arguments. If two fit, the thread is left to finish its wait.
+fn restarted_wait(thread: Tracee, registers: &user_regs_struct) -> Option<Call> {
+    let [first, second, third, fourth] = Call::at(0, registers).arguments;
+    let is_time = |address| read_time(thread, address).is_some();
+    let is_place = |address| thread.read::<1>(address).is_some();
+    let is_futex = is_place(first)
+        && is_time(fourth)
+        && matches!(
+            second as i32 & libc::FUTEX_CMD_MASK,
+            libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET
+        );
+    let is_private = second as i32 & libc::FUTEX_PRIVATE_FLAG != 0;
+    let is_integer = |value: u64| matches!(value >> 32, 0 | 0xffff_ffff);
+    let is_sleep = !is_place(first) && second as i32 == 0 && is_time(third);
+    let has_entries = is_place(first) && !is_place(second) && !(is_futex && is_private);
+    let fits = [
+        (libc::SYS_futex, is_futex),
+        (libc::SYS_clock_nanosleep, is_sleep),
+        (libc::SYS_nanosleep, is_time(first) && (second == 0 || is_place(second))),
+        (libc::SYS_poll, is_integer(third) && if second == 0 { !is_sleep } else { has_entries }),
+    ];
+    let mut numbers = fits.into_iter().filter_map(|(number, fits)| fits.then_some(number));
+    numbers.next().filter(|_| numbers.next().is_none()).map(|number| Call::at(number, registers))
+}
+
+/// A call that a stopped thread is about to go on with.
+pub struct Resumed<'a>(&'a mut [i64; 23]);
+
+impl Resumed<'_> {
+    pub fn of(context: &mut libc::ucontext_t) -> Option<Resumed<'_>> {
+        let registers = &mut context.uc_mcontext.gregs;
+        matches!(registers[REG_R11 as usize] as u64, ENDED_BY_ANY_HANDLER | ENDED_UNLESS_RESTARTING)
+            .then_some(Resumed(registers))
+    }
+
+    /// Ends it as the kernel would have, for a handler of the program's with or without `SA_RESTART`.
+    pub fn interrupt(self, restarts: bool) {
+        if !restarts || self.0[REG_R11 as usize] as u64 == ENDED_BY_ANY_HANDLER {
+            (self.0[REG_RAX as usize], self.0[REG_R11 as usize]) = (EINTR, 0);
+            self.0[REG_RIP as usize] += SYSCALL_BYTES as i64;
+        }
+    }
+
+    /// Makes a wait that ends at a monotonic time end as soon, on a clock that is behind by `nanoseconds`.
+    /// Otherwise it could last for the difference between two nodes' uptimes.
+    pub fn rebase_deadline(&self, nanoseconds: i64) {
+        const SECOND: i64 = 1_000_000_000;
+        let register = |which: i32| self.0[which as usize];
+        let (first, second) = (register(REG_RDI) as i32, register(REG_RSI) as i32);
+        let address = match register(REG_RAX) {
+            libc::SYS_clock_nanosleep
+                if (first, second) == (libc::CLOCK_MONOTONIC, libc::TIMER_ABSTIME) =>
+            {
+                register(REG_RDX)
+            }
+            libc::SYS_futex if second & !libc::FUTEX_PRIVATE_FLAG == libc::FUTEX_WAIT_BITSET => {
+                register(REG_R10)
+            }
+            _ => return,
+        };
+        // SAFETY: the kernel has just read a timespec there, and one that was worked out from a clock
+        // is in writable memory. A constant one, such as "never", is too large to be touched.
+        if let Some(deadline) = unsafe { (address as *mut libc::timespec).as_mut() }
+            && (1..i64::from(i32::MAX)).contains(&deadline.tv_sec)
+        {
+            let rebased = (deadline.tv_sec * SECOND + deadline.tv_nsec - nanoseconds).max(0);
+            (deadline.tv_sec, deadline.tv_nsec) = (rebased / SECOND, rebased % SECOND);
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Stops a process, copies it, and resumes the copy, with no root and no ptrace.
+//! Stops a process, copies it, and resumes the copy, with no root.
 //!
 //! The process does the work itself. [`survey`] says whether it can move. [`freeze`] parks the other
 //! threads in a signal handler, copies the kernel's state into memory, and writes that memory to a
@@ -37,6 +37,7 @@ mod system_v;
 pub mod temporary;
 mod thread;
 mod timers;
+mod tracer;
 mod usage;
 mod vectors;
 mod verdict;

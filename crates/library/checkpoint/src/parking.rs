@@ -2,21 +2,23 @@
 
 use std::ffi::{c_int, c_void};
 use std::ptr;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicUsize};
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use rustix::thread::futex;
 
+use crate::interrupted::Resumed;
+use crate::list::List;
 use crate::shared::image::{ABANDONED, Handoff, STREAM_DESCRIPTOR, Span};
-use crate::shared::sys::{self, Attempt, SignalInfo, syscall};
+use crate::shared::sys::{self, Attempt, SignalInfo};
 use crate::shared::text::{Failure, failure};
 use crate::signals::{self, Action, Pending};
 use crate::thread::{self, Rseq, Stopped, Thread};
 use crate::usage::{self, Account, Spent};
 use crate::vectors::{self, Area, Layout};
-use crate::{clock, context, interrupted, procfs, stacks};
+use crate::{birth, clock, context, procfs, stacks, tracer};
 
 /// glibc's own signal for `setuid`. No program can block, await or catch it through the C library,
 /// so it reaches the threads that block "every" signal too.
@@ -29,15 +31,23 @@ const OPEN: u32 = 0;
 const CLOSED: u32 = 1;
 /// Closed, and each thread is to note its pending signals and its processor time.
 const SEALED: u32 = 2;
+/// Closed, and each thread of a new copy is to queue its signals again.
+const QUEUEING: u32 = 3;
+/// Open to the leader, which opens it to the others. So it has the first pick of the process's signals, as it
+/// has from the kernel.
+const AJAR: u32 = 4;
 
 static GATE: AtomicU32 = AtomicU32::new(OPEN);
 /// Threads in the handler. Their records are valid until this is zero.
 static INSIDE: AtomicU32 = AtomicU32::new(0);
-/// Threads that have saved their registers, that have noted their signals, and that have settled
-/// in a new copy.
+/// Threads that have saved their registers.
 static PARKED: AtomicU32 = AtomicU32::new(0);
-static NOTED: AtomicU32 = AtomicU32::new(0);
-static SETTLED: AtomicU32 = AtomicU32::new(0);
+/// Stop signals whose threads have parked or run on.
+static ANSWERED: AtomicU32 = AtomicU32::new(0);
+/// Parked threads that have done what was last asked of them.
+static READY: AtomicU32 = AtomicU32::new(0);
+/// What one of them could not do.
+static FAILURE: Mutex<Option<Failure>> = Mutex::new(None);
 static LAST: AtomicPtr<Link> = AtomicPtr::new(ptr::null_mut());
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 
@@ -67,7 +77,15 @@ fn facts() -> Facts {
 
 struct Link {
     thread: Thread,
+    pending: OnceLock<Pending>,
     previous: AtomicPtr<Link>,
+}
+
+impl Link {
+    fn new(stopped: Stopped) -> Link {
+        let previous = AtomicPtr::new(LAST.load(SeqCst));
+        Link { thread: Thread::current(stopped), pending: OnceLock::new(), previous }
+    }
 }
 
 /// Holds the other threads still until it is dropped. The caller must block every signal.
@@ -75,17 +93,18 @@ pub struct Parking(());
 
 impl Parking {
     pub fn stop_all(vdso: Span) -> Result<Parking, Failure> {
-        let (rseq, source) = (Rseq::find(), Layout::detect());
+        let (rseq, source) = (birth::rseq(), Layout::detect());
         let pid = std::process::id() as i32;
         *FACTS.lock().unwrap() = Facts { vdso, rseq, pid, source, target: source, handoff: None };
         stacks::check()?;
         install_handler()?;
+        ANSWERED.store(0, SeqCst);
         GATE.store(CLOSED, SeqCst);
         let parking = Parking(());
 
         let own = rustix::thread::gettid().as_raw_nonzero().get();
         let deadline = clock::now() + PATIENCE;
-        let mut pause = Duration::from_micros(200);
+        let (mut pause, mut signalled) = (Duration::ZERO, 0);
         loop {
             // A parked thread starts no other, so this order cannot miss one.
             let parked = PARKED.load(SeqCst);
@@ -94,23 +113,20 @@ impl Parking {
                 unsafe { stacks::free_used() };
                 return Ok(parking);
             }
-            let mut awaited = 0;
+            let mut running = List::new();
             for &id in procfs::threads()?.iter() {
-                if id == own || parking.threads().any(|thread| thread.id == id) {
-                    continue;
+                if id != own && parking.threads().all(|thread| thread.id != id) {
+                    running.push(id)?;
                 }
-                if clock::now() > deadline {
-                    return Err(failure!("thread {id} did not stop within {PATIENCE:?}"));
-                }
-                let info = SignalInfo::ours(STOP_SIGNAL, interrupted::hint(id));
-                // SAFETY: `info` is a whole siginfo. The thread may have ended, which is fine.
-                let _ = unsafe {
-                    syscall!(libc::SYS_rt_tgsigqueueinfo, pid, id, STOP_SIGNAL, &raw const info)
-                };
-                awaited += 1;
             }
-            wait_until(&PARKED, Some(pause), |count| count >= parked + awaited);
-            pause = (pause + pause / 4).min(Duration::from_millis(10));
+            if let Some(id) = running.first().filter(|_| clock::now() > deadline) {
+                return Err(failure!("thread {id} did not stop within {PATIENCE:?}"));
+            }
+            // A thread that has run on needs time to get somewhere else.
+            std::thread::sleep(pause);
+            pause = (pause + pause / 4).clamp(Duration::from_micros(50), Duration::from_millis(10));
+            signalled += tracer::signal(&running, deadline)?;
+            wait_until(&ANSWERED, Some(PATIENCE), |count| count >= signalled);
         }
     }
 
@@ -118,43 +134,74 @@ impl Parking {
         threads()
     }
 
-    /// Runs `work`, which may copy the process. Returns the restorer's handoff in such a copy, once
+    /// Has every thread note its pending signals, and gives them all.
+    pub fn seal(&self) -> Result<impl Iterator<Item = &SignalInfo>, Failure> {
+        self.ask(SEALED)?;
+        Ok(links().filter_map(|link| link.pending.get()).flat_map(Pending::iter))
+    }
+
+    /// In a new copy, once it has its limits and its handlers.
+    pub fn queue_signals(&self) -> Result<(), Failure> {
+        self.ask(QUEUEING)
+    }
+
+    fn ask(&self, step: u32) -> Result<(), Failure> {
+        set_gate(step);
+        await_ready();
+        FAILURE.lock().unwrap().take().map_or(Ok(()), Err)
+    }
+
+    /// Runs `work`, which may copy the sealed process. Returns the restorer's handoff in such a copy, once
     /// every thread is there and parked again.
     pub fn checkpoint(&self, mut work: impl FnMut()) -> Option<Handoff> {
-        GATE.store(SEALED, SeqCst);
-        wake(&GATE);
-        wait_until(&NOTED, None, |count| count == PARKED.load(SeqCst));
-        let link = Link {
-            thread: Thread::current(Stopped::default()),
-            previous: AtomicPtr::new(LAST.load(SeqCst)),
-        };
+        let link = Link::new(Stopped::default());
         LAST.store((&raw const link).cast_mut(), SeqCst);
         let moved = context::save(&link.thread.stack, &mut work);
         if moved {
             arrive(&link.thread);
             FACTS.lock().unwrap().target = Layout::detect();
-            wait_until(&SETTLED, None, |count| count == PARKED.load(SeqCst));
+            await_ready();
         }
         LAST.store(link.previous.load(SeqCst), SeqCst);
         facts().handoff
     }
 }
 
+fn await_ready() {
+    wait_until(&READY, None, |count| count == PARKED.load(SeqCst));
+    READY.store(0, SeqCst);
+}
+
+fn report(outcome: Result<(), Failure>) {
+    if let Err(failure) = outcome {
+        *FAILURE.lock().unwrap() = Some(failure);
+    }
+    count(&READY);
+}
+
+fn set_gate(state: u32) {
+    GATE.store(state, SeqCst);
+    wake(&GATE);
+}
+
 impl Drop for Parking {
     fn drop(&mut self) {
-        GATE.store(OPEN, SeqCst);
-        wake(&GATE);
+        let pid = facts().pid;
+        set_gate(if threads().any(|thread| thread.id == pid) { AJAR } else { OPEN });
         wait_until(&INSIDE, None, |count| count == 0);
         LAST.store(ptr::null_mut(), SeqCst);
-        [&PARKED, &NOTED, &SETTLED].iter().for_each(|counter| counter.store(0, SeqCst));
+        PARKED.store(0, SeqCst);
     }
 }
 
 fn threads<'a>() -> impl Iterator<Item = &'a Thread> {
+    links().map(|link| &link.thread)
+}
+
+fn links<'a>() -> impl Iterator<Item = &'a Link> {
     // SAFETY: a linked record stays on its thread's stack until the gate opens.
     let follow = |link: &AtomicPtr<Link>| unsafe { link.load(SeqCst).as_ref::<'a>() };
     std::iter::successors(follow(&LAST), move |link| follow(&link.previous))
-        .map(|link| &link.thread)
 }
 
 /// The handler stays for good, because a signal may still be on its way when a stop is given up.
@@ -169,7 +216,7 @@ fn install_handler() -> Result<(), Failure> {
 
 extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut c_void) {
     // SAFETY: the kernel passes a valid siginfo.
-    let Some(hint) = unsafe { &*info }.our_value() else {
+    if unsafe { &*info }.our_value().is_none() {
         let handler = GLIBC_HANDLER.load(SeqCst);
         if handler > libc::SIG_IGN {
             // SAFETY: glibc installed this function for this signal, with SA_SIGINFO.
@@ -177,15 +224,19 @@ extern "C" fn on_stop_signal(signal: c_int, info: *mut SignalInfo, context: *mut
             handler(signal, info, context);
         }
         return;
-    };
+    }
     // SAFETY: the kernel passes a valid context, which only this thread uses.
     let context = unsafe { &mut *context.cast::<libc::ucontext_t>() };
-    let restarted = interrupted::restart(context, hint);
     // Without a stack the thread runs on, and is signalled again.
-    stacks::on_new(|| stop(context, restarted));
+    let mut has_parked = false;
+    stacks::on_new(|| has_parked = stop(context));
+    if !has_parked {
+        count(&ANSWERED);
+    }
 }
 
-fn stop(context: &mut libc::ucontext_t, restarted: bool) {
+/// Says whether the thread has been parked.
+fn stop(context: &mut libc::ucontext_t) -> bool {
     // SAFETY: the kernel's mask is the first word of the C library's.
     let mask = unsafe { (&raw const context.uc_sigmask).cast::<u64>().read() };
 
@@ -193,7 +244,8 @@ fn stop(context: &mut libc::ucontext_t, restarted: bool) {
     let mut converted = Area::EMPTY;
     let address = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
     // The target's vdso may be other code, so a thread inside it waits for the next signal.
-    if GATE.load(SeqCst) == CLOSED && !facts().vdso.range().contains(&address) {
+    let parks = GATE.load(SeqCst) == CLOSED && !facts().vdso.range().contains(&address);
+    if parks {
         // SAFETY: this handler's context.
         let area = unsafe { vectors::area(context) };
         let stack = context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize;
@@ -202,46 +254,54 @@ fn stop(context: &mut libc::ucontext_t, restarted: bool) {
             // The stack lasts until the next stop, by when sigreturn has read this.
             context.uc_mcontext.fpregs = std::hint::black_box(&raw mut converted).cast();
             let step = facts().handoff.map_or(0, |handoff| handoff.clock_step_nanoseconds);
-            if restarted && step != 0 {
-                interrupted::rebase_deadline(context, step);
+            if let Some(call) = Resumed::of(context).filter(|_| step != 0) {
+                call.rebase_deadline(step);
             }
         }
     }
-    if restarted && signals::is_handler_due(mask) {
-        interrupted::cancel_restart(context);
+    // A signal that came meanwhile ends the wait of the thread that runs its handler.
+    if let Some((restarts, call)) = signals::claim_due(mask).zip(Resumed::of(context)) {
+        call.interrupt(restarts);
+    }
+    if parks && GATE.compare_exchange(AJAR, OPEN, SeqCst, SeqCst).is_ok() {
+        wake(&GATE);
     }
     if INSIDE.fetch_sub(1, SeqCst) == 1 {
         wake(&INSIDE);
     }
+    parks
 }
 
 /// Waits for the gate to open, and says whether that happened in a new copy.
 #[inline(never)]
 fn park(stopped: Stopped) -> bool {
-    let link = Link { thread: Thread::current(stopped), previous: AtomicPtr::default() };
-    let (mut pending, mut spent) = (Pending::NONE, Spent::default());
+    let (link, mut spent) = (Link::new(stopped), Spent::default());
+    let is_leader = link.thread.id == facts().pid;
+    let is_open = |gate| gate == OPEN || gate == AJAR && is_leader;
     let moved = context::save(&link.thread.stack, || {
         let _ = LAST.fetch_update(SeqCst, SeqCst, |last| {
             link.previous.store(last, SeqCst);
             Some((&raw const link).cast_mut())
         });
         count(&PARKED);
+        count(&ANSWERED);
         wait_until(&GATE, None, |gate| gate != CLOSED);
         if GATE.load(SeqCst) == SEALED {
-            (pending, spent) = (Pending::peek(), Account::Thread(0).total());
-            // The image must hold these, though this copy never reads them.
-            std::hint::black_box((&pending, &spent));
-            count(&NOTED);
+            spent = Account::Thread(0).total();
+            // The image must hold it, though this copy never reads it.
+            std::hint::black_box(&spent);
+            report(Pending::peek().map(|pending| _ = link.pending.set(pending)));
         }
-        wait_until(&GATE, None, |gate| gate == OPEN);
+        wait_until(&GATE, None, is_open);
     });
     if moved {
         arrive(&link.thread);
         facts().handoff.iter().for_each(thread::return_capabilities);
         Account::Thread(0).resume(spent);
-        count(&SETTLED);
-        wait_until(&GATE, None, |gate| gate == OPEN);
-        pending.raise();
+        count(&READY);
+        wait_until(&GATE, None, |gate| gate == QUEUEING);
+        report(link.pending.get().map_or(Ok(()), Pending::raise));
+        wait_until(&GATE, None, is_open);
     }
     moved
 }
@@ -270,7 +330,7 @@ fn arrive(own: &Thread) {
             }
         }
     }
-    own.settle(rseq);
+    own.settle(rseq).unwrap_or_else(|failure| abandon(STREAM_DESCRIPTOR, &failure));
 }
 
 /// Ends a new copy that cannot be finished, and tells its agent why.

@@ -6,11 +6,11 @@ use std::ffi::{c_int, c_void};
 use crate::list::List;
 use crate::parking::STOP_SIGNAL;
 use crate::procfs;
-use crate::shared::sys::{self, Errno, SignalInfo, signal_bit, syscall};
+use crate::shared::sys::{self, Attempt, Errno, SignalInfo, signal_bit, syscall};
+use crate::shared::text::{Failure, failure};
 
 /// A signal below this is pending once at most.
 const FIRST_QUEUED_SIGNAL: i32 = 32;
-const TIMER_SIGNALS_MAX: usize = 32;
 
 pub type Handler = extern "C" fn(c_int, *mut SignalInfo, *mut c_void);
 
@@ -67,11 +67,11 @@ impl Actions {
         self.0.iter().any(|action| action.flags & libc::SA_NODEFER as u64 != 0)
     }
 
-    pub fn restore(&self) {
-        for (signal, action) in (1..).zip(&self.0) {
-            // Only SIGKILL and SIGSTOP refuse.
-            let _ = action.set(signal);
-        }
+    pub fn restore(&self) -> Result<(), Failure> {
+        let all = (1..).zip(&self.0);
+        all.filter(|&(signal, _)| !matches!(signal, libc::SIGKILL | libc::SIGSTOP))
+            .try_for_each(|(signal, action)| action.set(signal))
+            .or_cannot("set a signal's handler")
     }
 }
 
@@ -83,65 +83,89 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub const NONE: Pending = Pending { for_thread: List::new(), for_process: List::new() };
-
     /// Copies the calling thread's, which go on waiting.
-    pub fn peek() -> Pending {
-        let mut pending = Pending::NONE;
+    pub fn peek() -> Result<Pending, Failure> {
+        let mut pending = Pending { for_thread: List::new(), for_process: List::new() };
         // The kernel hands out a thread's own signals first, so this order tells the two apart.
-        take_all("SigPnd:", &mut pending.for_thread);
-        if is_leader() {
-            take_all("ShdPnd:", &mut pending.for_process);
+        let mut taken = take_all("SigPnd:", &mut pending.for_thread);
+        if rustix::thread::gettid() == rustix::process::getpid() {
+            taken = taken.and_then(|()| take_all("ShdPnd:", &mut pending.for_process));
         }
-        pending.raise();
-        pending
+        pending.raise().and(taken).map(|()| pending)
     }
 
-    pub fn raise(&self) {
-        let (pid, id) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero().get());
-        // SAFETY: each is a whole siginfo.
-        unsafe {
-            for info in self.for_thread.iter() {
-                let _ =
-                    syscall!(libc::SYS_rt_tgsigqueueinfo, pid, id, info.signal, &raw const *info);
-            }
-            for info in self.for_process.iter() {
-                let _ = syscall!(libc::SYS_rt_sigqueueinfo, pid, info.signal, &raw const *info);
-            }
-        }
+    pub fn iter(&self) -> impl Iterator<Item = &SignalInfo> {
+        self.for_thread.iter().chain(self.for_process.iter())
+    }
+
+    pub fn raise(&self) -> Result<(), Failure> {
+        let pid = std::process::id();
+        // SAFETY: it is a whole siginfo.
+        let queue = |info: &SignalInfo| unsafe {
+            syscall!(libc::SYS_rt_sigqueueinfo, pid, info.signal, &raw const *info).map(drop)
+        };
+        let own = self.for_thread.iter().try_for_each(queue_for_thread);
+        own.and(self.for_process.iter().try_for_each(queue)).map_err(|_| {
+            let count = self.iter().count();
+            failure!("its {count} pending signals pass the node's limit; raise `ulimit -Hi` there")
+        })
     }
 }
 
-fn is_leader() -> bool {
-    rustix::thread::gettid() == rustix::process::getpid()
+fn queue_for_thread(info: &SignalInfo) -> Result<(), Errno> {
+    let (pid, id) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero().get());
+    // SAFETY: it is a whole siginfo.
+    unsafe { syscall!(libc::SYS_rt_tgsigqueueinfo, pid, id, info.signal, &raw const *info) }
+        .map(drop)
 }
 
 /// The program's signals in the queue that a line of the calling thread's status shows.
-fn waiting(queue: &str) -> u64 {
-    let all = procfs::field(format_args!("/proc/thread-self/status"), queue, 16).unwrap_or(0);
-    all & !signal_bit(STOP_SIGNAL)
+fn waiting(queue: &str) -> Result<u64, Failure> {
+    let all = procfs::field(format_args!("/proc/thread-self/status"), queue, 16);
+    Ok(all.ok_or_else(|| failure!("cannot read its pending signals"))? & !signal_bit(STOP_SIGNAL))
 }
 
-/// Whether the calling thread will run a handler as soon as it has this mask.
-pub fn is_handler_due(mask: u64) -> bool {
-    let due = (waiting("SigPnd:") | if is_leader() { waiting("ShdPnd:") } else { 0 }) & !mask;
-    (1..=64)
-        .any(|signal| due & signal_bit(signal) != 0 && Action::get(signal).handler > libc::SIG_IGN)
+/// If the calling thread may run a handler as soon as it has this mask, makes sure that it does and that no other
+/// thread takes the signal first. Then says whether the handlers have `SA_RESTART`.
+pub fn claim_due(mask: u64) -> Option<bool> {
+    let mut pending = 0u64;
+    // SAFETY: the call writes eight bytes.
+    unsafe { syscall!(libc::SYS_rt_sigpending, &raw mut pending, 8) }.ok()?;
+    let due = pending & !mask & !signal_bit(STOP_SIGNAL);
+    let is_claimed = |bit| {
+        waiting("SigPnd:").is_ok_and(|own| own & bit != 0)
+            || sys::take_signal(bit, Some([0, 0]))
+                .is_some_and(|info| queue_for_thread(&info).is_ok())
+    };
+    let actions = (1..=64).filter(|&signal| due & signal_bit(signal) != 0);
+    actions
+        .map(|signal| (signal, Action::get(signal)))
+        .filter(|(signal, action)| {
+            action.handler > libc::SIG_IGN && is_claimed(signal_bit(*signal))
+        })
+        .map(|(_, action)| action.flags & libc::SA_RESTART as u64 != 0)
+        .reduce(|all, restarts| all && restarts)
 }
 
-/// Takes the program's signals from one queue.
-fn take_all(queue: &str, taken: &mut List<SignalInfo>) {
-    let mut wanted = !0;
-    while let Some(info) = sys::take_signal(waiting(queue) & wanted, Some([0, 0]))
-        && taken.push(info).is_ok()
-    {
-        // A timer starts again when its signal is taken, and a fast one would never let this end.
-        let same =
-            |other: &&SignalInfo| other.signal == info.signal && other.code == libc::SI_TIMER;
-        if info.signal < FIRST_QUEUED_SIGNAL
-            || taken.iter().filter(same).count() >= TIMER_SIGNALS_MAX
-        {
+/// Takes the program's signals from one queue. A timer has at most one there, as in the kernel.
+fn take_all(queue: &str, taken: &mut List<SignalInfo>) -> Result<(), Failure> {
+    let (mut wanted, mut repeats) = (!0, List::new());
+    while let Some(info) = sys::take_signal(waiting(queue)? & wanted, Some([0, 0])) {
+        let is_same = |other: &&mut SignalInfo| other.timer() == info.timer();
+        let earlier = info.timer().and_then(|_| taken.iter_mut().find(is_same));
+        // A timer starts again when its signal is taken, and a fast one would never let this end. It may have had
+        // two waiting, since an earlier stop queued one for it. A third has come after all that was there.
+        let is_last = info.signal < FIRST_QUEUED_SIGNAL || repeats.contains(&info.timer());
+        match earlier {
+            Some(earlier) => {
+                earlier.add_expiries(&info);
+                repeats.push(info.timer())?;
+            }
+            None => taken.push(info)?,
+        }
+        if is_last {
             wanted &= !signal_bit(info.signal);
         }
     }
+    Ok(())
 }

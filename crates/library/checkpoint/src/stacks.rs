@@ -8,12 +8,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use rustix::mm::{self, MapFlags, ProtFlags};
 
 use crate::list::List;
-use crate::shared::text::{Failure, failure};
-use crate::{context, interrupted, mappings, procfs};
+use crate::shared::sys::each_line;
+use crate::shared::text::{Failure, failure, number, words};
+use crate::{context, mappings, procfs};
 
 const STACK_BYTES: usize = 32 << 10;
 
-/// The red zone, and what the handler uses before it changes stacks.
+/// The red zone, the rest of an interrupted call, and what the handler uses before it changes stacks.
 const ENTRY_BYTES: usize = 1 << 10;
 
 /// A stack that a handler has left. The kernel still reads it as that handler returns.
@@ -65,13 +66,23 @@ pub(crate) unsafe fn free_used() {
     }
 }
 
+/// That of a thread that is blocked in a call.
+fn stack_pointer(thread: i32) -> Option<usize> {
+    let mut found = None;
+    let read = each_line(format_args!("/proc/self/task/{thread}/syscall"), |line| {
+        found = words(line).nth(7).and_then(|word| number(word.strip_prefix(b"0x")?, 16));
+        Ok(())
+    });
+    read.ok().and(found).map(|pointer| pointer as usize)
+}
+
 /// Refuses if a waiting thread has no room for the stop signal. It may lack an alternate stack, and
 /// the kernel does not say.
 pub(crate) fn check() -> Result<(), Failure> {
     let needed = signal_bytes();
     let mut pointers = List::new();
     for &id in procfs::threads()?.iter() {
-        interrupted::stack_pointer(id).map_or(Ok(()), |pointer| pointers.push(pointer))?;
+        stack_pointer(id).map_or(Ok(()), |pointer| pointers.push(pointer))?;
     }
     mappings::each(|region| {
         let bottom = region.span.start..region.span.end.min(region.span.start + needed);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
-use crate::{Needs, birth, descriptors, mappings, procfs, replaced, stacks, usage};
+use crate::{Needs, birth, descriptors, mappings, procfs, replaced, stacks, tracer, usage};
 
 /// More would not help the user.
 const OBSTACLES_MAX: usize = 8;
@@ -85,6 +85,7 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
     };
     let outcomes = [
         check_process(),
+        tracer::check(),
         stacks::check(),
         birth::loader::check(),
         Timers::save().map(drop),

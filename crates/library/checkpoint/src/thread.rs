@@ -9,8 +9,10 @@ use crate::shared::image::Handoff;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::Failure;
 
+const ARCH_SET_GS: usize = 0x1001;
 const ARCH_SET_FS: usize = 0x1002;
 const ARCH_GET_FS: usize = 0x1003;
+const ARCH_GET_GS: usize = 0x1004;
 const RSEQ_SIGNATURE: usize = 0x5305_3053;
 
 /// Where the C library keeps a thread's restartable-sequence area, relative to its TLS.
@@ -21,7 +23,7 @@ pub struct Rseq {
 }
 
 impl Rseq {
-    /// Takes the dynamic linker's lock, so no thread may be stopped.
+    /// Takes the dynamic linker's lock.
     pub fn find() -> Option<Rseq> {
         // SAFETY: from version 2.35 glibc defines these as a ptrdiff_t and an unsigned int.
         unsafe {
@@ -50,6 +52,7 @@ pub struct Thread {
     pub stack: AtomicUsize,
     pub stopped: Stopped,
     pub tls: usize,
+    gs_base: usize,
     /// The C library's copy of the id, which the kernel clears when the thread ends.
     id_address: usize,
     robust_list: [usize; 2],
@@ -67,6 +70,7 @@ impl Thread {
             stack: AtomicUsize::new(0),
             stopped,
             tls: 0,
+            gs_base: 0,
             id_address: 0,
             robust_list: [0; 2],
             name: [0; 16],
@@ -77,6 +81,7 @@ impl Thread {
         // SAFETY: each call writes to a field of the type that it expects.
         unsafe {
             let _ = syscall!(libc::SYS_arch_prctl, ARCH_GET_FS, &raw mut thread.tls);
+            let _ = syscall!(libc::SYS_arch_prctl, ARCH_GET_GS, &raw mut thread.gs_base);
             let _ = syscall!(libc::SYS_prctl, libc::PR_GET_TID_ADDRESS, &raw mut thread.id_address);
             let _ = syscall!(libc::SYS_prctl, libc::PR_GET_NAME, thread.name.as_mut_ptr());
             let _ = syscall!(libc::SYS_get_robust_list, 0, &raw mut *head, &raw mut *length);
@@ -133,21 +138,25 @@ impl Thread {
     }
 
     /// Tells the new kernel the rest. The thread itself calls this.
-    pub fn settle(&self, rseq: Option<Rseq>) {
+    pub fn settle(&self, rseq: Option<Rseq>) -> Result<(), Failure> {
         self.new_id.store(rustix::thread::gettid().as_raw_nonzero().get(), Ordering::Release);
         self.settings.restore();
         let mut signal_stack = self.signal_stack;
         signal_stack.ss_flags &= !libc::SS_ONSTACK;
         // SAFETY: these are the values that the old kernel held, for the same memory.
         unsafe {
-            let _ = syscall!(libc::SYS_set_robust_list, self.robust_list[0], self.robust_list[1]);
-            let _ = syscall!(libc::SYS_prctl, libc::PR_SET_NAME, self.name.as_ptr());
-            let _ = syscall!(libc::SYS_sigaltstack, &raw const signal_stack, 0);
+            syscall!(libc::SYS_set_robust_list, self.robust_list[0], size_of::<[usize; 3]>())
+                .and(syscall!(libc::SYS_arch_prctl, ARCH_SET_GS, self.gs_base))
+                .and(syscall!(libc::SYS_prctl, libc::PR_SET_NAME, self.name.as_ptr()))
+                .and(syscall!(libc::SYS_sigaltstack, &raw const signal_stack, 0))
+                .or_cannot("set a thread up on the target")?;
             if let Some(Rseq { offset, length }) = rseq {
                 let area = self.tls.wrapping_add_signed(offset);
-                let _ = syscall!(libc::SYS_rseq, area, length, 0, RSEQ_SIGNATURE);
+                syscall!(libc::SYS_rseq, area, length, 0, RSEQ_SIGNATURE)
+                    .or_cannot("use restartable sequences on the target")?;
             }
         }
+        Ok(())
     }
 }
 

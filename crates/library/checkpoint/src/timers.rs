@@ -1,7 +1,7 @@
 //! Interval timers and POSIX timers. They stand still while the process does.
 
 use crate::list::List;
-use crate::shared::sys::{Attempt, each_line, syscall};
+use crate::shared::sys::{Attempt, Errno, SignalInfo, each_line, syscall};
 use crate::shared::text::{Failure, failure, number, words};
 
 /// The interval and the time left, as `itimerval` and `itimerspec` both lay them out.
@@ -37,9 +37,8 @@ pub struct Timers {
 impl Timers {
     pub fn save() -> Result<Timers, Failure> {
         let mut timers = Timers { intervals: [[0; 4]; 3], posix: List::new() };
-        for (which, setting) in timers.intervals.iter_mut().enumerate() {
-            // SAFETY: a setting has the layout of an itimerval.
-            let _ = unsafe { syscall!(libc::SYS_getitimer, which, setting.as_mut_ptr()) };
+        for (which, setting) in (0..).zip(&mut timers.intervals) {
+            *setting = read(libc::SYS_getitimer, which).or_cannot("read a timer")?;
         }
         let mut timer = Timer::default();
         each_line(format_args!("/proc/self/timers"), |line| {
@@ -49,13 +48,41 @@ impl Timers {
             if timer.clock < 0 && timer.clock != PROCESS_CPU_CLOCK {
                 return Err(failure!("it has a timer on the CPU time of a thread"));
             }
-            // SAFETY: a setting has the layout of an itimerspec.
-            let _ =
-                unsafe { syscall!(libc::SYS_timer_gettime, timer.id, timer.setting.as_mut_ptr()) };
-            timers.posix.push(timer)
+            match read(libc::SYS_timer_gettime, timer.id) {
+                // A running process has deleted it since.
+                Err(Errno(libc::EINVAL)) => Ok(()),
+                read => {
+                    timers.posix.push(Timer { setting: read.or_cannot("read a timer")?, ..timer })
+                }
+            }
         })?;
         timers.posix.sort_unstable_by_key(|timer| timer.id);
         Ok(timers)
+    }
+
+    /// Takes the signals that were pending after [`Timers::save`]. A timer that has expired in between is read
+    /// again, or it would fire a second time.
+    pub fn note_pending<'a>(
+        &mut self,
+        pending: impl Iterator<Item = &'a SignalInfo>,
+    ) -> Result<(), Failure> {
+        for info in pending {
+            let posix = |id| self.posix.binary_search_by_key(&id, |timer| timer.id).ok();
+            if let Some(at) = info.timer().and_then(posix) {
+                let timer = &mut self.posix[at];
+                let setting = read(libc::SYS_timer_gettime, timer.id).or_cannot("read a timer")?;
+                timer.setting = setting;
+            } else if info.signal == libc::SIGALRM {
+                let setting = read(libc::SYS_getitimer, libc::ITIMER_REAL);
+                // While its signal is pending, a periodic one reads as having no time left.
+                self.intervals[libc::ITIMER_REAL as usize] =
+                    match setting.or_cannot("read a timer")? {
+                        [seconds, fraction, 0, 0] => [seconds, fraction, seconds, fraction],
+                        other => other,
+                    };
+            }
+        }
+        Ok(())
     }
 
     /// Makes the timers again under their old ids, without starting them.
@@ -81,26 +108,27 @@ impl Timers {
         Ok(())
     }
 
-    pub fn start(&self) {
+    pub fn start(&self) -> Result<(), Failure> {
         // SAFETY: the settings are those that the old kernel gave.
         unsafe {
             for (which, setting) in self.intervals.iter().enumerate() {
-                let _ = syscall!(libc::SYS_setitimer, which, running(setting).as_ptr(), 0);
+                syscall!(libc::SYS_setitimer, which, setting.as_ptr(), 0)
+                    .or_cannot("set a timer")?;
             }
-            for timer in self.posix.iter() {
-                let setting = running(&timer.setting);
-                let _ = syscall!(libc::SYS_timer_settime, timer.id, 0, setting.as_ptr(), 0);
+            for Timer { id, setting, .. } in self.posix.iter() {
+                syscall!(libc::SYS_timer_settime, *id, 0, setting.as_ptr(), 0)
+                    .or_cannot("set a timer")?;
             }
         }
+        Ok(())
     }
 }
 
-/// A periodic timer whose signal is pending reads as having no time left, which would switch it off.
-fn running(setting: &Setting) -> Setting {
-    match *setting {
-        [seconds, fraction, 0, 0] => [seconds, fraction, seconds, fraction],
-        other => other,
-    }
+/// `call` is `getitimer` or `timer_gettime`.
+fn read(call: i64, timer: i32) -> Result<Setting, Errno> {
+    let mut setting = [0; 4];
+    // SAFETY: a setting has the layout that either call fills.
+    unsafe { syscall!(call, timer, setting.as_mut_ptr()) }.map(|_| setting)
 }
 
 /// Takes in a line of /proc/self/timers, and says whether it was the timer's last.

@@ -5,9 +5,9 @@
 //! that flag, and a wrapper takes the restart back for the calls that the program meant to interrupt.
 
 use std::ffi::{c_int, c_long, c_void};
-use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering};
 
-use libc::{REG_RAX, REG_RCX, REG_RDI, REG_RIP, REG_RSI, SA_RESTART, SA_SIGINFO};
+use libc::{REG_RAX, REG_RCX, REG_RDI, REG_RIP, REG_RSI, SA_RESTART, SA_SIGINFO, sighandler_t};
 
 use crate::next;
 
@@ -55,6 +55,9 @@ type Handler = unsafe extern "C-unwind" fn(c_int, *mut libc::siginfo_t, *mut c_v
 static HANDLERS: [AtomicUsize; SIGNALS] = [const { AtomicUsize::new(0) }; SIGNALS];
 static FLAGS: [AtomicI32; SIGNALS] = [const { AtomicI32::new(0) }; SIGNALS];
 
+/// The signals for which `siginterrupt` has told `signal` to leave `SA_RESTART` out.
+static INTERRUPTS: [AtomicBool; SIGNALS] = [const { AtomicBool::new(false) }; SIGNALS];
+
 /// A rank that is watched from its start, or a command that it runs, has the filter already.
 pub fn prepare() {
     next::sigaction();
@@ -98,17 +101,77 @@ unsafe extern "C" fn sigaction(
     }
 }
 
-/// What `signal` means to a program that was compiled as strict ISO C.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __sysv_signal(
-    signal: c_int,
-    handler: libc::sighandler_t,
-) -> libc::sighandler_t {
-    // SAFETY: an action is plain data, and the handler is the caller's.
+// The C library's older calls use its own `sigaction`, and not ours.
+
+/// Sets a handler that blocks no other signal, and gives the one before.
+unsafe fn set_handler(signal: c_int, handler: sighandler_t, flags: c_int) -> sighandler_t {
+    // SAFETY: an action is plain data, the handler is the caller's, and `errno` is the thread's own.
     unsafe {
+        if handler == libc::SIG_ERR {
+            *libc::__errno_location() = libc::EINVAL;
+            return libc::SIG_ERR;
+        }
         let [mut new, mut old]: [libc::sigaction; 2] = std::mem::zeroed();
-        (new.sa_sigaction, new.sa_flags) = (handler, libc::SA_RESETHAND | libc::SA_NODEFER);
+        (new.sa_sigaction, new.sa_flags) = (handler, flags);
         if sigaction(signal, &new, &mut old) == 0 { old.sa_sigaction } else { libc::SIG_ERR }
+    }
+}
+
+fn bsd_flags(signal: c_int) -> c_int {
+    let interrupts = INTERRUPTS.get(signal as usize).is_some_and(|it| it.load(Ordering::Relaxed));
+    if interrupts { 0 } else { SA_RESTART }
+}
+
+macro_rules! handler_setters {
+    ($($($name:ident)+ => $flags:expr;)*) => {$($(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(number: c_int, handler: sighandler_t) -> sighandler_t {
+            // SAFETY: these are the caller's arguments.
+            unsafe { set_handler(number, handler, $flags(number)) }
+        }
+    )+)*};
+}
+
+handler_setters! {
+    signal bsd_signal ssignal => bsd_flags;
+    // What `signal` means to a program that was compiled as strict ISO C.
+    sysv_signal __sysv_signal => |_| libc::SA_RESETHAND | libc::SA_NODEFER;
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn siginterrupt(signal: c_int, interrupts: c_int) -> c_int {
+    // SAFETY: an action is plain data, and this changes one flag of what was set before.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        if sigaction(signal, std::ptr::null(), &mut action) != 0 {
+            return -1;
+        }
+        INTERRUPTS[signal as usize].store(interrupts != 0, Ordering::Relaxed);
+        action.sa_flags = action.sa_flags & !SA_RESTART | bsd_flags(signal);
+        sigaction(signal, &action, std::ptr::null_mut())
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigset(signal: c_int, handler: sighandler_t) -> sighandler_t {
+    const HOLD: sighandler_t = 2;
+    // SAFETY: sets and actions are plain data, and the handler is the caller's.
+    unsafe {
+        let [mut set, mut blocked]: [libc::sigset_t; 2] = std::mem::zeroed();
+        let mut held: libc::sigaction = std::mem::zeroed();
+        if libc::sigaddset(&mut set, signal) != 0
+            || sigaction(signal, std::ptr::null(), &mut held) != 0
+        {
+            return libc::SIG_ERR;
+        }
+        let (old, how) = match handler {
+            HOLD => (held.sa_sigaction, libc::SIG_BLOCK),
+            _ => (set_handler(signal, handler, 0), libc::SIG_UNBLOCK),
+        };
+        if old == libc::SIG_ERR || libc::sigprocmask(how, &set, &mut blocked) != 0 {
+            return libc::SIG_ERR;
+        }
+        if libc::sigismember(&blocked, signal) == 1 { HOLD } else { old }
     }
 }
 

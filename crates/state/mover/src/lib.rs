@@ -81,6 +81,7 @@ pub struct Mover(Arc<Shared>);
 
 struct Shared {
     platform: Platform,
+    allows_tracing: bool,
     restorer: PathBuf,
     store: Arc<Store>,
     archive: archive::Archive,
@@ -99,6 +100,7 @@ impl Mover {
 
         Ok(Self(Arc::new(Shared {
             platform: Platform::detect(&restorer)?,
+            allows_tracing: carrier::allows_tracing(),
             restorer,
             archive: archive::Archive::new(state.join("images")),
             store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),

@@ -80,6 +80,12 @@ impl Mover {
     ) -> Result<Checked, Refusal> {
         let arrivals = target.admit(passage).await.map_err(Refusal)?;
         self.platform().admit(manifest.needs)?;
+        if !self.0.allows_tracing {
+            return Err(Refusal::new(
+                "it could never leave the target, which forbids ptrace; set \
+                 kernel.yama.ptrace_scope to at most 1 there, and restart the agent",
+            ));
+        }
         manifest.forget(|path| target.serves(passage.job, path));
         let view = target.look_in_view(passage.job, manifest.paths()).await?;
         let is_served = |entry: &Entry| target.serves(passage.job, entry.path.as_ref());

@@ -230,6 +230,17 @@ impl SignalInfo {
         (self.code == 0).then_some(self.sender[1] as usize)
     }
 
+    /// The id of the POSIX timer that sent it.
+    pub fn timer(&self) -> Option<i32> {
+        const TIMER: i32 = -2;
+        (self.code == TIMER).then_some(self.sender[1])
+    }
+
+    /// Counts a later signal of the same timer among this one's overruns.
+    pub fn add_expiries(&mut self, later: &Self) {
+        self.sender[2] = self.sender[2].saturating_add(later.sender[2]).saturating_add(1);
+    }
+
     pub fn ours(signal: i32, value: u64) -> Self {
         Self { signal, mark: Self::MARK, code: Self::QUEUED, value, ..Self::default() }
     }

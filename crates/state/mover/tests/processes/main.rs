@@ -110,6 +110,29 @@ async fn no_sleep_is_cut_short() {
 }
 
 #[tokio::test]
+async fn no_transfer_is_cut_short() {
+    survives_moves("transfers.c").await;
+}
+
+#[tokio::test]
+async fn waits_that_outlast_many_stops_end_on_time() {
+    for is_continued in [false, true] {
+        let mut subject = Subject::running("long_waits.c", &[]);
+        if is_continued {
+            subject.wait_until_in(libc::SYS_poll);
+            subject.suspend_and_continue();
+        }
+        let woken = subject.directory.path().join("woken");
+        for round in (0..).take_while(|_| !woken.exists()) {
+            assert!(round < 1000, "the waits do not end");
+            subject.relocate().await;
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        subject.finish();
+    }
+}
+
+#[tokio::test]
 async fn a_sleep_ends_on_time_on_a_node_with_a_shorter_uptime() {
     for plain in [false, true] {
         let mut subject = Subject::new(false);

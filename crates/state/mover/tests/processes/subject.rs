@@ -179,6 +179,14 @@ impl Subject {
         kill_process(Pid::from_raw(self.pid() as i32).unwrap(), signal).unwrap();
     }
 
+    /// As a batch system does to a job.
+    pub fn suspend_and_continue(&self) {
+        let id = rustix::process::WaitId::Pid(Pid::from_raw(self.pid() as i32).unwrap());
+        self.signal(Signal::STOP);
+        rustix::process::waitid(id, rustix::process::WaitIdOptions::STOPPED).unwrap();
+        self.signal(Signal::CONT);
+    }
+
     pub fn has_printed(&self) -> bool {
         self.lines.1.try_recv().is_ok()
     }
