@@ -1,6 +1,6 @@
 # After an elastic job's last rank in a cloud is killed, the job still depends on that cloud, and cannot resize or end without it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-cloud-whose-last-rank-died-blocks-the-job-for-good`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -11,3 +11,9 @@
 - The tester's cause: crates/control/membership/src/event.rs:393, `bury` (read). It forgets the member and does not call `prune_hosts`, so the empty node stays held until the next resize. `status --json` does show it under `held_by`, and `shrink` or `drain` releases it (1 of 1 each).
 - The tester's idea for a fix: prune the hosts once the death's epoch is adopted.
 - Found by: the leads tester (a model)
+
+## The fix
+
+- Cause: a failure epoch let no host go.
+- Fix: the leader logs `PruneHosts` once no node reports a residue.
+- Also: pruning in `bury` itself would have dropped the dead rank's writes that were not yet home.

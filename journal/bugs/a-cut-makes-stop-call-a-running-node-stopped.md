@@ -1,6 +1,6 @@
 # A short cut makes `stop` call a running node stopped and lift its fence, and the stop then hits a job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-cut-makes-stop-call-a-running-node-stopped`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,10 @@
 - The tester's cause: crates/tools/cli/src/fleet/power.rs:136, `await_nodes` (read). A node counts as gone when the leader does not list it, and an unreachable domain lists none. Line 125 then undrains it.
 - The tester's idea for a fix: count a node as gone only while its domain is reachable, or keep the mark until the agent has a new boot.
 - Found by: the leads tester (a model)
+
+## The fix
+
+- Cause: as the tester read: an unlisted node was taken for stopped.
+- Fix: a node is gone only while a relay of its domain has answered without a break for 4 s (`lists_all_nodes`), which also covers a relay that has just restarted. The log remembers the agent's life, and keeps the node closed if that same life is heard again.
+- Cost: a stop in a domain whose relays are off ends with NOT STOPPED and drained nodes.
+- Also: `crates/control/membership/tests/scenarios/switching.rs` tests the overlaps. [Starts and stops in the log](../starts-and-stops-in-the-log.md) has the design.

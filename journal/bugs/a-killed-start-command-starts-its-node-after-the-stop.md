@@ -1,6 +1,6 @@
 # A start script that is "killed" goes on in its child, and starts a node after `grow` has called it stopped
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-killed-start-command-starts-its-node-after-the-stop`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,10 @@
 - The tester's cause: crates/tools/cli/src/fleet/power.rs:162 kills only the script's own process, and the stop command is run while its children live (read).
 - The tester's idea for a fix: run each command in a process group, and kill and await that. A `grow` that gets SIGTERM does the same, and so does a stop script that times out, whose child may then switch off a node that has been undrained.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: only the script's own process was killed, and a killed start was taken for one that had not happened.
+- Fix: commands run in their own process group, which is killed whole. A node that has not come after a killed start still gets the stop command, and is reported NOT STOPPED.
+- Cost: a command cannot read the terminal.
+- Also: the group's kill alone passes the script, but a real cloud may have the request already.

@@ -1,6 +1,6 @@
 # `drain` moves nothing and switches a busy machine off, if its agent's name has a DNS suffix that `names` lacks
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/drain-stops-a-busy-node-whose-agent-has-a-dns-suffix`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,9 @@
 - The tester's cause: crates/tools/cli/src/fleet/file.rs:174 hashes each listed name into an id of its own, and fleet/names.rs:18 puts these beside the live nodes, where the exact match wins (crates/control/placement/src/names.rs:40). No job holds that id, and it never answers, so it is both "free" and "stopped" (read).
 - The tester's idea for a fix: match listed names to live, silent and held nodes as other commands do, or refuse to stop a name that loosely matches one. `stop east` has the same mistake, and so has `grow`, which takes the agent that came and then stops the machine as unused.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: a listed name made a node of its own, beside its agent's.
+- Fix: a listed machine stands for every agent of its domain whose name differs only by case or suffix. It is free if none is held, and stopped if none answers. `drain`, `undrain`, `stop`, `grow` and `shrink` all go by that.
+- Also: a drain that is put on such a machine while no agent of it is known marks only the listed name. `grow` then does not start it, but an agent that something else boots is open.

@@ -1,6 +1,6 @@
 # Draining the node of a detached job's console ends a healthy job, if the job cannot roll back
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/draining-a-detached-jobs-console-ends-the-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,10 @@
 - The tester's cause: `can_spare_console` (crates/control/membership/src/coordinator/consoles.rs:63) takes any safe snapshot, however old, for proof that the rollback will work. The standby then forces one (crates/tools/cli/src/run/protection.rs:72), which gives up (read).
 - The tester's idea for a fix: hand over at a fresh snapshot, with the ranks held still from its mark on, so that nothing has to be undone. That also spares a planned drain the work since the last snapshot, and commands that run twice.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: any safe snapshot was taken for proof that a rollback would work.
+- Fix: the console says for which version of the job no node mounts its files, and is relieved only in that version.
+- Cost: during a burst, a drain of the console's node stays pending.
+- Also: a hand-over at a fresh snapshot would lift that limit, but is a new protocol.

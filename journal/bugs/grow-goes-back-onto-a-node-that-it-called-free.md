@@ -1,6 +1,6 @@
 # A `grow` that goes back puts ranks on nodes that it has called "free to switch off"
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/grow-goes-back-onto-a-node-that-it-called-free`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,9 @@
 - The tester's cause: crates/tools/cli/src/resize/review.rs:135 offers the job its earlier nodes again, held or not, for up to 320 s after resize/plan.rs:95 has released them (read).
 - The tester's idea for a fix: go back only to nodes that the job may still use, or keep the emptied nodes held, and say so, until the review is over.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: the way back named nodes whether or not the job might still use them.
+- Fix: the review plans from only the nodes that the job may use without an offer.
+- Cost: a `grow` from one cloud to another cannot go back to nodes that it emptied.

@@ -1,6 +1,6 @@
 # `grow` resizes another job than the one named, when jobs are called j1, j2, ...
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/grow-resizes-the-job-whose-name-looks-like-an-id`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,8 @@
 - The tester's cause: commands fetch a job again by printing its id (crates/tools/cli/src/resize.rs:290), and crates/control/membership/src/registry.rs:221 takes that for a name first, even an ended job's (read).
 - The tester's idea for a fix: a request that looks up by id. The same is in resize/turn.rs:35, start.rs:56, reunion.rs:42 and drain.rs:78 (spot warnings go unheeded), fleet/drain.rs:115 and :146, run/detach.rs:60, and run/daemon.rs:112 (standbys follow the wrong job).
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: commands printed an id and looked it up as a name.
+- Fix: the user's word is resolved once. All later look-ups use `Request::Job`, which takes the id.

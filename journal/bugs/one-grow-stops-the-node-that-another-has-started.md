@@ -1,6 +1,6 @@
 # Of two `grow` commands at once, one stops the node that the other has started and is waiting for
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/one-grow-stops-the-node-that-another-has-started`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,9 @@
 - The tester's cause: crates/tools/cli/src/resize.rs:224 stops what it started unless a job holds it, and a command's wish for a node is recorded nowhere (read).
 - The tester's idea for a fix: note a starting command's claim on its nodes in the log, with an expiry, and count it as a hold.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: a command's wish for a node was recorded nowhere.
+- Fix: a start is in the log until its `grow` ends, and a stop leaves its nodes out and names them.
+- Also: `crates/control/membership/tests/scenarios/switching.rs` tests the overlaps. [Starts and stops in the log](../starts-and-stops-in-the-log.md) has the design.

@@ -1,6 +1,6 @@
 # One home node with a full scratch disk makes every `shrink` fail, though other nodes have room
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/one-home-node-with-a-full-scratch-disk-makes-every-shrink-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/tools/cli/src/resize/plan.rs:297-330 chooses by ranks, memory and processor alone, and turn.rs plans again only after an overlap (read).
 - The tester's idea for a fix: plan again without a target that has refused a rank for a cause of its own.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: each plan chose the same target, since nothing remembered its refusal.
+- Fix: `grow`, `shrink` and drains plan again without a target that turned a rank away, up to four times.
+- Cost: a refusal that would come from every target comes later.

@@ -1,6 +1,6 @@
 # If no registrar leads just after a shrink is done, it exits with 0 and never stops the nodes that it released
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/shrink-exits-with-zero-and-stops-nothing-when-the-leader-goes`
 - Rank: 2 (model-labelled)
 - Kind: false success
@@ -11,3 +11,8 @@
 - The tester's cause: crates/tools/cli/src/resize.rs:258, `confirm_vacancies` (read). At an error it goes on with an empty list of domains, which strikes every node from those to stop.
 - The tester's idea for a fix: count the released nodes that have a stop command as unstopped.
 - Found by: the leads tester (a model)
+
+## The fix
+
+- Cause: a failed look at the nodes emptied the list of those to stop.
+- Fix: the released nodes go to the stop unfiltered. The log decides which are free, and any error there is NOT STOPPED.

@@ -1,6 +1,6 @@
 # `shrink` puts ranks into another job's allocation, if its own job has none
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/shrink-puts-ranks-into-another-jobs-allocation`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/control/membership/src/ownership.rs:42 gives a job with no allocation all of home, and crates/tools/cli/src/resize/pool.rs:16 tries that before `Foreign` (read).
 - The tester's idea for a fix: leave out of "all of home" the nodes in other jobs' allocations that the job does not hold. `grow JOB home`, drains, rollbacks, snapshots' holders and detached consoles choose in the same way.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: "all of home" ignored other jobs' allocations, in three separate copies of the rule.
+- Fix: one function, `usable_nodes`, serves plans, rollbacks, snapshots, spawns and consoles.
+- Also: [Who holds a node](../who-holds-a-node.md) has the design.

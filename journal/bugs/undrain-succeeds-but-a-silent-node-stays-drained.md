@@ -1,6 +1,6 @@
 # `undrain` says "may take ranks" of a node that drained itself and is silent just then, and it stays drained
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/undrain-succeeds-but-a-silent-node-stays-drained`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,9 @@
 - The tester's cause: a node's own mark is known only from its live listing (crates/control/membership/src/coordinator/draining.rs:24), so crates/tools/cli/src/fleet/drain.rs:173 finds nobody to tell (read).
 - The tester's idea for a fix: remember the mark with the silent node's name and fail, or log the undrain and give it to the agent when it returns.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: the leader knew a node's own drain only from its live listing.
+- Fix: the leader logs it before the node is called free. `undrain` gets those nodes from the leader, waits 10 s for their agents, and fails otherwise.
+- Also: giving the undrain to the agent when it returns was not chosen: it could cancel a later eviction notice, unless marks had identities.

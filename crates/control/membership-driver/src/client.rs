@@ -7,8 +7,8 @@ use anyhow::{anyhow, bail};
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
-    Account, DomainView, History, Job, Measure, Outcome, Overview, Requester, Resize, Token,
-    Unanswered,
+    Account, DomainView, History, Job, Measure, Outcome, Overview, Requester, Resize, Switch,
+    Switched, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
@@ -81,7 +81,12 @@ impl Client {
         }
     }
 
-    /// The newest job with this name, ended or not, or the job with this id.
+    pub async fn job_by_id(&self, job: JobId) -> anyhow::Result<Arc<Job>> {
+        self.ask_for_job(Request::Job(job)).await
+    }
+
+    /// The newest job with this name, ended or not, or else the job with this id. It is for the
+    /// user's words only: a name can look like another job's id.
     pub async fn job(&self, name: &str) -> anyhow::Result<Arc<Job>> {
         self.ask_for_job(Request::Find(name.to_owned())).await
     }
@@ -166,8 +171,33 @@ impl Client {
         self.ask(Request::Drain(nodes)).await.map(drop)
     }
 
-    pub async fn undrain(&self, nodes: Vec<NodeId>) -> anyhow::Result<()> {
-        self.ask(Request::Undrain(nodes)).await.map(drop)
+    /// Gives those of the nodes that have drained themselves, which only their agents can end.
+    pub async fn undrain(&self, nodes: Vec<NodeId>) -> anyhow::Result<Vec<NodeId>> {
+        self.ask_for_nodes(Request::Undrain(nodes)).await
+    }
+
+    /// Gives those of the nodes that this command may switch, until [`Self::end_switching`].
+    pub async fn begin_switching(
+        &self,
+        token: Token,
+        switch: Switch,
+        nodes: Vec<(NodeId, String)>,
+    ) -> anyhow::Result<Vec<NodeId>> {
+        self.ask_for_nodes(Request::BeginSwitching(token, switch, nodes)).await
+    }
+
+    pub async fn end_switching(&self, token: Token, switched: Switched) -> anyhow::Result<()> {
+        self.ask(Request::EndSwitching(token, switched)).await.map(drop)
+    }
+
+    /// For [`ConsoleRequest::Check`]. True if a standby must be replaced.
+    pub async fn check_console(
+        &self,
+        job: JobId,
+        unmounted_at: Option<u64>,
+    ) -> anyhow::Result<bool> {
+        let request = Request::Console(job, ConsoleRequest::Check { unmounted_at });
+        Ok(!self.ask_for_nodes(request).await?.is_empty())
     }
 
     /// Returns when a node that the job holds has drained itself, or the job is ending.
@@ -199,6 +229,13 @@ impl Client {
     async fn ask_for_job(&self, request: Request) -> anyhow::Result<Arc<Job>> {
         match self.ask(request).await? {
             Reply::Job(job) => Ok(job),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    async fn ask_for_nodes(&self, request: Request) -> anyhow::Result<Vec<NodeId>> {
+        match self.ask(request).await? {
+            Reply::Nodes(nodes) => Ok(nodes),
             other => Err(unexpected(other)),
         }
     }

@@ -79,8 +79,17 @@ impl Follower {
         let is_drained = mark.is_set();
         let drain =
             watch::Sender::new(if is_drained { DrainState::Draining } else { DrainState::Open });
-        let info =
-            NodeInfo { id, name, incarnation, cores, memory_bytes, cpu_features, is_drained };
+        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let info = NodeInfo {
+            id,
+            name,
+            host_name,
+            incarnation,
+            cores,
+            memory_bytes,
+            cpu_features,
+            is_drained,
+        };
         let (publisher, jobs) = watch::channel(None);
         let (reports, queue) = mpsc::unbounded_channel();
         let core = membership::Follower::new(info, bookmark.clone());

@@ -11,7 +11,7 @@ use crate::Job;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ConsoleSite {
     pub host_name: String,
-    /// For a detached job, whose console runs on a node.
+    /// The node on whose machine it runs, if any. A detached job's always has one.
     pub node: Option<NodeId>,
     /// The directory that holds a detached job's output. Only such a job's console can be replaced.
     pub spool: Option<OsString>,
@@ -30,6 +30,11 @@ impl Job {
 
     pub fn console_node(&self) -> Option<NodeId> {
         self.console_site()?.node
+    }
+
+    /// The nodes on which a detached job's console has standbys.
+    pub fn standbys(&self) -> &[NodeId] {
+        &self.standbys
     }
 
     pub fn is_detached(&self) -> bool {

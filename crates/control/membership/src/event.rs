@@ -67,6 +67,9 @@ pub enum Event {
     /// Names the job's console.
     Console(HostId, ConsoleSite),
     SetSends(SendMode),
+    Standbys(Vec<NodeId>),
+    /// Nothing is left of the job on the hosts whose last ranks have died, so it lets them go.
+    PruneHosts,
 }
 
 /// Why an event cannot follow a job's log.
@@ -142,6 +145,8 @@ impl Job {
                 self.record(*token, Verdict::Done { epoch: self.epoch(), stall: None });
             }
             (Event::Console(id, site), _) => self.console = Some(Arc::new((*id, site.clone()))),
+            (Event::Standbys(nodes), _) => self.standbys.clone_from(nodes),
+            (Event::PruneHosts, None) => self.prune_hosts(),
             (Event::SetSends(mode), _) => Arc::make_mut(&mut self.spec).settings.sends = *mode,
             (Event::Protect(event), _) => self.protect(event)?,
             (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),
@@ -365,16 +370,26 @@ impl Job {
     pub(crate) fn prune_hosts(&mut self) {
         let is_stopping = self.rollback().is_some_and(|it| it.step == RollbackStep::Stopping);
         if self.attempt.is_none() && !is_stopping {
-            let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
-            let mut used: Vec<_> = seats.map(|seat| seat.node).collect();
-            used.dedup();
-            used.extend(self.snapshots().iter().flat_map(Snapshot::holders));
-            self.hosts =
-                Arc::new(used.into_iter().filter(|node| self.hosts.contains(node)).collect());
+            self.hosts = Arc::new(self.needed_hosts());
             if !self.offered.is_subset(&self.hosts) {
                 self.offered = Arc::new(&*self.offered & &*self.hosts);
             }
         }
+    }
+
+    /// Whether a death has left a host with nothing of the job's.
+    pub(crate) fn has_idle_hosts(&self) -> bool {
+        self.attempt.is_none()
+            && self.changes.last().is_some_and(|change| matches!(**change, Change::Failure(_)))
+            && self.needed_hosts().len() < self.hosts.len()
+    }
+
+    fn needed_hosts(&self) -> BTreeSet<NodeId> {
+        let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
+        let mut used: Vec<_> = seats.map(|seat| seat.node).collect();
+        used.dedup();
+        used.extend(self.snapshots().iter().flat_map(Snapshot::holders));
+        used.into_iter().filter(|node| self.hosts.contains(node)).collect()
     }
 
     pub(crate) fn lose(&mut self, nodes: &BTreeSet<NodeId>) -> Result<(), Misfit> {

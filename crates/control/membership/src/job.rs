@@ -80,6 +80,8 @@ pub struct Job {
     pub(crate) protection: Protection,
     #[serde(deserialize_with = "stored::since_4")]
     pub(crate) console: Option<Arc<(HostId, ConsoleSite)>>,
+    #[serde(deserialize_with = "stored::since_6")]
+    pub(crate) standbys: Vec<NodeId>,
 }
 
 impl Job {
@@ -135,6 +137,7 @@ impl Job {
             deaths: Arc::default(),
             protection: Protection::default(),
             console: None,
+            standbys: Vec::new(),
         };
         job.arm();
         Ok(job)

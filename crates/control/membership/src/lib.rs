@@ -34,6 +34,7 @@ mod ownership;
 mod parcel;
 mod participant;
 pub mod planted;
+mod power;
 mod protection;
 mod registry;
 mod replica;
@@ -56,12 +57,13 @@ pub use history::History;
 pub use job::{Job, Leaver, Life, MEMBERS_MAX};
 pub use node::{Incarnation, NodeEntry, NodeInfo};
 pub use overview::{DomainView, EndedJob, Footprint, JobView, Overview};
-pub use ownership::{Drain, NodeUse};
+pub use ownership::{Drain, NodeUse, usable_nodes};
 pub use parcel::{Fanout, Parcel};
 pub use participant::{
     Action, CaptureStep, CopyId, Facts, ImageAction, ImageFacts, MoveStep, Mover, Process,
     Progress, Review, Transfer, review,
 };
+pub use power::{Switch, Switched, Switching};
 pub use protection::{Protect, Recovery, Rollback, RollbackPlan, RollbackStep};
 pub use registry::{Position, Record, Registry, name_taken};
 pub use replica::{Bookmark, Feed, Item, Jobs, Rejection};

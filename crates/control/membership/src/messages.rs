@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, ConsoleSite, DomainView, Feed, History, Item, Job, Measure, NodeInfo, Outcome,
-    Overview, Parcel, Position, Rejection, Report, Resize, Token,
+    Overview, Parcel, Position, Rejection, Report, Resize, Switch, Switched, Token,
 };
 
 /// What happened on the link to a host.
@@ -147,6 +147,7 @@ pub enum Request {
     },
     /// The newest job with this name, or the job with this id.
     Find(String),
+    Job(JobId),
     History(JobId),
     Create {
         spec: JobSpec,
@@ -159,7 +160,11 @@ pub enum Request {
     Signal(JobId, i32),
     /// Keeps these nodes, with their names, from taking ranks. It moves none.
     Drain(Vec<(NodeId, String)>),
+    /// The reply has those of the nodes that have drained themselves, which only their agents can end.
     Undrain(Vec<NodeId>),
+    /// The reply has those of the nodes that the command may switch.
+    BeginSwitching(Token, Switch, Vec<(NodeId, String)>),
+    EndSwitching(Token, Switched),
     /// Is answered when a node that the job holds has drained itself, or the job is ending.
     AwaitWarning(JobId),
     Account(JobId),
@@ -189,6 +194,12 @@ pub enum ConsoleRequest {
     Claim(ConsoleSite),
     /// The ranks of this timeline had files open in a console that is gone, so the job must roll back.
     LeaveTimeline(Timeline, String),
+    /// Repeated by a detached job's console. The reply has the nodes of standbys that it must replace.
+    Check {
+        /// The job's version, if no node of that version mounts the console's files.
+        unmounted_at: Option<u64>,
+    },
+    Standbys(Vec<NodeId>),
     /// The pids of the job's ranks. The reply has those of all other jobs.
     Pids(Vec<u32>),
 }
@@ -202,6 +213,7 @@ pub enum Reply {
     Account(Option<Account>),
     Outcome(Outcome),
     Pids(Vec<u32>),
+    Nodes(Vec<NodeId>),
     Logged,
     Error(String),
 }

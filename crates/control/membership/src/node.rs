@@ -20,6 +20,8 @@ pub struct Incarnation(pub u64);
 pub struct NodeInfo {
     pub id: NodeId,
     pub name: String,
+    /// What the machine calls itself.
+    pub host_name: String,
     pub incarnation: Incarnation,
     pub cores: u32,
     pub memory_bytes: u64,
@@ -32,7 +34,7 @@ pub struct NodeInfo {
 impl NodeInfo {
     /// Whether it is small and plain enough for the log and for messages.
     pub(crate) fn is_plain(&self) -> bool {
-        self.name.len() <= NAME_BYTES_MAX
+        self.name.len().max(self.host_name.len()) <= NAME_BYTES_MAX
             && !self.name.contains(char::is_control)
             && self.cpu_features.len() <= FEATURE_BYTES_MAX
     }

@@ -32,6 +32,8 @@ pub struct DomainView {
     pub uses: BTreeMap<NodeId, NodeUse>,
     /// The nodes that do not answer, but lately did, or are held or drained.
     pub silent: BTreeMap<NodeId, String>,
+    /// Whether a relay has been in touch for so long that every agent that runs is among `nodes`.
+    pub lists_all_nodes: bool,
     /// Why its relays do not believe the registrars, if they do not.
     pub objection: Option<String>,
 }

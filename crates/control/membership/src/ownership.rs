@@ -1,18 +1,20 @@
 //! Whose nodes are whose: which a job holds, and which it may use.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_wire::{DomainId, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Job;
 
-/// What the jobs have on one node.
+/// What the jobs and commands have on one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeUse {
     pub held_by: Vec<JobId>,
     /// The jobs that were started on it by name.
     pub allocated_to: Vec<JobId>,
+    /// The jobs that have released it, at home, and have not been offered it since.
+    pub released_by: Vec<JobId>,
     pub drain: Option<Drain>,
 }
 
@@ -21,26 +23,50 @@ pub struct NodeUse {
 pub enum Drain {
     ByOperator,
     ByItself,
+    /// A command is stopping it, or has stopped it and it still runs.
+    ByStop,
 }
 
 impl Job {
-    /// The nodes that have its ranks, its console or a snapshot that it needs, and so must not be
-    /// switched off.
+    /// The nodes that have its ranks, its console, a standby or a snapshot that it needs, and so must
+    /// not be switched off.
     pub fn held_nodes(&self) -> BTreeSet<NodeId> {
-        self.hosts()
-            .iter()
-            .copied()
-            .chain(self.console_node().filter(|_| !self.is_closed()))
-            .collect()
+        let consoles = self.console_node().into_iter().chain(self.standbys().iter().copied());
+        self.hosts().iter().copied().chain(consoles.filter(|_| !self.is_closed())).collect()
     }
+}
 
-    /// A test for the nodes that it may use without a new offer: those that it holds, and at home
-    /// its allocation, or all nodes if it has none.
-    pub fn may_use(&self) -> impl Fn(NodeId) -> bool {
-        let (held, allocation) = (self.held_nodes(), &self.spec().allocation);
-        move |node| {
-            let has_all_home = allocation.is_empty() && node.domain() == DomainId::HOME;
-            has_all_home || allocation.contains(&node) || held.contains(&node)
+/// Those of `nodes`, which answer, that a job may use without a new offer. With no job, they are those
+/// on which one may start.
+pub fn usable_nodes(
+    job: Option<&Job>,
+    nodes: impl IntoIterator<Item = NodeId>,
+    uses: &BTreeMap<NodeId, NodeUse>,
+) -> BTreeSet<NodeId> {
+    let seated =
+        BTreeSet::from_iter(job.iter().flat_map(|job| job.map().seats()).map(|at| at.node));
+    let allocation = job.map(|job| &job.spec().allocation).filter(|nodes| !nodes.is_empty());
+    let (mut usable, mut last_resort, unused) =
+        (BTreeSet::new(), BTreeSet::new(), NodeUse::default());
+    for node in nodes {
+        let used = uses.get(&node).unwrap_or(&unused);
+        let is_allocated = allocation.is_some_and(|nodes| nodes.contains(&node));
+        let is_foreign = !is_allocated && !used.allocated_to.is_empty();
+        let is_in_scope = is_allocated || allocation.is_none() && node.domain() == DomainId::HOME;
+        let is_host = job.is_some_and(|job| job.hosts().contains(&node));
+        let is_released = job.is_some_and(|job| used.released_by.contains(&job.id()));
+        if used.drain.is_some() {
+            continue;
+        } else if seated.contains(&node) || !is_foreign && (is_host || is_in_scope && !is_released)
+        {
+            usable.insert(node);
+        } else if is_host || is_in_scope && (!is_foreign || job.is_none()) {
+            last_resort.insert(node);
         }
     }
+    // Without a node at home, a job would have nowhere to return to, and no copy there.
+    if usable.iter().all(|node| node.domain() != DomainId::HOME) {
+        usable.append(&mut last_resort);
+    }
+    usable
 }

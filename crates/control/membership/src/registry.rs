@@ -1,12 +1,16 @@
 //! What the registrars' whole log adds up to: every live job, and those that ended last.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use causeway_wire::{Epoch, JobId, JobSpec, NodeId, Seat, stored};
+use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat, stored};
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Event, History, Job, Jobs, Life, Measure, NodeEntry, Token, WallTime};
+use crate::power::Power;
+use crate::{
+    Account, Event, History, Job, Jobs, Life, Measure, NodeEntry, NodeUse, Switched, Switching,
+    Token, WallTime,
+};
 
 const ENDED_JOBS_MAX: usize = 256;
 
@@ -55,6 +59,10 @@ pub enum Record {
     Drain(Vec<(NodeId, String)>),
     Undrain(Vec<NodeId>),
     Measure(JobId, Epoch, Measure),
+    BeginSwitching(Token, Switching),
+    EndSwitching(Token, Switched),
+    /// The first nodes have drained themselves, and the second no longer have.
+    SelfDrains(Vec<NodeId>, Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +80,14 @@ pub struct Registry {
     /// For each job that began in format 4 or later.
     #[serde(deserialize_with = "stored::since_4")]
     accounts: BTreeMap<JobId, Account>,
+    #[serde(deserialize_with = "stored::since_6")]
+    power: Power,
+    /// The nodes that had drained themselves when they were last heard.
+    #[serde(deserialize_with = "stored::since_6")]
+    self_drained: BTreeSet<NodeId>,
+    /// The nodes at home that each live job has released, until they are offered or undrained.
+    #[serde(deserialize_with = "stored::since_6")]
+    released: BTreeMap<JobId, BTreeSet<NodeId>>,
 }
 
 impl Registry {
@@ -89,7 +105,27 @@ impl Registry {
                 return None;
             }
             Record::Undrain(nodes) => {
-                nodes.iter().for_each(|node| drop(self.drained.remove(node)));
+                for node in nodes {
+                    self.drained.remove(node);
+                    self.power.stopped.remove(node);
+                    self.released.values_mut().for_each(|released| _ = released.remove(node));
+                }
+                return None;
+            }
+            Record::BeginSwitching(token, switching) => {
+                let held = self.held_nodes();
+                self.power.begin(*token, switching.clone(), |node| held.contains(&node));
+                return None;
+            }
+            Record::EndSwitching(token, switched) => {
+                self.drained.extend(self.power.end(*token, switched));
+                // A node's own drain lasts for one boot.
+                switched.stopped.iter().for_each(|node| _ = self.self_drained.remove(node));
+                return None;
+            }
+            Record::SelfDrains(begun, ended) => {
+                self.self_drained.extend(begun);
+                ended.iter().for_each(|node| _ = self.self_drained.remove(node));
                 return None;
             }
             Record::Measure(job, epoch, measure) => {
@@ -121,6 +157,9 @@ impl Registry {
                 if job.epoch() > before.epoch() {
                     self.limit_accounts();
                 }
+                if **event == Event::Commit {
+                    self.note_releases(&job);
+                }
                 job
             }
         };
@@ -128,11 +167,21 @@ impl Registry {
         self.position.index += 1;
         if job.is_closed() {
             self.live.remove(&job.id());
+            self.released.remove(&job.id());
             self.archive(job.clone());
         } else {
             self.live.insert(job.id(), job.clone());
         }
         Some(job)
+    }
+
+    /// `job` has just committed a resize.
+    fn note_releases(&mut self, job: &Job) {
+        let Some(attempt) = job.attempt() else { return };
+        let released = self.released.entry(job.id()).or_default();
+        released.extend(attempt.resize.release.iter().filter(|at| at.domain() == DomainId::HOME));
+        let seated = job.map().seats().iter().map(|seat| &seat.node);
+        seated.chain(&attempt.resize.offer).for_each(|node| _ = released.remove(node));
     }
 
     fn archive(&mut self, job: Arc<Job>) {
@@ -176,6 +225,35 @@ impl Registry {
 
     pub fn drained(&self) -> &BTreeMap<NodeId, String> {
         &self.drained
+    }
+
+    pub(crate) fn power(&self) -> &Power {
+        &self.power
+    }
+
+    pub(crate) fn self_drained(&self) -> &BTreeSet<NodeId> {
+        &self.self_drained
+    }
+
+    pub(crate) fn held_nodes(&self) -> BTreeSet<NodeId> {
+        self.live.values().flat_map(|job| job.held_nodes()).collect()
+    }
+
+    /// What the jobs have on each node. It leaves the drains to the leader, which knows more of them.
+    pub(crate) fn node_uses(&self) -> BTreeMap<NodeId, NodeUse> {
+        let mut uses: BTreeMap<_, NodeUse> = BTreeMap::new();
+        for (&id, job) in &self.live {
+            for node in job.held_nodes() {
+                uses.entry(node).or_default().held_by.push(id);
+            }
+            for &node in &job.spec().allocation {
+                uses.entry(node).or_default().allocated_to.push(id);
+            }
+            for &node in self.released.get(&id).into_iter().flatten() {
+                uses.entry(node).or_default().released_by.push(id);
+            }
+        }
+        uses
     }
 
     /// All that is known of a job's epochs.

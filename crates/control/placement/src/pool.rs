@@ -119,6 +119,12 @@ impl Pool {
         Self::new(self.domains, self.nodes.into_iter().chain(more))
     }
 
+    /// The same, with only those nodes that `keeps` accepts.
+    pub fn only(mut self, keeps: impl Fn(&Node) -> bool) -> Self {
+        self.nodes.retain(keeps);
+        Self { conditions: self.conditions, ..Self::new(self.domains, self.nodes) }
+    }
+
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }

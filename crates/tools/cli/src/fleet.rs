@@ -15,7 +15,7 @@ use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 
 pub use self::file::{Fleet, Fleets};
-pub use self::power::{Stopped, start, stop};
+pub use self::power::{Starts, Stopped, stop};
 use crate::Globals;
 use crate::resize::seconds;
 

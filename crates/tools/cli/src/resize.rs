@@ -216,17 +216,17 @@ fn conclude(
         };
         report.ended();
         let outcome = refusal_as_outcome(performed);
+        let is_done = matches!(outcome, Ok(Some(Outcome::Done { .. })));
+        // Whatever became of the resize, no node that it started may be left running in vain.
+        let mut idle = report.started_nodes.clone();
+        if stops_released && is_done {
+            idle.append(report.released());
+        }
         if !matches!(outcome, Ok(None)) {
-            let is_done = matches!(outcome, Ok(Some(Outcome::Done { .. })));
             confirm_vacancies(client, &mut report, is_done).await;
         }
         let status = outcome.and_then(|outcome| report.conclude(outcome));
-        // Whatever became of the resize, no node that it started may be left running in vain.
-        let mut idle = report.started_nodes.clone();
-        if stops_released {
-            idle.append(report.released());
-        }
-        report.stopped = fleet::stop(client, fleets, &idle).await;
+        report.stopped = std::mem::take(&mut report.starts).finish(client, fleets, &idle).await;
         report.close(status?)
     })
 }
@@ -287,7 +287,7 @@ async fn perform(
         };
         command = grown.get_or_init(|| Command::Grow(Grow { nodes, ..grow.clone() }));
         if grow.wait.is_some() || fleets.can_start() {
-            first = client.job(&first.id().to_string()).await?;
+            first = client.job_by_id(first.id()).await?;
             turn_began = if options.deadline.is_some() { began } else { Instant::now() };
         }
     }
@@ -297,22 +297,35 @@ async fn perform(
             return refuse("ranks joined or left meanwhile, so their numbers changed; try again");
         }
         let scene = Scene::look(client, job, options, &command.targets()).await?;
-        let plan = Plan::make(command, &scene).await?;
-        let may_go_back = matches!(command, Command::Grow(Grow { stay: false, .. }));
-        let way_back = if may_go_back { plan.way_back(scene.job.map()) } else { Vec::new() };
-        let expectation = plan.expectation;
-        let outcome = submit(plan, &scene, client, began, report).await?;
-        if let (Some(Outcome::Done { epoch, stall }), Some(mut expectation)) =
-            (&outcome, expectation)
-        {
-            expectation.stall = stall.unwrap_or(expectation.stall);
-            Review { epoch: *epoch, expectation, way_back }
-                .hand_over(client.mesh(), &scene.job)
-                .await;
+        let mut attempt =
+            async |scene: &Scene<'_>| carry_out(command, scene, client, began, report).await;
+        match command {
+            Command::Grow(_) | Command::Shrink { .. } => {
+                turn::around_faulty_targets(scene, attempt).await
+            }
+            _ => attempt(&scene).await,
         }
-        Ok(outcome)
     };
     turn::in_turn(client, first.clone(), options, turn_began, attempt).await
+}
+
+async fn carry_out(
+    command: &Command,
+    scene: &Scene<'_>,
+    client: &Client,
+    began: Instant,
+    report: &mut Report,
+) -> anyhow::Result<Option<Outcome>> {
+    let plan = Plan::make(command, scene).await?;
+    let may_go_back = matches!(command, Command::Grow(Grow { stay: false, .. }));
+    let way_back = if may_go_back { plan.way_back(scene.job.map()) } else { Vec::new() };
+    let expectation = plan.expectation;
+    let outcome = submit(plan, scene, client, began, report).await?;
+    if let (Some(Outcome::Done { epoch, stall }), Some(mut expectation)) = (&outcome, expectation) {
+        expectation.stall = stall.unwrap_or(expectation.stall);
+        Review { epoch: *epoch, expectation, way_back }.hand_over(client.mesh(), &scene.job).await;
+    }
+    Ok(outcome)
 }
 
 async fn submit(

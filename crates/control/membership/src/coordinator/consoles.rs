@@ -21,7 +21,21 @@ impl Coordinator {
         let event = match request {
             ConsoleRequest::Claim(site) => self
                 .may_claim(held.command, site, job)
-                .then(|| Event::Console(held.command, site.clone())),
+                .then(|| Event::Console(held.command, self.located(site))),
+            ConsoleRequest::Check { unmounted_at } => {
+                if held.command == job.console() && *unmounted_at == Some(job.version()) {
+                    self.unmounted.insert(job.id());
+                } else if held.command == job.console() {
+                    self.unmounted.remove(&job.id());
+                }
+                let closed = job.standbys().iter().copied().filter(|&node| self.is_closed(node));
+                return Some(Reply::Nodes(closed.collect()));
+            }
+            ConsoleRequest::Standbys(nodes) => {
+                let open = Vec::from_iter(nodes.iter().copied().filter(|&at| !self.is_closed(at)));
+                let is_due = held.command == job.console() && !job.is_closed();
+                (is_due && open != job.standbys()).then_some(Event::Standbys(open))
+            }
             ConsoleRequest::LeaveTimeline(timeline, cause) => {
                 let is_due = job.timeline() <= *timeline && !job.is_doomed();
                 if is_due { Some(self.leave_timeline(job, cause)?) } else { None }
@@ -41,10 +55,41 @@ impl Coordinator {
         }
         let is_silent = self.vigil.watched(timers.console_heard) > CONSOLE_SUSPECT
             || planted(Bug::ReplaceLiveConsole);
-        let is_drained = |node: NodeId| self.drain_of(node).is_some();
-        let is_relief =
-            job.console_node().is_some_and(is_drained) && !site.node.is_some_and(is_drained);
-        job.is_detached() && (is_silent || (is_relief && can_spare_console(job)))
+        let is_relief = job.console_node().is_some_and(|node| self.is_closed(node))
+            && self.unmounted.contains(&job.id())
+            && can_spare_console(job);
+        // Any other node may have been called free. One that is drained and has a standby has not.
+        let is_held = |node| job.standbys().contains(&node) && (is_silent || !self.is_closed(node));
+        job.is_detached() && (is_silent || is_relief) && site.node.is_none_or(is_held)
+    }
+
+    /// A console outlives its node's agent, so a silent node's last word counts.
+    fn is_closed(&self, node: NodeId) -> bool {
+        self.drain_of(node).is_some() || self.has_drained_itself(node)
+    }
+
+    /// Adds the node on whose machine `run` is. Where a machine has several agents, only its name can tell.
+    fn located(&self, site: &ConsoleSite) -> ConsoleSite {
+        let find = || {
+            let mut nodes = self.domains.nodes(DomainId::HOME, self.vigil.now());
+            nodes.retain(|node| node.host_name == site.host_name);
+            let is_alone = nodes.len() == 1;
+            nodes.iter().find(|node| is_alone || node.name == site.host_name).map(|node| node.id)
+        };
+        ConsoleSite { node: site.node.or_else(find), ..site.clone() }
+    }
+
+    /// For an agent that has come after the `run` on its machine.
+    pub(super) fn locate_consoles(&mut self) {
+        let machines = self.domains.host_names(DomainId::HOME);
+        let jobs = self.registry.live().values().filter_map(|job| {
+            let site = job.console_site().filter(|site| site.node.is_none())?;
+            let site = machines.contains(site.host_name.as_str()).then(|| self.located(site))?;
+            site.node.is_some().then(|| (job.clone(), site))
+        });
+        for (job, site) in Vec::from_iter(jobs) {
+            self.append(&job, Event::Console(job.console(), site));
+        }
     }
 
     /// Nothing, while the rollback waits for a node.
@@ -59,10 +104,10 @@ impl Coordinator {
     }
 }
 
-/// Whether the console is all that keeps its node, and the job would outlive a change of console.
+/// Whether the console is all that keeps its node, and no node can be about to mount its files.
 fn can_spare_console(job: &Job) -> bool {
     let is_last_on_node = job.console_node().is_some_and(|node| !job.hosts().contains(&node));
     let is_steady = job.life() == Life::Running && job.attempt().is_none() && !job.stands_still();
     let is_all_home = job.hosts().iter().all(|node| node.domain() == DomainId::HOME);
-    is_last_on_node && is_steady && (is_all_home || job.safe_snapshot().is_some())
+    is_last_on_node && is_steady && is_all_home
 }

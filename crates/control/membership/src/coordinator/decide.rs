@@ -279,6 +279,8 @@ pub(super) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
         return is_drained.then_some(Event::Drained);
     } else if ballot.is_clear(|finding| matches!(finding, Finding::Active(_))) {
         return Some(Event::End(Ending::Finished));
+    } else if is_clear(Finding::Residue) && job.has_idle_hosts() {
+        return Some(Event::PruneHosts);
     } else if job.attempt().is_some() || job.greetings.count() == 0 {
         return None;
     }

@@ -8,7 +8,7 @@ use causeway_wire::{DomainId, HostId, JobId, NodeId};
 use crate::job::span;
 use crate::messages::FromAggregator;
 use crate::planted::{Bug, planted};
-use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, TICK, Vigil};
+use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, NODE_SUSPECT, TICK, Vigil, WITNESS_SILENCE};
 use crate::{NodeInfo, Rejection, Report};
 
 /// The most nodes in one domain.
@@ -34,6 +34,8 @@ pub(super) struct Domains {
 struct AggregatorView {
     /// When the newest ping that it has answered was sent.
     answered: Option<Duration>,
+    /// Since when it has answered without a break.
+    steady_since: Duration,
     last_ping: Option<Duration>,
     pings_open: u32,
     unreachable: BTreeSet<DomainId>,
@@ -97,6 +99,9 @@ impl Domains {
             }
             FromAggregator::Pong { stamp, unreachable } => {
                 let stamp = stamp.min(now);
+                if view.answered.is_none_or(|last| now > last + WITNESS_SILENCE) {
+                    view.steady_since = now;
+                }
                 (view.answered, view.unreachable) = (Some(stamp), unreachable);
                 view.pings_open = view.pings_open.saturating_sub(1);
                 let newest = self.answered.entry(aggregator.domain()).or_default();
@@ -176,6 +181,12 @@ impl Domains {
         self.live(domain, now).next().is_some()
     }
 
+    /// A relay that has just started, or was itself cut off, has yet to hear from some agents.
+    pub fn lists_all_nodes(&self, domain: DomainId, now: Duration) -> bool {
+        self.live(domain, now)
+            .any(|(_, view)| view.answered.is_some_and(|at| at >= view.steady_since + NODE_SUSPECT))
+    }
+
     /// A domain is neither live nor cut off while a new leader has not had time to hear it.
     pub fn is_cut_off(&self, domain: DomainId, vigil: &Vigil) -> bool {
         vigil.watched(self.answered.get(&domain).copied().unwrap_or_default()) > DOMAIN_SILENCE
@@ -217,6 +228,11 @@ impl Domains {
         let unlisted =
             self.unlisted.range(span(domain)).map(|(&id, (name, _))| (id, name.as_str()));
         listed.map(|node| (node.id, node.name.as_str())).chain(unlisted)
+    }
+
+    pub fn host_names(&self, domain: DomainId) -> BTreeSet<&str> {
+        let listed = self.of(domain).flat_map(|(_, view)| view.nodes.values());
+        listed.map(|node| node.host_name.as_str()).collect()
     }
 
     /// The live nodes that have drained themselves. One may come more than once.

@@ -1,6 +1,8 @@
-//! Nodes that take no ranks: those that an operator has drained, and those that have drained themselves.
+//! Nodes that take no ranks: those that an operator has drained, those that have drained themselves,
+//! and those that a command is stopping.
 //!
-//! An operator's word is in the log. A node's own comes with its listing, so it ends with the node.
+//! A node's own word counts for as long as it is listed. The log remembers it only so that nobody
+//! takes a silent node for undrained.
 
 use std::collections::BTreeSet;
 
@@ -8,21 +10,32 @@ use causeway_wire::NodeId;
 
 use super::{Coordinator, Order};
 use crate::messages::{Reply, ToAggregator};
-use crate::{Drain, Job, Record};
+use crate::{Drain, Job, Record, Switch};
 
 /// With names of at most 63 bytes, they take about 1 MB of the log.
-const DRAINED_MAX: usize = 1 << 14;
+pub(super) const DRAINED_MAX: usize = 1 << 14;
 
 impl Coordinator {
-    /// Why a node takes no ranks, if it takes none. A drain counts from when it is proposed, so no
-    /// record after it in the log gives the node a rank.
+    /// Why a node takes no ranks, if it takes none. A drain or a stop counts from when it is proposed,
+    /// so no record after it in the log gives the node a rank.
     pub(super) fn drain_of(&self, node: NodeId) -> Option<Drain> {
         let is_proposed = self.proposed_drains.as_ref().is_some_and(|nodes| nodes.contains(&node));
         if is_proposed || self.registry.drained().contains_key(&node) {
             return Some(Drain::ByOperator);
         }
-        let listing = self.domains.node(node, self.vigil.now());
+        let (power, listing) = (self.registry.power(), self.domains.node(node, self.vigil.now()));
+        let has_outlived_stop =
+            listing.is_some_and(|listing| power.stopped.get(&node) == Some(&listing.incarnation));
+        if has_outlived_stop || power.is_under(Switch::Stop, node) {
+            return Some(Drain::ByStop);
+        }
         listing.is_some_and(|listing| listing.is_drained).then_some(Drain::ByItself)
+    }
+
+    /// Whether a node had drained itself when it was last heard.
+    pub(super) fn has_drained_itself(&self, node: NodeId) -> bool {
+        let listing = self.domains.node(node, self.vigil.now());
+        listing.map_or_else(|| self.registry.self_drained().contains(&node), |at| at.is_drained)
     }
 
     pub(super) fn drain(&mut self, nodes: &[(NodeId, String)]) -> Option<Reply> {
@@ -34,28 +47,44 @@ impl Coordinator {
             )));
         }
         let proposed = new.iter().map(|&(node, _)| node).collect();
-        self.log_drains(new.is_empty(), proposed, Record::Drain(new))
+        self.log_drains(new.is_empty(), proposed, Record::Drain(new)).then_some(Reply::Logged)
     }
 
     pub(super) fn undrain(&mut self, nodes: &[NodeId]) -> Option<Reply> {
-        let is_done = nodes.iter().all(|node| !self.registry.drained().contains_key(node));
+        let (power, uses) = (self.registry.power(), self.registry.node_uses());
+        let named = BTreeSet::from_iter(nodes);
+        if let Some((_, name)) = power.nodes_under(Switch::Stop).find(|(id, _)| named.contains(id))
+        {
+            return Some(Reply::Error(format!(
+                "a command is stopping {name}; try again when it has ended, or {} s after it was killed",
+                self.settings.console_timeout.as_secs()
+            )));
+        }
+        let is_marked = |node| {
+            self.registry.drained().contains_key(node)
+                || power.stopped.contains_key(node)
+                || uses.get(node).is_some_and(|used| !used.released_by.is_empty())
+        };
+        let is_done = !nodes.iter().any(is_marked);
+        let own = nodes.iter().copied().filter(|&node| self.has_drained_itself(node)).collect();
         self.log_drains(is_done, BTreeSet::new(), Record::Undrain(nodes.to_vec()))
+            .then_some(Reply::Nodes(own))
     }
 
-    /// One such record is on its way at a time, so each is decided on the last.
-    fn log_drains(
+    /// One such record is on its way at a time, so each is decided on the last. True once it is done.
+    pub(super) fn log_drains(
         &mut self,
         is_done: bool,
         new: BTreeSet<NodeId>,
         record: Record,
-    ) -> Option<Reply> {
+    ) -> bool {
         if self.proposed_drains.is_some() {
-            return None;
+            return false;
         } else if !is_done {
             self.proposed_drains = Some(new);
             self.orders.push(Order::Propose(record));
         }
-        is_done.then_some(Reply::Logged)
+        is_done
     }
 
     /// Whether a node that the job holds has drained itself.
@@ -63,7 +92,19 @@ impl Coordinator {
         self.domains.self_drained(self.vigil.now()).any(|node| job.hosts().contains(&node))
     }
 
-    /// Tells the nodes that have drained themselves when no job holds them.
+    /// Brings the log up to the listings. When it is full, it forgets the nodes that are silent.
+    pub(super) fn log_self_drains(&mut self) {
+        let (now, logged) = (self.vigil.now(), self.registry.self_drained());
+        let listed = BTreeSet::from_iter(self.domains.self_drained(now));
+        let is_over =
+            |node: &NodeId| logged.len() > DRAINED_MAX || self.domains.node(*node, now).is_some();
+        let begun = Vec::from_iter(listed.difference(logged).copied());
+        let ended = Vec::from_iter(logged.difference(&listed).copied().filter(is_over));
+        let is_done = begun.is_empty() && ended.is_empty();
+        self.log_drains(is_done, BTreeSet::new(), Record::SelfDrains(begun, ended));
+    }
+
+    /// Tells the nodes that have drained themselves when the log knows that, and no job holds them.
     pub(super) fn announce_vacated(&mut self) {
         let now = self.vigil.now();
         // A record that was proposed before the drain was heard of might yet give the node a rank.
@@ -71,9 +112,9 @@ impl Coordinator {
         if !is_settled || self.domains.self_drained(now).next().is_none() {
             return;
         }
-        let held =
-            BTreeSet::from_iter(self.registry.live().values().flat_map(|job| job.held_nodes()));
-        for (aggregator, nodes) in self.domains.take_vacated(|node| !held.contains(&node)) {
+        let (held, logged) = (self.registry.held_nodes(), self.registry.self_drained());
+        let is_free = |node| logged.contains(&node) && !held.contains(&node);
+        for (aggregator, nodes) in self.domains.take_vacated(is_free) {
             self.orders.push(Order::ToAggregator(aggregator, ToAggregator::Vacated(nodes)));
         }
     }

@@ -17,6 +17,7 @@ mod requests;
 mod rollbacks;
 mod snapshots;
 mod spawn;
+mod switching;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -88,8 +89,12 @@ pub struct Coordinator {
     /// Jobs with a record on its way into the log. One at a time, so each is decided on the last.
     appending: BTreeSet<JobId>,
     is_creating: bool,
-    /// Present while a drain or an undrain is on its way into the log, with the nodes that it drains.
+    /// Present while a record about nodes is on its way into the log, with the nodes that it closes.
     proposed_drains: Option<BTreeSet<NodeId>>,
+    /// When each command that is starting or stopping nodes was last heard.
+    switchers_heard: BTreeMap<HostId, Duration>,
+    /// The detached jobs whose consoles say that no node of the present version mounts their files.
+    unmounted: BTreeSet<JobId>,
     /// Jobs whose next event may have become due.
     stale: BTreeSet<JobId>,
     /// The pids of each live job's ranks, as its console last gave them.
@@ -121,6 +126,8 @@ impl Coordinator {
             appending: BTreeSet::new(),
             is_creating: false,
             proposed_drains: None,
+            switchers_heard: BTreeMap::new(),
+            unmounted: BTreeSet::new(),
             stale: BTreeSet::new(),
             pids: BTreeMap::new(),
             orders: Vec::new(),
@@ -204,6 +211,7 @@ impl Coordinator {
                 for job in own {
                     self.timers.entry(job.id()).and_modify(|timers| timers.console_heard = now);
                 }
+                self.switchers_heard.entry(command).and_modify(|heard| *heard = now);
                 self.orders.push(Order::ToCommand(command, ToCommand::Beat));
             }
             FromCommand::Request { token, repeated, request } => {
@@ -229,7 +237,11 @@ impl Coordinator {
                 before = self.registry.job(*job).map(|job| job.domains()).unwrap_or_default();
             }
             Record::Create { .. } => self.is_creating = false,
-            Record::Drain(_) | Record::Undrain(_) => self.proposed_drains = None,
+            Record::Drain(_)
+            | Record::Undrain(_)
+            | Record::BeginSwitching(..)
+            | Record::EndSwitching(..)
+            | Record::SelfDrains(..) => self.proposed_drains = None,
             Record::Found { .. } | Record::Measure(..) => {}
         }
         let Some(job) = self.registry.apply(record) else { return };
@@ -252,6 +264,7 @@ impl Coordinator {
             self.domains.clear_reports(job.id());
         }
         self.stale.insert(job.id());
+        self.unmounted.remove(&job.id());
         if matches!(&item, Item::Event { event, .. } if matches!(**event, Event::Console(..))) {
             self.timers.entry(job.id()).and_modify(|timers| timers.console_heard = now);
         }
@@ -265,6 +278,9 @@ impl Coordinator {
     pub fn tick(&mut self, now: Duration) {
         self.vigil.observe(now);
         self.domains.tick(&self.vigil);
+        self.log_self_drains();
+        self.end_orphaned_switchings();
+        self.locate_consoles();
         self.announce_vacated();
         self.ping();
         self.stale.extend(self.registry.live().keys());

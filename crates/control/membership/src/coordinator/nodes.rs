@@ -6,7 +6,7 @@ use causeway_wire::{Change, DomainId, NODE_RANKS_MAX, NodeId};
 
 use super::Coordinator;
 use crate::job::span;
-use crate::{Job, NodeInfo, NodeUse};
+use crate::{Job, NodeInfo, NodeUse, Switch, usable_nodes};
 
 impl Coordinator {
     /// The nodes of a domain that can take the job's ranks or images now, without a new offer. Its
@@ -17,9 +17,12 @@ impl Coordinator {
         domain: DomainId,
     ) -> impl Iterator<Item = &NodeInfo> + use<'_> {
         let released = job.attempt().into_iter().flat_map(|attempt| &attempt.resize.release);
-        let (released, may_use) = (BTreeSet::from_iter(released), job.may_use());
+        let released = BTreeSet::from_iter(released);
         let mut nodes = self.open_nodes(domain);
-        nodes.retain(|node| may_use(node.id) && !released.contains(&node.id));
+        nodes.retain(|node| !released.contains(&node.id));
+        let usable =
+            usable_nodes(Some(job), nodes.iter().map(|node| node.id), &self.registry.node_uses());
+        nodes.retain(|node| usable.contains(&node.id));
         nodes.sort_by_key(|node| !job.hosts().contains(&node.id));
         nodes.into_iter()
     }
@@ -33,18 +36,13 @@ impl Coordinator {
 
     /// Live or not. A node that is missing is free.
     pub(super) fn node_uses(&self) -> BTreeMap<NodeId, NodeUse> {
-        let mut uses: BTreeMap<_, NodeUse> = BTreeMap::new();
-        for (&id, job) in self.registry.live() {
-            for node in job.held_nodes() {
-                uses.entry(node).or_default().held_by.push(id);
+        let (mut uses, power) = (self.registry.node_uses(), self.registry.power());
+        let stopping = power.nodes_under(Switch::Stop).map(|(node, _)| node);
+        let logged = self.registry.drained().keys().chain(power.stopped.keys()).copied();
+        for node in logged.chain(stopping).chain(self.domains.self_drained(self.vigil.now())) {
+            if let Some(drain) = self.drain_of(node) {
+                uses.entry(node).or_default().drain = Some(drain);
             }
-            for &node in &job.spec().allocation {
-                uses.entry(node).or_default().allocated_to.push(id);
-            }
-        }
-        let self_drained = self.domains.self_drained(self.vigil.now());
-        for node in self.registry.drained().keys().copied().chain(self_drained) {
-            uses.entry(node).or_default().drain = self.drain_of(node);
         }
         uses
     }

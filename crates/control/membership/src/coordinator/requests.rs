@@ -76,6 +76,9 @@ impl Coordinator {
                     Reply::Error(format!("no job is named {name:?}; `causeway status` lists them"))
                 }
             }),
+            Request::Job(id) => {
+                self.with_job(*id, |_, job| Some(Reply::Job(Arc::new(job.clone()))))
+            }
             Request::History(id) => {
                 self.with_job(*id, |this, job| Some(Reply::History(this.registry.history(job))))
             }
@@ -89,6 +92,10 @@ impl Coordinator {
             }
             Request::Drain(nodes) => self.drain(nodes),
             Request::Undrain(nodes) => self.undrain(nodes),
+            Request::BeginSwitching(token, switch, nodes) => {
+                self.begin_switching(held.command, *token, *switch, nodes)
+            }
+            Request::EndSwitching(token, switched) => self.end_switching(*token, switched),
             Request::AwaitWarning(id) => self.with_job(*id, |this, job| {
                 (job.life() != Life::Running || this.is_warned(job)).then_some(Reply::Logged)
             }),

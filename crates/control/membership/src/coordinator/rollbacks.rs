@@ -88,7 +88,10 @@ pub(super) fn loss(
                 }
                 _ => None,
             })?;
-        loss.is_spent = lacks_image || rollback.tries + 1 >= FAILURES_MAX;
+        // A node that was new to the image may itself be at fault, as with a full disk.
+        let mut ranks = job.map().seats().iter().filter(|seat| seat.node == node);
+        let is_newcomer = ranks.any(|seat| rollback.displaced.contains(&seat.member));
+        loss.is_spent = lacks_image && !is_newcomer || rollback.tries + 1 >= FAILURES_MAX;
         (loss.failed, loss.cause) = (Some(node), clip(reason));
     }
     Some(loss)
@@ -145,8 +148,12 @@ pub(super) fn plan<'a>(
     let (displaced, staying): (Vec<&Seat>, Vec<&Seat>) = seats.iter().partition(is_displaced);
     let mut seating = Seating {
         loads: BTreeMap::new(),
+        proven: BTreeSet::new(),
         failed: rollback.iter().flat_map(|at| &at.failed).copied().chain(failed).collect(),
     };
+    if !seating.failed.is_empty() {
+        seating.proven = snapshot.holders().collect();
+    }
     staying.iter().for_each(|seat| *seating.loads.entry(seat.node).or_default() += 1);
     let mut groups: BTreeMap<DomainId, Vec<Vec<MemberId>>> = BTreeMap::new();
     let mut positions = BTreeMap::new();
@@ -179,6 +186,8 @@ struct Seating {
     loads: BTreeMap<NodeId, u64>,
     /// These could not restore a rank, and are the last resort.
     failed: BTreeSet<NodeId>,
+    /// Once one has failed, these come first, since they have shown that they can keep images.
+    proven: BTreeSet<NodeId>,
 }
 
 impl Seating {
@@ -200,10 +209,11 @@ impl Seating {
     }
 
     /// The best node has the greatest. Ranks for each core are counted in 1,024ths.
-    fn key(&self, nodes: &[&NodeInfo], at: usize) -> Reverse<(bool, u64, usize)> {
+    fn key(&self, nodes: &[&NodeInfo], at: usize) -> Reverse<(bool, bool, u64, usize)> {
         let (node, load) = (nodes[at], self.loads.get(&nodes[at].id).copied().unwrap_or(0));
         Reverse((
             self.failed.contains(&node.id),
+            !self.proven.contains(&node.id),
             (load + 1) * 1024 / u64::from(node.cores.max(1)),
             at,
         ))

@@ -45,6 +45,7 @@ impl Coordinator {
             nodes: self.domains.nodes(id, now).into_iter().cloned().collect(),
             uses: uses.range(crate::job::span(id)).map(|(&id, at)| (id, at.clone())).collect(),
             silent: self.silent_nodes(id),
+            lists_all_nodes: self.domains.lists_all_nodes(id, now),
             objection: self.objection(id),
         };
         self.settings.domain_names.iter().map(view).collect()

@@ -33,6 +33,7 @@ pub fn node(domain: u8) -> NodeInfo {
         memory_bytes: 1,
         cpu_features: Vec::new(),
         is_drained: false,
+        host_name: format!("machine-{domain}"),
     }
 }
 

@@ -7,3 +7,4 @@ mod fuzz;
 mod life;
 mod nodes;
 mod requests;
+mod switching;

@@ -35,6 +35,11 @@ fn propose(bench: &mut Bench, request: Request) -> Record {
     bench.coordinator.poll().into_iter().find_map(proposal).expect("it proposes a record")
 }
 
+fn log_self_drain(bench: &mut Bench) {
+    assert_eq!(vacated(bench), [], "the log does not know of the drain yet");
+    bench.coordinator.commit(&Record::SelfDrains(vec![spare().id], vec![]), bench.now);
+}
+
 /// The nodes that the leader calls empty at its next tick.
 fn vacated(bench: &mut Bench) -> Vec<NodeId> {
     bench.coordinator.tick(bench.now);
@@ -65,12 +70,14 @@ fn a_drain_counts_from_when_it_is_proposed() {
 fn a_node_is_not_called_empty_while_a_move_to_it_is_on_its_way_into_the_log() {
     let mut idle = Bench::new(false);
     list(&mut idle, NodeInfo { is_drained: true, ..spare() });
+    log_self_drain(&mut idle);
     assert_eq!(vacated(&mut idle), [spare().id]);
 
     let mut bench = Bench::new(false);
     list(&mut bench, spare());
     let begin = propose(&mut bench, move_to_spare());
     list(&mut bench, NodeInfo { is_drained: true, ..spare() });
+    log_self_drain(&mut bench);
     assert_eq!(vacated(&mut bench), []);
     bench.coordinator.commit(&begin, bench.now);
     assert_eq!(vacated(&mut bench), []);

@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use causeway_membership::{DomainView, Drain, Life, Outcome};
+use causeway_membership::{DomainView, Job, Life, Outcome};
 use causeway_membership_driver::Client;
+use causeway_wire::JobId;
 use causeway_wire::inquiry::NodeQuestion;
-use causeway_wire::{JobId, NodeId};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use super::{Fleets, Stopped, names, stop};
+use super::names::Directory;
+use super::{Fleets, Stopped, stop};
 use crate::resize::{self, NodeList, PENDING, REFUSED, Report, UNSTOPPED};
 
 /// How long a job that is ending may keep a node, which is as long as `cancel` waits.
@@ -51,7 +53,7 @@ pub async fn drain(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let began = Instant::now();
-    let nodes = names::find_all(&client.domains(&[]).await?, fleets, &arguments.nodes)?;
+    let nodes = Directory::new(&client.domains(&[]).await?, fleets).find_all(&arguments.nodes)?;
     if !arguments.dry_run {
         client.drain(nodes.to_vec()).await?;
     }
@@ -112,20 +114,11 @@ async fn drain_job(
     let began = if arguments.deadline.is_some() { began } else { Instant::now() };
     let mut held_before = None;
     loop {
-        let job = client.job(&id.to_string()).await?;
-        let held =
-            Vec::from_iter(job.held_nodes().into_iter().filter(|&node| nodes.contains(node)));
-        if let Some(node) =
-            job.console_node().filter(|&node| held == [node] && !job.hosts().contains(&node))
-        {
-            // A standby takes over by itself, if the job can bear that.
-            let mut watch = client.watch(job);
-            let left = watch.wait_for(|job| job.console_node() != Some(node) || job.is_closed());
-            let has_left = arguments.dry_run || timeout(ENDING_WAIT, left).await.is_ok();
-            return Ok(if has_left { 0 } else { PENDING });
-        } else if held.is_empty()
-            || held_before.replace(held.len()).is_some_and(|before| before <= held.len())
-        {
+        let job = client.job_by_id(id).await?;
+        let held = Vec::from_iter(job.hosts().iter().copied().filter(|&node| nodes.contains(node)));
+        if held.is_empty() && job.life() == Life::Running {
+            return Ok(await_consoles(client, job, nodes, arguments).await);
+        } else if held_before.replace(held.len()).is_some_and(|before| before <= held.len()) {
             return Ok(0);
         } else if job.life() != Life::Running {
             let mut watch = client.watch(job);
@@ -143,17 +136,46 @@ async fn drain_job(
         let outcome = resize::drain(client, job, &held, &options, began, &mut report).await?;
         let is_planned = outcome.is_none();
         if matches!(outcome, Some(Outcome::JobEnded(_)))
-            || client.job(&id.to_string()).await?.life() != Life::Running
+            || client.job_by_id(id).await?.life() != Life::Running
         {
             held_before = None;
             continue;
         }
         let status = report.conclude(outcome)?;
         reports.push(JobDrained { job: name, report });
-        if status != 0 || is_planned {
+        if status != 0 {
             return Ok(status);
+        } else if is_planned {
+            return Ok(await_consoles(client, client.job_by_id(id).await?, nodes, arguments).await);
         }
     }
+}
+
+/// A detached job's console and standbys leave drained nodes by themselves, if the job can bear that.
+async fn await_consoles(
+    client: &Client,
+    job: Arc<Job>,
+    nodes: &NodeList,
+    arguments: &super::Drain,
+) -> u8 {
+    let has_console = |job: &Job| job.console_node().is_some_and(|node| nodes.contains(node));
+    let name = job.spec().name.clone();
+    if has_console(&job) && !job.is_detached() {
+        eprintln!(
+            "causeway: job {name} has its `run` command on one of the nodes, and would end without it"
+        );
+        return REFUSED;
+    }
+    let mut watch = client.watch(job);
+    let has_left = watch.wait_for(|job| !job.held_nodes().into_iter().any(|at| nodes.contains(at)));
+    if arguments.dry_run || timeout(ENDING_WAIT, has_left).await.is_ok() {
+        return 0;
+    } else if has_console(&watch.borrow()) {
+        eprintln!(
+            "causeway: the console of job {name} stays until it has a standby and no node mounts its files"
+        );
+    }
+    PENDING
 }
 
 pub async fn undrain(
@@ -162,29 +184,30 @@ pub async fn undrain(
     names: &[String],
     json: bool,
 ) -> anyhow::Result<ExitCode> {
-    let nodes = names::find_all(&client.domains(&[]).await?, fleets, names)?;
-    client.undrain(nodes.ids().collect()).await?;
-    let still_drained = async || {
+    let directory = Directory::new(&client.domains(&[]).await?, fleets);
+    let nodes = directory.find_all(names)?;
+    let own = client.undrain(directory.with_listed_names(&nodes)).await?;
+    let own = nodes.only(|node| own.contains(&node));
+    let is_open = async || {
         let domains = client.domains(&[]).await?;
-        let drain_of =
-            |node: NodeId| domains.iter().find_map(|domain| domain.uses.get(&node)?.drain);
-        anyhow::Ok(nodes.only(|node| drain_of(node) == Some(Drain::ByItself)))
+        let open = domains.iter().flat_map(|domain| &domain.nodes).filter(|node| !node.is_drained);
+        anyhow::Ok(open.filter(|node| own.contains(node.id)).count() == own.len())
     };
-    let own = still_drained().await?;
     let forget = async {
         for node in own.ids() {
             let answer: Result<(), String> =
                 resize::ask_agent(client.mesh(), node, NodeQuestion::Undrain).await?;
             answer.map_err(anyhow::Error::msg)?;
         }
-        while !still_drained().await?.is_empty() {
+        while !is_open().await? {
             sleep(POLL_PERIOD).await;
         }
         anyhow::Ok(())
     };
     let forgotten = timeout(UNDRAIN_WAIT, forget).await.context("no answer came").flatten();
-    forgotten
-        .with_context(|| format!("cannot undrain {}, which drained themselves", own.describe()))?;
+    forgotten.with_context(|| {
+        format!("cannot undrain {}, which drained themselves until they next boot", own.describe())
+    })?;
     if json {
         println!("{}", serde_json::json!({ "outcome": "done", "nodes": nodes }));
     } else {
@@ -200,24 +223,23 @@ pub async fn stop_named(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let domains = client.domains(&[]).await?;
-    let directory = names::directory(&domains, fleets);
+    let directory = Directory::new(&domains, fleets);
     let mut nodes = NodeList::default();
     for name in names {
         let stoppable = |domain| fleets.get(domain).filter(|fleet| fleet.stop.is_some());
-        let named = match directory.domain(name) {
+        let named = match directory.pool().domain(name) {
             Ok(domain) => {
                 Vec::from_iter(stoppable(domain).into_iter().flat_map(|fleet| fleet.names.clone()))
             }
-            Err(_) => vec![names::find(&directory, name)?],
+            Err(_) => vec![directory.find(name)?],
         };
-        let is_listed = |(node, _): &(NodeId, _)| {
-            stoppable(node.domain()).is_some_and(|fleet| fleet.names.contains_key(node))
-        };
+        let named = NodeList::new(named);
+        let fleet = named.ids().next().and_then(|node| stoppable(node.domain()));
         ensure!(
-            named.first().is_some_and(is_listed),
+            fleet.is_some_and(|fleet| !fleet.among(&named).is_empty()),
             "the cluster file has no `stop` command for {name}"
         );
-        nodes.append(NodeList::new(named));
+        nodes.append(named);
     }
     let stopped = stop(client, fleets, &nodes).await;
     let held = nodes.only(|node| {

@@ -1,20 +1,22 @@
 //! Runs the operator's commands that start and stop nodes, and sees what comes of them.
 
-use std::collections::BTreeSet;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
+use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use causeway_membership::Drain;
+use anyhow::{Context, ensure};
+use causeway_membership::{DomainView, Switch, Switched, Token};
 use causeway_membership_driver::Client;
-use causeway_wire::NodeId;
 use futures::future::join_all;
+use rustix::process::{Pid, Signal, kill_process_group};
 use serde::Serialize;
+use tokio::process::Child;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::file::Program;
+use super::names::Machine;
 use super::{Fleet, Fleets};
 use crate::resize::NodeList;
 
@@ -27,7 +29,7 @@ const WAIT_SHARE_AFTER_FAILURE: f64 = 0.4;
 #[derive(Default, Serialize)]
 pub struct Stopped {
     pub stopped_nodes: NodeList,
-    /// They may still be running, and stay drained.
+    /// They may still be running.
     pub unstopped_nodes: NodeList,
 }
 
@@ -45,132 +47,252 @@ impl Stopped {
     }
 }
 
-/// Starts nodes of one fleet, and waits until they have all come, or for `wait`.
-pub async fn start(
-    client: &Client,
-    fleet: &Fleet,
-    nodes: &NodeList,
-    wait: Duration,
-) -> anyhow::Result<()> {
-    let program = fleet.start.as_ref().expect("only a fleet with a start command is started");
-    let began = Instant::now();
-    let mut until = began + wait;
-    eprintln!("causeway: starting {}", nodes.describe());
-    if let Err(error) = run(fleet, program, nodes, until).await {
-        eprintln!("causeway: {error:#}");
-        until = began + wait.mul_f64(WAIT_SHARE_AFTER_FAILURE);
+/// The nodes that one `grow` starts. No other command stops them until it has finished.
+#[derive(Default)]
+pub struct Starts {
+    token: Option<Token>,
+    /// Their start command has not ended by itself. To kill it recalls no request that it has made.
+    in_doubt: Mutex<NodeList>,
+}
+
+impl Starts {
+    /// Gives those of the nodes that no other command is stopping.
+    pub async fn claim(&mut self, client: &Client, nodes: &NodeList) -> anyhow::Result<NodeList> {
+        let token = *self.token.insert(Token(rand::random()));
+        begin(client, token, Switch::Start, nodes).await
     }
-    await_nodes(client, nodes, true, until).await.map(drop)
+
+    /// Starts nodes of one fleet, and waits until they have all come, or for `wait`. Gives the others.
+    pub async fn start(
+        &self,
+        client: &Client,
+        fleet: &Fleet,
+        nodes: &NodeList,
+        wait: Duration,
+    ) -> anyhow::Result<NodeList> {
+        let program = fleet.start.as_ref().expect("only a fleet with a start command is started");
+        let began = Instant::now();
+        let mut until = began + wait;
+        eprintln!("causeway: starting {}", nodes.describe());
+        self.in_doubt.lock().unwrap().append(nodes.clone());
+        let ended = run(fleet, program, nodes, until).await;
+        if !matches!(ended, Ok(None)) {
+            self.in_doubt.lock().unwrap().remove(nodes);
+        }
+        if let Err(error) = ended.and_then(|status| program.require_success(status)) {
+            eprintln!("causeway: {error:#}");
+            until = began + wait.mul_f64(WAIT_SHARE_AFTER_FAILURE);
+        }
+        await_none(client, until, |domains| {
+            fleet.select(domains, |machine| machine.is_among(nodes) && !machine.is_live)
+        })
+        .await
+    }
+
+    /// Lets go of the nodes, and does as [`stop`].
+    pub async fn finish(self, client: &Client, fleets: &Fleets, idle: &NodeList) -> Stopped {
+        let mut in_doubt = self.in_doubt.into_inner().unwrap();
+        if let Some(token) = self.token {
+            // If this fails the claim stays, and `stop` names the nodes.
+            client.end_switching(token, Switched::default()).await.ok();
+            let domains = client.domains(&[]).await.unwrap_or_default();
+            fleets
+                .iter()
+                .for_each(|fleet| in_doubt.remove(&fleet.select(&domains, |at| at.is_live)));
+        }
+        stop_unless_starting(client, fleets, idle, &in_doubt).await
+    }
+}
+
+async fn begin(
+    client: &Client,
+    token: Token,
+    switch: Switch,
+    nodes: &NodeList,
+) -> anyhow::Result<NodeList> {
+    let granted = client.begin_switching(token, switch, nodes.to_vec()).await?;
+    Ok(nodes.only(|node| granted.binary_search(&node).is_ok()))
 }
 
 /// Stops those of `nodes` that have a stop command and that no job holds. It says loudly what fails.
 pub async fn stop(client: &Client, fleets: &Fleets, nodes: &NodeList) -> Stopped {
+    stop_unless_starting(client, fleets, nodes, &NodeList::default()).await
+}
+
+/// The nodes `in_doubt` may yet be started, so they get the stop command and count as not stopped.
+async fn stop_unless_starting(
+    client: &Client,
+    fleets: &Fleets,
+    nodes: &NodeList,
+    in_doubt: &NodeList,
+) -> Stopped {
     let stop_fleet = async |fleet: &Fleet| {
-        let mut stopped_nodes = nodes.only(|node| fleet.names.contains_key(&node));
-        let program = fleet.stop.as_ref().filter(|_| !stopped_nodes.is_empty())?;
-        let mut unstopped_nodes = NodeList::default();
-        if let Err(error) =
-            stop_free(client, fleet, program, &mut stopped_nodes, &mut unstopped_nodes).await
-        {
+        let nodes = fleet.among(nodes);
+        let program = fleet.stop.as_ref().filter(|_| !nodes.is_empty())?;
+        let stopped = stop_free(client, fleet, program, &nodes).await;
+        Some(stopped.unwrap_or_else(|error| {
             eprintln!("causeway: {error:#}");
-            unstopped_nodes.append(std::mem::take(&mut stopped_nodes));
-        }
-        Some(Stopped { stopped_nodes, unstopped_nodes })
+            Stopped { unstopped_nodes: nodes, ..Stopped::default() }
+        }))
     };
     let mut all = Stopped::default();
     for each in join_all(fleets.iter().map(stop_fleet)).await.into_iter().flatten() {
         all.stopped_nodes.append(each.stopped_nodes);
         all.unstopped_nodes.append(each.unstopped_nodes);
     }
+    all.unstopped_nodes.append(all.stopped_nodes.only(|node| in_doubt.contains(node)));
+    all.stopped_nodes.remove(in_doubt);
     if !all.unstopped_nodes.is_empty() {
         eprintln!(
             "causeway: NOT STOPPED, AND MAY STILL COST MONEY: {}\n\
-             causeway: they are kept drained; try `causeway stop`, and then `causeway undrain`",
+             causeway: try `causeway stop`, and then `causeway undrain` those that are kept drained",
             all.unstopped_nodes.names().join(" ")
         );
     }
     all
 }
 
-/// The nodes are drained meanwhile, so that no job takes one between the check and its end.
+/// The log closes the nodes meanwhile, and leaves out any that a job holds.
 async fn stop_free(
     client: &Client,
     fleet: &Fleet,
     program: &Program,
-    nodes: &mut NodeList,
-    remaining: &mut NodeList,
-) -> anyhow::Result<()> {
-    let before = client.domains(&[]).await?;
-    nodes.keep_free(&before);
-    let drain_of = |node| before.iter().find_map(|domain| domain.uses.get(&node)?.drain);
-    let fenced = nodes.only(|node| drain_of(node) != Some(Drain::ByOperator));
-    client.drain(fenced.to_vec()).await?;
-    nodes.keep_free(&client.domains(&[]).await?);
-    if !nodes.is_empty() {
-        program.require_out_of_reach(client).await?;
-        eprintln!("causeway: stopping {}", nodes.describe());
-        let until = Instant::now() + fleet.wait;
-        run(fleet, program, nodes, until).await?;
-        let live = await_nodes(client, nodes, false, until).await?;
-        if !live.is_empty() {
-            eprintln!(
-                "causeway: some nodes still answer, {:.0?} after their stop command began",
-                fleet.wait
-            );
-        }
-        *remaining = nodes.only(|node| live.contains(&node));
-        *nodes = nodes.only(|node| !live.contains(&node));
+    nodes: &NodeList,
+) -> anyhow::Result<Stopped> {
+    let free = |domains: &[DomainView]| {
+        let machines = fleet.machines(domains).into_values();
+        Vec::from_iter(machines.filter(|machine| machine.is_among(nodes) && !machine.is_held))
+    };
+    let wanted = names_of(&free(&client.domains(&[]).await?));
+    if wanted.is_empty() {
+        return Ok(Stopped::default());
     }
-    let unfenced = fenced.only(|node| !remaining.contains(node));
-    client.undrain(unfenced.ids().collect()).await
+    program.require_out_of_reach(client).await?;
+    let token = Token(rand::random());
+    let granted = begin(client, token, Switch::Stop, &wanted).await?;
+    let mut switched = Switched { untouched: granted.ids().collect(), ..Switched::default() };
+    let stopping = async {
+        let before = client.domains(&[]).await?;
+        let (machines, starting): (Vec<_>, Vec<_>) = (free(&before).into_iter())
+            .partition(|machine| machine.names.ids().all(|node| granted.contains(node)));
+        let (names, mut unstopped) = (names_of(&machines), names_of(&starting));
+        if !unstopped.is_empty() {
+            eprintln!("causeway: another command is starting {}", unstopped.describe());
+        }
+        switched.untouched.retain(|&node| !names.contains(node));
+        if !names.is_empty() {
+            unstopped.append(switch_off(client, fleet, program, &names, &before).await?);
+        }
+        let stopped = names.only(|node| !unstopped.contains(node));
+        switched.stopped = stopped.ids().collect();
+        anyhow::Ok(Stopped {
+            stopped_nodes: nodes.only(|node| stopped.contains(node)),
+            unstopped_nodes: nodes.only(|node| unstopped.contains(node)),
+        })
+    };
+    let stopped = stopping.await;
+    let ended = client.end_switching(token, switched).await;
+    stopped.and_then(|stopped| ended.map(|()| stopped))
 }
 
-/// Waits until all the nodes are live, or none is. Gives those that are not as wanted at `until`.
-async fn await_nodes(
+fn names_of(machines: &[Machine]) -> NodeList {
+    NodeList::new(machines.iter().flat_map(|machine| machine.names.to_vec()))
+}
+
+/// Gives the nodes that are not known to have gone. A domain that is cut off says nothing of its own.
+async fn switch_off(
     client: &Client,
+    fleet: &Fleet,
+    program: &Program,
     nodes: &NodeList,
-    wants_live: bool,
+    before: &[DomainView],
+) -> anyhow::Result<NodeList> {
+    let listed = nodes.only(|node| fleet.names.contains_key(&node));
+    eprintln!("causeway: stopping {}", listed.describe());
+    let until = Instant::now() + fleet.wait;
+    program.require_success(run(fleet, program, &listed, until).await?)?;
+    let is = |domains: &[DomainView], test: fn(&DomainView) -> bool| {
+        domains.iter().any(|domain| domain.id == fleet.domain && test(domain))
+    };
+    // A domain that was gone before is not waited for.
+    ensure!(
+        is(before, DomainView::is_reachable)
+            || is(&client.domains(&[fleet.domain]).await?, DomainView::is_reachable),
+        "domain {} is cut off, so nothing shows that its nodes have stopped",
+        fleet.domain_name
+    );
+    let remaining = await_none(client, until, |domains| {
+        let is_known = is(domains, |domain| domain.lists_all_nodes);
+        let machines = fleet.machines(domains).into_values();
+        names_of(&Vec::from_iter(
+            machines.filter(|at| at.is_among(nodes) && (at.is_live || !is_known)),
+        ))
+    })
+    .await?;
+    if !remaining.is_empty() {
+        eprintln!(
+            "causeway: some nodes still answer or are cut off, {:.0?} after their stop command began",
+            fleet.wait
+        );
+    }
+    Ok(remaining)
+}
+
+/// Waits until no node is `awaited`. Gives those that still are at `until`.
+async fn await_none(
+    client: &Client,
     until: Instant,
-) -> anyhow::Result<BTreeSet<NodeId>> {
+    awaited: impl Fn(&[DomainView]) -> NodeList,
+) -> anyhow::Result<NodeList> {
     loop {
-        let domains = client.domains(&[]).await?;
-        let live = BTreeSet::from_iter(domains.iter().flat_map(|at| &at.nodes).map(|node| node.id));
-        let awaited =
-            BTreeSet::from_iter(nodes.ids().filter(|node| live.contains(node) != wants_live));
-        if awaited.is_empty() || Instant::now() >= until {
-            return Ok(awaited);
+        let is_late = Instant::now() >= until;
+        match client.domains(&[]).await.map(|domains| awaited(&domains)) {
+            Ok(nodes) if nodes.is_empty() => return Ok(nodes),
+            last if is_late => return last,
+            // The registrars may be back in time.
+            _ => sleep(POLL_PERIOD).await,
         }
-        sleep(POLL_PERIOD).await;
+    }
+}
+
+/// A command that leads its own process group, all of which is killed if it is not left to end.
+struct Group(Child);
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        if let Some(leader) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            kill_process_group(leader, Signal::KILL).ok();
+        }
     }
 }
 
 /// Names are arguments, and pass through no shell. The working directory is not the operator's, which
-/// is often the job's, and from which interpreters load code.
+/// is often the job's, and from which interpreters load code. There is no status if it was killed.
 async fn run(
     fleet: &Fleet,
     program: &Program,
     nodes: &NodeList,
     until: Instant,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<ExitStatus>> {
     let path = program.path.display();
     let mut command = tokio::process::Command::new(&program.path);
     command.args(&program.arguments).args(nodes.names());
     command.env("CAUSEWAY_DOMAIN", &fleet.domain_name).current_dir("/");
     // Standard output is kept for this command's own JSON.
     command.stdin(Stdio::null()).stdout(std::io::stderr().as_fd().try_clone_to_owned()?);
-    let mut child =
-        command.kill_on_drop(true).spawn().with_context(|| format!("cannot run {path}"))?;
-    match timeout_at(until, child.wait()).await {
-        Ok(status) => {
-            let status = status?;
-            ensure!(status.success(), "{path} failed, with {status}");
-            Ok(())
-        }
-        Err(_) => bail!("{path} did not end in time, and was killed"),
-    }
+    let child = command.process_group(0).spawn().with_context(|| format!("cannot run {path}"))?;
+    Ok(timeout_at(until, Group(child).0.wait()).await.ok().transpose()?)
 }
 
 impl Program {
+    fn require_success(&self, status: Option<ExitStatus>) -> anyhow::Result<()> {
+        let path = self.path.display();
+        let status =
+            status.with_context(|| format!("{path} did not end in time, and was killed"))?;
+        ensure!(status.success(), "{path} failed, with {status}");
+        Ok(())
+    }
+
     /// Refuses a command with a file in a running job's directory. `run` hides the files themselves
     /// from clouds, but not what a script finds beside it.
     pub async fn require_out_of_reach(&self, client: &Client) -> anyhow::Result<()> {
@@ -179,7 +301,7 @@ impl Program {
             let directories = spec.programs.iter().map(|program| PathBuf::from(&program.directory));
             for directory in directories.chain(spec.settings.history.clone()) {
                 if let Some(file) = self.files().find(|file| leads_through(file, &directory)) {
-                    bail!(
+                    anyhow::bail!(
                         "will not run {}: {} is in {}, where the clouds can write for job {:?}; move it elsewhere",
                         self.path.display(),
                         file.display(),

@@ -34,8 +34,11 @@ pub async fn drain(
 ) -> anyhow::Result<Option<Outcome>> {
     let attempt = async |job| {
         let scene = Scene::look(client, job, options, &[]).await?;
-        let plan = evacuate(&scene, nodes.to_vec(), Extent::WhatCanMove).await?;
-        submit(plan, &scene, client, began, report).await
+        turn::around_faulty_targets(scene, async |scene| {
+            let plan = evacuate(scene, nodes.to_vec(), Extent::WhatCanMove).await?;
+            submit(plan, scene, client, began, report).await
+        })
+        .await
     };
     refusal_as_outcome(turn::in_turn(client, job, options, began, attempt).await)
 }
@@ -75,7 +78,7 @@ enum Heeded {
 async fn heed_warning(client: &Client, id: JobId) -> anyhow::Result<Heeded> {
     client.await_warning(id).await?;
     let nodes = gather(client, id).await?;
-    let job = client.job(&id.to_string()).await?;
+    let job = client.job_by_id(id).await?;
     if job.life() != Life::Running {
         return Ok(Heeded::JobEnded);
     } else if nodes.is_empty() {

@@ -59,6 +59,10 @@ impl NodeList {
         self.0.append(&mut more.0);
     }
 
+    pub fn remove(&mut self, others: &Self) {
+        self.0.retain(|&node, _| !others.contains(node));
+    }
+
     pub fn only(&self, is_wanted: impl Fn(NodeId) -> bool) -> Self {
         Self::new(
             self.0

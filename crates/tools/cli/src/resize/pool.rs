@@ -1,19 +1,21 @@
 //! The registrars' view of the nodes, as placement takes it.
 
-use causeway_membership::{DomainView, Job};
+use std::collections::BTreeSet;
+
+use causeway_membership::{DomainView, Job, usable_nodes};
 use causeway_placement::{Node, Pool, Standing};
-use causeway_wire::{DomainId, NodeId};
+use causeway_wire::NodeId;
 
 /// The live nodes, and what each is to `job`, or to one that has yet to start.
 pub fn pool(domains: &[DomainView], job: Option<&Job>) -> Pool {
-    let may_use = job.map(Job::may_use);
-    let is_own = |node: NodeId| match &may_use {
-        Some(may_use) => may_use(node),
-        None => node.domain() == DomainId::HOME,
+    let usable = |domain: &DomainView| {
+        usable_nodes(job, domain.nodes.iter().map(|node| node.id), &domain.uses)
     };
+    let usable = BTreeSet::from_iter(domains.iter().flat_map(usable));
     let standing = |domain: &DomainView, node| match domain.uses.get(&node) {
         Some(used) if used.drain.is_some() => Standing::Drained,
-        _ if is_own(node) => Standing::Own,
+        _ if usable.contains(&node) => Standing::Own,
+        _ if job.is_some_and(|job| job.spec().allocation.contains(&node)) => Standing::Spare,
         Some(used) if !used.allocated_to.is_empty() => Standing::Foreign,
         _ => Standing::Spare,
     };

@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::node_list::NodeList;
 use super::plan::Plan;
 use super::scene::Scene;
-use crate::fleet::Stopped;
+use crate::fleet::{Starts, Stopped};
 
 pub const REFUSED: u8 = 3;
 pub const PENDING: u8 = 4;
@@ -40,6 +40,8 @@ pub struct Report {
     /// The nodes that a start command was given, and those of them that did not come in time.
     pub started_nodes: NodeList,
     pub missing_nodes: NodeList,
+    #[serde(skip)]
+    pub starts: Starts,
     #[serde(flatten)]
     pub stopped: Stopped,
 }
@@ -86,6 +88,7 @@ impl Report {
             plan,
             started_nodes: NodeList::default(),
             missing_nodes: NodeList::default(),
+            starts: Starts::default(),
             stopped: Stopped::default(),
         }
     }

@@ -39,7 +39,7 @@ pub async fn reunite_on_request(client: &Client, job: JobId, requests: &Notify) 
 
 /// There is no outcome if no tied ranks are apart.
 async fn reunite(client: &Client, id: JobId) -> anyhow::Result<Option<Outcome>> {
-    let job = client.job(&id.to_string()).await?;
+    let job = client.job_by_id(id).await?;
     let (began, options) = (Instant::now(), Options::for_drain(&job.spec().name, None, false));
     let mut report = Report::new(true, began);
     let attempt = async |job| {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use causeway_membership::{Job, Life, Outcome};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Listener, Mesh};
-use causeway_placement::{Expectation, Observation, Profile, Speed};
+use causeway_placement::{Expectation, Observation, Profile, Speed, Standing};
 use causeway_wire::{DomainId, Epoch, Lane, Role};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -105,7 +105,11 @@ impl Review {
             if job.epoch() != self.epoch {
                 return refuse("another resize came first");
             }
-            let scene = Scene::look(client, job, &options, &[]).await?;
+            let mut scene = Scene::look(client, job, &options, &[]).await?;
+            // `grow` has called the nodes that it emptied in a cloud free.
+            let used = scene.nodes_in_use();
+            scene.pool =
+                scene.pool.only(|at| at.standing == Standing::Own || used.contains(&at.id));
             submit(self.plan(&scene).await?, &scene, client, began, &mut report).await
         };
         let trouble = match refusal_as_outcome(
@@ -136,7 +140,7 @@ impl Review {
         let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, false).await?;
         let Some(moves) = ranks.consider(|situation| situation.refit(&self.way_back, |_| &usable))
         else {
-            return refuse("its earlier nodes are gone, or lack the free memory");
+            return refuse("its earlier nodes are gone or released, or lack the free memory");
         };
         let offered = Vec::from_iter(usable.iter().map(|node| node.id));
         let plan = ranks.plan(moves)?.offering(&offered);

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 
 use super::plan::Plan;
 use super::{Grow, NodeList, Report, Scene, pool};
-use crate::fleet::{self, Fleet, Fleets};
+use crate::fleet::{Fleet, Fleets};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -53,8 +53,7 @@ pub async fn gather(
 
     let named = Vec::from_iter(wanted.iter().map(String::as_str));
     let mut scene =
-        Scene::look(client, client.job(&job.id().to_string()).await?, &grow.options, &named)
-            .await?;
+        Scene::look(client, client.job_by_id(job.id()).await?, &grow.options, &named).await?;
     scene.pool = scene.pool.with(stopped_nodes(&scene.domains, fleets));
     let plan = Plan::grow(&scene, &shares, grow).await?;
     let needed = plan.offer.iter().filter(|&&node| is_stopped(&scene.pool, node));
@@ -65,18 +64,18 @@ pub async fn gather(
         return Ok(None);
     }
 
-    let of = |fleet: &Fleet| needed.only(|node| node.domain() == fleet.domain);
-    let starting = Vec::from_iter(fleets.iter().filter(|fleet| !of(fleet).is_empty()));
-    for program in starting.iter().flat_map(|fleet| fleet.start.iter().chain(&fleet.stop)) {
+    let starting = fleets.iter().filter(|fleet| !fleet.among(&needed).is_empty());
+    for program in starting.flat_map(|fleet| fleet.start.iter().chain(&fleet.stop)) {
         program.require_out_of_reach(client).await?;
     }
-    report.started_nodes = needed.clone();
-    let start = async |fleet: &&Fleet| {
-        fleet::start(client, fleet, &of(fleet), limited(grow.wait.unwrap_or(fleet.wait))).await
+    report.started_nodes = report.starts.claim(client, &needed).await?;
+    let starting = fleets.iter().map(|fleet| (fleet, fleet.among(&report.started_nodes)));
+    let start = async |(fleet, nodes): (&Fleet, NodeList)| {
+        report.starts.start(client, fleet, &nodes, limited(grow.wait.unwrap_or(fleet.wait))).await
     };
-    try_join_all(starting.iter().map(start)).await?;
+    let missing = try_join_all(starting.filter(|(_, nodes)| !nodes.is_empty()).map(start)).await?;
+    missing.into_iter().for_each(|nodes| report.missing_nodes.append(nodes));
     let live = pool(&client.domains(&[]).await?, Some(&scene.job));
-    report.missing_nodes = needed.only(|node| live.node(node).is_none());
     if !report.missing_nodes.is_empty() {
         eprintln!("causeway: {} did not come in time", report.missing_nodes.describe());
     }
@@ -91,18 +90,12 @@ pub async fn gather(
 /// drained is not wanted.
 fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
     let mut nodes = Vec::new();
-    for domain in domains {
-        let Some(fleet) = fleets.get(domain.id).filter(|fleet| fleet.start.is_some()) else {
-            continue;
-        };
-        let live = BTreeSet::from_iter(domain.nodes.iter().map(|node| node.id));
-        let names = fleet
-            .names
-            .iter()
-            .filter(|(id, _)| !live.contains(id) && !domain.uses.contains_key(id));
-        nodes.extend(names.map(|(&id, name)| Node {
+    let is_known = |fleet: &&Fleet| domains.iter().any(|domain| domain.id == fleet.domain);
+    for fleet in fleets.iter().filter(|fleet| fleet.start.is_some()).filter(is_known) {
+        let names = fleet.select(domains, |at| !at.is_live && !at.is_held && !at.is_drained);
+        nodes.extend(names.to_vec().into_iter().map(|(id, name)| Node {
             id,
-            name: name.clone(),
+            name,
             cores: fleet.cores,
             memory_bytes: fleet.memory_bytes,
             standing: Standing::Stopped,

@@ -9,7 +9,10 @@ use causeway_membership_driver::Client;
 use causeway_wire::Epoch;
 
 use super::plan::DEADLINE_BASE;
-use super::{Options, Refusal, refuse};
+use super::{Options, Refusal, Scene, refuse};
+
+/// A cause that is the rank's own would fail every target, and each try may stall the job.
+const TARGETS_SHUNNED_MAX: usize = 4;
 
 /// Calls `attempt` when no other resize is in progress, and again if another got ahead of it.
 pub async fn in_turn(
@@ -32,13 +35,34 @@ pub async fn in_turn(
         if gave_up || was_submitted && !is_overlap(&reason) {
             return result;
         }
-        job = client.job(&before.id().to_string()).await?;
+        job = client.job_by_id(before.id()).await?;
         // Ranks that another resize has stopped answer no question.
         let met_another = job.attempt().is_some() || job.decided() != before.decided();
         if !(was_submitted || met_another) || job.life() != Life::Running {
             return result;
         }
     }
+}
+
+/// Calls `attempt`, and again without each target that turns a rank away, as for a full disk.
+pub async fn around_faulty_targets<'a>(
+    mut scene: Scene<'a>,
+    mut attempt: impl AsyncFnMut(&Scene<'a>) -> anyhow::Result<Option<Outcome>>,
+) -> anyhow::Result<Option<Outcome>> {
+    let mut outcome = attempt(&scene).await?;
+    for _ in 0..TARGETS_SHUNNED_MAX {
+        let Some(Outcome::Refused(reason)) = &outcome else { break };
+        let target =
+            reason.split_once(" cannot move to ").and_then(|(_, rest)| rest.split_once(": "));
+        let target = target.and_then(|(name, _)| scene.pool.node_named(name).ok());
+        let Some(target) = target.map(|node| node.id) else { break };
+        scene.pool = scene.pool.only(|node| node.id != target);
+        eprintln!("causeway: planning again, since {reason}");
+        // If no plan does without it, the first refusal says more.
+        let Ok(next) = attempt(&scene).await else { break };
+        outcome = next;
+    }
+    Ok(outcome)
 }
 
 /// The job, once no resize of it is in progress. A cut, which could prolong that without end, ends the wait.

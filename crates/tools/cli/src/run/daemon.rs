@@ -19,15 +19,17 @@ use causeway_agent::consoles::{self, Invocation, Outcome};
 use causeway_keeper::Limits;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::timing::CONSOLE_SUSPECT;
-use causeway_membership::{ConsoleSite, Job};
+use causeway_membership::{ConsoleSite, Job, usable_nodes};
 use causeway_membership_driver::Client;
 use causeway_wire::{DomainId, JobId, Lane, NodeId, codec};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::book::Book;
 use super::input::Feeder;
 use super::output::Printer;
+use super::protection::has_lost_files;
 use super::spool::{self, Reader, Writer};
 use super::tenure::Tenure;
 use super::transcript::{Entry, Transcript};
@@ -41,7 +43,8 @@ const RECRUITING_PERIOD: Duration = Duration::from_secs(10);
 /// A node that has not started a standby in this time is passed over.
 const RECRUITING_TIME_MAX: Duration = Duration::from_secs(5);
 
-/// How often a standby asks whether the console has fallen silent.
+/// How often a standby asks whether the console has fallen silent, and the console whether a standby's
+/// node is drained.
 const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 
 /// What `causeway console` reads from its standard input.
@@ -72,9 +75,10 @@ impl Duty {
     }
 }
 
-/// The live nodes at home that a job with this allocation may use.
+/// The live nodes at home that a job may use. One that has yet to start has only its allocation.
 pub async fn home_nodes(
     client: &Client,
+    job: Option<&Job>,
     allocation: &BTreeSet<NodeId>,
 ) -> anyhow::Result<Vec<(NodeId, String)>> {
     let domains = client.domains(&[DomainId::HOME]).await?;
@@ -82,9 +86,10 @@ pub async fn home_nodes(
         .into_iter()
         .find(|domain| domain.id == DomainId::HOME)
         .context("there is no home")?;
-    let is_drained = |node: NodeId| home.uses.get(&node).is_some_and(|node| node.drain.is_some());
-    let is_allowed = |node: NodeId| allocation.is_empty() || allocation.contains(&node);
-    let nodes = home.nodes.iter().filter(|node| is_allowed(node.id) && !is_drained(node.id));
+    let allowed = home.nodes.iter().map(|node| node.id);
+    let allowed = allowed.filter(|node| allocation.is_empty() || allocation.contains(node));
+    let usable = usable_nodes(job, allowed, &home.uses);
+    let nodes = home.nodes.iter().filter(|node| usable.contains(&node.id));
     Ok(nodes.map(|node| (node.id, node.name.clone())).collect())
 }
 
@@ -109,7 +114,7 @@ impl Daemon {
         let mut inherited = None;
         if let Some(id) = daemon.duty.job {
             let only_standby = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&store)?);
-            let job = client.job(&id.to_string()).await?;
+            let job = client.job_by_id(id).await?;
             report_ready(id)?;
             inherited =
                 if only_standby.is_ok() { daemon.stand_by(client, job).await? } else { None };
@@ -184,13 +189,15 @@ impl Daemon {
             report_ready(job.id())?;
             self.keep_own_words(book)?;
         }
-        let (this, client, job) = (self.clone(), client.clone(), job.clone());
+        let (this, client, job, book) = (self.clone(), client.clone(), job.clone(), book.clone());
         tokio::spawn(async move {
             let mut versions = client.watch(job.clone());
+            let (latest, is_short) = (versions.clone(), Notify::new());
             let recruiting = async {
                 loop {
+                    let job = latest.borrow().clone();
                     this.recruit(&client, &job).await;
-                    sleep(RECRUITING_PERIOD).await;
+                    timeout(RECRUITING_PERIOD, is_short.notified()).await.ok();
                 }
             };
             let is_replaced = |later: &Arc<Job>| {
@@ -198,6 +205,7 @@ impl Daemon {
             };
             tokio::select! {
                 () = recruiting => {}
+                () = check(&client, &latest, &book, &is_short) => {}
                 Ok(_) = versions.wait_for(is_replaced) => std::process::exit(0),
             }
         });
@@ -206,18 +214,30 @@ impl Daemon {
 
     /// A node that has a standby already answers at once. This node comes last.
     async fn recruit(&self, client: &Client, job: &Job) {
-        let mut nodes = home_nodes(client, &job.spec().allocation).await.unwrap_or_default();
+        let Ok(mut nodes) = home_nodes(client, Some(job), &job.spec().allocation).await else {
+            return;
+        };
         // Ranks fill a domain's nodes from the first.
         nodes.reverse();
-        nodes.sort_by_key(|node| Some(node) == self.duty.node.as_ref());
-        let (duty, mut missing) = (Duty { job: Some(job.id()), ..self.duty.clone() }, STANDBYS);
-        while missing > 0 && !nodes.is_empty() {
-            let asked: Vec<_> = nodes.drain(..missing.min(nodes.len())).collect();
-            let answers =
-                asked.iter().map(|node| timeout(RECRUITING_TIME_MAX, duty.assign(client, node)));
-            let answers = futures::future::join_all(answers).await.into_iter().flatten().flatten();
-            missing -= answers.filter(|outcome| !outcome.answer.is_empty()).count();
+        let is_new = |node: NodeId| !job.standbys().contains(&node);
+        nodes.sort_by_key(|node| (Some(node) == self.duty.node.as_ref(), is_new(node.0)));
+        let (duty, mut standbys) = (Duty { job: Some(job.id()), ..self.duty.clone() }, Vec::new());
+        while standbys.len() < STANDBYS && !nodes.is_empty() {
+            let asked: Vec<_> = nodes.drain(..nodes.len().min(STANDBYS - standbys.len())).collect();
+            let ask = async |node: &(NodeId, String)| {
+                let outcome = timeout(RECRUITING_TIME_MAX, duty.assign(client, node)).await;
+                (!outcome.ok()?.ok()?.answer.is_empty()).then_some(node.0)
+            };
+            standbys.extend(
+                futures::future::join_all(asked.iter().map(ask)).await.into_iter().flatten(),
+            );
         }
+        // A standby outlives its node's agent, so one that gives no answer is better than none.
+        let silent = Vec::from_iter(job.standbys().iter().filter(|node| !standbys.contains(node)));
+        standbys.extend(silent.into_iter().take(STANDBYS - standbys.len()));
+        standbys.sort_unstable();
+        // The next round says it again.
+        client.console(job.id(), ConsoleRequest::Standbys(standbys)).await.ok();
     }
 
     /// From now on, what this process writes to its standard error goes to whoever attaches.
@@ -244,6 +264,25 @@ impl Daemon {
             spool::finish(self.spool())?;
         }
         Ok(0)
+    }
+}
+
+/// Tells the leader whether a standby could take over with no rollback, and learns of drained standbys.
+async fn check(
+    client: &Client,
+    job: &watch::Receiver<Arc<Job>>,
+    book: &Arc<Book>,
+    is_short: &Notify,
+) {
+    loop {
+        let (job, book) = (job.borrow().clone(), book.clone());
+        let id = job.id();
+        let unmounted_at = move || (!has_lost_files(&book, &job)).then(|| job.version());
+        let unmounted_at = tokio::task::spawn_blocking(unmounted_at).await.ok().flatten();
+        if client.check_console(id, unmounted_at).await.unwrap_or(false) {
+            is_short.notify_one();
+        }
+        sleep(CLAIM_PERIOD).await;
     }
 }
 

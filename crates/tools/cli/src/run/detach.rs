@@ -57,7 +57,7 @@ pub async fn start(
     let started = start_console(client, &duty, allocation).await;
     let id = started.inspect_err(|_| drop(std::fs::remove_dir_all(&spool)))?;
 
-    let mut versions = client.watch(client.job(&id.to_string()).await?);
+    let mut versions = client.watch(client.job_by_id(id).await?);
     let job = versions.borrow().clone();
     let ending =
         async { versions.wait_for(|job| job.ending().is_some()).await.map(|job| job.clone()) };
@@ -88,7 +88,7 @@ async fn start_console(
     let spool = Path::new(&duty.spool);
     save_input(&spool::input_path(spool)).context("cannot store the job's input")?;
     let mut refusal = "home has no node".to_owned();
-    for node in home_nodes(client, allocation).await?.iter().rev().take(NODES_TRIED_MAX) {
+    for node in home_nodes(client, None, allocation).await?.iter().rev().take(NODES_TRIED_MAX) {
         let outcome = timeout(CONSOLE_START_TIME_MAX, duty.assign(client, node)).await;
         let outcome = outcome.map_err(io::Error::from).flatten();
         let outcome = outcome.with_context(|| {

@@ -265,6 +265,6 @@ impl Protector {
     }
 }
 
-fn has_lost_files(book: &Book, job: &Job) -> bool {
+pub fn has_lost_files(book: &Book, job: &Job) -> bool {
     !book.open().served.is_disjoint(job.hosts())
 }

@@ -419,6 +419,7 @@ impl Host for Node {
             memory_bytes: 1 << 30,
             cpu_features: Vec::new(),
             is_drained: false,
+            host_name: "node".into(),
         };
         self.follower = Some(Follower::new(info, self.bookmark.clone()));
         self.moves.clear();

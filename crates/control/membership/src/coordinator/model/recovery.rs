@@ -139,6 +139,7 @@ impl State {
             memory_bytes: 0,
             cpu_features: vec![],
             is_drained: false,
+            host_name: String::new(),
         };
         let live = self.nodes.iter().filter(|node| !self.ghost.lost.contains(&node.id));
         let live: Vec<_> = live.map(describe).collect();

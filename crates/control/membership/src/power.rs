@@ -1,0 +1,74 @@
+//! The starts and stops of nodes that commands have under way.
+//!
+//! Each is in the log under its own token, so commands that overlap cannot undo each other.
+
+use std::collections::BTreeMap;
+
+use causeway_wire::{HostId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, Token};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Switch {
+    /// No command stops these nodes meanwhile.
+    Start,
+    /// No job takes these nodes meanwhile, and no command starts them.
+    Stop,
+}
+
+/// One command's start or stop of some nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Switching {
+    pub switch: Switch,
+    pub command: HostId,
+    /// Each with its name, and the life of its agent if that answered at the beginning.
+    pub nodes: BTreeMap<NodeId, (String, Option<Incarnation>)>,
+}
+
+/// What came of a stop. Any other of its nodes may still be running, and stays drained.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Switched {
+    pub stopped: Vec<NodeId>,
+    /// The stop command was not given these.
+    pub untouched: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Power {
+    pub switchings: BTreeMap<Token, Switching>,
+    /// The agents that fell silent after a stop. One that is heard again was only paused or cut off,
+    /// and its stop may yet take effect.
+    pub stopped: BTreeMap<NodeId, Incarnation>,
+}
+
+impl Power {
+    pub fn is_under(&self, switch: Switch, node: NodeId) -> bool {
+        self.switchings.values().any(|at| at.switch == switch && at.nodes.contains_key(&node))
+    }
+
+    pub fn nodes_under(&self, switch: Switch) -> impl Iterator<Item = (NodeId, &str)> {
+        let switchings = self.switchings.values().filter(move |at| at.switch == switch);
+        switchings.flat_map(|at| &at.nodes).map(|(&node, (name, _))| (node, name.as_str()))
+    }
+
+    /// Leaves out the nodes that another command switches the other way, and stops none that is held.
+    pub fn begin(&mut self, token: Token, mut new: Switching, is_held: impl Fn(NodeId) -> bool) {
+        new.nodes.retain(|&node, _| match new.switch {
+            Switch::Start => !self.is_under(Switch::Stop, node),
+            Switch::Stop => !self.is_under(Switch::Start, node) && !is_held(node),
+        });
+        self.switchings.entry(token).or_insert(new);
+    }
+
+    /// Gives the nodes of a stop that may still be running, with their names.
+    pub fn end(&mut self, token: Token, switched: &Switched) -> Vec<(NodeId, String)> {
+        let ended = self.switchings.remove(&token).filter(|at| at.switch == Switch::Stop);
+        let mut nodes = ended.map(|stop| stop.nodes).unwrap_or_default();
+        switched.untouched.iter().for_each(|node| drop(nodes.remove(node)));
+        let lives =
+            switched.stopped.iter().filter_map(|&node| Some((node, nodes.remove(&node)?.1?)));
+        self.stopped.extend(lives);
+        nodes.into_iter().map(|(node, (name, _))| (node, name)).collect()
+    }
+}
