@@ -57,7 +57,8 @@ static inline int causeway_epoch(MPI_Comm comm, int *epoch) {
 
 /* Takes the oldest message that a leaver never received and whose send had completed, as packed bytes.
  * If `bytes` comes back above `room`, the message stays for a call with more room. Once a program has
- * called this, such messages wait here and no longer go to error handlers. */
+ * called this, such messages wait here and no longer go to error handlers. `comm` is MPI_COMM_NULL
+ * if the communicator that carried the message has been freed. */
 static inline int causeway_returned(int *flag, MPI_Comm *comm, int *tag, int *bytes, void *payload, int room) {
     CAUSEWAY_FORWARD_("returned", (int *, MPI_Comm *, int *, int *, void *, int),
                       (flag, comm, tag, bytes, payload, room));

@@ -1,6 +1,6 @@
 # During a cut, a wildcard MPI_Iprobe hides the messages of ranks at home behind one from the cloud
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-cut-hides-home-ranks-messages-from-a-wildcard-iprobe`
 - Rank: 2 (model-labelled)
 - Kind: hang (for as long as the cut lasts)
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/delivery/src/delivery.rs:201, 214 (read). `find` looks only at the oldest matching message. If its payload is being fetched, the answer is "none", though other senders' messages are whole and MPI sets no order between senders. `MPI_Improbe` goes the same way.
 - The tester's idea for a fix: for a wildcard source, pass over a sender whose first message is hidden, and look at the next sender's.
 - Found by: the mpi tester (a model)
+
+## The fix
+
+When the oldest message is hidden, a wildcard probe looks at each other sender's first. Cost: one look-up a sender, only while that lasts.

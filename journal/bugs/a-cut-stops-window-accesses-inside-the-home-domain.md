@@ -1,6 +1,6 @@
 # While a cloud that was writing to a window is cut off, ranks at home cannot reach that window either
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-cut-stops-window-accesses-inside-the-home-domain`
 - Rank: 2 (model-labelled)
 - Kind: hang (for as long as the cut lasts)
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/window/target.rs:47 (read; the control fits). The service has one wildcard receive for all origins' heads. Past its credit the cloud rank sends only envelopes, the receive matches one, and its payload cannot come. A paused origin should do the same.
 - The tester's idea for a fix: post the next receive as soon as one has matched, and order heads for each origin. `letter::next_note` (ports and names) listens in the same way.
 - Found by: the mpi tester (a model)
+
+## The fix
+
+Delivery tells a service when its receive has matched a message whose payload is still to come. `listener.rs` then posts the next receive, and keeps each sender's messages in order. Windows, ports and names all listen through it,
+and it goes on after a sender dies halfway, which a window's service did not. A receive for each origin would have needed a first message to find the origin by, with the same flaw.

@@ -1,6 +1,6 @@
 # After a death, the wait for an MPI_Rget never returns if its living target has freed the window
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-death-hangs-a-request-on-a-window`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/mpi/src/window/access.rs:61 and 237, `start` and `Exchange::advance` (read). Neither asks `check_whole`, and the target's service has stopped (window/mod.rs, `free`), so no reply comes.
 - The tester's idea for a fix: refuse an access on a window that has lost a member, and end open `Exchange` tasks when it does. `MPI_Rget_accumulate`, and a long `MPI_Rput` or `MPI_Raccumulate`, wait in the same way.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+The tester's cause was right. Each request on a window watches for a lost member. It then withdraws its unmatched transfers, waits for the matched ones, and fails; a new one fails at once, since
+replies pair by order. No synchronising call, and no `MPI_Win_free`, returns while a request that it covers is open. Pointing receives at scratch memory was not needed.
+Cost: the error waits for a transfer that has begun.

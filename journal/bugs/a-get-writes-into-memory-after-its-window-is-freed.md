@@ -1,6 +1,6 @@
 # After a death, MPI_Get goes on writing into the program's memory when its epoch has ended and its window is freed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-get-writes-into-memory-after-its-window-is-freed`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/mpi/src/window/synchronise.rs:119, `settle` (read): with accesses open and a member lost it returns the error at once. The `Exchange` task (access.rs) keeps its receive posted on the program's buffer, and neither the unlock nor `free` (window/mod.rs) ends it.
 - The tester's idea for a fix: on a lost member, withdraw the open receives or point them at scratch memory before any synchronising call returns. `MPI_Get_accumulate`, `MPI_Fetch_and_op` and `MPI_Compare_and_swap`, whose results are often on the stack, share the path, and so does any window after a plain leave.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+The tester's cause was right. Each request on a window watches for a lost member. It then withdraws its unmatched transfers, waits for the matched ones, and fails; a new one fails at once, since
+replies pair by order. No synchronising call, and no `MPI_Win_free`, returns while a request that it covers is open. Pointing receives at scratch memory was not needed.
+Cost: the error waits for a transfer that has begun.

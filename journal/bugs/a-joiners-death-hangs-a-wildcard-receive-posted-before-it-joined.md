@@ -1,6 +1,6 @@
 # A receive from any source that was posted before a join never fails when the joiner dies
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-joiners-death-hangs-a-wildcard-receive-posted-before-it-joined`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/engine.rs:186 (read). `fail_wildcard_receives` asks whether the communicator of the time of posting holds the dead member. The old world does not, although its receives match joiners' messages, as the manual says.
 - The tester's idea for a fix: for a receive with the world's point context, ask the present world. `or_death` (point.rs) has the same test for a probe that another thread is waiting in.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+A wildcard receive or blocking probe on the world asks both the world of its posting and the present one. A joiner that dies before this rank has entered the new world is noticed as it enters.

@@ -1,6 +1,6 @@
 # If a sender dies while a leaver is returning its messages, they are neither delivered, returned nor reported
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-leavers-returns-vanish-if-their-sender-dies-meanwhile`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/delivery/src/departure.rs, `Pair::end` (read). `give_back` has turned the messages into records for the sender. When the pair ends, unconfirmed `Record::Return`s are dropped with it. A sender whose node is dead but not yet given up should be the same.
 - The tester's idea for a fix: in `end`, hand each unconfirmed return to `common.returned`, which prints the line.
 - Found by: the leads tester (a model)
+
+## The fix
+
+A leaver keeps the envelopes of all that it gives back. If the sender dies before it has confirmed the ledger, each is a line on standard error. So is a message whose payload died with its sender before the seal.
+Reporting only the unconfirmed returns, as proposed, would miss those that the sender's library held for the ledger. The simulator checks that no such line names a delivered message or a living sender.

@@ -1,6 +1,6 @@
 # A parent's death just after its spawn is committed aborts the whole elastic job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-parents-death-just-after-a-spawn-aborts-an-elastic-job`
 - Rank: 3 (model-labelled)
 - Kind: crash
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/lifecycle.rs:39 and dynamic/mod.rs, `meet_parents` (read). The child's `MPI_Init` waits for its parent's letter. Its error has only the fatal handler, which ends every world.
 - The tester's idea for a fix: in an elastic job let such children end quietly, or give them a parent communicator that has lost a member. A sibling's death at that moment fails `link` in the same way.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+A child that cannot meet its parents, because a member was lost, says so, finalises and exits with 0 inside `MPI_Init`. A broken parent communicator was not an option: the child does not know its members.

@@ -1,6 +1,6 @@
 # A partitioned message for a leaver is neither delivered nor returned
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-partitioned-message-for-a-leaver-is-silently-lost`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/returned.rs:82 (read). `keep` drops whatever comes back on a channel other than `Point`, taking it for a collective step. Partitioned messages travel on `Channel::Partitioned` (partitioned.rs:68).
 - The tester's idea for a fix: report that channel too; its context is a hash, so the request must note its communicator. `keep_lost` (returned.rs:74) drops the class 113 of a dead receiver in the same way (M7). A partitioned request on the world also keeps its old member at `MPI_Start`, where docs/elastic.md says that a persistent one looks its rank up anew.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+Every channel is reported but the library's own, where the list used to name the one that was. `carrier.rs` finds the communicator behind a partitioned request's context. A dead receiver's class 113 takes the same way.

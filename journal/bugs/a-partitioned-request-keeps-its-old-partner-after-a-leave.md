@@ -1,6 +1,6 @@
 # A partitioned request on the world keeps its old partner after a leave, and the exchange hangs
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-partitioned-request-keeps-its-old-partner-after-a-leave`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/partitioned.rs:66-68 (read). The member and the context are fixed when the request is made. point.rs has `renewed` for the other persistent requests.
 - The tester's idea for a fix: fail `MPI_Start` with `MPI_ERR_REQUEST` once the world has changed, as a persistent collective does, and say so in the manual.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+`MPI_Start` fails with `MPI_ERR_REQUEST` once the world has changed, by the same check as for a persistent collective. Looking the rank up anew cannot work, since requests pair by the order of their making.

@@ -1,6 +1,6 @@
 # After one spawned worker dies, results from its siblings read as from MPI_UNDEFINED
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-workers-death-hides-the-source-of-its-siblings-results`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/engine.rs:284 (read). `has_left` holds for any unseated member that did not die, once the communicator has lost anyone. A world that finished is unseated too.
 - The tester's idea for a fix: remember who left at a world barrier, and hide only those.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+The library keeps each lost member's fate, left or died (`communicator::fate`), and no longer guesses it from a missing seat. Only a member that left at a world barrier has its source hidden.

@@ -1,6 +1,6 @@
 # A leaver's open send to a rank that died is never reported
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/an-open-send-to-a-dead-rank-is-not-reported-when-its-sender-leaves`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/engine/table.rs:189 (read). `uncollected_failures` prints the classes `Returned` and `TimedOut`, and leaves out `ProcFailed`.
 - The tester's idea for a fix: print that class too, for sends.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+At its end a process reports every send that failed and was never collected, whatever the class.

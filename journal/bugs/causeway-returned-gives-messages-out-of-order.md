@@ -1,6 +1,6 @@
 # causeway_returned does not give the oldest message first
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/causeway-returned-gives-messages-out-of-order`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/engine.rs:227 and runtime.rs:38-41 (read). A buffered or freed send that is still open comes back through its completion, and one that has completed through the `returned` queue, which is drained later. `Signal::Sealed` (delivery/src/receiving.rs) can also take back the newest, unaccepted messages before the returns of older ones have come.
 - The tester's idea for a fix: keep each message's number, and hand a leaver's returns over in that order once its ledger is in.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+A pair holds what comes back, by number, until the ledger shows that nothing older will. All of it then goes up through one queue, whether or not its send is still open, and a send that is refused
+meanwhile queues behind it. Cost: the first return waits for the last.

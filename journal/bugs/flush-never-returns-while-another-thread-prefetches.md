@@ -1,6 +1,6 @@
 # MPI_Win_flush never returns while another thread keeps a request open to the same target
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/flush-never-returns-while-another-thread-prefetches`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/window/synchronise.rs:116 (read). `settle` waits until the count of open requests for the target is zero, and that includes those made after the flush began. `MPI_Win_flush_local` and the `_all` forms wait the same way.
 - The tester's idea for a fix: number a target's requests, and wait only for those up to the number at the call.
 - Found by: the mpi tester (a model)
+
+## The fix
+
+Requests are numbered, and a synchronising call waits only for those that were made before it.

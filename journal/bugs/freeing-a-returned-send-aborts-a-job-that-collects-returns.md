@@ -1,6 +1,6 @@
 # Freeing a send that has just been returned goes to the error handler, though the program collects returns
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/freeing-a-returned-send-aborts-a-job-that-collects-returns`
 - Rank: 3 (model-labelled)
 - Kind: crash
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/engine/table.rs:147, `detach` (read). A request that is already done has let go of its buffer, and its error goes to `returned::defer`, which does not look at `messages`.
 - The tester's idea for a fix: keep the buffer of a returned send until its request is waited for or freed, and on a free pass it to `returned::keep`.
 - Found by: the leads tester (a model)
+
+## The fix
+
+A returned send keeps a copy of its message until its request is collected or freed, and a free passes it on as any other return. It is a copy because `MPI_Request_get_status` may have given the buffer back.

@@ -1,6 +1,6 @@
 # A partitioned request for MPI_PROC_NULL puts the pairing with rank 0 out of step, and the exchange hangs
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/partitioned-halo-with-proc-null-hangs`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/partitioned.rs:66-67 (read). `member(PROC_NULL)` fails and `unwrap_or_default()` makes it member 0, so the request counts in the order of those for member 0 with that tag. The next real request for member 0 gets order 2 and its partner has order 1, so their contexts differ. With several real requests for member 0, they would pair off by one.
 - The tester's idea for a fix: do not count a request for `MPI_PROC_NULL`.
 - Found by: the mpi tester (a model)
+
+## The fix
+
+Requests for `MPI_PROC_NULL` count apart from every member's.

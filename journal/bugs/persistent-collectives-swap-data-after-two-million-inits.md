@@ -1,6 +1,6 @@
 # Two persistent collectives mix their data, and give wrong sums with no error, once 2^21 have been made
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/persistent-collectives-swap-data-after-two-million-inits`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/collective/prepare.rs:60 (read; the control fits). The tag keeps 21 bits of the count, so the count of persistent requests wraps onto one that is still alive.
 - The tester's idea for a fix: give each persistent request a context of its own, derived from the whole count, as partitioned requests have.
 - Found by: the mpi tester (a model)
+
+## The fix
+
+The count has 64 bits, and each lap of the tags has a context of its own, for non-blocking calls and their polls too. Blocking calls need none, since they end in order. Cost: one hash a call after the first 2,097,152.

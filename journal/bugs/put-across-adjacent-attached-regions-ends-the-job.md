@@ -1,6 +1,6 @@
 # An access to two attached regions of a dynamic window is called out of range if they happen to touch
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/put-across-adjacent-attached-regions-ends-the-job`
 - Rank: 3 (model-labelled)
 - Kind: crash
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/window/target.rs:188 (read). `locate` wants each run inside one region, but datatype/src/layout.rs has merged the adjacent blocks into one run.
 - The tester's idea for a fix: split a run at the ends of regions.
 - Found by: the mpi tester (a model)
+
+## The fix
+
+A run is split at the ends of regions.

@@ -1,6 +1,6 @@
 # If both halves of an exchange with a leaver fail, nothing says that the sent message was returned
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/sendrecv-with-a-leaver-hides-that-its-message-was-returned`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/engine.rs:138 and point.rs:201 (read). The receive's error wins, and the send's is dropped.
 - The tester's idea for a fix: hand the losing error to `returned::defer`, so that it comes as class 111. A time-out or an unknown outcome of the send is dropped in the same way.
 - Found by: the leads tester (a model)
+
+## The fix
+
+If the receive has failed too, the send is treated as a freed one, so its fate comes at a later call: class 111, or 113 for a death or a time-out.

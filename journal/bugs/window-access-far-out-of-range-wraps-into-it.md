@@ -1,6 +1,6 @@
 # A window access far out of range wraps around, overwrites the window and succeeds
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/window-access-far-out-of-range-wraps-into-it`
 - Rank: 2 (model-labelled)
 - Kind: false success
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi/src/window/target.rs:147 (read): `displacement.wrapping_mul(unit)` drops the overflow. `locate` (:185) wraps its sums too.
 - The tester's idea for a fix: checked arithmetic, with an overflow counted as outside the window.
 - Found by: the mpi tester (a model)
+
+## The fix
+
+The target's arithmetic is checked, and an overflow is outside the window.

@@ -7,40 +7,44 @@
 use crate::common::Common;
 use crate::credit::cost;
 use crate::frame::Record;
-use crate::message::{Buffer, Failure, Token};
+use crate::message::{Buffer, Failure, Mode, Token};
 use crate::pair::Pair;
 use crate::sending::Source;
 
 impl<B: Buffer> Pair<B> {
-    /// The sender's side.
-    pub fn cancel(&mut self, token: Token, common: &mut Common<B>) {
-        if let Some(at) = self.waiting.iter().position(|waiting| waiting.send.token == token) {
-            if !self.records.channel.was_sent(self.waiting[at].number)
-                && let Some(waiting) = self.waiting.remove(at)
-            {
-                self.bury(waiting.number, cost(waiting.envelope.length));
-                common.complete(token, waiting.send.buffer, Err(Failure::Cancelled));
+    /// The sender's side, for each open send that `is_chosen` picks.
+    pub fn cancel(&mut self, is_chosen: impl Fn(Token) -> bool, common: &mut Common<B>) {
+        let sent =
+            self.waiting.partition_point(|waiting| self.records.channel.was_sent(waiting.number));
+        for waiting in self.waiting.split_off(sent) {
+            if !is_chosen(waiting.send.token) {
+                self.waiting.push_back(waiting);
+                continue;
             }
-            return;
+            // A ping has spent no credit.
+            let is_ping = waiting.mode == Mode::Synchronous;
+            self.bury(waiting.number, if is_ping { 0 } else { cost(waiting.envelope.length) });
+            common.complete(waiting.send.token, waiting.send.buffer, Err(Failure::Cancelled));
         }
-        let is_it =
-            |source: &Source<B>| matches!(source, Source::Open(send) if send.token == token);
-        let Some((&message, outbound)) =
-            self.payloads.outbound.iter().find(|(_, sent)| is_it(&sent.source))
-        else {
-            return;
-        };
-        let (pushed, unmatched) = (outbound.pushed, outbound.unmatched);
+        let announced = self.payloads.in_use().into_iter().flat_map(|payloads| &payloads.outbound);
+        let chosen = announced.filter(|(_, sent)| {
+            !sent.is_cancelling && matches!(&sent.source, Source::Open(it) if is_chosen(it.token))
+        });
+        for message in chosen.map(|(&message, _)| message).collect::<Vec<_>>() {
+            self.cancel_announced(message, common);
+        }
+    }
+
+    fn cancel_announced(&mut self, message: u64, common: &mut Common<B>) {
         if self.has_not_left(message) {
             if let Some(send) = self.abandon(message, common) {
-                common.complete(token, send.buffer, Err(Failure::Cancelled));
+                common.complete(send.token, send.buffer, Err(Failure::Cancelled));
             }
-        } else if unmatched || !pushed {
-            self.payloads
-                .outbound
-                .entry(message)
-                .and_modify(|outbound| outbound.is_cancelling = true);
-            self.records.push(Record::Cancel { message, pushed }, true);
+        } else if let Some(outbound) =
+            self.payloads.outbound.get_mut(&message).filter(|it| it.unmatched || !it.pushed)
+        {
+            outbound.is_cancelling = true;
+            self.records.push(Record::Cancel { message, pushed: outbound.pushed }, true);
             self.make_ready(common);
         }
     }

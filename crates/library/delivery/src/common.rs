@@ -1,6 +1,7 @@
 //! What a rank's pairs share.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use causeway_wire::{MemberId, RankSettings};
 use rustc_hash::FxHashMap;
@@ -9,7 +10,7 @@ use crate::back_pressure::BackPressure;
 use crate::credit::{Pool, units};
 use crate::limits::Limits;
 use crate::matching::Matcher;
-use crate::message::{Completion, Envelope, Failure, Lost, Returned, Token};
+use crate::message::{Completion, Envelope, Failure, Token, Undelivered};
 use crate::probe_budget::ProbeBudget;
 
 /// The most credit that a receiver keeps to itself until it has something else to say.
@@ -51,6 +52,8 @@ pub struct Common<B> {
     pub sealed: bool,
     pub back_pressure: BackPressure,
     pub closed: FxHashMap<MemberId, Closed>,
+    /// The members that had gone before this rank's first epoch, in order. How is not known.
+    pub predecessors: Vec<Range<MemberId>>,
     /// Pairs with something to send, and pairs with a timer.
     pub ready: VecDeque<MemberId>,
     pub ticking: Vec<MemberId>,
@@ -59,8 +62,9 @@ pub struct Common<B> {
     /// A small message has left since the last tick.
     pub has_sent: bool,
     pub completions: VecDeque<Completion<B>>,
-    pub returned: VecDeque<Returned>,
-    pub lost: VecDeque<Lost>,
+    pub undelivered: VecDeque<Undelivered<B>>,
+    /// Receives of `listen` that have matched a member's message, and wait for its payload.
+    pub matches: VecDeque<(Token, MemberId)>,
     pub counters: Counters,
 }
 
@@ -79,14 +83,15 @@ impl<B> Common<B> {
             unallocated_bytes: None,
             sealed: false,
             closed: FxHashMap::default(),
+            predecessors: Vec::new(),
             ready: VecDeque::new(),
             back_pressure: BackPressure::default(),
             ticking: Vec::new(),
             ticks_a_visit: 1,
             has_sent: false,
             completions: VecDeque::new(),
-            returned: VecDeque::new(),
-            lost: VecDeque::new(),
+            undelivered: VecDeque::new(),
+            matches: VecDeque::new(),
             counters: Counters::default(),
         };
         common.share_bases(usize::MAX);
@@ -106,10 +111,17 @@ impl<B> Common<B> {
         self.completions.push_back(Completion { token, buffer, outcome });
     }
 
+    #[inline]
+    pub fn closed(&self, member: MemberId) -> Option<Closed> {
+        let later = self.predecessors.partition_point(|range| range.end <= member);
+        let went_before = self.predecessors.get(later).is_some_and(|range| range.contains(&member));
+        self.closed.get(&member).copied().or(went_before.then_some(Closed::Died))
+    }
+
     /// Why a send to `member` fails at once, if it does.
     #[inline]
     pub fn refuses_send(&self, member: MemberId) -> Option<Failure> {
-        match self.closed.get(&member) {
+        match self.closed(member) {
             _ if self.sealed => Some(Failure::Sealed),
             Some(Closed::Died) => Some(Failure::Unknown(member)),
             closed => closed.map(|_| Failure::Returned(member)),
@@ -123,7 +135,7 @@ impl<B> Common<B> {
             return Some(Failure::Sealed);
         }
         let member = source?;
-        self.closed.get(&member).map(|closed| match closed {
+        self.closed(member).map(|closed| match closed {
             Closed::Died => Failure::Unknown(member),
             Closed::Sealed | Closed::Left => Failure::Departed(member),
         })

@@ -1,6 +1,7 @@
 //! One rank's delivery: the calls that the layer above and the network make.
 
 mod epochs;
+mod inspection;
 
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -13,8 +14,8 @@ use crate::credit::cost;
 use crate::limits::Limits;
 use crate::matching::{Content, Unexpected};
 use crate::message::{
-    Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Lost, Mode, Overrun, Pattern,
-    Returned, Token, Wait,
+    Awaited, Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Overrun, Pattern, Token,
+    Undelivered, Wait,
 };
 use crate::pair::{Network, Pair, Pairs};
 use crate::placement::Placement;
@@ -43,7 +44,7 @@ impl<B: Buffer> Delivery<B> {
     fn pair(&mut self, peer: MemberId) -> Option<(&mut Pair<B>, &mut Common<B>)> {
         let pair = match self.pairs.entry(peer) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(_) if self.common.closed.contains_key(&peer) => return None,
+            Entry::Vacant(_) if self.common.closed(peer).is_some() => return None,
             Entry::Vacant(entry) => entry.insert(open(peer, &self.placement, &mut self.common)),
         };
         Some((pair, &mut self.common))
@@ -60,7 +61,13 @@ impl<B: Buffer> Delivery<B> {
         token: Token,
     ) -> Option<Completion<B>> {
         if let Some(failure) = self.common.refuses_send(to) {
-            return Some(Completion { token, buffer, outcome: Err(failure) });
+            let refused = Completion { token, buffer, outcome: Err(failure) };
+            if self.common.undelivered.is_empty() {
+                return Some(refused);
+            }
+            // It must not pass the older messages that have come back.
+            self.common.undelivered.push_back(Undelivered::Open(refused));
+            return None;
         }
         let (pair, common) = self.pair(to).expect("a member that takes messages is not gone");
         let completion = pair.send(label, buffer, mode, token, common, network);
@@ -162,10 +169,33 @@ impl<B: Buffer> Delivery<B> {
     /// Posts a receive. A completion that is not returned here comes from `next_completion`.
     #[inline]
     pub fn receive(&mut self, pattern: Pattern, buffer: B, token: Token) -> Option<Completion<B>> {
+        self.post(pattern, buffer, token, false)
+    }
+
+    /// As `receive`. If the message's payload is slow to come, `next_match` tells of it first.
+    pub fn listen(&mut self, pattern: Pattern, buffer: B, token: Token) -> Option<Completion<B>> {
+        self.post(pattern, buffer, token, true)
+    }
+
+    #[inline]
+    fn post(
+        &mut self,
+        pattern: Pattern,
+        buffer: B,
+        token: Token,
+        is_listening: bool,
+    ) -> Option<Completion<B>> {
         match self.claim(pattern, Wait::Yes) {
-            Ok(Some(claim)) => self.receive_claimed(claim, buffer, token),
+            Ok(Some(claim)) => {
+                let from = claim.envelope.peer;
+                let completion = self.receive_claimed(claim, buffer, token);
+                if is_listening && completion.is_none() {
+                    self.common.matches.push_back((token, from));
+                }
+                completion
+            }
             Ok(None) => {
-                self.common.matcher.post(pattern, buffer, token);
+                self.common.matcher.post(pattern, buffer, token, is_listening);
                 None
             }
             Err(failure) => Some(Completion { token, buffer, outcome: Err(failure) }),
@@ -198,7 +228,20 @@ impl<B: Buffer> Delivery<B> {
             return self.common.refuses_receive(pattern.source).map_or(Ok(None), Err);
         };
         let is_usual = self.common.matcher.unexpected.get(key).ahead == Ahead::No;
-        Ok((is_usual || self.fetch_found(key, wait)).then_some(key))
+        if is_usual || self.fetch_found(key, wait) {
+            return Ok(Some(key));
+        }
+        Ok(pattern.source.is_none().then(|| self.find_any_shown(pattern)).flatten())
+    }
+
+    /// MPI sets no order between senders, so one whose payload is held up hides no other's message.
+    #[cold]
+    fn find_any_shown(&mut self, pattern: Pattern) -> Option<usize> {
+        let senders: Vec<_> = self.pairs.keys().chain(self.common.closed.keys()).copied().collect();
+        senders.into_iter().find_map(|sender| {
+            let own = Pattern { source: Some(sender), ..pattern };
+            self.common.matcher.unexpected.first(own).filter(|&key| self.fetch_found(key, Wait::No))
+        })
     }
 
     /// Returns whether to show a message whose sender lacked credit.
@@ -264,8 +307,13 @@ impl<B: Buffer> Delivery<B> {
     /// Tries to take a send back. It completes either way, and needs no receive for that.
     pub fn cancel_send(&mut self, to: MemberId, token: Token) {
         if let Some(pair) = self.pairs.get_mut(&to) {
-            pair.cancel(token, &mut self.common);
+            pair.cancel(|other| other == token, &mut self.common);
         }
+    }
+
+    /// As `cancel_send`, for each send that `is_chosen` picks.
+    pub fn cancel_sends(&mut self, is_chosen: impl Fn(Token) -> bool) {
+        self.pairs.values_mut().for_each(|pair| pair.cancel(&is_chosen, &mut self.common));
     }
 
     /// Nobody will look at this send's outcome, so a time-out must not give its message up.
@@ -281,18 +329,21 @@ impl<B: Buffer> Delivery<B> {
     }
 
     #[inline]
-    pub fn next_returned(&mut self) -> Option<Returned> {
-        self.common.returned.pop_front()
+    pub fn next_undelivered(&mut self) -> Option<Undelivered<B>> {
+        self.common.undelivered.pop_front()
     }
 
+    /// A receive of `listen` that has matched, and its message's sender. Take these before completions.
     #[inline]
-    pub fn next_lost(&mut self) -> Option<Lost> {
-        self.common.lost.pop_front()
+    pub fn next_match(&mut self) -> Option<(Token, MemberId)> {
+        self.common.matches.pop_front()
     }
 
+    /// Whether any of the three `next_` calls has something to give.
     #[inline]
     pub fn has_completions(&self) -> bool {
-        !self.common.completions.is_empty()
+        let Common { completions, undelivered, matches, .. } = &self.common;
+        !(completions.is_empty() && undelivered.is_empty() && matches.is_empty())
     }
 
     /// Says that a frame of `from` is about to be passed in, so that the cache misses of a batch overlap.
@@ -415,25 +466,6 @@ impl<B: Buffer> Delivery<B> {
     /// Whether this rank has sealed, and its ledgers and last messages are confirmed.
     pub fn is_drained(&self) -> bool {
         self.common.sealed && self.is_flushed()
-    }
-
-    /// The receives that wait for a message.
-    pub fn posted(&self) -> impl Iterator<Item = Pattern> {
-        self.common.matcher.posted().map(|posted| posted.pattern)
-    }
-
-    /// The sends that have not completed, each with whether its peer's domain is cut off.
-    pub fn open_sends(&self) -> impl Iterator<Item = (Envelope, bool)> {
-        self.pairs.values().flat_map(|pair| {
-            let small = pair.waiting.iter().map(|waiting| waiting.envelope);
-            let open = pair.payloads.outbound.values().filter(|sent| sent.is_open());
-            small.chain(open.map(|sent| sent.envelope)).map(|envelope| (envelope, pair.cut))
-        })
-    }
-
-    /// The open sends whose payloads have all left, and so may have been received already.
-    pub fn sends_in_transit(&self) -> impl Iterator<Item = Token> {
-        self.pairs.values().flat_map(Pair::sends_in_transit)
     }
 
     #[inline]

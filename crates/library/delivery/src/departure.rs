@@ -11,9 +11,9 @@ use crate::common::{Closed, Common};
 use crate::frame::{Body, Record};
 use crate::limits::WHOLE_BYTES_MAX;
 use crate::matching::{Content, Unexpected};
-use crate::message::{Buffer, Envelope, Failure, Label, Returned};
+use crate::message::{Buffer, Completion, Envelope, Failure, Label, Returned, Undelivered};
 use crate::pair::Pair;
-use crate::sending::Source;
+use crate::sending::{Open, Source};
 
 impl<B: Buffer> Pair<B> {
     /// The leaver's side: gives back a message that no receive took.
@@ -27,6 +27,7 @@ impl<B: Buffer> Pair<B> {
         };
         let length = payload.as_ref().map(|payload| payload.len() as u64);
         let label = message.envelope.label;
+        self.payloads.given_back.push(message.envelope);
         self.records.push(Record::Return { message: message.number, label, length }, false);
         for part in payload.iter().flat_map(|payload| payload.chunks(WHOLE_BYTES_MAX)) {
             self.records.push(Record::ReturnPart(part), false);
@@ -39,6 +40,7 @@ impl<B: Buffer> Pair<B> {
         for (message, transfer) in std::mem::take(&mut self.payloads.transfers) {
             let Some(receive) = transfer.receive else { continue };
             let label = receive.envelope.label;
+            self.payloads.given_back.push(receive.envelope);
             self.records.push(Record::Return { message, label, length: None }, false);
             common.complete(receive.token, receive.buffer, Err(Failure::Sealed));
         }
@@ -62,24 +64,35 @@ impl<B: Buffer> Pair<B> {
         common: &mut Common<B>,
     ) {
         self.receipts.awaited.remove(&message);
-        if let Some((envelope, source)) = self.take_outbound(message, common) {
-            return_to_sender(envelope, source, common);
+        if let Some(held) = self.take_outbound(message, common) {
+            self.payloads.returned.insert(message, held);
         } else if let Some(length) = length {
-            let returned =
-                Returned { from: common.member, to: self.peer, label, payload: Vec::new() };
-            self.payloads.returning = Some((returned, length));
-            self.on_return_part(&[], common);
+            let envelope = Envelope { peer: self.peer, label, length: length as usize };
+            self.payloads.returning = Some((message, envelope, Vec::new()));
+            self.on_return_part(&[]);
         }
     }
 
-    pub fn on_return_part(&mut self, part: &[u8], common: &mut Common<B>) {
-        let Some((mut returned, length)) = self.payloads.returning.take() else { return };
-        returned.payload.extend_from_slice(part);
-        if returned.payload.len() as u64 >= length {
-            common.returned.push_back(returned);
+    pub fn on_return_part(&mut self, part: &[u8]) {
+        let Some((message, envelope, mut payload)) = self.payloads.returning.take() else { return };
+        payload.extend_from_slice(part);
+        if payload.len() >= envelope.length {
+            self.payloads.returned.insert(message, (envelope, Source::Copy(payload)));
         } else {
-            self.payloads.returning = Some((returned, length));
+            self.payloads.returning = Some((message, envelope, payload));
         }
+    }
+
+    /// Gives each as the error of its send if that is still open, and otherwise as a returned message.
+    fn hand_over_returns(&mut self, common: &mut Common<B>) {
+        let (from, to) = (common.member, self.peer);
+        let returned = std::mem::take(&mut self.payloads.returned).into_values();
+        common.undelivered.extend(returned.map(|(Envelope { label, .. }, source)| match source {
+            Source::Open(Open { token, buffer, .. }) => {
+                Undelivered::Open(Completion { token, buffer, outcome: Err(Failure::Returned(to)) })
+            }
+            Source::Copy(payload) => Undelivered::Returned(Returned { from, to, label, payload }),
+        }));
     }
 
     /// The sender's side. The frame that told of the seal confirmed every message that the leaver
@@ -97,8 +110,8 @@ impl<B: Buffer> Pair<B> {
                 (None, Some(Record::Announce { .. })) => self.take_outbound(number, common),
                 _ => None,
             };
-            if let Some((envelope, source)) = unaccepted {
-                return_to_sender(envelope, source, common);
+            if let Some(unaccepted) = unaccepted {
+                self.payloads.returned.insert(number, unaccepted);
                 // The records behind it must still get through.
                 self.bury(number, 0);
                 buried = true;
@@ -112,6 +125,7 @@ impl<B: Buffer> Pair<B> {
     /// The sender's side. The returns came before the ledger, so what else was accepted was delivered.
     pub fn on_ledger(&mut self, common: &mut Common<B>) {
         self.take_back_unaccepted(common);
+        self.hand_over_returns(common);
         for message in self.outbound_numbers() {
             if let Some((envelope, Source::Open(send))) = self.take_outbound(message, common) {
                 common.complete(send.token, send.buffer, Ok(envelope));
@@ -129,7 +143,12 @@ impl<B: Buffer> Pair<B> {
         if closed == Closed::Left {
             // A leaver drains only when its ledgers are confirmed. With none, it accepted nothing.
             self.on_ledger(common);
+        } else if !self.records.channel.is_empty() {
+            // The sender may never have had the ledger, and takes nothing back without it.
+            let given_back = std::mem::take(&mut self.payloads.given_back);
+            common.undelivered.extend(given_back.into_iter().map(Undelivered::Orphaned));
         }
+        self.hand_over_returns(common);
         self.report_unreceipted(common);
         let unknown = Err(Failure::Unknown(self.peer));
         for waiting in std::mem::take(&mut self.waiting) {
@@ -161,17 +180,6 @@ impl<B: Buffer> Pair<B> {
 
     fn outbound_numbers(&self) -> Vec<u64> {
         self.payloads.outbound.keys().copied().collect()
-    }
-}
-
-/// As the error of its send if that is still open, and otherwise as a returned message.
-fn return_to_sender<B>(envelope: Envelope, source: Source<B>, common: &mut Common<B>) {
-    let Envelope { peer: to, label, .. } = envelope;
-    match source {
-        Source::Open(send) => common.complete(send.token, send.buffer, Err(Failure::Returned(to))),
-        Source::Copy(payload) => {
-            common.returned.push_back(Returned { from: common.member, to, label, payload });
-        }
     }
 }
 

@@ -16,6 +16,8 @@ pub struct Posted<B> {
     pub pattern: Pattern,
     pub buffer: B,
     pub token: Token,
+    /// Its caller wants to know when it has matched.
+    pub is_listening: bool,
     order: u64,
 }
 
@@ -74,10 +76,10 @@ impl<B> Matcher<B> {
     }
 
     #[inline]
-    pub fn post(&mut self, pattern: Pattern, buffer: B, token: Token) {
+    pub fn post(&mut self, pattern: Pattern, buffer: B, token: Token, is_listening: bool) {
         self.posts += 1;
         self.posted_kinds[Kind::of(pattern) as usize] += 1;
-        self.posted.push(Posted { pattern, buffer, token, order: self.posts });
+        self.posted.push(Posted { pattern, buffer, token, is_listening, order: self.posts });
     }
 
     /// Takes the oldest receive that accepts a message.

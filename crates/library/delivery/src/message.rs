@@ -181,6 +181,15 @@ pub struct Returned {
     pub payload: Vec<u8>,
 }
 
-/// A message whose send had completed, and whose receiver died without saying that it had received it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lost(pub Envelope);
+/// What has become of a message that no receive is known to have taken. A leaver's come back in the
+/// order in which they were sent.
+#[derive(Clone, Debug)]
+pub enum Undelivered<B> {
+    /// It is returned, and that ends its send.
+    Open(Completion<B>),
+    Returned(Returned),
+    /// Its send had completed, and its receiver died without saying that it had received it.
+    Lost(Envelope),
+    /// This rank has left without receiving it, and its sender died, perhaps before it had it back.
+    Orphaned(Envelope),
+}

@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 
 use crate::channel::{Incoming, Outgoing};
 use crate::limits::Limits;
-use crate::message::{Loan, Returned};
+use crate::message::{Envelope, Loan};
 use crate::receiving::Transfer;
-use crate::sending::Outbound;
+use crate::sending::{Outbound, Source};
 
 /// A chunk that is not confirmed. Its bytes stay in the sender's buffer.
 #[derive(Clone, Copy)]
@@ -41,8 +41,12 @@ pub struct Payloads<B> {
     pub transfers: FxHashMap<u64, Transfer<B>>,
     /// Matched messages to read from their sender's memory.
     pub loans: Vec<(u64, Loan)>,
-    /// A returned message whose parts are arriving, and its full length.
-    pub returning: Option<(Returned, u64)>,
+    /// A returned message whose parts are arriving, with its number.
+    pub returning: Option<(u64, Envelope, Vec<u8>)>,
+    /// Messages that have come back, by number, until the ledger shows that no older one will.
+    pub returned: BTreeMap<u64, (Envelope, Source<B>)>,
+    /// What this rank has given back as it left.
+    pub given_back: Vec<Envelope>,
 }
 
 /// A pair's [`Payloads`], which a small message passes without reading them. Any change ends their
@@ -120,6 +124,8 @@ impl<B> Default for Payloads<B> {
             transfers: FxHashMap::default(),
             loans: Vec::new(),
             returning: None,
+            returned: BTreeMap::new(),
+            given_back: Vec::new(),
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crate::common::Common;
 use crate::frame::{RANGE_BYTES, Record, read_ranges, write_ranges};
-use crate::message::{Buffer, Envelope, Lost, Mode};
+use crate::message::{Buffer, Envelope, Mode, Undelivered};
 use crate::pair::Pair;
 use crate::planted::{Bug, planted};
 
@@ -64,14 +64,18 @@ impl<B: Buffer> Pair<B> {
             |message| self.payloads.outbound.get(&message).is_some_and(|sent| sent.is_open());
         let completed = self.receipts.awaited.iter().filter(|&(&message, _)| !is_open(message));
         // Its payload was on the way back.
-        let returning = self.payloads.returning.iter().map(|(returned, length)| Envelope {
-            peer: self.peer,
-            label: returned.label,
-            length: *length as usize,
-        });
+        let returning = self.payloads.returning.iter().map(|&(_, sent, _)| sent);
         if !planted(Bug::ForgetUnreceived) {
-            common.lost.extend(returning.chain(completed.map(|(_, &sent)| sent)).map(Lost));
+            let lost = returning.chain(completed.map(|(_, &sent)| sent));
+            common.undelivered.extend(lost.map(Undelivered::Lost));
         }
+    }
+
+    /// The completed sends that may yet be reported as returned or lost.
+    pub fn unsettled(&self) -> impl Iterator<Item = &Envelope> {
+        let returning = self.payloads.returning.iter().map(|(_, sent, _)| sent);
+        let returned = self.payloads.returned.values().map(|(sent, _)| sent);
+        self.receipts.awaited.values().chain(returning).chain(returned)
     }
 
     /// The receiver's side: a receive has completed with this message.

@@ -166,6 +166,9 @@ impl<B: Buffer> Pair<B> {
                 if let Some(posted) = common.matcher.take_posted(self.peer, label) {
                     let receive = Matched { token: posted.token, buffer: posted.buffer, envelope };
                     let completion = self.fetch(number, payload, synchronous, receive, common);
+                    if posted.is_listening && completion.is_none() {
+                        common.matches.push_back((posted.token, self.peer));
+                    }
                     common.completions.extend(completion);
                 } else {
                     let content = Content::Announced { payload, synchronous };
@@ -183,7 +186,7 @@ impl<B: Buffer> Pair<B> {
             Record::Return { message, label, length } => {
                 self.on_return(message, label, length, common)
             }
-            Record::ReturnPart(part) => self.on_return_part(part, common),
+            Record::ReturnPart(part) => self.on_return_part(part),
             Record::Receipt(ranges) => self.on_receipt(ranges),
             Record::Ledger => self.on_ledger(common),
         }

@@ -1,8 +1,8 @@
 //! Messages, as the layer above sends and receives them.
 
 use causeway_delivery::{
-    Awaited, Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Lost, Mode,
-    Pattern, Placement, Returned, Token, WHOLE_OVERHEAD_BYTES, Wait,
+    Awaited, Buffer, Claim, Completion, Delivery, Envelope, Failure, Label, Limits, Mode, Pattern,
+    Placement, Token, Undelivered, WHOLE_OVERHEAD_BYTES, Wait,
 };
 use causeway_placement::Profiler;
 use causeway_shared_memory::Port;
@@ -188,6 +188,13 @@ impl<B: Buffer> Endpoint<B> {
         completion
     }
 
+    /// As `receive`. If the message's payload is slow to come, `next_match` tells of it first.
+    pub fn listen(&mut self, pattern: Pattern, buffer: B, token: Token) -> Option<Completion<B>> {
+        let completion = self.delivery.listen(pattern, buffer, token);
+        self.transmit();
+        completion
+    }
+
     /// The first waiting message that fits. Fails if the named source has gone and none is left.
     #[inline]
     pub fn probe(&mut self, pattern: Pattern, wait: Wait) -> Result<Option<Envelope>, Failure> {
@@ -230,6 +237,13 @@ impl<B: Buffer> Endpoint<B> {
         self.transmit();
     }
 
+    /// Ends each receive and send that `is_chosen` picks, unless it has matched.
+    pub fn withdraw(&mut self, is_chosen: impl Fn(Token) -> bool) {
+        self.delivery.fail_receives(Failure::Cancelled, |token, _| is_chosen(token));
+        self.delivery.cancel_sends(is_chosen);
+        self.transmit();
+    }
+
     /// The open sends whose payloads have all left.
     pub fn sends_in_transit(&self) -> impl Iterator<Item = Token> {
         self.delivery.sends_in_transit()
@@ -251,13 +265,18 @@ impl<B: Buffer> Endpoint<B> {
     }
 
     #[inline]
-    pub fn next_returned(&mut self) -> Option<Returned> {
-        self.delivery.next_returned()
+    pub fn next_undelivered(&mut self) -> Option<Undelivered<B>> {
+        self.delivery.next_undelivered()
     }
 
     #[inline]
-    pub fn next_lost(&mut self) -> Option<Lost> {
-        self.delivery.next_lost()
+    pub fn next_match(&mut self) -> Option<(Token, MemberId)> {
+        self.delivery.next_match()
+    }
+
+    /// The messages that `next_undelivered` may give once it has given what it has.
+    pub fn unsettled(&self) -> impl Iterator<Item = &Envelope> {
+        self.delivery.unsettled()
     }
 
     #[inline]

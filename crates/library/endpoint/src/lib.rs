@@ -21,8 +21,8 @@ mod waiting;
 
 pub use causeway_checkpoint::file_turns;
 pub use causeway_delivery::{
-    Buffer, Claim, Completion, Envelope, Failure, Label, Lost, Mode, Pattern, Placement, Returned,
-    Token, Wait, Whereabouts,
+    Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Placement, Returned, Token,
+    Undelivered, Wait, Whereabouts,
 };
 pub use clock::now;
 pub use connection::report_abort;

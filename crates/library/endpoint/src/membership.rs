@@ -113,7 +113,7 @@ impl<B: Buffer> Endpoint<B> {
     }
 
     /// For a leaver: seals, returns unmatched messages, and says `Drained` once all is confirmed.
-    /// Wait for `notice().dismissed`, then report what `next_returned` still gives.
+    /// Wait for `notice().dismissed`, then report what `next_undelivered` still gives.
     pub fn leave(&mut self) {
         self.membership.leaving = true;
         self.delivery.leave();

@@ -1,7 +1,6 @@
 //! Communicators, and the contexts that keep their messages apart.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use causeway_endpoint::Label;
@@ -12,9 +11,8 @@ use crate::attribute::Attributes;
 use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Scope};
 use crate::info::Info;
-use crate::runtime::Library;
 use crate::topology::Topology;
-use crate::{Class, Group, Name, Result, buffered, collective};
+use crate::{Class, Group, Name, Result, buffered, carrier, collective, runtime};
 
 pub const NULL: i32 = 0x0400_0000;
 pub const WORLD: i32 = 0x4400_0000;
@@ -35,6 +33,13 @@ pub enum Channel {
     Window = 3,
     /// This one and the two after it.
     Collective = 4,
+}
+
+impl Channel {
+    /// Whether a label's context is on a channel that the program has no sends of its own on.
+    pub(crate) fn is_internal(context: u64) -> bool {
+        ![Self::Point as u64, Self::Partitioned as u64].contains(&(context & Context::CHANNEL_MASK))
+    }
 }
 
 impl Context {
@@ -76,6 +81,10 @@ impl Properties {
             attributes: Attributes::new(Kind::Communicator),
             handle: OnceLock::new(),
         })
+    }
+
+    pub fn handle(&self) -> i32 {
+        self.handle.get().copied().unwrap_or(NULL)
     }
 
     pub(crate) fn predefined(handle: i32, name: &str) -> Arc<Self> {
@@ -208,7 +217,7 @@ impl Communicator {
     }
 
     pub fn handle(&self) -> i32 {
-        self.properties.handle.get().copied().unwrap_or(NULL)
+        self.properties.handle()
     }
 
     pub fn scope(&self) -> Scope {
@@ -245,6 +254,17 @@ impl Communicator {
         })
     }
 
+    /// For a request that has fixed its members. On a world that has changed, it would reach other
+    /// ranks than it names, and seem to succeed.
+    pub(crate) fn check_current(&self) -> Result<()> {
+        ensure!(
+            self.handle() != WORLD || get(WORLD)?.context == self.context,
+            Request,
+            "MPI_COMM_WORLD has changed since this request was made; make it again"
+        );
+        Ok(())
+    }
+
     pub fn check_intra(&self) -> Result<()> {
         ensure!(self.remote.is_none(), Comm, "this call does not take an intercommunicator");
         Ok(())
@@ -263,7 +283,17 @@ impl Communicator {
         locked(&LIVE).dead.iter().copied().find(|&member| self.contains(member))
     }
 
+    /// Where the messages come from that a wildcard receive matches: a world takes its joiners' too.
+    pub(crate) fn senders(self: &Arc<Self>) -> [Arc<Self>; 2] {
+        let present = (self.handle() == WORLD).then(|| get(WORLD).ok()).flatten();
+        [self.clone(), present.unwrap_or_else(|| self.clone())]
+    }
+
     fn note_lost(&self, members: &[MemberId]) {
+        // A leaver keeps itself while it cleans up.
+        if self.size() == 1 && self.remote.is_none() {
+            return;
+        }
         if let Some(&member) = members.iter().find(|&&member| self.contains(member)) {
             self.lost.get_or_init(|| member);
         }
@@ -283,17 +313,31 @@ impl Drop for Communicator {
 struct Live {
     by_context: BTreeMap<Context, Weak<Communicator>>,
     dead: Vec<MemberId>,
+    fates: BTreeMap<MemberId, Fate>,
 }
 
-static LIVE: Mutex<Live> = Mutex::new(Live { by_context: BTreeMap::new(), dead: Vec::new() });
+/// How a member was lost. One whose world has finished is not: MPI keeps it connected.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// At a world barrier.
+    Left,
+    Died,
+}
+
+static LIVE: Mutex<Live> =
+    Mutex::new(Live { by_context: BTreeMap::new(), dead: Vec::new(), fates: BTreeMap::new() });
 static COMMUNICATORS: Table<Arc<Communicator>> = Table::new(NULL, Class::Comm);
 static PREDEFINED: [Mutex<Option<Arc<Communicator>>>; 2] = [const { Mutex::new(None) }; 2];
 
 /// Marks every communicator that holds one of `members`, and gives those that were whole.
-pub(crate) fn lose(members: &[MemberId], died: bool) -> Vec<Arc<Communicator>> {
+pub(crate) fn lose(members: &[MemberId], fate: Fate) -> Vec<Arc<Communicator>> {
     let all: Vec<_> = {
         let mut live = locked(&LIVE);
-        if died {
+        for &member in members {
+            // A leaver that dies has given up its rank all the same.
+            live.fates.entry(member).or_insert(fate);
+        }
+        if fate == Fate::Died {
             live.dead.extend(members);
         }
         live.by_context.values().filter_map(Weak::upgrade).collect()
@@ -303,12 +347,12 @@ pub(crate) fn lose(members: &[MemberId], died: bool) -> Vec<Arc<Communicator>> {
     marked.filter(|communicator| communicator.has_lost_a_member()).collect()
 }
 
-pub(crate) fn has_died(member: MemberId) -> bool {
-    locked(&LIVE).dead.contains(&member)
+pub(crate) fn fate(member: MemberId) -> Option<Fate> {
+    locked(&LIVE).fates.get(&member).copied()
 }
 
-/// The communicator that carried a point-to-point message, unless it has been freed.
-pub(crate) fn carrier(context: Context) -> Option<Arc<Communicator>> {
+/// The live communicator whose point-to-point messages have this context.
+pub(crate) fn find(context: Context) -> Option<Arc<Communicator>> {
     let world = get(WORLD).ok().filter(|world| world.point_context == context);
     world.or_else(|| locked(&LIVE).by_context.get(&context)?.upgrade())
 }
@@ -317,7 +361,6 @@ pub(crate) fn carrier(context: Context) -> Option<Arc<Communicator>> {
 pub(crate) fn install(communicator: Arc<Communicator>) {
     let at = (communicator.handle() - WORLD) as usize;
     let _old = locked(&PREDEFINED[at]).replace(communicator);
-    forget_recent();
 }
 
 /// The hints that MPI defines for a communicator. They allow optimisations and demand none.
@@ -357,29 +400,6 @@ pub fn get(handle: i32) -> Result<Arc<Communicator>> {
     }
 }
 
-/// Counts the times that a handle was freed or got another communicator.
-static CHANGES: AtomicU64 = AtomicU64::new(0);
-
-fn forget_recent() {
-    CHANGES.fetch_add(1, Ordering::Release);
-}
-
-/// The communicator that was last used, with its handle and the count of changes by then. It spares
-/// [`get`]'s four atomic operations, which would be a third of a probe that finds nothing.
-#[derive(Default)]
-pub(crate) struct Recent(Option<((i32, u64), Arc<Communicator>)>);
-
-impl Recent {
-    #[inline(always)]
-    pub fn get(&mut self, handle: i32) -> Result<&Arc<Communicator>> {
-        let key = (handle, CHANGES.load(Ordering::Acquire));
-        if self.0.as_ref().is_none_or(|(known, _)| *known != key) {
-            self.0 = Some((key, get(handle)?));
-        }
-        Ok(&self.0.as_ref().expect("it has just been found").1)
-    }
-}
-
 /// Where errors on a handle go, if it is valid.
 pub fn scope(handle: i32) -> Option<Scope> {
     get(handle).ok().map(|communicator| communicator.scope())
@@ -387,10 +407,12 @@ pub fn scope(handle: i32) -> Option<Scope> {
 
 /// Ends a handle. Operations that are still open keep the communicator alive.
 pub fn free(handle: i32) -> Result<()> {
-    COMMUNICATORS.get(handle)?.properties.attributes.clear(handle)?;
+    let communicator = COMMUNICATORS.get(handle)?;
+    communicator.properties.attributes.clear(handle)?;
     buffered::detach(handle)?;
-    let released = COMMUNICATORS.release(handle).map(drop);
-    forget_recent();
-    crate::runtime::lock().iter_mut().for_each(Library::release_recent);
-    released
+    if let Ok(mut library) = runtime::lock() {
+        let context = communicator.label(0).context;
+        carrier::note(&mut library.engine(), context, &communicator, &communicator);
+    }
+    COMMUNICATORS.release(handle).map(drop)
 }

@@ -7,7 +7,7 @@ use causeway_endpoint::Label;
 use causeway_wire::{MemberId, RankMap, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::communicator::{self, Channel, Context};
+use crate::communicator::{self, Channel, Context, Fate};
 use crate::topology::{Edges, Graph, Grid, Topology};
 use crate::{
     Class, Communicator, Error, Group, PROC_NULL, Result, UNDEFINED, collective, letter, runtime,
@@ -123,7 +123,7 @@ pub fn create_for_group(parent: &Communicator, group: Group, tag: &impl Serializ
     }
     let context = parent.derive_context(&(tag, group.members()));
     if parent.has_lost_a_member() {
-        check_seated(&group)?;
+        check_present(&group)?;
     }
     // The parent's collectives may be changing epoch on another thread, so start from its first.
     parent.relative(context, group, parent.founding_map.clone()).open().map(Some)
@@ -138,7 +138,7 @@ pub fn create_from_group(group: Group, tag: &[u8]) -> Made {
     if !group.contains(world.member()) {
         return Ok(None);
     }
-    check_seated(&group)?;
+    check_present(&group)?;
     // Members of several worlds know of no epoch that all of them have. They plan as if they shared a
     // node, which is slow but right, until their first barrier or allreduce agrees on one.
     let (alone, stem) =
@@ -147,9 +147,9 @@ pub fn create_from_group(group: Group, tag: &[u8]) -> Made {
     world.relative(Context::of(&(stem, alone.count(stem))), group, nowhere).open().map(Some)
 }
 
-fn check_seated(group: &Group) -> Result<()> {
-    let map = runtime::lock()?.endpoint().map().cloned();
-    match map.and_then(|map| group.iter().find(|&member| map.seat(member).is_none())) {
+/// A member that has finished has done its part in this call, and its messages are still there.
+fn check_present(group: &Group) -> Result<()> {
+    match group.iter().find(|&member| communicator::fate(member).is_some()) {
         Some(gone) => Err(error!(ProcAborted, "member {gone} is no longer in the job")),
         None => Ok(()),
     }
@@ -235,29 +235,49 @@ pub(crate) struct Introduction {
     map: RankMap,
 }
 
+/// An introduction, or the class and text of the error that stands in its place.
+type News = Result<Introduction, (i32, String)>;
+
+fn as_news(outcome: Result<Introduction>) -> News {
+    outcome.map_err(|error| (error.class() as i32, error.message().to_owned()))
+}
+
+fn from_news(news: News) -> Result<Introduction> {
+    news.map_err(|(class, text)| {
+        Error::new(Class::from_number(class).unwrap_or(Class::Other), text)
+    })
+}
+
 impl Introduction {
-    /// Swaps introductions with a leader that does the same.
-    pub fn swap(&self, leader: MemberId, label: Label) -> Result<Introduction> {
-        letter::send(leader, label, self)?;
-        letter::receive(leader, label)
+    /// Swaps introductions with a leader that does the same. That leader cannot know of an error
+    /// here, and would wait for ever, so it is told.
+    pub fn swap(ours: Result<Self>, leader: MemberId, label: Label) -> Result<Self> {
+        let ours = as_news(ours);
+        letter::send(leader, label, &ours)?;
+        if ours.is_err() {
+            return letter::ignore(leader, label).and(from_news(ours));
+        }
+        from_news(letter::receive(leader, label)?)
     }
 }
 
 /// Joins `local` to another group in an intercommunicator. Its `leader` alone runs `meet`, which
 /// takes a way to make this side's introduction and gives the other side's. If that fails, all fail.
+/// A group that has lost a member has no introduction.
 pub(crate) fn link(
     local: &Arc<Communicator>,
     leader: i32,
     meet: impl FnOnce(&dyn Fn() -> Result<Introduction>) -> Result<Introduction>,
 ) -> Result<Arc<Communicator>> {
     local.check_intra()?;
-    local.check_whole()?;
+    local.check_admitted()?;
     ensure!(local.local.member(leader).is_ok(), Root, "there is no rank {leader} to lead");
     let proposal = local.derive_context(&());
     let mut news = Vec::new();
     if local.rank == leader as usize {
         let sent_map = std::cell::Cell::new(None::<Arc<RankMap>>);
         let introduce = || {
+            local.check_whole()?;
             let map = runtime::lock()?.endpoint().map().cloned();
             let map = map.unwrap_or_else(|| local.founding_map.clone());
             sent_map.set(Some(map.clone()));
@@ -273,20 +293,21 @@ pub(crate) fn link(
             }
             theirs
         });
-        news = codec::encode(
-            &outcome.map_err(|error| (error.class() as i32, error.message().to_owned())),
-        );
+        news = codec::encode(&as_news(outcome));
     }
     collective::broadcast(local, leader as usize, &mut news)?;
-    let theirs = letter::decode::<Result<Introduction, (i32, String)>>(&news)?.map_err(
-        |(class, text)| Error::new(Class::from_number(class).unwrap_or(Class::Other), text),
-    )?;
+    let theirs = from_news(letter::decode(&news)?)?;
 
     let remote = Group::from_iter(theirs.members);
     ensure!(local.local.intersection(&remote).size() == 0, Comm, "the two groups overlap");
     // A message can go only to a member of an epoch that this process has seen.
     let epoch = theirs.map.epoch();
     runtime::lock()?.wait_until(|engine| (engine.endpoint.map()?.epoch() >= epoch).then_some(()));
+    // A new process has seen no earlier epoch, and so none of the deaths in them.
+    let is_news = |&member: &MemberId| {
+        theirs.map.seat(member).is_none() && communicator::fate(member).is_none()
+    };
+    communicator::lose(&remote.iter().filter(is_news).collect::<Vec<_>>(), Fate::Died);
     let context = Context::of(&(proposal.min(theirs.proposal), proposal.max(theirs.proposal)));
     let mut both = local.relative(context, local.local.clone(), Arc::new(theirs.map));
     both.remote = Some(remote);
@@ -305,7 +326,7 @@ pub fn intercommunicator(
         let bridge = communicator::get(bridge)?;
         let other = bridge.peers().member(remote_leader)?;
         ensure!(!local.local.contains(other), Rank, "the remote leader is in the local group");
-        introduce()?.swap(other, letter::label(bridge.context, tag))
+        Introduction::swap(introduce(), other, letter::label(bridge.context, tag))
     })
     .map(Some)
 }
@@ -320,8 +341,8 @@ pub fn intercommunicator_of_groups(
 ) -> Made {
     let Some(local) = create_from_group(local, tag)? else { return Ok(None) };
     link(&local, leader, |introduce| {
-        introduce()?
-            .swap(remote.member(remote_leader)?, letter::label(Context::of(&("groups", tag)), 0))
+        let label = letter::label(Context::of(&("groups", tag)), 0);
+        Introduction::swap(introduce(), remote.member(remote_leader)?, label)
     })
     .map(Some)
 }

@@ -5,7 +5,7 @@ mod table;
 use std::sync::Arc;
 
 use causeway_endpoint::{
-    Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, now,
+    Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Returned, Undelivered, now,
 };
 use causeway_history::rank as history;
 use causeway_history::{Fingerprint, Operation, SendOutcome};
@@ -13,7 +13,8 @@ use causeway_wire::MemberId;
 
 pub use self::table::{Outcome, RequestId, Requests};
 pub(crate) use self::table::{Traffic, Work};
-use crate::{Buffer, Communicator, Error, Result, Status, UNDEFINED, communicator, returned};
+use crate::communicator::{Context, Fate};
+use crate::{Buffer, Communicator, Result, Status, UNDEFINED, communicator, returned};
 
 pub type Endpoint = causeway_endpoint::Endpoint<Payload>;
 
@@ -114,7 +115,7 @@ impl Engine<'_> {
         let message = self.endpoint.try_receive(pattern, buffer.contiguous_mut()?)?;
         record_receipt(history::post(), pattern, message, buffer);
         self.endpoint.profiler().received(message.peer, now);
-        Some(status_of(self.endpoint, communicator, message))
+        Some(status_of(communicator, message))
     }
 
     /// Removes a send, receive or task for the program, if it is done.
@@ -135,15 +136,18 @@ impl Engine<'_> {
             unreachable!("the program's own kinds of request end in `request`")
         };
         if let Some(partner) = request.partner {
-            outcome.error = outcome.error.or(self.remove_partner(partner).error);
+            self.add_partner(&mut outcome, partner);
         }
         outcome
     }
 
-    /// Apart, so that [`Self::remove_done`] is not recursive and can be inlined.
+    /// Ends an exchange's send. The call has room for one error, so a second goes to a later call.
     #[inline(never)]
-    fn remove_partner(&mut self, id: RequestId) -> Outcome {
-        self.remove_done(id)
+    pub(crate) fn add_partner(&mut self, received: &mut Outcome, send: RequestId) {
+        match received.error {
+            Some(_) => self.requests.detach(send),
+            None => received.error = self.remove_done(send).error,
+        }
     }
 
     #[inline]
@@ -183,7 +187,8 @@ impl Engine<'_> {
         let table = &self.requests.table;
         self.endpoint.fail_receives(Failure::Unknown(dead), |token, pattern| {
             matches!(&table[RequestId::of(token).0].work, Work::Receive { communicator, .. }
-                if pattern.source.is_none() && communicator.peers().contains(dead))
+                if pattern.source.is_none()
+                    && communicator.senders().iter().any(|it| it.peers().contains(dead)))
         });
     }
 
@@ -204,11 +209,39 @@ impl Engine<'_> {
             }
         }
         loop {
+            while let Some((token, from)) = self.endpoint.next_match() {
+                let id = RequestId::of(token);
+                if let Work::Task(running) = &mut self.requests.table[id.0].work {
+                    running.note_match(token as u32, from);
+                }
+                self.wake(id);
+            }
             while let completion @ Some(_) = self.endpoint.next_completion() {
                 self.dispatch(completion);
             }
+            while let Some(undelivered) = self.endpoint.next_undelivered() {
+                self.account_for(undelivered);
+            }
             let Some(id) = self.requests.runnable.pop() else { return };
             self.run_task(id);
+        }
+    }
+
+    #[cold]
+    fn account_for(&mut self, undelivered: Undelivered<Payload>) {
+        let member = self.endpoint.member();
+        match undelivered {
+            Undelivered::Open(send) => self.dispatch(Some(send)),
+            Undelivered::Returned(it) if it.from != member => returned::report_senderless(it),
+            Undelivered::Returned(message) => {
+                // The history has the program's sends on communicators, and no others.
+                if Context::of_point_channel(message.label.context).is_some() {
+                    history::returned(recorded(message.to, message.label));
+                }
+                returned::keep(message);
+            }
+            Undelivered::Lost(message) => returned::keep_lost(message),
+            Undelivered::Orphaned(message) => returned::report_orphan(message, member),
         }
     }
 
@@ -223,24 +256,19 @@ impl Engine<'_> {
                 let label = communicator.label(*tag);
                 match outcome {
                     Ok(_) => history::send_ended(*operation, SendOutcome::Completed),
-                    // The program took this send for complete, so it comes back as any other such does.
-                    Err(Failure::Returned(_)) if request.detached => {
+                    Err(Failure::Returned(_)) => {
+                        history::returned(recorded(*to, label));
                         let (from, payload) = (communicator.member(), buffer.to_vec());
-                        returned::keep(Returned { from, to: *to, label, payload }, from);
-                        return self.requests.finish(id, Outcome::EMPTY);
+                        request.returned =
+                            Some(Box::new(Returned { from, to: *to, label, payload }));
                     }
                     Err(Failure::Cancelled) => {
                         history::send_ended(*operation, SendOutcome::Cancelled);
                         return self.requests.finish(id, Outcome::cancelled());
                     }
-                    Err(Failure::Returned(_)) => history::returned(recorded(*to, label)),
                     Err(_) => history::send_ended(*operation, SendOutcome::Unknown),
                 }
-                let explain = |failure| match failure {
-                    Failure::Returned(to) => returned::not_received(to, buffer.len(), *tag),
-                    Failure::Unknown(to) => returned::maybe_not_received(to, buffer.len(), *tag),
-                    failure => Error::from(failure),
-                };
+                let explain = |failure| returned::explain(failure, buffer.len(), *tag);
                 (Outcome::from(outcome.map(|_| Status::EMPTY).map_err(explain)), communicator)
             }
             Work::Receive { communicator, pattern, operation } => {
@@ -248,7 +276,10 @@ impl Engine<'_> {
                     request.traffic = Some(Traffic::From(message.peer));
                     record_receipt(*operation, *pattern, message, &buffer);
                 }
-                (received(self.endpoint, communicator, &buffer, outcome), communicator)
+                if let Err(Failure::Departed(source)) = outcome {
+                    request.departed = Some(source);
+                }
+                (received(communicator, &buffer, outcome), communicator)
             }
             Work::Task(running) => {
                 running.complete(token as u32, buffer, outcome);
@@ -275,28 +306,22 @@ fn record_receipt(operation: Operation, pattern: Pattern, message: Envelope, buf
 
 /// The status of a message, in the numbering of the epoch in which its receive was posted.
 #[inline]
-pub(crate) fn status_of(
-    endpoint: &Endpoint,
-    communicator: &Communicator,
-    message: Envelope,
-) -> Status {
+pub(crate) fn status_of(communicator: &Communicator, message: Envelope) -> Status {
     // A dead member keeps its rank until the next barrier, but a leaver's has passed to another.
-    let has_left = communicator.has_lost_a_member()
-        && endpoint.map().is_some_and(|map| map.seat(message.peer).is_none())
-        && !communicator::has_died(message.peer);
+    let has_left =
+        communicator.has_lost_a_member() && communicator::fate(message.peer) == Some(Fate::Left);
     let source = if has_left { UNDEFINED } else { communicator.peers().rank(message.peer) };
     Status::new(source, message.label.tag, message.length)
 }
 
 fn received(
-    endpoint: &Endpoint,
     communicator: &Communicator,
     buffer: &Buffer,
     outcome: Result<Envelope, Failure>,
 ) -> Outcome {
     match outcome {
         Ok(message) => {
-            let mut status = status_of(endpoint, communicator, message);
+            let mut status = status_of(communicator, message);
             let (length, room, source) = (message.length, buffer.len(), status.source);
             let error = if length > room {
                 status.set_bytes(room);

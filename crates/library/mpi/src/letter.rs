@@ -1,11 +1,12 @@
 //! Messages of any length between the libraries of two processes.
 
-use causeway_endpoint::{Failure, Label, Mode, Pattern};
+use causeway_endpoint::{Label, Mode, Pattern};
 use causeway_wire::{MemberId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::communicator::{Channel, Context};
+use crate::listener::{Heard, Listener};
 use crate::task::{self, Io, Task};
 use crate::{Buffer, Result, Status, collective, runtime};
 
@@ -46,19 +47,24 @@ fn parts(letter: &impl Serialize) -> [Buffer; 2] {
 
 /// Sends without waiting. Each letter is answered, and the wait for that fails if the reader has gone.
 pub fn send(to: MemberId, label: Label, letter: &impl Serialize) -> Result<()> {
-    post(to, label, parts(letter))
+    post(parts(letter).map(|part| Single::Send(to, label, part)))
+}
+
+/// Drops the next letter from `from`, whenever it comes.
+pub fn ignore(from: MemberId, label: Label) -> Result<()> {
+    post([(); 2].map(|()| Single::Receive(Pattern::exact(from, label), Buffer::default())))
 }
 
 /// Sends a service a note, which is short enough to be one message.
 pub fn send_note(to: MemberId, label: Label, note: &impl Serialize) -> Result<()> {
-    post(to, label, [Buffer::from_vec(codec::encode(note))])
+    post([Single::Send(to, label, Buffer::from_vec(codec::encode(note)))])
 }
 
-fn post(to: MemberId, label: Label, parts: impl IntoIterator<Item = Buffer>) -> Result<()> {
+fn post(parts: impl IntoIterator<Item = Single>) -> Result<()> {
     let mut library = runtime::lock()?;
     let mut engine = library.engine();
     for part in parts {
-        let request = engine.start(Single::Send(to, label, part));
+        let request = engine.start(part);
         engine.requests.abandon(request);
     }
     Ok(())
@@ -67,23 +73,15 @@ fn post(to: MemberId, label: Label, parts: impl IntoIterator<Item = Buffer>) -> 
 /// For a service: its next note and the sender, once one has come. `Some(None)` ends the service.
 pub fn next_note(
     io: &mut Io,
-    listening: &mut bool,
+    listener: &mut Listener,
     label: Label,
     bytes_max: usize,
 ) -> Option<Option<(MemberId, Buffer)>> {
     loop {
-        if !std::mem::replace(listening, true) {
-            let pattern = Pattern { source: None, context: label.context, tag: Some(label.tag) };
-            io.receive(0, pattern, Buffer::zeroed(bytes_max));
-        }
-        let transfer = io.ended()?;
-        *listening = transfer.step == SENT;
-        match transfer.outcome {
-            _ if *listening => {}
-            Ok(note) => return Some(Some((note.peer, transfer.buffer))),
-            Err(Failure::Sealed) => return Some(None),
-            // The sender died halfway.
-            Err(_) => {}
+        match listener.next(io, label, bytes_max)? {
+            Heard::Message(from, note) => return Some(Some((from, note))),
+            Heard::Own(_) => {}
+            Heard::End => return Some(None),
         }
     }
 }

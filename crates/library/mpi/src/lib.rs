@@ -8,6 +8,7 @@ pub mod error;
 
 pub mod attribute;
 pub mod buffered;
+mod carrier;
 pub mod collective;
 pub mod communicator;
 pub mod construct;
@@ -22,6 +23,7 @@ pub mod handler;
 pub mod info;
 mod letter;
 pub mod lifecycle;
+mod listener;
 mod name;
 pub mod op;
 pub mod partitioned;

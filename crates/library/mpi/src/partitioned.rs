@@ -6,11 +6,13 @@ use causeway_endpoint::{Label, Mode, Pattern};
 use causeway_wire::MemberId;
 
 use crate::communicator::{Channel, Context};
-use crate::engine::{Engine, RequestId, Work};
+use crate::engine::{Engine, RequestId, Traffic, Work};
 use crate::handle::locked;
 use crate::point::Peer;
 use crate::task::{Io, Task};
-use crate::{ANY_SOURCE, ANY_TAG, Buffer, PROC_NULL, Result, Status, request, runtime};
+use crate::{
+    ANY_SOURCE, ANY_TAG, Buffer, PROC_NULL, Result, Status, carrier, request, returned, runtime,
+};
 
 pub(crate) struct Partitions {
     sending: bool,
@@ -44,7 +46,12 @@ impl Task for Round {
             }
             self.posted = true;
         }
-        let result = io.ended()?.outcome.map_err(Into::into).and_then(|message| {
+        let explain = |failure| returned::explain(failure, self.buffer.len(), self.peer.tag);
+        let result = io.ended()?.outcome.map_err(|failure| match self.partitions.sending {
+            true => explain(failure),
+            false => failure.into(),
+        });
+        let result = result.and_then(|message| {
             let (sent, room) = (message.length, self.buffer.len());
             ensure!(
                 sent <= room,
@@ -63,20 +70,27 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
     ensure!(peer.tag != ANY_TAG, Tag, "partitioned communication takes no wildcard");
     let communicator = &peer.communicator;
     communicator.check_admitted()?;
-    let member = communicator.peers().member(peer.rank).unwrap_or_default();
+    // Requests for `MPI_PROC_NULL` count apart from every member's.
+    let member = communicator.peers().member(peer.rank).ok();
     let order = communicator.count(Context::of(&("partitioned", sending, member, peer.tag)));
     let context = Context::of(&(communicator.context, order)).channel(Channel::Partitioned);
     let ready = Mutex::new(Ready { each: vec![false; count], missing: count });
     let partitions = Arc::new(Partitions { sending, ready });
-    let label = Label { context, tag: peer.tag };
+    let (label, member) = (Label { context, tag: peer.tag }, member.unwrap_or_default());
+    if sending {
+        carrier::note(&mut runtime::lock()?.engine(), context, communicator, &partitions);
+    }
     let round =
         Round { peer, member, label, buffer, partitions: partitions.clone(), posted: false };
     let handle = request::persistent(move |engine| {
         *locked(&round.partitions.ready) = Ready { each: vec![false; count], missing: count };
-        Ok(match round.peer.rank {
-            PROC_NULL => engine.requests.finished(Ok(Status::FROM_NOBODY)),
-            _ => engine.start(round.clone()),
-        })
+        if round.peer.rank == PROC_NULL {
+            return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
+        }
+        round.peer.communicator.check_current()?;
+        let id = engine.start(round.clone());
+        engine.requests.table[id.0].traffic = sending.then_some(Traffic::To(member));
+        Ok(id)
     })?;
     let mut library = runtime::lock()?;
     let requests = library.engine().requests;

@@ -185,9 +185,13 @@ pub fn exchange(
     to.communicator.check_admitted()?;
     let mut library = runtime::lock()?;
     let open = start_send(&mut library.engine(), to, outgoing, SendMode::Standard)?;
-    let received = await_receive(&mut library, from, incoming);
-    let unsent = open.and_then(|id| library.wait(id).error);
-    received.map(|outcome| Outcome { error: outcome.error.or(unsent), ..outcome })
+    let mut received =
+        await_receive(&mut library, from, incoming).unwrap_or_else(|it| Err(it).into());
+    if let Some(send) = open {
+        library.wait_until_done(send);
+        library.engine().add_partner(&mut received, send);
+    }
+    Ok(received)
 }
 
 /// Posts a request and waits for it.
@@ -206,45 +210,54 @@ pub fn persistent_receive(from: Peer, buffer: Buffer) -> Result<i32> {
     request::persistent(move |engine| post_receive(engine, from.renewed()?, buffer.clone()))
 }
 
-/// What a probe has found. One for any source may be waiting for a member that died, and must not hang.
+/// What a probe has found, or why it must not go on looking.
 #[inline(always)]
-fn or_death<T>(
+fn judge<T>(
     found: Result<Option<T>, Failure>,
-    communicator: &Communicator,
+    communicator: &Arc<Communicator>,
     pattern: Pattern,
+    wait: Wait,
 ) -> Option<Result<T, Failure>> {
-    let dead = || communicator.dead_member().filter(|_| pattern.source.is_none());
-    found.transpose().or_else(|| Some(Err(Failure::Unknown(dead()?))))
+    match found {
+        // It may be waiting for a member that has died, and that may have joined meanwhile.
+        Ok(None) if pattern.source.is_none() => {
+            let dead = match wait {
+                Wait::No => communicator.dead_member(),
+                Wait::Yes => communicator.senders().iter().find_map(|it| it.dead_member()),
+            };
+            dead.map(|member| Err(Failure::Unknown(member)))
+        }
+        // A member that has finished is still connected, and just has nothing to say.
+        Err(Failure::Departed(it)) if wait == Wait::No && communicator::fate(it).is_none() => None,
+        found => found.transpose(),
+    }
 }
 
 #[inline]
 pub fn probe(handle: i32, rank: i32, tag: i32, wait: bool) -> Result<Option<Status>> {
-    let mut library = runtime::lock()?;
-    if !wait {
-        library.poll();
-    }
-    let (communicator, mut engine) = library.engine_on(handle)?;
-    check_source(communicator, rank, tag)?;
+    let from = Peer::source(communicator::get(handle)?, rank, tag)?;
     if rank == PROC_NULL {
         return Ok(Some(Status::FROM_NOBODY));
     }
-    let pattern = pattern(communicator, rank, tag)?;
-    if !wait {
-        return Ok(look(communicator, &mut engine, pattern, Wait::No).transpose()?);
-    }
-    let communicator = communicator.clone();
-    Ok(Some(library.wait_until(|engine| look(&communicator, engine, pattern, Wait::Yes))?))
+    let pattern = from.pattern()?;
+    let found = search(wait, |engine, wait| {
+        judge(engine.endpoint.probe(pattern, wait), &from.communicator, pattern, wait)
+    })?;
+    Ok(found.map(|message| status_of(&from.communicator, message)))
 }
 
+/// Looks once, or with `wait` until there is an answer.
 #[inline(always)]
-fn look(
-    communicator: &Communicator,
-    engine: &mut Engine,
-    pattern: Pattern,
-    wait: Wait,
-) -> Option<Result<Status, Failure>> {
-    let found = or_death(engine.endpoint.probe(pattern, wait), communicator, pattern)?;
-    Some(found.map(|message| status_of(engine.endpoint, communicator, message)))
+fn search<T>(
+    wait: bool,
+    look: impl Fn(&mut Engine, Wait) -> Option<Result<T, Failure>>,
+) -> Result<Option<T>> {
+    let mut library = runtime::lock()?;
+    if wait {
+        return Ok(Some(library.wait_until(|engine| look(engine, Wait::Yes))?));
+    }
+    library.poll();
+    Ok(look(&mut library.engine(), Wait::No).transpose()?)
 }
 
 pub const MESSAGE_NULL: i32 = 0x2c00_0000;
@@ -258,21 +271,15 @@ pub fn matched_probe(from: &Peer, wait: bool) -> Result<Option<(i32, Status)>> {
         return Ok(Some((MESSAGE_FROM_NOBODY, Status::FROM_NOBODY)));
     }
     let pattern = from.pattern()?;
-    let look = |engine: &mut Engine, wait| {
-        let claim = or_death(engine.endpoint.claim(pattern, wait), &from.communicator, pattern)?;
+    search(wait, |engine, wait| {
+        let claim = judge(engine.endpoint.claim(pattern, wait), &from.communicator, pattern, wait)?;
         Some(claim.map(|claim| {
             let communicator = from.communicator.clone();
-            let status = status_of(engine.endpoint, &communicator, claim.envelope);
+            let status = status_of(&communicator, claim.envelope);
             let work = Work::Receive { communicator, pattern, operation: history::post() };
             (MESSAGES.insert((work, claim)), status)
         }))
-    };
-    let mut library = runtime::lock()?;
-    if wait {
-        return Ok(Some(library.wait_until(|engine| look(engine, Wait::Yes))?));
-    }
-    library.poll();
-    Ok(look(&mut library.engine(), Wait::No).transpose()?)
+    })
 }
 
 pub fn post_matched_receive(

@@ -68,7 +68,25 @@ impl Requests {
     /// When a request ended, if it is active and done.
     #[inline]
     fn ended(&self, handle: i32) -> Option<u64> {
-        self.active(handle).ok()?.filter(|&id| self.is_done(id)).map(|id| self.stamp(id))
+        let has_ended = |&id: &RequestId| self.is_done(id) && !self.is_dormant(id);
+        self.active(handle).ok()?.filter(has_ended).map(|id| self.stamp(id))
+    }
+
+    #[inline]
+    fn is_dormant(&self, id: RequestId) -> bool {
+        self.table[self.round(id).0].is_dormant()
+    }
+
+    /// Lets the active requests show their errors if all are dormant, and says whether they were.
+    fn give_up_if_all_dormant(&mut self, handles: &[i32]) -> bool {
+        let active = || handles.iter().filter_map(|&handle| self.active(handle).ok()?);
+        if !active().all(|id| self.is_done(id) && self.is_dormant(id)) {
+            return false;
+        }
+        for round in active().map(|id| self.round(id)).collect::<Vec<_>>() {
+            self.table[round.0].departed = None;
+        }
+        true
     }
 
     /// The round in progress of a persistent request, or else the request itself.
@@ -147,10 +165,15 @@ impl Library {
     /// Waits for a send, a receive or a task, and removes it.
     #[inline]
     pub fn wait(&mut self, id: RequestId) -> Outcome {
+        self.wait_until_done(id);
+        self.engine().remove_done(id)
+    }
+
+    #[inline]
+    pub(crate) fn wait_until_done(&mut self, id: RequestId) {
         if !self.engine().requests.is_done(id) {
             self.wait_until(|engine| engine.requests.is_done(id).then_some(()));
         }
-        self.engine().remove_done(id)
     }
 
     /// The outcome of a request that is done. Unless it is to be kept, its handle is used up.
@@ -220,7 +243,9 @@ pub fn complete(
 ) -> Result<Option<usize>> {
     let mut library = runtime::lock()?;
     let awaits_all = manner == Manner::Wait && (choice == Choice::All || handles.len() == 1);
-    let heard = awaits_all && library.engine().hear_senders(handles).is_some();
+    let heard = awaits_all
+        && library.engine().hear_senders(handles).is_some()
+        && (choice == Choice::All || library.engine().requests.ended(handles[0]).is_some());
     if !heard && !make_ready(&mut library, handles, choice, manner)? {
         return Ok(None);
     }
@@ -256,14 +281,18 @@ fn make_ready(
     }
 
     let (mut known_done, mut seen) = (0, None);
-    let mut ready = |requests: &Requests| {
+    let mut ready = |requests: &mut Requests| {
         if seen.replace(requests.finished) == Some(requests.finished) {
             return false;
         }
         if choice != Choice::All {
-            return !any_active || handles.iter().any(|&handle| requests.ended(handle).is_some());
+            return !any_active
+                || handles.iter().any(|&handle| requests.ended(handle).is_some())
+                || manner == Manner::Wait && requests.give_up_if_all_dormant(handles);
         }
-        let open = |&handle: &i32| matches!(requests.active(handle), Ok(Some(id)) if !requests.is_done(id));
+        let is_open =
+            |id| !requests.is_done(id) || manner != Manner::Wait && requests.is_dormant(id);
+        let open = |&handle: &i32| matches!(requests.active(handle), Ok(Some(id)) if is_open(id));
         known_done += handles[known_done..].iter().take_while(|handle| !open(handle)).count();
         known_done == handles.len()
     };
@@ -346,6 +375,10 @@ pub fn cancel(handle: i32) -> Result<()> {
         id = round.ok_or_else(|| error!(Request, "an inactive request cannot be cancelled"))?;
     }
     match &engine.requests.table[id.0].work {
+        Work::Done(_) if engine.requests.is_dormant(id) => {
+            engine.requests.table[id.0].departed = None;
+            engine.requests.finish(id, Outcome::cancelled());
+        }
         Work::Receive { .. } => {
             let completion = engine.endpoint.cancel(id.token(0));
             engine.dispatch(completion);

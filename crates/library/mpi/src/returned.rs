@@ -6,12 +6,11 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use causeway_endpoint::{Envelope, Lost, Returned};
-use causeway_history::rank as history;
+use causeway_endpoint::{Envelope, Failure, Returned};
 use causeway_wire::MemberId;
 
-use crate::communicator::{self, Context};
-use crate::engine::recorded;
+use crate::carrier::{self, Carrier};
+use crate::communicator::Channel;
 use crate::handle::locked;
 use crate::handler::Scope;
 use crate::{Class, Error, Result, runtime};
@@ -45,7 +44,7 @@ pub(crate) fn defer(mut error: Error) {
     // The class must not let the program take the later call for the one that failed.
     let earlier = match error.class() {
         Class::Returned => Some(Class::ReturnedEarlier),
-        Class::ProcFailed => Some(Class::UnknownEarlier),
+        Class::ProcFailed | Class::TimedOut => Some(Class::UnknownEarlier),
         _ => None,
     };
     if let Some(class) = earlier {
@@ -60,40 +59,57 @@ fn describe(bytes: usize, tag: i32) -> String {
     format!("a message of {bytes} bytes with tag {tag}")
 }
 
-pub(crate) fn not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
+/// The error of a send, which names its message where that helps to send it again.
+pub(crate) fn explain(failure: Failure, bytes: usize, tag: i32) -> Error {
+    match failure {
+        Failure::Returned(to) => not_received(to, bytes, tag),
+        Failure::Unknown(to) => maybe_not_received(to, bytes, tag),
+        failure => failure.into(),
+    }
+}
+
+fn not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
     error!(Returned, "member {to} left the job without receiving {}", describe(bytes, tag))
 }
 
-pub(crate) fn maybe_not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
+fn maybe_not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
     let what = describe(bytes, tag);
     error!(ProcFailed, "member {to} died, so it is unknown whether it received {what}")
 }
 
 /// Its payload has gone with its receiver, so it is an error even for a program that collects messages.
-pub(crate) fn keep_lost(Lost(Envelope { peer, label, length }): Lost) {
-    let Some(context) = Context::of_point_channel(label.context) else { return };
-    let scope = communicator::carrier(context).map_or_else(Scope::unattached, |it| it.scope());
-    defer(maybe_not_received(peer, length, label.tag).on(scope));
+pub(crate) fn keep_lost(Envelope { peer, label, length }: Envelope) {
+    if let Some(carrier) = carrier::of(label.context) {
+        defer(maybe_not_received(peer, length, label.tag).on(carrier.scope));
+    }
 }
 
-pub(crate) fn keep(message: Returned, this_member: MemberId) {
-    let Returned { from, to, label, payload } = message;
-    // The steps of a collective call come back too, and that call has failed by itself.
-    let Some(context) = Context::of_point_channel(label.context) else { return };
-    let what = describe(payload.len(), label.tag);
-    if from != this_member {
-        return runtime::report(&format!(
+/// Takes a message of this process's that has come back.
+pub(crate) fn keep(Returned { to, label, payload, .. }: Returned) {
+    let Some(Carrier { handle, scope }) = carrier::of(label.context) else { return };
+    if let Some(messages) = &mut locked(&LATE).messages {
+        return messages.push_back(Message { communicator: handle, tag: label.tag, payload });
+    }
+    defer(not_received(to, payload.len(), label.tag).on(scope));
+}
+
+/// Names a message that this leaver cannot give back.
+pub(crate) fn report_senderless(Returned { from, to, label, payload }: Returned) {
+    if !Channel::is_internal(label.context) {
+        let what = describe(payload.len(), label.tag);
+        runtime::report(&format!(
             "members {from} and {to} both left, and {what} from the first to the second was never received"
         ));
     }
-    history::returned(recorded(to, label));
-    let carrier = communicator::carrier(context);
-    if let Some(messages) = &mut locked(&LATE).messages {
-        let communicator = carrier.as_ref().map_or(communicator::NULL, |carrier| carrier.handle());
-        return messages.push_back(Message { communicator, tag: label.tag, payload });
+}
+
+pub(crate) fn report_orphan(Envelope { peer: from, label, length }: Envelope, to: MemberId) {
+    if !Channel::is_internal(label.context) {
+        let what = describe(length, label.tag);
+        runtime::report(&format!(
+            "member {to} left without receiving {what} from {from}, which died; whether it had it back is unknown"
+        ));
     }
-    let error = not_received(to, payload.len(), label.tag);
-    defer(error.on(carrier.map_or_else(Scope::unattached, |carrier| carrier.scope())));
 }
 
 #[inline]

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use causeway_endpoint::{Guard, Layer, Locked, Pattern, Runtime};
@@ -14,13 +14,12 @@ use crate::communicator::Context;
 use crate::elastic::Membership;
 use crate::engine::{Endpoint, Engine, Payload, Requests};
 use crate::handle::locked;
-use crate::{Communicator, Result, communicator, returned, task};
+use crate::{Result, returned, task};
 
 /// All that the library's one lock protects, besides the endpoint.
 pub struct State {
     pub(crate) requests: Requests,
     pub(crate) membership: Membership,
-    recent: communicator::Recent,
 }
 
 impl State {
@@ -36,12 +35,6 @@ impl State {
         }
         engine.follow_placement();
         engine.advance();
-        while let Some(message) = engine.endpoint.next_returned() {
-            returned::keep(message, engine.endpoint.member());
-        }
-        while let Some(message) = engine.endpoint.next_lost() {
-            returned::keep_lost(message);
-        }
     }
 }
 
@@ -77,19 +70,6 @@ impl Library {
         )
     }
 
-    /// The communicator of a handle, found with no atomic operation if the last call named it too.
-    #[inline(always)]
-    pub(crate) fn engine_on(&mut self, handle: i32) -> Result<(&Arc<Communicator>, Engine<'_>)> {
-        let Locked { layer, endpoint } = &mut *self.0;
-        let engine = Engine { requests: &mut layer.requests, endpoint, background: false };
-        Ok((layer.recent.get(handle)?, engine))
-    }
-
-    /// A communicator that has lost its handle must not live on here, since it may tie ranks to a node.
-    pub(crate) fn release_recent(&mut self) {
-        self.0.layer.recent = Default::default();
-    }
-
     pub fn endpoint(&mut self) -> &mut Endpoint {
         &mut self.0.endpoint
     }
@@ -115,7 +95,6 @@ impl Library {
         &mut self,
         mut ready: impl FnMut(&mut Membership, &mut Engine) -> Option<T>,
     ) -> T {
-        self.release_recent();
         self.0.wait_until(|state, endpoint| {
             state.advance(endpoint, false);
             let mut engine = Engine { requests: &mut state.requests, endpoint, background: false };
@@ -145,11 +124,7 @@ pub fn start() -> Result<()> {
     if RUNTIME.get().is_none() {
         let runtime = Runtime::start(|endpoint| {
             start_history(endpoint);
-            State {
-                requests: Requests::default(),
-                membership: Membership::new(endpoint),
-                recent: Default::default(),
-            }
+            State { requests: Requests::default(), membership: Membership::new(endpoint) }
         });
         let runtime = runtime.map_err(|cause| error!(Other, "{cause}"))?;
         let member = runtime.lock().endpoint.member();

@@ -13,7 +13,8 @@ use crate::{Buffer, Result, Status, runtime};
 pub trait Task: Send {
     /// Runs at the start, when a transfer has ended, when the placement or the set of cut-off
     /// domains has changed, and after [`Engine::wake`]. Once it gives a result, its unmatched receives are
-    /// withdrawn, and its request completes when the other transfers have ended.
+    /// withdrawn, and if that is an error its unmatched sends too. Its request completes when the other
+    /// transfers have ended.
     ///
     /// An error should name its handler with [`Error::on`](crate::Error::on).
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>>;
@@ -36,6 +37,7 @@ pub struct Transfer {
 struct Transfers {
     open: usize,
     ended: VecDeque<Transfer>,
+    matched: Option<(u32, MemberId)>,
 }
 
 pub(crate) struct Running {
@@ -51,6 +53,10 @@ impl Running {
     pub fn complete(&mut self, step: u32, buffer: Buffer, outcome: Result<Envelope, Failure>) {
         self.transfers.open -= 1;
         self.transfers.ended.push_back(Transfer { step, buffer, outcome });
+    }
+
+    pub fn note_match(&mut self, step: u32, from: MemberId) {
+        self.transfers.matched = Some((step, from));
     }
 
     pub fn describe(&self) -> Option<String> {
@@ -84,6 +90,22 @@ impl Io<'_> {
     pub fn receive(&mut self, step: u32, pattern: Pattern, buffer: Buffer) {
         let completion = self.endpoint.receive(pattern, Payload(buffer), self.id.token(step));
         self.posted(step, completion);
+    }
+
+    /// As [`Self::receive`], and [`Self::matched`] tells of a message whose payload is slow to come. Only
+    /// one of these may be unmatched at a time.
+    pub(crate) fn listen(&mut self, step: u32, pattern: Pattern, buffer: Buffer) {
+        let completion = self.endpoint.listen(pattern, Payload(buffer), self.id.token(step));
+        self.posted(step, completion);
+    }
+
+    pub(crate) fn matched(&mut self) -> Option<(u32, MemberId)> {
+        self.transfers.matched.take()
+    }
+
+    /// Ends the transfers that have not matched, since their peers may never come to them.
+    pub(crate) fn withdraw(&mut self) {
+        self.endpoint.withdraw(|token| RequestId::of(token) == self.id);
     }
 
     /// The next transfer that has ended, which may be one that was posted just now.
@@ -173,9 +195,11 @@ impl Engine<'_> {
             if io.deferred && !std::mem::replace(&mut running.is_deferred, true) {
                 self.requests.deferred.push(id);
             }
-            if running.result.is_some() && running.transfers.open > 0 {
-                self.endpoint
-                    .fail_receives(Failure::Cancelled, |token, _| RequestId::of(token) == id);
+            let is_own = |token| RequestId::of(token) == id;
+            match running.result.as_ref().filter(|_| running.transfers.open > 0) {
+                Some(Ok(_)) => self.endpoint.fail_receives(Failure::Cancelled, |it, _| is_own(it)),
+                Some(Err(_)) => self.endpoint.withdraw(is_own),
+                None => {}
             }
         }
         if let Some(result) = running.result.take_if(|_| running.transfers.open == 0) {

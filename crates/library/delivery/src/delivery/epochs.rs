@@ -1,5 +1,6 @@
 //! How epochs, notices and cuts change a rank's pairs.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use super::Delivery;
 use crate::common::Closed;
 use crate::departure::close;
 use crate::matching::{Content, Unexpected};
-use crate::message::{Buffer, Envelope, Failure, Returned};
+use crate::message::{Buffer, Envelope, Failure, Returned, Undelivered};
 use crate::placement::Placement;
 use crate::planted::{Bug, planted};
 
@@ -68,6 +69,9 @@ impl<B: Buffer> Delivery<B> {
     /// Takes the next epoch, with the change that led to it; or the first, with none.
     pub fn adopt(&mut self, now: Duration, map: Arc<RankMap>, change: Option<&Change>) {
         let old = self.placement.map.replace(map.clone());
+        if old.is_none() {
+            self.common.predecessors = gaps(&map);
+        }
         self.common.share_bases(map.seats().len());
         if let Some(seat) = map.seat(self.common.member) {
             self.placement.domain = seat.node.domain();
@@ -139,18 +143,26 @@ impl<B: Buffer> Delivery<B> {
         common.sealed = true;
         pairs.values_mut().for_each(|pair| pair.send_receipt(common));
         for message in common.matcher.remove_all() {
-            let Envelope { peer: from, label, .. } = message.envelope;
+            let envelope @ Envelope { peer: from, label, .. } = message.envelope;
             match (pairs.get_mut(&from), message) {
                 _ if planted(Bug::ForgetUnmatched) => {}
                 (Some(pair), message) => pair.give_back(message),
                 (None, Unexpected { content: Content::Whole(payload), .. }) => {
-                    common.returned.push_back(Returned { from, to: common.member, label, payload });
+                    let returned = Returned { from, to: common.member, label, payload };
+                    common.undelivered.push_back(Undelivered::Returned(returned));
                 }
                 // Its sender died with the payload.
-                (None, _) => {}
+                (None, _) => common.undelivered.push_back(Undelivered::Orphaned(envelope)),
             }
         }
         pairs.values_mut().for_each(|pair| pair.seal(common));
         self.fail_receives(Failure::Sealed, |_, _| true);
     }
+}
+
+/// Members are seated in the order of their numbers, so one that `map` passes over never will be.
+fn gaps(map: &RankMap) -> Vec<Range<MemberId>> {
+    let members = || map.seats().iter().map(|seat| seat.member);
+    let starts = [MemberId(0)].into_iter().chain(members().map(|member| MemberId(member.0 + 1)));
+    starts.zip(members()).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect()
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use causeway_delivery::{
     Awaited, Completion, Delivery, Envelope, Label, Limits, Loan, Mode, Network, Overrun, Pattern,
-    Returned, Route, TICK, Token,
+    Returned, Route, TICK, Token, Undelivered,
 };
 use causeway_wire::{
     Change, DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings, Seat, WorldId,
@@ -279,7 +279,15 @@ impl Group {
                 while let Some(completion) = rank.delivery.next_completion() {
                     assert!(rank.completions.insert(completion.token, completion).is_none());
                 }
-                rank.returned.extend(std::iter::from_fn(|| rank.delivery.next_returned()));
+                while let Some(undelivered) = rank.delivery.next_undelivered() {
+                    match undelivered {
+                        Undelivered::Open(send) => {
+                            assert!(rank.completions.insert(send.token, send).is_none())
+                        }
+                        Undelivered::Returned(message) => rank.returned.push(message),
+                        Undelivered::Lost(_) | Undelivered::Orphaned(_) => {}
+                    }
+                }
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Takes the collective messages of a communicator that has lost a member.
 //!
-//! A survivor that learns of the loss first makes no more receives for it. Another may already have
-//! begun a send that is too long to leave without one, and its call could then never return.
+//! A survivor that learns of the loss first makes no more receives for it. What others have
+//! sent by then would hold their credit, and their copies, for good.
 
 use causeway_endpoint::{Failure, Pattern};
 

@@ -89,9 +89,9 @@ impl EpochChoice {
         // A poll has one strand, so those bits tell the manners apart, and the open polls of one request.
         let serial = number << 1 | u32::from(call.manner == Manner::Persistent);
         let tag = call.label.tag | (serial % (1 << STRAND_BITS)) as i32;
-        let context = communicator.context.channel(Channel::Collective) + Manner::Poll as u64;
+        let context = call.context.channel(Channel::Collective) + Manner::Poll as u64;
         let label = Label { context, tag };
-        let turn = Turn { manner: Manner::Poll, label, map: Some(&self.first) };
+        let turn = Turn { manner: Manner::Poll, label, map: Some(&self.first), ..call };
         let (cast, prepared) =
             (votes.to_vec(), Prepared::new(communicator, maximum_call(votes.clone()), turn)?);
         let execution = Execution::new(

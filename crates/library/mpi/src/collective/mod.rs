@@ -23,7 +23,7 @@ use self::epoch_poll::EpochPoller;
 use self::execute::Execution;
 use self::prepare::{Manner, Prepared, Turn};
 pub use self::state::State;
-use crate::communicator::{self, Context};
+use crate::communicator::Context;
 use crate::engine::{Engine, RequestId};
 use crate::op::Reducer;
 use crate::{Buffer, Class, Communicator, Error, Group, Result, request, runtime};
@@ -77,14 +77,8 @@ pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
     let turn = Turn::next(&communicator, Manner::Persistent);
     let mut prepared = Prepared::new(&communicator, call.clone(), turn)?;
     let mut poller = EpochPoller::new(communicator.collective.map());
-    let is_world = communicator.handle() == communicator::WORLD;
     request::persistent(move |engine| {
-        // It would leave the joiners out, and give a result that looks like the whole world's.
-        ensure!(
-            !is_world || communicator::get(communicator::WORLD)?.context == communicator.context,
-            Request,
-            "MPI_COMM_WORLD has changed since this collective request was made; make it again"
-        );
+        communicator.check_current()?;
         let mut choice = poller.pass(&call);
         choice.open_poll(engine, &communicator, turn)?;
         let Some(map) = choice.map() else {

@@ -13,7 +13,7 @@ use smallvec::{SmallVec, smallvec};
 use super::call::{Call, Reach, Root, Summary};
 use super::flow::Flow;
 use super::state::{Planner, Shape, hierarchy_of, node_of};
-use crate::communicator::Channel;
+use crate::communicator::{Channel, Context};
 use crate::op::Reducer;
 use crate::{Buffer, Communicator, PROC_NULL, Result};
 
@@ -43,6 +43,8 @@ pub(super) enum Manner {
 pub(super) struct Turn<'a> {
     pub manner: Manner,
     pub label: Label,
+    /// The context whose collective channels it uses.
+    pub context: Context,
     /// What to plan from, if not the epoch that the communicator has agreed on.
     pub map: Option<&'a Arc<RankMap>>,
 }
@@ -50,16 +52,21 @@ pub(super) struct Turn<'a> {
 impl Turn<'static> {
     #[inline]
     pub fn next(communicator: &Communicator, manner: Manner) -> Self {
-        // Each manner counts apart. A persistent request keeps its tag for ever, so others must not wrap
-        // around to it. And MPICH lets ranks differ on whether a non-blocking call comes before a barrier.
+        // Each manner counts apart, since MPICH lets ranks differ on whether a non-blocking call comes
+        // before a barrier.
         let channel = manner as usize;
         let sequence = &mut communicator.collective.lock().sequences[channel];
-        *sequence = sequence.wrapping_add(1);
+        *sequence += 1;
+        // When the tags come round again, a request from the last lap may still be open.
+        let context = match *sequence >> (i32::BITS - 1 - STRAND_BITS) {
+            lap if lap == 0 || manner == Manner::Blocking => communicator.context,
+            lap => Context::of(&(communicator.context, "lap", lap)),
+        };
         let label = Label {
-            context: communicator.context.channel(Channel::Collective) + channel as u64,
+            context: context.channel(Channel::Collective) + channel as u64,
             tag: (*sequence << STRAND_BITS) as i32 & i32::MAX,
         };
-        Turn { manner, label, map: None }
+        Turn { manner, label, context, map: None }
     }
 }
 
@@ -82,7 +89,7 @@ pub(super) struct Prepared {
 impl Prepared {
     #[inline]
     pub fn new(communicator: &Communicator, call: Call, turn: Turn) -> Result<Prepared> {
-        let Turn { manner, label, map } = turn;
+        let Turn { manner, label, map, .. } = turn;
         let inter = communicator.remote.is_some();
         let summary = call.summary(history::recording() && !inter);
         let flow = Flow::of(&call, communicator.rank);

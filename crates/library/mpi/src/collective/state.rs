@@ -32,7 +32,7 @@ pub(super) struct Agreed {
     other: Option<Box<Planner>>,
     poller: EpochPoller,
     /// The calls made so far in each manner.
-    pub sequences: [u32; 3],
+    pub sequences: [u64; 3],
     pub calls_without_ballot: u32,
     /// For an intercommunicator, both its sides as one intracommunicator.
     pub joined: Option<Arc<Communicator>>,

@@ -15,10 +15,10 @@ use causeway_wire::{MemberId, Program, codec};
 pub(crate) use self::port::{JOB, random};
 pub use self::port::{accept, close_port, connect, join, open_port};
 use crate::communicator::{self, Context};
-use crate::construct::link;
+use crate::construct::{Introduction, link};
 use crate::handle::locked;
 use crate::info::Info;
-use crate::{Communicator, Result, collective, letter, runtime};
+use crate::{Class, Communicator, Result, collective, letter, runtime};
 
 static PARENT: AtomicI32 = AtomicI32::new(communicator::NULL);
 
@@ -69,6 +69,7 @@ pub fn spawn(
     commands: impl FnOnce() -> Result<Vec<Command>>,
 ) -> Result<Arc<Communicator>> {
     link(local, root, |introduce| {
+        local.check_whole()?;
         let parts =
             commands()?.into_iter().enumerate().map(|(number, command)| command.into_part(number));
         let parts = parts.collect::<Result<Vec<_>>>()?;
@@ -82,7 +83,7 @@ pub fn spawn(
         let first = library.endpoint().map().and_then(|map| Some(map.world(world).next()?.member));
         drop((library, turn));
         let first = first.ok_or_else(|| error!(Spawn, "the new processes died as they started"))?;
-        introduce()?.swap(first, letter::label(greeting.1, 0))
+        Introduction::swap(introduce(), first, letter::label(greeting.1, 0))
     })
 }
 
@@ -93,8 +94,20 @@ pub(crate) fn meet_parents() -> Result<()> {
     let world = communicator::get(communicator::WORLD)?;
     let parents = link(&world, 0, |introduce| {
         let (parent, context): Greeting = letter::decode(&greeting)?;
-        introduce()?.swap(parent, letter::label(context, 0))
-    })?;
+        Introduction::swap(introduce(), parent, letter::label(context, 0))
+    });
+    let parents = match parents {
+        // No handler can be set yet, and the fatal one would end a job that is to outlive its dead.
+        Err(error) if matches!(error.class(), Class::ProcFailed | Class::ProcAborted) => {
+            runtime::report(&format!(
+                "member {} ends, as its spawn failed: {error}",
+                world.member()
+            ));
+            runtime::finish()?;
+            std::process::exit(0)
+        }
+        parents => parents?,
+    };
     parents.properties.name.set("MPI_COMM_PARENT");
     PARENT.store(communicator::register(parents), Ordering::Relaxed);
     Ok(())

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::communicator::Context;
 use crate::engine::{Endpoint, Engine};
 use crate::handle::locked;
+use crate::listener::Listener;
 use crate::task::{Io, Task};
 use crate::{Result, Status, letter, runtime};
 
@@ -51,7 +52,7 @@ impl Server {
 #[derive(Default)]
 struct Directory {
     ports: BTreeMap<Vec<u8>, Vec<u8>>,
-    listening: bool,
+    listener: Listener,
 }
 
 impl Directory {
@@ -73,7 +74,7 @@ impl Task for Directory {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         loop {
             let note =
-                letter::next_note(io, &mut self.listening, label(QUESTIONS), 3 * NAME_BYTES_MAX)?;
+                letter::next_note(io, &mut self.listener, label(QUESTIONS), 3 * NAME_BYTES_MAX)?;
             let Some((asker, question)) = note else { return Some(Ok(Status::EMPTY)) };
             let answer = codec::decode(&question.bytes()).ok().and_then(|asked| self.answer(asked));
             letter::reply(io, asker, label(ANSWERS), &answer);

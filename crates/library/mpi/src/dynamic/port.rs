@@ -19,6 +19,7 @@ use crate::construct::{Introduction, link};
 use crate::engine::{Endpoint, Engine};
 use crate::handle::locked;
 use crate::info::Info;
+use crate::listener::Listener;
 use crate::task::{Io, Task};
 use crate::{Communicator, Result, Status, letter, runtime};
 
@@ -77,21 +78,17 @@ const REFUSAL: Option<Introduction> = None;
 
 #[derive(Default)]
 struct Doorman {
-    listening: bool,
+    listener: Listener,
 }
 
 impl Task for Doorman {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         loop {
-            let bytes = match letter::next_note(
-                io,
-                &mut self.listening,
-                Knock::door(),
-                Knock::BYTES_MAX,
-            )? {
-                Some((_, bytes)) => bytes,
-                None => return Some(Ok(Status::EMPTY)),
-            };
+            let bytes =
+                match letter::next_note(io, &mut self.listener, Knock::door(), Knock::BYTES_MAX)? {
+                    Some((_, bytes)) => bytes,
+                    None => return Some(Ok(Status::EMPTY)),
+                };
             let Ok(knock) = letter::decode::<Knock>(&bytes.bytes()) else { continue };
             if locked(&OPEN).contains(&knock.port) {
                 let owner = io.endpoint.member();
@@ -137,6 +134,7 @@ impl Port {
                 || is_gone(endpoint, self.owner))
         })?;
         ensure!(seated, Port, "the port's owner is not in the job");
+        ensure!(!is_gone(runtime::lock()?.endpoint(), self.owner), Port, "the port is closed");
         let knock = Knock { port: self.number, caller: runtime::member()?, call: random() };
         letter::send_note(self.owner, Knock::door(), &knock)?;
         let answered = poll_for(patience, |endpoint| {
@@ -231,7 +229,10 @@ pub fn accept(
     root: i32,
     name: impl FnOnce() -> Result<Vec<u8>>,
 ) -> Result<Arc<Communicator>> {
-    link(local, root, |introduce| Port::own(&name()?)?.answer(introduce))
+    link(local, root, |introduce| {
+        local.check_whole()?;
+        Port::own(&name()?)?.answer(introduce)
+    })
 }
 
 /// Only the root asks for the port's name and the hints.
@@ -241,6 +242,7 @@ pub fn connect(
     arguments: impl FnOnce() -> Result<(Vec<u8>, Info)>,
 ) -> Result<Arc<Communicator>> {
     link(local, root, |introduce| {
+        local.check_whole()?;
         let (name, hints) = arguments()?;
         let port = Port::parse(&name)?.ok_or_else(|| error!(Port, "{ANOTHER_JOB}"))?;
         let seconds = hints.text("timeout").and_then(|text| text.parse().ok());

@@ -55,8 +55,9 @@ pub(super) fn vote(
     library: &mut Library,
     acceptable: impl Fn(&Offer) -> bool,
 ) -> Result<Option<Offer>> {
+    let mut offer: Option<Offer> = None;
     loop {
-        let furthest = library.wait_on_membership(Membership::furthest);
+        let (furthest, agreed) = library.wait_on_membership(Membership::furthest);
         let (membership, mut engine) = library.parts();
         if furthest.barriers() > membership.barriers {
             let theirs =
@@ -64,12 +65,12 @@ pub(super) fn vote(
             if let Some(world) = theirs.cloned() {
                 membership.set_world(world);
             }
-            membership.barriers += 1;
-            return Ok(None);
+            // They cannot have passed without this rank's last ballot.
+            return Ok(membership.pass_barrier(offer.filter(|offer| offer.attempt == agreed)));
         }
 
         let voters = membership.survivors.last().unwrap_or(&membership.world).clone();
-        let offer = engine.endpoint.notice().offer.clone().filter(&acceptable);
+        offer = engine.endpoint.notice().offer.clone().filter(&acceptable);
         let attempt = offer.as_ref().map_or(0, |offer| u64::from(offer.attempt.0));
         // The greatest of the complements is the complement of the least.
         let ballot = collective::words(&[attempt, !attempt]);
@@ -88,8 +89,7 @@ pub(super) fn vote(
             engine.requests.abandon(census.request);
             membership.set_world(voters);
         }
-        membership.barriers += 1;
-        return Ok(offer.filter(|_| ballot.to_vec() == cast));
+        return Ok(membership.pass_barrier(offer.filter(|_| ballot.to_vec() == cast)));
     }
 }
 
@@ -127,6 +127,9 @@ fn enter_next_world(mut library: Library) -> Result<bool> {
         }
         membership.set_world(make_world(FIRST_WORLD, member, members, map, properties).open()?);
         membership.barriers = 0;
+        if let Some(joiner) = membership.world.dead_member() {
+            engine.fail_wildcard_receives(joiner);
+        }
         let epoch = membership.world.founding_map.epoch();
         membership.failures.retain(|failure| failure.epoch() > epoch);
     }

@@ -6,7 +6,7 @@
 //!
 //! **Failure.** A death can interrupt a barrier that some ranks have already passed. So on each
 //! failure epoch the survivors find out, in the background, how far the furthest of them got. A rank
-//! that is behind passes its barrier too. The next barrier runs among the survivors, who become the world.
+//! that is behind passes its barrier too, with their outcome. The next barrier runs among the survivors, who become the world.
 
 mod barrier;
 mod hand_over;
@@ -19,13 +19,13 @@ use std::sync::Arc;
 
 use causeway_endpoint::Adopted;
 use causeway_wire::local::{Offer, Origin, Stage};
-use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap, Seat, WorldId};
+use causeway_wire::{AttemptId, Change, DomainId, MemberId, NodeId, RankMap, Seat, WorldId};
 
 pub use self::barrier::barrier;
 pub use self::hand_over::{Pending, adopt_pending, pending};
 pub use self::stack::{Frame, Stack};
 pub use self::watch::{note_call, note_size};
-use crate::communicator::{self, Context, Properties};
+use crate::communicator::{self, Context, Fate, Properties};
 use crate::dynamic::names;
 use crate::engine::{Endpoint, Engine, RequestId};
 use crate::{Buffer, Communicator, Group, collective};
@@ -42,6 +42,8 @@ pub(crate) struct Membership {
     elastic: bool,
     /// The world barriers that have returned since the last join or leave.
     barriers: u64,
+    /// The attempt that all ranks named in the last of those, or zero.
+    agreed: AttemptId,
     /// The latest epoch that changed the first world by a join or a leave.
     resized: Option<Arc<RankMap>>,
     /// The world without its dead, after each failure since the last complete barrier.
@@ -75,6 +77,11 @@ impl Position {
 
     fn barriers(self) -> u64 {
         self.0 >> Self::SIZE_BITS
+    }
+
+    /// Which word of a census holds the outcome of the last barrier. Ranks are at most one barrier apart.
+    fn outcome_word(self) -> usize {
+        1 + (self.barriers() % 2) as usize
     }
 
     fn world_size(self) -> usize {
@@ -135,6 +142,7 @@ impl Membership {
             first_world_size: endpoint.map().map_or(0, |map| map.world(FIRST_WORLD).count()),
             elastic: welcome.settings.elastic && world_id == FIRST_WORLD,
             barriers: 0,
+            agreed: AttemptId(0),
             resized: None,
             survivors: Vec::new(),
             census: None,
@@ -157,13 +165,15 @@ impl Membership {
             }
             // Any other leave is a whole world that has finished, and with it its collective calls.
             Some(Change::Leave(leavers)) if shrank => {
-                for broken in communicator::lose(&leavers, false) {
+                for broken in communicator::lose(&leavers, Fate::Left) {
                     collective::discard_messages(engine, &broken);
                 }
+                // Receives from the leavers may have ended already, and have lain dormant until now.
+                engine.requests.finished += 1;
                 self.resized = Some(map);
             }
             Some(Change::Failure(dead)) => {
-                for broken in communicator::lose(&dead, true) {
+                for broken in communicator::lose(&dead, Fate::Died) {
                     collective::discard_messages(engine, &broken);
                 }
                 dead.into_iter().for_each(|member| engine.fail_wildcard_receives(member));
@@ -197,7 +207,9 @@ impl Membership {
             return;
         };
         let position = Position::new(self.barriers, self.world.size());
-        let furthest = Buffer::from_vec(position.0.to_ne_bytes().into());
+        let mut words = [position.0, 0, 0];
+        words[position.outcome_word()] = self.agreed.0.into();
+        let furthest = collective::words(&words);
         let request = collective::start_maximum(engine, &survivors, furthest.clone());
         let request = request.unwrap_or_else(|error| engine.requests.finished(Err(error)));
         if let Some(old) = self.census.replace(Census { request, furthest }) {
@@ -217,12 +229,22 @@ impl Membership {
         endpoint.set_stage(stage);
     }
 
-    /// The census's result, once it has one. A census that failed is replaced at the next epoch.
-    fn furthest(&mut self, engine: &mut Engine) -> Option<Position> {
-        let Some(census) = &self.census else { return Some(Position(0)) };
+    /// The census's result, once it has one, with the attempt that the furthest ranks agreed on. A census
+    /// that failed is replaced at the next epoch.
+    fn furthest(&mut self, engine: &mut Engine) -> Option<(Position, AttemptId)> {
+        let Some(census) = &self.census else { return Some((Position(0), AttemptId(0))) };
         let succeeded = engine.requests.is_done(census.request)
             && engine.requests.peek(census.request).error.is_none();
-        succeeded.then(|| Position(collective::first_word(&census.furthest)))
+        let word = |at: usize| collective::first_word(&census.furthest.slice(8 * at, 8));
+        let position = succeeded.then(|| Position(word(0)))?;
+        Some((position, AttemptId(word(position.outcome_word()) as u32)))
+    }
+
+    /// Counts a world barrier, whose outcome is `offer`.
+    fn pass_barrier(&mut self, offer: Option<Offer>) -> Option<Offer> {
+        self.barriers += 1;
+        self.agreed = offer.as_ref().map_or(AttemptId(0), |offer| offer.attempt);
+        offer
     }
 
     pub fn describe(&self) -> Option<String> {

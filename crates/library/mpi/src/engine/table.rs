@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use causeway_endpoint::{Pattern, Token};
+use causeway_endpoint::{Pattern, Returned, Token};
 use causeway_history::Operation;
 use causeway_wire::MemberId;
 use slab::Slab;
 
 use crate::request::{Generalized, Persistent};
 use crate::task::Running;
-use crate::{Buffer, Class, Communicator, Error, Result, Status, returned};
+use crate::{Buffer, Communicator, Error, Result, Status, communicator, returned};
 
 /// A request's place in the table. It is the high half of each of its tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,8 +72,21 @@ pub(crate) struct Request {
     /// The bytes that it holds of the allowance for buffered sends.
     pub buffered_bytes: usize,
     pub traffic: Option<Traffic>,
+    /// The message of a send that was returned, in case the program frees the request and does not look.
+    pub returned: Option<Box<Returned>>,
+    /// The source of a receive that ended because that member sends no more.
+    pub departed: Option<MemberId>,
     /// The count of finished requests when this one ended, or began if it has not.
     stamp: u64,
+}
+
+impl Request {
+    /// Whether it is a receive from a member that has finished, and has not left. MPI lets that stay open
+    /// until it is cancelled, so it shows its error only to a wait that could never end.
+    #[inline]
+    pub fn is_dormant(&self) -> bool {
+        self.departed.is_some_and(|source| communicator::fate(source).is_none())
+    }
 }
 
 /// What the profiler is told when the program collects a request.
@@ -114,6 +127,8 @@ impl Requests {
             partner: None,
             buffered_bytes: 0,
             traffic,
+            returned: None,
+            departed: None,
             stamp,
         };
         RequestId(self.table.insert(request))
@@ -143,7 +158,10 @@ impl Requests {
         let partner = request.partner.take();
         match &request.work {
             Work::Done(outcome) => {
-                if let Some(error) = outcome.error.clone().filter(|_| !request.abandoned) {
+                let is_news = !request.abandoned && !request.is_dormant();
+                if let Some(message) = request.returned.take() {
+                    returned::keep(*message);
+                } else if let Some(error) = outcome.error.clone().filter(|_| is_news) {
                     returned::defer(error);
                 }
                 self.table.remove(id.0);
@@ -180,13 +198,10 @@ impl Requests {
         request.partner.map_or(0, |partner| self.stamp(partner)).max(request.stamp)
     }
 
-    /// The errors of sends that were returned or timed out, and that the program has not waited for.
+    /// The errors of sends that the program has not waited for.
     pub(crate) fn uncollected_failures(&self) -> impl Iterator<Item = &Error> {
-        self.table.iter().filter_map(|(_, request)| match &request.work {
-            Work::Done(outcome) => outcome
-                .error
-                .as_ref()
-                .filter(|error| matches!(error.class(), Class::Returned | Class::TimedOut)),
+        self.table.iter().filter_map(|(_, request)| match (&request.work, request.traffic) {
+            (Work::Done(outcome), Some(Traffic::To(_))) => outcome.error.as_ref(),
             _ => None,
         })
     }

@@ -13,7 +13,7 @@ use crate::handle::locked;
 use crate::handler::Scope;
 use crate::runtime::{self, Library};
 use crate::task::{Io, Task};
-use crate::{Buffer, Datatype, Error, PROC_NULL, Result, Status};
+use crate::{Buffer, Communicator, Datatype, Error, PROC_NULL, Result, Status};
 
 /// An access copies its data, here or at the target. Past this many bytes of such copies, the next
 /// access waits for them to go.
@@ -144,13 +144,16 @@ impl Window {
         scope: Option<Scope>,
     ) -> RequestId {
         let mut shared = locked(&self.shared);
-        *shared.open.entry(target).or_default() += 1;
+        shared.requests += 1;
+        let number = shared.requests;
+        shared.open.entry(target).or_default().insert(number);
         shared.open_bytes += cost(&message, reply.as_ref());
         drop(shared);
         library.endpoint().profiler().accessed(target, message.len());
-        let (context, shared) = (context(&self.communicator), self.shared.clone());
+        let (communicator, shared) = (self.communicator.clone(), self.shared.clone());
         library.engine().start(Exchange {
-            context,
+            communicator,
+            number,
             target,
             message,
             reply,
@@ -159,6 +162,7 @@ impl Window {
             scope,
             open: None,
             error: None,
+            loss: None,
         })
     }
 }
@@ -190,7 +194,8 @@ fn cost(message: &Buffer, reply: Option<&Reply>) -> usize {
 
 /// One request, until it is sent and any reply has come.
 struct Exchange {
-    context: u64,
+    communicator: Arc<Communicator>,
+    number: u64,
     target: MemberId,
     message: Buffer,
     reply: Option<Reply>,
@@ -201,6 +206,8 @@ struct Exchange {
     /// The transfers that have not ended, once they are posted.
     open: Option<usize>,
     error: Option<Error>,
+    /// The window has lost a member.
+    loss: Option<Error>,
 }
 
 const SEND: u32 = 0;
@@ -208,24 +215,19 @@ const RECEIVE: u32 = 1;
 
 impl Exchange {
     fn post(&self, io: &mut Io) -> usize {
+        let context = context(&self.communicator);
         if let Some(reply) = &self.reply {
             let room = if let Reply::Data(room) = reply { room.clone() } else { Buffer::zeroed(1) };
-            io.receive(RECEIVE, Pattern::exact(self.target, Tag::Reply.on(self.context)), room);
+            io.receive(RECEIVE, Pattern::exact(self.target, Tag::Reply.on(context)), room);
         }
         let head = self.message.len().min(HEAD_BYTES);
         let tail = self.message.len() - head;
-        io.send(
-            SEND,
-            self.target,
-            Tag::Head.on(self.context),
-            self.message.slice(0, head),
-            self.mode,
-        );
+        io.send(SEND, self.target, Tag::Head.on(context), self.message.slice(0, head), self.mode);
         if tail > 0 {
             io.send(
                 SEND,
                 self.target,
-                Tag::Tail.on(self.context),
+                Tag::Tail.on(context),
                 self.message.slice(head, tail),
                 self.mode,
             );
@@ -236,6 +238,14 @@ impl Exchange {
 
 impl Task for Exchange {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
+        // A target that knows of the loss may have stopped serving. Replies pair with requests by their
+        // order, so once one is withdrawn none can be believed.
+        if let Err(error) = self.communicator.check_whole()
+            && self.loss.replace(error).is_none()
+            && *self.open.get_or_insert(0) > 0
+        {
+            io.withdraw();
+        }
         let mut open = self.open.unwrap_or_else(|| self.post(io));
         while let Some(ended) = io.ended() {
             open -= 1;
@@ -260,11 +270,11 @@ impl Task for Exchange {
         }
         let mut shared = locked(&self.shared);
         shared.open_bytes -= cost(&self.message, self.reply.as_ref());
-        *shared.open.get_mut(&self.target)? -= 1;
-        if shared.open[&self.target] == 0 {
+        shared.open.get_mut(&self.target)?.remove(&self.number);
+        if shared.open[&self.target].is_empty() {
             shared.open.remove(&self.target);
         }
-        Some(match (self.error.take(), self.scope.take()) {
+        Some(match (self.loss.take().or(self.error.take()), self.scope.take()) {
             (Some(error), Some(scope)) => Err(error.on(scope)),
             (error, _) => {
                 shared.error = shared.error.take().or(error);

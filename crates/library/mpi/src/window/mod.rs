@@ -12,6 +12,7 @@ mod reunion;
 mod synchronise;
 mod target;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use causeway_wire::MemberId;
@@ -55,8 +56,9 @@ struct Shared {
     posts: FxHashMap<MemberId, u32>,
     /// By origin, its `MPI_Win_complete`s that no `MPI_Win_wait` has used yet.
     completions: FxHashMap<MemberId, u32>,
-    /// By target, the requests that are not yet sent or answered.
-    open: FxHashMap<MemberId, usize>,
+    /// By target, the numbers of the requests that are not yet sent or answered.
+    open: FxHashMap<MemberId, BTreeSet<u64>>,
+    requests: u64,
     open_bytes: usize,
     /// For the next synchronising call to report.
     error: Option<Error>,
@@ -176,18 +178,26 @@ impl Window {
         let mut library = runtime::lock()?;
         locked(&self.shared).closed = true;
         library.engine().nudge(self.service);
+        // The caller has reported the loss. Until its accesses have ended, they may write to the program's memory.
+        if self.communicator.has_lost_a_member() {
+            self.wait(&mut library, |shared| shared.open.is_empty())?;
+        }
         Ok(())
     }
 
-    /// Drives progress until `ready`, or until the window loses a member.
+    /// Drives progress until `ready`, or until the window has lost a member and its requests have ended.
     fn wait(
         &self,
         library: &mut Library,
         mut ready: impl FnMut(&mut Shared) -> bool,
     ) -> Result<()> {
-        library.wait_until(|_| match ready(&mut locked(&self.shared)) {
-            true => Some(Ok(())),
-            false => self.communicator.check_whole().err().map(Err),
+        library.wait_until(|_| {
+            let mut shared = locked(&self.shared);
+            match ready(&mut shared) {
+                true => Some(Ok(())),
+                false if !shared.open.is_empty() => None,
+                false => self.communicator.check_whole().err().map(Err),
+            }
         })
     }
 }

@@ -110,14 +110,16 @@ impl Window {
             }
         }
         library.endpoint().profiler().accesses_settled();
+        // Other threads may go on making requests for ever.
+        let last = locked(&self.shared).requests;
+        let has_earlier = |open: &BTreeSet<u64>| open.first().is_some_and(|&first| first <= last);
         library.wait_until(|_| {
             let mut shared = locked(&self.shared);
-            let open =
-                only.map_or(!shared.open.is_empty(), |target| shared.open.contains_key(&target));
-            match (open, self.communicator.check_whole()) {
-                (false, _) => Some(shared.error.take().map_or(Ok(()), Err)),
-                (true, whole) => whole.err().map(Err),
-            }
+            let is_open = match only {
+                Some(target) => shared.open.get(&target).is_some_and(has_earlier),
+                None => shared.open.values().any(has_earlier),
+            };
+            (!is_open).then(|| shared.error.take().map_or(Ok(()), Err))
         })
     }
 

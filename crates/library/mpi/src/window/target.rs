@@ -10,18 +10,18 @@ use causeway_wire::MemberId;
 use super::Shared;
 use super::request::{HEAD_BYTES, Lock, Request, Tag, Update};
 use crate::handle::locked;
+use crate::listener::{FIRST_STEP, Heard, Listener};
 use crate::task::{Io, Task, Transfer};
 use crate::{Buffer, Datatype, Result, Status};
 
-/// Step numbers. Those of tails are all the others.
-const HEAD: u32 = 0;
-const REPLY: u32 = 1;
+/// The step of replies. Those of tails lie between it and the listener's.
+const REPLY: u32 = 0;
 
 pub(super) struct Service {
     context: u64,
     unit: usize,
     shared: Arc<Mutex<Shared>>,
-    listening: bool,
+    listener: Listener,
     last_step: u32,
     origins: BTreeMap<MemberId, Origin>,
     holders: Vec<(MemberId, Lock)>,
@@ -42,24 +42,16 @@ impl Task for Service {
             return Some(Ok(Status::EMPTY));
         }
         loop {
-            if !std::mem::replace(&mut self.listening, true) {
-                let pattern =
-                    Pattern { source: None, context: self.context, tag: Some(Tag::Head as i32) };
-                io.receive(HEAD, pattern, Buffer::zeroed(HEAD_BYTES));
-            }
-            let Transfer { step, buffer, outcome } = io.ended()?;
-            let from = match (step, outcome) {
-                (HEAD, Ok(message)) => {
-                    self.listening = false;
-                    self.take_head(
-                        io,
-                        message.peer,
-                        buffer.slice(0, message.length.min(HEAD_BYTES)),
-                    );
-                    message.peer
+            let from = match self.listener.next(io, Tag::Head.on(self.context), HEAD_BYTES)? {
+                Heard::Message(from, head) => {
+                    self.take_head(io, from, head);
+                    from
                 }
-                (REPLY, _) | (_, Err(_)) => continue,
-                (tail, Ok(message)) => {
+                Heard::End => return Some(Ok(Status::EMPTY)),
+                Heard::Own(Transfer { step: REPLY, .. } | Transfer { outcome: Err(_), .. }) => {
+                    continue;
+                }
+                Heard::Own(Transfer { step: tail, outcome: Ok(message), .. }) => {
                     let queue = &mut self.origins.entry(message.peer).or_default().queue;
                     queue
                         .iter_mut()
@@ -86,7 +78,7 @@ impl Service {
             context,
             unit,
             shared,
-            listening: false,
+            listener: Listener::default(),
             last_step: REPLY,
             origins,
             holders,
@@ -99,7 +91,7 @@ impl Service {
         let entry = if length > HEAD_BYTES {
             let whole = Buffer::zeroed(length);
             whole.copy_from(&head);
-            self.last_step = self.last_step.checked_add(1).unwrap_or(REPLY + 1);
+            self.last_step = self.last_step % (FIRST_STEP - 1) + 1;
             let pattern = Pattern::exact(from, Tag::Tail.on(self.context));
             io.receive(self.last_step, pattern, whole.slice(HEAD_BYTES, length - HEAD_BYTES));
             (whole, Some(self.last_step))
@@ -144,8 +136,9 @@ impl Service {
             let mut shared = locked(&self.shared);
             match request {
                 Request::Access { displacement, runs, update, fetch } => {
-                    let base = displacement.wrapping_mul(self.unit as i64);
-                    let before = locate(&shared.regions, base, &runs)
+                    let before = displacement
+                        .checked_mul(self.unit as i64)
+                        .and_then(|base| locate(&shared.regions, base, &runs))
                         .and_then(|pieces| apply(&pieces, update, data, fetch));
                     origin.strayed |= before.is_none() && !fetch;
                     if fetch {
@@ -174,25 +167,29 @@ impl Service {
     }
 }
 
-/// Each run's region, offset and length, or `None` if any is outside the window.
+/// The region, offset and length of each piece of the runs, or `None` if any is outside the window.
 fn locate<'a>(
     regions: &'a [(usize, Buffer)],
     base: i64,
     runs: &[(i64, usize, usize, i64)],
 ) -> Option<Vec<(&'a Buffer, usize, usize)>> {
-    let starts = runs.iter().flat_map(|&(offset, length, count, stride)| {
-        (0..count as i64).map(move |run| {
-            (base.wrapping_add(offset).wrapping_add(run.wrapping_mul(stride)), length)
-        })
-    });
-    let find = |(start, length): (i64, usize)| {
-        let before = &regions[..regions.partition_point(|region| region.0 <= start as usize)];
-        before.iter().rev().find_map(|(first, bytes)| {
-            let offset = start as usize - first;
-            (offset.checked_add(length)? <= bytes.len()).then_some((bytes, offset, length))
-        })
-    };
-    starts.map(find).collect()
+    let mut pieces = Vec::new();
+    for &(offset, length, count, stride) in runs {
+        for run in 0..count as i64 {
+            let start = base.checked_add(offset)?.checked_add(run.checked_mul(stride)?)?;
+            let mut at = usize::try_from(start).ok()?;
+            let end = at.checked_add(length)?;
+            // A datatype joins blocks that touch, and each may lie in a region of its own.
+            while at < end {
+                let before = &regions[..regions.partition_point(|region| region.0 <= at)];
+                let (first, bytes) = before.iter().rfind(|(first, it)| at - first < it.len())?;
+                let length = (end - at).min(bytes.len() - (at - first));
+                pieces.push((bytes, at - first, length));
+                at += length;
+            }
+        }
+    }
+    Some(pieces)
 }
 
 /// Updates the pieces, and gives what they held before if that is to be fetched.

@@ -169,6 +169,12 @@ impl Checks {
         self.require(is_due && self.is_dead(id.job, id.to), || format!("{id:?} is called lost"));
     }
 
+    pub fn see_orphan(&mut self, id: MessageId) {
+        let is_true =
+            self.is_dead(id.job, id.from) && self.messages.all[&id].fate != Some("delivered");
+        self.require(is_true, || format!("{id:?} is called an orphan"));
+    }
+
     /// `from` has heard of the death of `to`, and has taken all that this led to.
     pub fn see_death_noted(&mut self, job: JobId, from: MemberId, to: MemberId) {
         let id = |number| MessageId { job, to, from, number };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use causeway_delivery::{Delivery, Failure, Label, Lost, Mode, Network, Pattern, Route};
+use causeway_delivery::{Delivery, Failure, Label, Mode, Network, Pattern, Route, Undelivered};
 use causeway_membership::Exit;
 use causeway_wire::local::{
     CallSite, Notice, Origin, RankState, SpawnPart, SpawnRequest, Stage, ToRank,
@@ -324,15 +324,17 @@ impl Rank {
         while let Some(completion) = self.delivery.next_completion() {
             self.complete(completion, context);
         }
-        while let Some(returned) = self.delivery.next_returned() {
-            let (to, from, number) = (returned.to, returned.from, returned.label.tag as u32);
-            context
-                .checks
-                .see_return(MessageId { job: self.job, to, from, number }, &returned.payload);
-        }
-        while let Some(Lost(sent)) = self.delivery.next_lost() {
-            let (to, from, number) = (sent.peer, self.member, sent.label.tag as u32);
-            context.checks.see_lost(MessageId { job: self.job, to, from, number });
+        while let Some(undelivered) = self.delivery.next_undelivered() {
+            let (job, own) = (self.job, self.member);
+            let id = |from, to, label: Label| MessageId { job, to, from, number: label.tag as u32 };
+            match undelivered {
+                Undelivered::Open(completion) => self.complete(completion, context),
+                Undelivered::Returned(it) => {
+                    context.checks.see_return(id(it.from, it.to, it.label), &it.payload)
+                }
+                Undelivered::Lost(it) => context.checks.see_lost(id(own, it.peer, it.label)),
+                Undelivered::Orphaned(it) => context.checks.see_orphan(id(it.peer, own, it.label)),
+            }
         }
     }
 

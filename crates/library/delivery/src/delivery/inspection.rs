@@ -1,0 +1,31 @@
+//! What a rank has open, for those who must describe it or keep something for it.
+
+use super::Delivery;
+use crate::message::{Buffer, Envelope, Pattern, Token};
+use crate::pair::Pair;
+
+impl<B: Buffer> Delivery<B> {
+    /// The receives that wait for a message.
+    pub fn posted(&self) -> impl Iterator<Item = Pattern> {
+        self.common.matcher.posted().map(|posted| posted.pattern)
+    }
+
+    /// The sends that have not completed, each with whether its peer's domain is cut off.
+    pub fn open_sends(&self) -> impl Iterator<Item = (Envelope, bool)> {
+        self.pairs.values().flat_map(|pair| {
+            let small = pair.waiting.iter().map(|waiting| waiting.envelope);
+            let open = pair.payloads.outbound.values().filter(|sent| sent.is_open());
+            small.chain(open.map(|sent| sent.envelope)).map(|envelope| (envelope, pair.cut))
+        })
+    }
+
+    /// The open sends whose payloads have all left, and so may have been received already.
+    pub fn sends_in_transit(&self) -> impl Iterator<Item = Token> {
+        self.pairs.values().flat_map(Pair::sends_in_transit)
+    }
+
+    /// In an elastic job, the messages that `next_undelivered` may give once it has given what it has.
+    pub fn unsettled(&self) -> impl Iterator<Item = &Envelope> {
+        self.pairs.values().flat_map(Pair::unsettled)
+    }
+}
