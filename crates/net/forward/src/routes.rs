@@ -15,13 +15,15 @@ use crate::relation::Relation;
 /// A link with this much queued is at its limit, and what needs no order spills over to the others.
 const SPILL_BYTES: usize = 4 * CHUNK_BYTES;
 
-/// What a relay can reach. It tells its members, and a home relay also tells other domains.
+/// What a relay can reach. It tells its members and the other domains, of which only a cloud sends through it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advert {
     /// Counts up, since adverts can pass each other when a link changes carrier.
     pub version: u64,
     pub domains: BTreeMap<DomainId, Health>,
     pub disruptions: u64,
+    /// It hears nobody in its own domain.
+    pub is_stranded: bool,
 }
 
 /// The best hops toward one domain, in the order of their hosts.
@@ -60,7 +62,14 @@ impl Routes {
             let inside = relays.iter().filter(|hop| hop.peer.domain() == domain);
             // No path to this host's own domain leads through another.
             let others = relays.iter().filter(|_| domain != own.domain());
-            let mut path = best(inside.map(|hop| (*hop, hop.health)))
+            let way_in = |may_be_stranded: bool| {
+                let usable =
+                    inside.clone().filter(|hop| may_be_stranded || !hop.advert.is_stranded);
+                best(usable.map(|hop| (*hop, hop.health)))
+            };
+            // The only relay of a domain that has no node yet is stranded too.
+            let mut path = way_in(false)
+                .or_else(|| way_in(true))
                 .or_else(|| best(others.map(|hop| (*hop, onward(hop, domain)))))?;
             let partner = self.partner(own, domain);
             path.partner =

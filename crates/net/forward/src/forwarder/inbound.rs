@@ -137,6 +137,11 @@ impl Forwarder {
                 }
             }
             Signal::Advert(advert) if hop.relation.leads_up(hop.peer) => self.hear(id, advert),
+            Signal::Advert(Advert { version, is_stranded, .. })
+                if hop.relation == Relation::Wide =>
+            {
+                self.hear(id, Advert { version, is_stranded, ..Advert::default() });
+            }
             _ => bail!("it sent a signal that is not its to send"),
         }
         Ok(())
@@ -148,11 +153,13 @@ impl Forwarder {
             return;
         }
         let is_disrupted = hop.has_advert() && advert.disruptions != hop.advert.disruptions;
+        let has_dropped =
+            hop.relation == Relation::Wide && advert.is_stranded && !hop.advert.is_stranded;
         hop.advert = advert;
         // Home's troubles with other domains matter to a cloud only if it sends through home.
         let relation = hop.relation;
         let relies = relation == Relation::Uplink
             || self.advert.domains.values().any(|health| *health == Health::Indirect);
-        self.note_change(relation, is_disrupted && relies);
+        self.note_change(relation, is_disrupted && relies || has_dropped);
     }
 }

@@ -146,7 +146,8 @@ impl Forwarder {
 
     /// Tells the other end what this relay can reach, if that relies on it.
     pub fn advertise(&mut self, hop: HopId, now: Duration) {
-        if self.hops.get(hop).is_some_and(|hop| hop.relation.leads_down(self.own)) {
+        let relies = |hop: &Hop| matches!(hop.relation, Relation::Member | Relation::Wide);
+        if self.hops.get(hop).is_some_and(relies) {
             self.signal(hop, Lane::Control, &Signal::Advert(self.advert.clone()), now);
         }
     }
@@ -307,7 +308,7 @@ impl Forwarder {
         }
         let before = &self.advert;
         if before.version == 0 || (&domains, disruptions) != (&before.domains, before.disruptions) {
-            self.advert = Advert { version: before.version + 1, domains, disruptions };
+            self.advert = Advert { version: before.version + 1, domains, disruptions, ..*before };
         }
     }
 }
