@@ -1,0 +1,13 @@
+# A leading registrar that loses the relays, and keeps its peers, leads for ever, and nothing can be resized
+
+- Status: open
+- Test: `tests/bugs/operations/a-leader-that-no-relay-reaches-never-gives-way`
+- Rank: 2 (model-labelled)
+- Kind: hang
+- Takes: an ordinary fault (a firewall rule or a route fails on one registrar's host)
+- Promise: E14, B1 (docs/epochs.md, Registrars: "Run three or five", so that one may fail)
+- Shows: the leader drops all packets from home's relays. The other two registrars and all relays are healthy. For the 40 s that I waited every `join` is refused with "no leading registrar answered for 6 s; check that the registrars run", and they all do. If the leader is unplugged altogether, another leads and the join is done. By the code no death is declared meanwhile, and ranks that a resize has stopped stay stopped.
+- Repeats: 3 of 3; the control is right.
+- The tester's cause: crates/daemons/registrar/src/registrar.rs (read). Raft's heartbeats take the registrars' direct connections, so the leader keeps its term. Relays and commands reach a registrar only through a relay, and nothing makes a leader with no aggregator step down.
+- The tester's idea for a fix: a leader that has had no home relay for a few seconds, while a follower has one, hands over to it. One with no relay does not stand for election.
+- Found by: the core tester (a model)

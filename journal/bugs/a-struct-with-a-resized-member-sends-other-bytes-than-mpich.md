@@ -1,0 +1,13 @@
+# An array of structs with a resized member arrives wrong, where the same binary is right on MPICH
+
+- Status: open
+- Test: `tests/bugs/messages/a-struct-with-a-resized-member-sends-other-bytes-than-mpich`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: plain use (a nested struct whose inner type is resized to its `sizeof`, and whose outer type is not)
+- Promise: B1 (no change to the program's code)
+- Shows: `struct record { struct point at; double mass, charge; }` has the extent 32 on MPICH 4.0.2 and 16 here. Two records are sent. MPICH delivers the second as 4 5 6, and Causeway as 4 0 0, with no error. The manual does not list the difference.
+- Repeats: 3 of 3; the control (the inner type is not resized) is right.
+- The tester's cause: crates/library/datatype/src/bounds.rs, `lower` and `upper` (read). A member's markers override the bounds of all the other members. That is the standard's rule, and MPICH does not follow it.
+- The tester's idea for a fix: in a struct, take the hull of each member's bounds, resized or not, as MPICH does. Compare the padding and `MPI_LB` and `MPI_UB` with it too.
+- Found by: the core tester (a model), from an earlier tester's note

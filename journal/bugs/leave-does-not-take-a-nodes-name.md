@@ -1,0 +1,13 @@
+# `leave JOB NODE` is an error, though the manual allows it
+
+- Status: open
+- Test: `tests/bugs/operations/leave-does-not-take-a-nodes-name`
+- Rank: 3 (model-labelled)
+- Kind: broken promise
+- Takes: plain use
+- Promise: docs/placement.md ("A node's name may stand wherever a domain's does"); docs/nodes.md ("Any of the commands, with a node's name")
+- Shows: expected east-0's ranks to leave. Got `there is no domain "east-0"` and status 1. `shrink JOB NODE --abandon` looks names up in the same way (read).
+- Repeats: 3 of 3 runs; the control is right in 2 of 2.
+- The tester's cause: `Pool::leave` (crates/control/placement) takes the name for a domain's (inferred from the message).
+- The tester's idea for a fix: look it up with `Pool::place`, as `join` does.
+- Found by: the operator's-tools tester (a model)

@@ -1,0 +1,13 @@
+# Under a limit of 250 descriptors, a job of two ranks fails with "Bad file descriptor"
+
+- Status: open
+- Test: `tests/bugs/operations/ranks-cannot-start-under-a-small-descriptor-limit`
+- Rank: 3 (model-labelled)
+- Kind: crash
+- Takes: an unusual case (the agent's hard limit is 250 or less)
+- Promise: O2; docs/commands.md (127 means that a node could not start the program). No page names such a need
+- Shows: expected the job to run, or the limit to be named. Got "cannot run ./steps: Bad file descriptor" and status 127. A job of one rank runs.
+- Repeats: 3 of 3 runs; the control is right in 2 of 2.
+- The tester's cause: the keeper calls `dup2` onto `PMI_DESCRIPTOR`, which is 250 (crates/daemons/keeper/src/child.rs, `spawn`; crates/core/wire/src/environment.rs:15) (read).
+- The tester's idea for a fix: have the agent check its limit as it starts, and say what it needs.
+- Found by: the operator's-tools tester (a model)

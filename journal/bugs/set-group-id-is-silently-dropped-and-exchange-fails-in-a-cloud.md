@@ -1,0 +1,13 @@
+# In a cloud `chmod g+s` on a file succeeds and sets nothing, and three other small calls differ from home
+
+- Status: open
+- Test: `tests/bugs/files/set-group-id-is-silently-dropped-and-exchange-fails-in-a-cloud`
+- Rank: 3 (model-labelled)
+- Kind: wrong answer
+- Takes: unusual cases
+- Promise: F15, V1. docs/files.md (Limits) lists only the set-user-id bit and owners.
+- Shows: `chmod 2755` gives 0 and mode 755. `RENAME_EXCHANGE` fails. `fstat` of an `O_PATH` descriptor shows the file that has since taken its name. `fsync` of a removed directory gives `ENOENT`. All four are right at home. Directories do keep `g+s`.
+- Repeats: 3 of 3 runs; the control (at home) 0 of 3
+- The tester's cause: crates/state/files/src/remote/filesystem.rs:228 refuses the exchange (read). The others were not traced; a file that is not open at home seems to be asked for by its name.
+- The tester's idea for a fix: fail a `chmod` whose bits are dropped, pass the exchange on, and answer for a replaced or removed file from what the node last knew.
+- Found by: the clients tester (a model)

@@ -1,0 +1,13 @@
+# `shrink` says that a node crowded with busy ranks "does not answer", and can never empty it
+
+- Status: open
+- Test: `tests/bugs/moves/shrink-cannot-empty-a-node-that-is-crowded-with-busy-ranks`
+- Rank: 2 (model-labelled)
+- Kind: broken promise
+- Takes: plain use (many more computing ranks than cores on a node)
+- Promise: C10 (an overloaded host is not taken for dead), B1
+- Shows: east-0 has one core and 128 ranks that compute. `shrink j east --deadline 120` is refused after 10 s with "node east-0 does not answer", each time, while `status` shows the node up. So the cloud cannot be released. With `RANKS=48` it is the same (1 of 1, on a loaded machine).
+- Repeats: 4 of 4 commands in two runs; the control (8 ranks) is right.
+- The tester's cause: a survey has fixed times that `--deadline` does not lengthen (read): 10 s for the node in crates/tools/cli/src/resize/scene.rs, and `ANSWER_TIME_MAX` of 3 s for each rank in crates/daemons/agent/src/inquiry.rs. The agent also samples each rank's memory, with one share of the core.
+- The tester's idea for a fix: wait for a survey until the command's deadline, for as long as the node's connection lives.
+- Found by: the core tester (a model), from an earlier tester's note
