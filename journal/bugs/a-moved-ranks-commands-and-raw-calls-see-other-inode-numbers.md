@@ -1,6 +1,6 @@
 # After a move, a rank's commands and raw system calls see other device and inode numbers than the rank
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-moved-ranks-commands-and-raw-calls-see-other-inode-numbers`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: the numbers are put right only by the library's stand-ins, from rules in the rank's own memory (crates/library/checkpoint/src/identity.rs:259) (read).
 - The tester's idea for a fix: let the mount show home's inode numbers, pass the device rules on to commands, and have the keeper's watch answer raw calls.
 - Found by: the known tester (a model)
+
+Only the rank's own `stat` functions had the rules. A new copy now writes them to a memfd that the first process of its pid namespace holds, and the library, which is preloaded in commands too, reads them at load. It also stands in for `syscall`.
+
+Not covered: statically linked commands, commands that were started without the library, `syscall` instructions in the program's own code, raw `getdents64`, and ranks with `CAUSEWAY_NEW_IDS=allow`. The keeper could answer those calls from the same memfd, at the cost of a wake-up for each `fstat`. That was not tried.

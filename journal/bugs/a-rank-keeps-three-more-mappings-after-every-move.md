@@ -1,6 +1,6 @@
 # Every move leaves three mappings and 20 kB behind in the rank
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-rank-keeps-three-more-mappings-after-every-move`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/identity.rs:176 (read). Each new copy installs fresh `Rules` in lists that have mappings of their own, and the rules before are never freed.
 - The tester's idea for a fix: free the rules before the last, or reuse their lists, while the threads are stopped outside the code that reads them.
 - Found by: the stress tester (a model)
+
+Each copy's rules were kept for good, since a thread may be parked while it reads them. They now count their users, and a new copy frees those that have none. Freeing all but the last, as the tester proposed, would be wrong for a listing that lasts through two moves.

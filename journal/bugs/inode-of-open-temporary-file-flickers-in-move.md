@@ -1,6 +1,6 @@
 # A stat call that a move interrupts gives another device and inode number for a temporary file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/inode-of-open-temporary-file-flickers-in-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/interpose/src/identity.rs:32 repeats only the call itself if a move falls inside. `show` (:36) then makes a second call for the time of birth (crates/library/checkpoint/src/identity.rs:260). If that runs on the new node, the old rule looks dead and the raw number is shown (read).
 - The tester's idea for a fix: put `show` inside `Translation::around`. `statx` (:98) and `readdir` (listing.rs, `apply`) have the same gap.
 - Found by: the moves tester (a model)
+
+As read: the time of birth was asked for after the numbers, and on the new node it is the copy's. A translation now ignores a time of birth if a move has come since it was taken, which covers `stat`, `statx` and listings alike. `readdir` also took its translation only after the C library had read a batch; it now checks that no move came between, and otherwise reads the first batch again or keeps the last batch's translation.

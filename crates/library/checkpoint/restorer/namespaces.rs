@@ -15,7 +15,7 @@ use core::ffi::CStr;
 use core::fmt;
 
 use crate::linux;
-use crate::shared::image::{Header, Record, STREAM_DESCRIPTOR};
+use crate::shared::image::{Header, NUMBERS_DESCRIPTOR, NUMBERS_NAME, Record, STREAM_DESCRIPTOR};
 use crate::shared::sys::{self, Attempt, BOOTTIME, Errno, File, MONOTONIC, SignalInfo, syscall};
 use crate::shared::text::{Failure, Text, number, words};
 
@@ -44,12 +44,18 @@ pub fn enter(header: &Header) -> Result<bool, Failure> {
     // SAFETY: the kernel writes two descriptors.
     unsafe { syscall!(linux::PIPE, ends.as_mut_ptr()) }.or_cannot("make a pipe")?;
     let [watch, lifeline] = ends.map(File);
+    // SAFETY: the name ends in a zero, and nothing has the number.
+    let numbers = unsafe {
+        let made = syscall!(linux::MEMFD_CREATE, NUMBERS_NAME.as_ptr()).map(|made| File(made as i32));
+        made.and_then(|made| syscall!(linux::DUP2, made.0, NUMBERS_DESCRIPTOR))
+    };
+    let numbers = File(numbers.or_cannot("make a memfd")? as i32);
     let init = fork(None).or_cannot("start a pid namespace")?;
     if init == 0 {
         drop(lifeline);
         be_init(&watch);
     }
-    drop(watch);
+    drop((watch, numbers));
     let process = fork(Some(header.pid as i32))
         .or_cannot(format_args!("take pid {} on the target (see kernel.pid_max)", header.pid))?;
     // Both sides do this, so that the group is there before either goes on.
@@ -174,6 +180,8 @@ fn close_inherited_descriptors() {
 
 fn be_init(watch: &File) -> ! {
     close_inherited_descriptors();
+    // Only a process with all of its capabilities could open its memfd.
+    let _ = sys::drop_capabilities();
     // The kernel then reaps orphans by itself.
     set_action(linux::SIGCHLD, linux::SIG_IGN);
     let _ = watch.fill(&mut [0]);

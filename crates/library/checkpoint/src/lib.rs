@@ -46,7 +46,7 @@ pub use birth::{NEW_IDS_VARIABLE, Needs, REAL_NODES_VARIABLE, note_own_filter};
 pub use clock::{now, with_raw_offset};
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use freeze::{Outcome, freeze};
-pub use identity::{DIRECTORIES_VARIABLE, Place, Translation};
+pub use identity::{DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, Translation};
 pub use stacks::signal_bytes;
 pub use survey::{MappedFile, OpenFile, Review, Survey, Usage, review, survey};
 pub use system_v::SystemV;

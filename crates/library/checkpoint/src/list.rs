@@ -1,11 +1,12 @@
 //! A vector that does not use `malloc`, whose lock a stopped thread may hold.
 
 use std::ops::{Deref, DerefMut, Range};
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr::NonNull;
 
 use rustix::mm::{self, MapFlags, MremapFlags, ProtFlags};
 
-use crate::shared::sys::{Attempt, PAGE};
+use crate::shared::sys::{self, Attempt, Errno, PAGE, syscall};
 use crate::shared::text::Failure;
 
 /// Its memory is an ordinary private mapping, so it travels in an image like any other. It never
@@ -39,6 +40,49 @@ impl<T> List<T> {
             }
         }
         self.length = kept;
+    }
+
+    /// Gives a value a place of its own, until [`List::reclaim`].
+    pub fn leak(value: T) -> Result<*mut T, Failure> {
+        let mut place = Self::new();
+        place.push(value)?;
+        Ok(std::mem::ManuallyDrop::new(place).as_mut_ptr())
+    }
+
+    /// # Safety
+    /// The place must come from [`List::leak`], and must not be used again.
+    pub unsafe fn reclaim(place: *mut T) -> T {
+        // SAFETY: the caller vouches for the place, whose list is made again so that it is unmapped.
+        unsafe {
+            let start = NonNull::new_unchecked(place);
+            let list = Self { start, length: 1, mapped_bytes: size_of::<T>() };
+            list.start.read()
+        }
+    }
+
+    /// Writes its length and its memory to a memfd.
+    pub fn write(&self, file: BorrowedFd) -> Result<(), Errno> {
+        let bytes = size_of_val::<[T]>(self);
+        rustix::io::write(file, &bytes.to_ne_bytes())?;
+        // SAFETY: the call only reads the elements.
+        let written = unsafe { syscall!(libc::SYS_write, file.as_raw_fd(), self.as_ptr(), bytes) }?;
+        if written == bytes { Ok(()) } else { Err(Errno(libc::ENOSPC)) }
+    }
+
+    /// # Safety
+    /// [`List::write`] must have put a list of this type there, which holds no pointer.
+    pub unsafe fn read(file: BorrowedFd) -> Option<Self> {
+        let fill = |buffer: &mut [u8]| {
+            (sys::fill(file.as_raw_fd(), buffer) == Ok(buffer.len())).then_some(())
+        };
+        let (mut list, mut bytes) = (Self::new(), [0; size_of::<usize>()]);
+        fill(&mut bytes)?;
+        let bytes = usize::from_ne_bytes(bytes);
+        list.reserve(bytes.div_ceil(size_of::<T>())).ok()?;
+        // SAFETY: there is so much room.
+        fill(unsafe { std::slice::from_raw_parts_mut(list.start.as_ptr().cast(), bytes) })?;
+        list.length = bytes / size_of::<T>();
+        Some(list)
     }
 
     fn reserve(&mut self, more: usize) -> Result<(), Failure> {

@@ -8,9 +8,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
 
 use crate::birth::Inode;
+use crate::list::List;
 use crate::mappings::{self, Kind};
 use crate::shared::async_syscall::AsyncSyscall;
-use crate::shared::sys::{self, Errno};
+use crate::shared::sys;
 use crate::shared::text::Failure;
 
 /// Each look-up may cross the wide area, and this many cover most programs' libraries at once.
@@ -46,32 +47,38 @@ pub fn review() -> Result<(), Failure> {
             REPLACED.lock().unwrap().push(*inode);
         }
     }
-    for batch in files.chunks(LOOKUPS_MAX) {
-        for ((inode, name), found) in batch.iter().zip(look_up(batch)) {
-            if found != Ok(inode.1)
-                && !(found.is_ok() && is_on_overlay(OsStr::from_bytes(name.to_bytes())))
-            {
-                REPLACED.lock().unwrap().push(*inode);
-            }
+    let names: Vec<u8> =
+        files.iter().flat_map(|(_, name)| name.as_bytes_with_nul()).copied().collect();
+    for ((inode, name), found) in files.iter().zip(look_up(&names)?.iter()) {
+        let may_differ = || is_on_overlay(OsStr::from_bytes(name.to_bytes()));
+        if !found.is_some_and(|(_, found)| found == inode.1 || may_differ()) {
+            REPLACED.lock().unwrap().push(*inode);
         }
     }
     Ok(())
 }
 
-/// The inode number that each name leads to.
-fn look_up(files: &[(Inode, CString)]) -> Vec<Result<u64, Errno>> {
-    // SAFETY: the structure is plain numbers.
-    let mut statuses = vec![unsafe { std::mem::zeroed::<libc::stat>() }; files.len()];
-    let syscalls: Vec<AsyncSyscall> = files.iter().map(|_| AsyncSyscall::new()).collect();
-    let mask = sys::set_signal_mask(!0);
-    for (((_, name), status), syscall) in files.iter().zip(&mut statuses).zip(&syscalls) {
-        let arguments = [name.as_ptr() as usize, &raw mut *status as usize, 0];
-        // SAFETY: signals are blocked, and the name and status stay in place until it is finished below.
-        unsafe { syscall.start(libc::SYS_stat, arguments) };
+/// The file that each name leads to. A zero follows each. This uses no heap.
+pub fn look_up(names: &[u8]) -> Result<List<Option<Inode>>, Failure> {
+    let (mut lookups, mut found) = (List::new(), List::new());
+    for name in names.split_inclusive(|&byte| byte == 0) {
+        // SAFETY: the structure is plain numbers.
+        lookups.push((name, unsafe { std::mem::zeroed::<libc::stat>() }, AsyncSyscall::new()))?;
     }
-    let outcomes: Vec<_> = syscalls.iter().map(AsyncSyscall::finish).collect();
+    let mask = sys::set_signal_mask(!0);
+    for batch in lookups.chunks_mut(LOOKUPS_MAX) {
+        for (name, status, syscall) in batch.iter_mut() {
+            let arguments = [name.as_ptr() as usize, &raw mut *status as usize, 0];
+            // SAFETY: signals are blocked, and the name and status stay in place until it is finished below.
+            unsafe { syscall.start(libc::SYS_stat, arguments) };
+        }
+        batch.iter().for_each(|(.., syscall)| _ = syscall.finish());
+    }
     sys::set_signal_mask(mask);
-    outcomes.into_iter().zip(statuses).map(|(found, status)| found.map(|_| status.st_ino)).collect()
+    for (_, status, syscall) in lookups.iter() {
+        found.push(syscall.finish().ok().map(|_| (status.st_dev, status.st_ino)))?;
+    }
+    Ok(found)
 }
 
 /// A mapping there may show the inode of the layer below. Its names change only on this node.

@@ -88,6 +88,7 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         tracer::check(),
         stacks::check(),
         birth::loader::check(),
+        crate::identity::check_loader(),
         Timers::save().map(drop),
         survey.add_descriptors(our_descriptors),
         review.0,

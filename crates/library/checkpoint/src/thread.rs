@@ -162,10 +162,8 @@ impl Thread {
 
 /// Gives up the calling thread's capabilities, if they were only borrowed to rebuild the process.
 pub fn return_capabilities(handoff: &Handoff) {
-    const VERSION_3: u32 = 0x2008_0522;
     if handoff.borrowed_capabilities {
-        let (header, none) = ([VERSION_3, 0], [0u32; 6]);
-        // SAFETY: both have the layout that this version asks for.
-        let _ = unsafe { syscall!(libc::SYS_capset, header.as_ptr(), none.as_ptr()) };
+        // Giving up is always allowed.
+        let _ = sys::drop_capabilities();
     }
 }

@@ -76,6 +76,36 @@ stand_in!(fstat fstat64 / __fxstat __fxstat64,
 stand_in!(fstatat fstatat64 / __fxstatat __fxstatat64,
     (directory: c_int, path: Path, status: Status, flags: c_int) => by_path(directory, path, status, flags));
 
+/// The calls that [`by_number`] takes.
+pub const NUMBERS: [c_long; 5] =
+    [libc::SYS_stat, libc::SYS_lstat, libc::SYS_fstat, libc::SYS_newfstatat, libc::SYS_statx];
+
+/// One of them, as `syscall` is given it.
+pub unsafe extern "C" fn by_number(
+    number: c_long,
+    first: usize,
+    second: usize,
+    third: usize,
+    fourth: usize,
+    fifth: usize,
+) -> c_long {
+    let (directory, path) = (first as c_int, second as Path);
+    // SAFETY: these are the caller's arguments.
+    c_long::from(unsafe {
+        match number {
+            libc::SYS_stat => stat(first as Path, second as Status),
+            libc::SYS_lstat => lstat(first as Path, second as Status),
+            libc::SYS_fstat => by_descriptor(directory, second as Status),
+            libc::SYS_statx => statx(directory, path, third as c_int, fourth as c_uint, fifth as _),
+            _ if directory >= 0 || directory == AT_FDCWD => {
+                by_path(directory, path, third as Status, fourth as c_int)
+            }
+            // The library asks its watcher for a permit in this way.
+            _ => return crate::raw::call(number, first, second, third, fourth, 0, 0),
+        }
+    })
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn statx(
     directory: c_int,

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
-use std::mem::MaybeUninit;
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::sync::atomic::AtomicPtr;
 
 use causeway_checkpoint::{Place, Translation};
@@ -14,7 +14,6 @@ use crate::next::find;
 const LISTINGS: usize = 16;
 
 /// The C library reads many entries at once, and hands them out one by one. A move may come between.
-#[derive(Clone, Copy)]
 struct Batch {
     stream: *mut DIR,
     /// The entry that was handed out last. The next batch begins at a lower address, or the same.
@@ -23,7 +22,6 @@ struct Batch {
 }
 
 /// How to show the inode numbers that the kernel gave for one directory.
-#[derive(Clone, Copy)]
 struct Numbering {
     translation: Translation,
     device: u64,
@@ -32,7 +30,9 @@ struct Numbering {
 const UNTRANSLATED: Numbering = Numbering { translation: Translation::NONE, device: 0 };
 
 thread_local! {
-    static BATCHES: [Cell<Option<Batch>>; LISTINGS] = const { [const { Cell::new(None) }; LISTINGS] };
+    /// A destructor would need the heap, and a forked child may list its descriptors.
+    static BATCHES: ManuallyDrop<[Cell<Option<Batch>>; LISTINGS]> =
+        const { ManuallyDrop::new([const { Cell::new(None) }; LISTINGS]) };
 }
 
 impl Numbering {
@@ -43,7 +43,17 @@ impl Numbering {
         let mut status = MaybeUninit::<libc::statx>::zeroed();
         let (flags, place) = (libc::AT_EMPTY_PATH | libc::AT_STATX_DONT_SYNC, status.as_mut_ptr());
         // SAFETY: the kernel checks the arguments.
-        let call = || unsafe { libc::syscall(libc::SYS_statx, directory, path, flags, 0, place) };
+        let call = || unsafe {
+            crate::raw::call(
+                libc::SYS_statx,
+                directory as usize,
+                path as usize,
+                flags as usize,
+                0,
+                place as usize,
+                0,
+            )
+        };
         let (translation, 0) = Translation::around(call) else { return UNTRANSLATED };
         // SAFETY: the kernel has filled it.
         let status = unsafe { status.assume_init() };
@@ -51,7 +61,7 @@ impl Numbering {
     }
 
     /// `entry` must be valid. It may be shorter than its type, so no reference is made.
-    unsafe fn apply(self, directory: c_int, entry: *mut dirent64) {
+    unsafe fn apply(&self, directory: c_int, entry: *mut dirent64) {
         // SAFETY: the caller vouches for it.
         unsafe {
             // Where the type is left out, most entries are regular files all the same.
@@ -88,22 +98,33 @@ pub fn prepare() {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn readdir64(stream: *mut DIR) -> *mut dirent64 {
-    // SAFETY: this is the caller's open stream.
-    let (entry, directory) = unsafe { (hidden().0(stream), libc::dirfd(stream)) };
-    if entry.is_null() {
-        return entry;
-    }
-    BATCHES.with(|batches| {
+    // SAFETY: this is the caller's open stream, and the C library gives each entry only once.
+    BATCHES.with(|batches| unsafe {
+        let (directory, is_at_start) = (libc::dirfd(stream), libc::telldir(stream) == 0);
         let place = &batches[directory as usize % LISTINGS];
-        let numbering = match place.get() {
-            Some(batch) if batch.stream == stream && batch.last < entry => batch.numbering,
-            _ => Numbering::of(directory, c"".as_ptr()),
-        };
-        place.set(Some(Batch { stream, last: entry, numbering }));
-        // SAFETY: the C library has just given it, and gives it only once.
-        unsafe { numbering.apply(directory, entry) };
-    });
-    entry
+        let mut earlier = place.take().filter(|batch| batch.stream == stream && !is_at_start);
+        loop {
+            let (before, entry) = (Translation::current(), hidden().0(stream));
+            if entry.is_null() {
+                return entry;
+            }
+            let fresh = earlier.as_ref().is_none_or(|batch| batch.last >= entry);
+            let fresh = fresh.then(|| Numbering::of(directory, c"".as_ptr()));
+            // A move can come only before a listing's first batch, or after its last.
+            if is_at_start && !before.is_current() {
+                libc::rewinddir(stream);
+                continue;
+            }
+            let numbering = match (earlier.take(), fresh) {
+                (Some(_), Some(fresh)) if before.is_current() => fresh,
+                (Some(batch), _) => batch.numbering,
+                (None, fresh) => fresh.unwrap_or(UNTRANSLATED),
+            };
+            numbering.apply(directory, entry);
+            place.set(Some(Batch { stream, last: entry, numbering }));
+            return entry;
+        }
+    })
 }
 
 #[unsafe(no_mangle)]

@@ -52,7 +52,7 @@ pub unsafe fn look(
     }
     let [first, second, third, fourth, fifth] = arguments;
     // SAFETY: the kernel checks the caller's arguments.
-    unsafe { libc::syscall(number, first, second, third, fourth, fifth, 0usize) }
+    unsafe { crate::raw::call(number, first, second, third, fourth, fifth, 0) }
 }
 
 /// Whether one of the file's links may be the undo journal's. Only a descriptor leads to a file that has no other.

@@ -1,8 +1,11 @@
 //! The environment that keeps a rank able to move.
 
 use std::ffi::{OsStr, OsString};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
 
-use causeway_checkpoint::{BASELINE_VARIABLE, Cpu};
+use causeway_checkpoint::{BASELINE_VARIABLE, Cpu, DISKS_VARIABLE};
 
 /// Features that glibc picks its routines by, under the names that its tunables use.
 const GLIBC_FEATURES: [&str; 18] = [
@@ -60,4 +63,41 @@ pub fn launch_environment(
         }
     }
     variables.into_iter().map(|(name, value)| (name.into(), value)).collect()
+}
+
+/// Names the file systems that are mounted in the job's directories on this host, if there are any, so that
+/// their files keep their numbers in a move.
+pub fn disks_variable(
+    is_served: impl Fn(&Path) -> bool,
+) -> io::Result<Option<(OsString, OsString)>> {
+    let table = std::fs::read("/proc/self/mountinfo")?;
+    let lines = table.split(|&byte| byte == b'\n');
+    let points = lines.filter_map(|line| line.split(|&byte| byte == b' ').nth(4)).map(unescape);
+    // A rank looks at each as it moves, so one that is hidden from a cloud or cannot be listed is left out.
+    let is_hidden = |path: &Path| path.iter().any(|part| part.as_encoded_bytes().starts_with(b"."));
+    let is_listable = |path: &Path| std::env::join_paths([path]).is_ok();
+    let points = points.filter(|path| is_served(path) && !is_hidden(path) && is_listable(path));
+    let list = std::env::join_paths(points).map_err(io::Error::other)?;
+    Ok((!list.is_empty()).then(|| (DISKS_VARIABLE.into(), list)))
+}
+
+/// The table gives a space or a backslash as a backslash and three octal digits.
+fn unescape(field: &[u8]) -> PathBuf {
+    let mut parts = field.split(|&byte| byte == b'\\');
+    let mut path = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mount_point_may_hold_spaces_and_backslashes() {
+        assert_eq!(unescape(br"/a\040b/c\134"), Path::new(r"/a b/c\"));
+    }
 }

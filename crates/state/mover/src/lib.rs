@@ -41,7 +41,7 @@ pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children};
 pub use causeway_checkpoint::{Cpu, DIRECTORIES_VARIABLE, Survey, Usage};
 use causeway_program_store::Store;
 use causeway_wire::AttemptId;
-pub use environment::launch_environment;
+pub use environment::{disks_variable, launch_environment};
 pub use fetching::Fetch;
 pub use host::{Passage, Restorer, Source, Target};
 pub use platform::Platform;

@@ -45,13 +45,17 @@ pub fn widen_save_area() -> bool {
     *WIDENED
 }
 
-fn is_loader(code: &[u8]) -> bool {
+/// `struct r_debug`: a version, the first library, and the loader's function for debuggers to stop in.
+pub(crate) fn debug_record() -> [*const u8; 3] {
     unsafe extern "C" {
-        /// `struct r_debug`, whose third word is the loader's function for debuggers to stop in.
         static _r_debug: [*const u8; 3];
     }
-    // SAFETY: the loader sets that word before any other code runs.
-    code.as_ptr_range().contains(&unsafe { _r_debug[2] })
+    // SAFETY: the loader sets these words before any other code runs.
+    unsafe { _r_debug }
+}
+
+fn is_loader(code: &[u8]) -> bool {
+    code.as_ptr_range().contains(&debug_record()[2])
 }
 
 fn widen(address: usize) -> bool {

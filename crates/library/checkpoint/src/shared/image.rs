@@ -28,6 +28,11 @@ pub const READY: u8 = 0;
 /// Where the restorer finds its stream.
 pub const STREAM_DESCRIPTOR: i32 = 3;
 
+/// The first process of a new copy's pid namespace holds a memfd under this number and name, in which the copy
+/// tells its commands how to number files.
+pub const NUMBERS_DESCRIPTOR: i32 = 100;
+pub const NUMBERS_NAME: &CStr = c"causeway-numbers";
+
 /// Set in a restorer's environment if the process ran on after its image was made. Its temporary
 /// files then replace whatever has their names.
 pub const ROLLBACK_VARIABLE: &str = "CAUSEWAY_ROLLBACK";

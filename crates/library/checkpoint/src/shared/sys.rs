@@ -13,6 +13,7 @@ const OPEN: i64 = 2;
 const CLOSE: i64 = 3;
 const RT_SIGPROCMASK: i64 = 14;
 const SENDTO: i64 = 44;
+const CAPSET: i64 = 126;
 const RT_SIGTIMEDWAIT: i64 = 128;
 const CLOCK_GETTIME: i64 = 228;
 const EXIT_GROUP: i64 = 231;
@@ -266,6 +267,14 @@ pub fn wait_for_signal(mask: u64) -> SignalInfo {
             return info;
         }
     }
+}
+
+/// Gives up all of the calling thread's.
+pub fn drop_capabilities() -> Result<(), Errno> {
+    const VERSION_3: u32 = 0x2008_0522;
+    let (header, none) = ([VERSION_3, 0], [0u32; 6]);
+    // SAFETY: both have the layout that this version asks for.
+    unsafe { syscall!(CAPSET, header.as_ptr(), none.as_ptr()) }.map(drop)
 }
 
 pub fn exit(status: i32) -> ! {

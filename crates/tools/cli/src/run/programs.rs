@@ -82,8 +82,10 @@ pub fn find(part: &Part, number: u32) -> anyhow::Result<Program> {
 pub fn offer(
     server: &Server,
     program: &Program,
-    environment: Vec<(OsString, OsString)>,
+    mut environment: Vec<(OsString, OsString)>,
 ) -> anyhow::Result<ProgramContext> {
+    let disks = causeway_mover::disks_variable(|path| server.serves(path));
+    environment.extend(disks.context("cannot read this host's mounts")?);
     let is_outside = |path: &PathBuf| path.canonicalize().is_ok_and(|real| !server.serves(&real));
     // A file that this user may run but not read can still be on every node.
     let ship = |path| server.ship(path).ok();

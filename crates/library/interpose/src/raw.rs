@@ -1,0 +1,51 @@
+//! `syscall`, through which Rust's, Perl's and Node's runtimes make some of their `stat` calls.
+
+use std::arch::naked_asm;
+use std::ffi::c_long;
+
+use crate::identity::{NUMBERS, by_number};
+
+#[unsafe(no_mangle)]
+#[unsafe(naked)]
+unsafe extern "C" fn syscall() {
+    naked_asm!(
+        ".cfi_startproc",
+        ".irp number, {}, {}, {}, {}, {}", "cmp edi, \\number", "je {stat}", ".endr",
+        "jmp {other}",
+        ".cfi_endproc",
+        const NUMBERS[0], const NUMBERS[1], const NUMBERS[2], const NUMBERS[3], const NUMBERS[4],
+        stat = sym by_number,
+        other = sym call,
+    )
+}
+
+/// What the C library's does. Like that it has no frame, since a call such as `vfork` returns twice.
+///
+/// # Safety
+/// The arguments must suit the call.
+#[unsafe(naked)]
+pub unsafe extern "C" fn call(
+    number: c_long,
+    first: usize,
+    second: usize,
+    third: usize,
+    fourth: usize,
+    fifth: usize,
+    sixth: usize,
+) -> c_long {
+    naked_asm!(
+        ".cfi_startproc",
+        "mov rax, rdi", "mov rdi, rsi", "mov rsi, rdx", "mov rdx, rcx",
+        "mov r10, r8", "mov r8, r9", "mov r9, [rsp + 8]",
+        "syscall",
+        "mov rdi, rax", "cmp rax, -4095", "jae {fail}", "ret",
+        ".cfi_endproc",
+        fail = sym fail,
+    )
+}
+
+extern "C" fn fail(result: c_long) -> c_long {
+    // SAFETY: this is the thread's own.
+    unsafe { *libc::__errno_location() = -result as i32 };
+    -1
+}
