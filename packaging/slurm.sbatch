@@ -6,6 +6,7 @@
 # The arguments are those of `causeway run`. CAUSEWAY_CLUSTER must be set, and home's relays and
 # registrars must be running. While the job runs, `causeway grow model east` works from anywhere.
 #SBATCH --exclusive
+#SBATCH --no-kill
 set -euo pipefail
 
 # Passes the signals that are meant for ranks to process $1, or drops them if there is none.
@@ -37,11 +38,11 @@ keep_agent() {
 }
 
 # srun answers SIGTERM by killing its step, so it stays out of this script's process group.
-setsid srun --ntasks-per-node 1 --cpu-bind none --kill-on-bad-exit=0 --wait=0 bash -c \
+setsid srun --no-kill --ntasks-per-node 1 --cpu-bind none --kill-on-bad-exit=0 --wait=0 bash -c \
   "$(declare -f forward_signals outlast keep_agent); keep_agent '${SLURMD_NODENAME:-}' $$" &
 agents=$!
 trap 'kill "$agents" 2>/dev/null || true' EXIT
 
-causeway run --hosts "$(scontrol show hostnames | paste -sd,)" --wait 120 "$@" <&0 &
+causeway run --hosts "$(scontrol show hostnames | sed "s|^|${CAUSEWAY_DOMAIN:-home}/|" | paste -sd,)" --wait 120 "$@" <&0 &
 forward_signals $!
 outlast $!

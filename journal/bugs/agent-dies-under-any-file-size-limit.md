@@ -1,6 +1,6 @@
 # An agent under a file size limit, even one of 500 GiB, is killed by its first rank
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/agent-dies-under-any-file-size-limit`
 - Rank: 3 (model-labelled)
 - Kind: crash
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/shared-memory/src/layout.rs:60 (read; the signal fits). The segment is a sparse memfd with room for 2,048 x 2,048 rings, 1.1 TB, and `RLIMIT_FSIZE` applies to its `ftruncate`. No daemon ignores SIGXFSZ.
 - The tester's idea for a fix: raise the soft limit, ignore SIGXFSZ in the daemons and the console, and size the segment by the limit or refuse with the cause. Images, the registrar's log and the console's writes for cloud ranks die of the same signal.
 - Found by: the stress tester (a model)
+
+## The fix
+
+- Cause: SIGXFSZ killed the agent as it sized its sparse shared memory.
+- Fix: every command and daemon catches SIGXFSZ, so such a write fails with an error. The agent raises a soft limit. Under a hard one it stays up, and the job fails with the cause and the remedy.
+- Cost: a node under a hard limit of about 1 TiB or less still runs no rank. A smaller layout would lift that.

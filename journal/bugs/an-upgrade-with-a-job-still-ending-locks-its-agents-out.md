@@ -1,6 +1,6 @@
 # After an upgrade, the agents of a job that had not yet closed refuse the log, and their nodes stay out of service
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/an-upgrade-with-a-job-still-ending-locks-its-agents-out`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,9 @@
 - The tester's cause: crates/control/membership/src/job.rs:114 with replica.rs:169 (read). A job's chain begins with a hash of its specification, which has new fields. The agent's bookmark from the old release no longer matches, so it calls the log forked.
 - The tester's idea for a fix: give the bookmark a format number and drop an older one's marks, or keep the first hash as it was logged. Until then the manual should say to delete `bookmark`, as it does for going back.
 - Found by: the leads tester (a model)
+
+## The fix
+
+- Cause: a job's hashes are of its encoding, which a new format changes, and the agent's bookmark had the old ones.
+- Fix: the bookmark has the format's number, and another format's is dropped.
+- Also: registrars that had compacted at different points would also have rehashed a live job differently. Of equally recent logs, all take the one with the latest base.

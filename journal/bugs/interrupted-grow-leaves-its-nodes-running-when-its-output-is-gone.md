@@ -1,6 +1,6 @@
 # An interrupted `grow` panics and leaves the nodes that it started running, if its output has gone too
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/interrupted-grow-leaves-its-nodes-running-when-its-output-is-gone`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: `eprintln!` at crates/tools/cli/src/fleet/power.rs:111 panics on EPIPE or EIO, after the nodes are drained and before the command runs, and lib.rs:124 makes that an exit (read).
 - The tester's idea for a fix: let messages fail quietly, and give the stop command an output that it can write to. `println!` in resize/report.rs comes before the stop too (`shrink ... | head -1`), and `run` dies at its first note in the same way.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: `eprintln!` panics on a closed pipe.
+- Fix: the command's print macros cannot panic, and start and stop commands write to a pipe that it drains whatever becomes of its own output.
+- Also: [Output that fails](../output-that-fails.md) has the design.

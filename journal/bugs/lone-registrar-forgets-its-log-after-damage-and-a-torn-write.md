@@ -1,6 +1,6 @@
 # A lone registrar drops all that follows early damage, and overwrites it, if its last write is torn too
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/lone-registrar-forgets-its-log-after-damage-and-a-torn-write`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,9 @@
 - The tester's cause: `hides_writes` (crates/daemons/registrar/src/format.rs:72) looks only for a whole frame that ends exactly at the end of the file (read).
 - The tester's idea for a fix: look for a whole frame anywhere in what was passed over, and keep a copy of a file from which anything is dropped.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: it looked for a whole frame only at the file's very end.
+- Fix: a whole frame anywhere after the damage makes it exit.
+- Also: `crates/daemons/registrar/tests/cluster.rs` damages each byte of a lone registrar's log in turn.

@@ -1,6 +1,6 @@
 # Under `nohup`, a hang-up still interrupts `shrink`, whose released nodes are then never stopped
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/nohup-does-not-protect-shrink-and-its-nodes-are-left-running`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: `interruption` in crates/tools/cli/src/resize.rs:238 catches SIGHUP even if it was ignored (read).
 - The tester's idea for a fix: leave an ignored SIGHUP alone, as run/supervise/signals.rs does. `grow`, `move`, `join`, `leave` and `snapshot` share the code.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: the commands caught SIGHUP even if it was ignored.
+- Fix: they leave an ignored SIGHUP alone.

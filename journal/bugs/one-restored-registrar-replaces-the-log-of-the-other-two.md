@@ -1,6 +1,6 @@
 # One registrar that is restored from before the log began anew stops the cluster, and then replaces the others' log
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/one-restored-registrar-replaces-the-log-of-the-other-two`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,9 @@
 - The tester's cause: crates/daemons/registrar/src/recovery.rs:78 compares only the voters, and :107 picks by term and index, which mean nothing between two lineages. The backup's term is higher, so it wins the next election, cannot commit over the others' committed entries, and wins every later recovery (read).
 - The tester's idea for a fix: put the lineage in `Log` and in Raft's messages. A registrar whose lineage is not the majority's takes theirs or exits. A backup from a branch that "going back" in docs/deployment.md abandoned has the same lineage, and needs a thought too.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: recovery compared terms and indexes across histories.
+- Fix: it takes the most recent log that holds the commits of more logs than it lacks those of, by lineage and entry by entry. The restored registrar takes the others' log. With no majority none goes on, and each says why.
+- Also: a unit test in `recovery.rs` covers a branch of the same lineage. Such a branch goes unseen once compaction has left the two logs no index in common. Exiting was the other choice, but the manual promises that a restored registrar needs only to be started.

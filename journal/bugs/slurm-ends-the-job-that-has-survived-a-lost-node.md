@@ -1,6 +1,6 @@
 # Under slurm.sbatch, a job that has rolled back from a lost node is then killed by Slurm
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/slurm-ends-the-job-that-has-survived-a-lost-node`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: packaging/slurm.sbatch:8 and :40 give neither the job nor its step `--no-kill`, so Slurm ends both when any node fails (proved: with the flag in both places this passes).
 - The tester's idea for a fix: `#SBATCH --no-kill`, and `srun --no-kill`. Say in docs/deployment.md that the loss of the first node, which has `run`, still ends the job.
 - Found by: the operator tester (a model)
+
+## The fix
+
+- Cause: as the tester proved: neither the job nor its step had `--no-kill`.
+- Fix: both have it.

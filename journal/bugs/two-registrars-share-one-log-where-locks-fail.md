@@ -1,6 +1,6 @@
 # Two registrars run on one state directory if its file system has no locks
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/two-registrars-share-one-log-where-locks-fail`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/daemons/registrar/src/disk.rs:52 acts only on `WouldBlock` (read; the control agrees).
 - The tester's idea for a fix: refuse, or warn, on any other error, and write the owner's name into the directory.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: only a lock that was held kept a second registrar out.
+- Fix: the first makes a link, `owner`, with its name. That needs no lock, and also holds between hosts.
+- Also: refusing on any failure of `flock` would have stopped sites on NFS that work today, and missed mounts whose locks are local.

@@ -10,7 +10,7 @@ use anyhow::Context;
 use causeway_membership::timing::{BEAT, TICK};
 use causeway_membership::{self as membership, Bookmark, Incarnation, Jobs, NodeInfo, Report};
 use causeway_mesh::Mesh;
-use causeway_wire::{JobId, NodeId, codec};
+use causeway_wire::{JobId, NodeId, codec, stored};
 use tokio::sync::{mpsc, watch};
 
 use crate::courier::Courier;
@@ -66,8 +66,10 @@ impl Follower {
             .open(&path)
             .with_context(|| format!("cannot open {}", path.display()))?;
         // It is never synced, so only a power loss can damage it, and that ends the ranks too.
-        let (former, bookmark): (Incarnation, Bookmark) =
+        let (former, bookmark, format): (Incarnation, Bookmark, u32) =
             codec::read(&mut file).unwrap_or_default();
+        // A job's hashes change with the log's format, and no rank outlives an upgrade.
+        let bookmark = if format == stored::FORMAT { bookmark } else { Bookmark::default() };
         let bookmark = recalled.into_iter().fold(bookmark, Bookmark::or_later);
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let incarnation = Incarnation(wall.max(former.0.saturating_add(1)));
@@ -150,7 +152,7 @@ impl Follower {
 
 /// Overwrites in place, which needs no free block and cannot be torn by the death of the process.
 fn store(file: &File, incarnation: Incarnation, bookmark: &Bookmark) -> io::Result<()> {
-    file.write_all_at(&codec::frame(&(incarnation, bookmark)), 0)
+    file.write_all_at(&codec::frame(&(incarnation, bookmark, stored::FORMAT)), 0)
 }
 
 async fn follow(

@@ -46,6 +46,8 @@ pub struct Aggregator {
     waiting: BTreeMap<NodeId, Option<Position>>,
     folds: BTreeMap<JobId, Fold>,
     silent: BTreeSet<NodeId>,
+    /// The node that the leader has been told of, which does not believe the log.
+    objector: Option<(NodeId, String, Rejection)>,
     unreachable: BTreeSet<DomainId>,
     stale_folds: BTreeSet<JobId>,
     stale_listings: BTreeSet<NodeId>,
@@ -62,6 +64,8 @@ struct Agent {
     info: Option<NodeInfo>,
     is_listed: bool,
     is_fed: bool,
+    /// Why it does not believe the log, or is not likely to. Such a node is not listed.
+    objection: Option<Rejection>,
     /// These may be ahead of this relay, which another can overtake.
     reports: BTreeMap<JobId, Report>,
 }
@@ -82,6 +86,7 @@ impl Aggregator {
             waiting: BTreeMap::new(),
             folds: BTreeMap::new(),
             silent: BTreeSet::new(),
+            objector: None,
             unreachable: BTreeSet::new(),
             stale_folds: BTreeSet::new(),
             stale_listings: BTreeSet::new(),
@@ -118,6 +123,8 @@ impl Aggregator {
                     self.stale_listings.insert(node);
                 }
             }
+            FromAgent::Objection(rejection) => agent.objection = Some(rejection),
+            FromAgent::Follows => agent.objection = None,
             FromAgent::Reopen => self.reopen(node),
             FromAgent::Report(job, report) if agent.reports.len() < REPORTS_MAX => {
                 self.set_report(node, job, Some(report));
@@ -234,6 +241,7 @@ impl Aggregator {
             self.agents.remove(&node);
             self.output.to_agents.push(Post::Close(node.0));
         }
+        self.report_objector();
         if silent != self.silent {
             self.silent = silent;
             self.tell_leader(FromAggregator::Silent(self.silent.clone()));
@@ -245,6 +253,24 @@ impl Aggregator {
         self.open_feeds();
         self.flush();
         std::mem::take(&mut self.output)
+    }
+
+    /// A node that objects closes its link and dials again, so its name is kept meanwhile.
+    fn report_objector(&mut self) {
+        let objects =
+            |node: &NodeId| self.agents.get(node).is_some_and(|agent| agent.objection.is_some());
+        let objector = self.objector.clone().filter(|(node, ..)| objects(node)).or_else(|| {
+            let mut agents = self.agents.iter();
+            agents.find_map(|(&node, agent)| {
+                let rejection = agent.objection?;
+                let name = agent.info.as_ref().map_or("a node", |info| &info.name);
+                Some((node, name.to_owned(), rejection))
+            })
+        });
+        if objector != self.objector {
+            self.objector = objector;
+            self.tell_leader(FromAggregator::Objector(self.objector.clone()));
+        }
     }
 
     fn check_witness(&mut self, now: Duration) {
@@ -264,6 +290,7 @@ impl Aggregator {
             self.output.to_registrars.push(Post::Close(old));
         }
         self.stale_listings.extend(self.agents.keys());
+        self.objector = None;
         if has_gap {
             Vec::from_iter(self.agents.keys().copied()).into_iter().for_each(|at| self.reopen(at));
         }
@@ -286,7 +313,15 @@ impl Aggregator {
             return;
         };
         self.waiting.retain(|node, seen| {
-            if seen.is_some_and(|at| at.lineage == position.lineage && at.index > position.index) {
+            let doubt = seen.and_then(|seen| match seen.lineage == position.lineage {
+                true => (seen.index > position.index).then_some(Rejection::Behind),
+                false => Some(Rejection::Lineage),
+            });
+            if let Some(agent) = self.agents.get_mut(node).filter(|_| doubt.is_some()) {
+                agent.objection = doubt;
+                self.stale_listings.extend(std::mem::take(&mut agent.is_listed).then_some(node));
+            }
+            if doubt == Some(Rejection::Behind) {
                 return true;
             }
             let own = jobs.values().filter(|job| job.hosts().contains(node));
@@ -375,7 +410,7 @@ impl Aggregator {
 
     fn list(&mut self, node: NodeId, is_alive: bool) {
         let Some(agent) = self.agents.get_mut(&node) else { return };
-        let is_listed = is_alive && agent.info.is_some();
+        let is_listed = is_alive && agent.info.is_some() && agent.objection.is_none();
         if std::mem::replace(&mut agent.is_listed, is_listed) != is_listed {
             self.stale_listings.insert(node);
         }

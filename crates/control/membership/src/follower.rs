@@ -33,6 +33,8 @@ pub struct Follower {
     replica: Replica,
     /// The relays that have answered their hello.
     aggregators: BTreeMap<HostId, Backlog>,
+    /// What each relay is to be told when the link to it is back.
+    rejections: BTreeMap<HostId, Rejection>,
     shelf: Shelf,
     reports: BTreeMap<JobId, Report>,
     next_beat: Duration,
@@ -63,6 +65,7 @@ impl Follower {
             is_drain_changed: false,
             replica: Replica::resume(bookmark),
             aggregators: BTreeMap::new(),
+            rejections: BTreeMap::new(),
             shelf: Shelf::default(),
             reports: BTreeMap::new(),
             next_beat: Duration::ZERO,
@@ -90,6 +93,10 @@ impl Follower {
             Link::Up | Link::Down => {
                 self.aggregators.remove(&aggregator);
                 if matches!(link, Link::Up) {
+                    let objection = self.rejections.remove(&aggregator).map(FromAgent::Objection);
+                    self.output
+                        .to_aggregators
+                        .extend(objection.map(|it| Post::Send(aggregator, it)));
                     let (node, seen) = (self.node.clone(), self.replica.position());
                     self.output
                         .to_aggregators
@@ -182,6 +189,7 @@ impl Follower {
                 Err(rejection) => {
                     self.aggregators.remove(&aggregator);
                     self.output.to_aggregators.push(Post::Close(aggregator));
+                    self.rejections.insert(aggregator, rejection);
                     self.output.rejected.push((aggregator, rejection));
                 }
             }
@@ -199,6 +207,7 @@ impl Follower {
                     result => result.map(|()| true),
                 },
                 Feed::Marks(position, marks) => {
+                    // This empties the backlog, so the relay is not told that the node follows it.
                     if !replica.confirm(*position, marks) {
                         output.to_aggregators.push(backlog.give_up(aggregator));
                     }
@@ -210,7 +219,10 @@ impl Follower {
                     replica.advance(*position, Some(&shelf.open(*digest)?))
                 }
             };
-            backlog.records.pop_front();
+            let opened = backlog.records.pop_front();
+            if matches!(opened, Some(Feed::All(..) | Feed::Marks(..))) && taken.is_ok() {
+                output.to_aggregators.push(Post::Send(aggregator, FromAgent::Follows));
+            }
             backlog.since = None;
             Some((aggregator, taken))
         })

@@ -51,6 +51,10 @@ pub enum FromAgent {
     Reopen,
     /// A change to its [`NodeInfo::is_drained`].
     Drained(bool),
+    /// Why the node closed its last link to this relay.
+    Objection(Rejection),
+    /// The node believes the feed that has just opened.
+    Follows,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +94,8 @@ pub enum FromAggregator {
     },
     /// Why the relay closed its last link to this registrar.
     Objection(Rejection),
+    /// One node that does not believe the log, if any does not, with its name and why.
+    Objector(Option<(NodeId, String, Rejection)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

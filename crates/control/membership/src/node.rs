@@ -34,10 +34,14 @@ pub struct NodeInfo {
 impl NodeInfo {
     /// Whether it is small and plain enough for the log and for messages.
     pub(crate) fn is_plain(&self) -> bool {
-        self.name.len().max(self.host_name.len()) <= NAME_BYTES_MAX
-            && !self.name.contains(char::is_control)
+        is_plain_name(&self.name)
+            && is_plain_name(&self.host_name)
             && self.cpu_features.len() <= FEATURE_BYTES_MAX
     }
+}
+
+pub(crate) fn is_plain_name(name: &str) -> bool {
+    name.len() <= NAME_BYTES_MAX && !name.contains(char::is_control)
 }
 
 /// The part of a node's description that goes into a job's log.

@@ -56,8 +56,10 @@ pub async fn serve(
     };
     let mut outbound = Links::<(), PeerMessage>::new(&mesh, PEER_SERVICE);
     outbound.dial(config.registrars.iter().copied().filter(|&id| id != mesh.id()));
-    let mut registrar = Registrar::new(config, Directory::open(state)?, clock.now())
-        .with_context(|| format!("{} cannot use the log in {}", mesh.name(), state.display()))?;
+    let mut registrar = Registrar::new(config, Directory::open(state, mesh.name())?, clock.now())
+        .with_context(|| {
+        format!("{} cannot use the log in {}", mesh.name(), state.display())
+    })?;
     let mut inbound =
         Links::<_, ()>::listen(&mesh, PEER_SERVICE, |_, peer| is_at_home(peer, Role::Registrar));
     let mut aggregators =
@@ -118,6 +120,13 @@ fn domain_names(mesh: &Mesh) -> BTreeMap<DomainId, String> {
 
 fn complain(mesh: &Mesh, missing: &[HostId]) {
     let cluster = mesh.cluster();
+    if missing.is_empty() {
+        return tracing::warn!(
+            "{} has heard all the registrars, and cannot go on. If their logs have different histories, \
+             stop those that were restored, move their logs away, and start them again",
+            mesh.name()
+        );
+    }
     let names: Vec<_> = missing.iter().filter_map(|&id| cluster.host_name(id)).collect();
     tracing::warn!(
         "{} cannot know that its disk is current until it hears from {}; start that, with the same \

@@ -15,8 +15,8 @@ const RESERVE_BYTES: u64 = 2 << 20;
 
 /// A write is durable when it returns `Ok`. After a failed `append`, only `replace` is called.
 pub trait Disk {
-    /// Everything, which is nothing on a new disk.
-    fn read(&mut self) -> io::Result<Vec<u8>>;
+    /// Everything. A new disk has no file, and `replace` never leaves an empty one.
+    fn read(&mut self) -> io::Result<Option<Vec<u8>>>;
 
     /// A crash may leave any prefix of `bytes`.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
@@ -37,7 +37,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn open(path: &Path) -> anyhow::Result<Self> {
+    pub fn open(path: &Path, registrar: &str) -> anyhow::Result<Self> {
         let open = || {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
             // A new folder's name is durable only once the folder above it is synced. One that
@@ -52,15 +52,31 @@ impl Directory {
         if let Err(TryLockError::WouldBlock) = directory.try_lock() {
             bail!("another registrar uses {}; give each its own --state", path.display());
         }
+        take_ownership(&path.join("owner"), registrar)?;
         Ok(Self { path: path.join("log"), directory, log: None })
     }
 }
 
+/// Some shared file systems have no locks, or none between hosts. A link is made whole and only once.
+fn take_ownership(link: &Path, registrar: &str) -> anyhow::Result<()> {
+    let made = std::os::unix::fs::symlink(registrar, link);
+    let owner = fs::read_link(link).map_err(|unread| made.err().unwrap_or(unread));
+    let owner = owner.with_context(|| format!("cannot make the link {}", link.display()))?;
+    anyhow::ensure!(
+        owner == Path::new(registrar),
+        "another registrar, {}, uses this state directory; give each its own --state. If this is a copy, \
+         delete {}",
+        owner.display(),
+        link.display()
+    );
+    Ok(())
+}
+
 impl Disk for Directory {
-    fn read(&mut self) -> io::Result<Vec<u8>> {
+    fn read(&mut self) -> io::Result<Option<Vec<u8>>> {
         match fs::read(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            result => result,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
         }
     }
 

@@ -68,14 +68,12 @@ fn upgrade(log: &mut Log, version: u32) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Whether what [`parse`] passed over ends in a whole frame, which a torn write does not.
-pub fn hides_writes(unread: &[u8]) -> bool {
-    (0..unread.len()).any(|at| {
-        let mut rest = &unread[at..];
-        let body_bytes = rest.len().checked_sub(codec::LENGTH_BYTES + CHECK_BYTES);
-        rest.first_chunk().map(|length| u32::from_le_bytes(*length) as usize) == body_bytes
-            && take::<Amendment>(&mut rest).is_some()
-    })
+/// Whether what [`parse`] passed over is what a crash leaves: less than one frame.
+pub fn is_torn_end(unread: &[u8]) -> bool {
+    let length = unread.first_chunk().map(|length| u32::from_le_bytes(*length) as usize);
+    let is_short =
+        length.is_none_or(|body| unread.len() < codec::LENGTH_BYTES + body + CHECK_BYTES);
+    is_short && (0..unread.len()).all(|at| take::<Amendment>(&mut &unread[at..]).is_none())
 }
 
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
@@ -135,7 +133,7 @@ mod tests {
     #[test]
     fn damage_before_the_last_write_is_told_from_a_torn_end() {
         let (file, stages) = history();
-        let hides = |file: &[u8]| hides_writes(&file[file.len() - parse(file).unwrap().1..]);
+        let hides = |file: &[u8]| !is_torn_end(&file[file.len() - parse(file).unwrap().1..]);
         let first = whole(&stages[0]).len();
         assert!((first..=file.len()).all(|length| !hides(&file[..length])));
         for at in first..file.len() - (file.len() - first) / 5 {

@@ -56,6 +56,16 @@ impl Log {
         (self.entries.last().map_or(self.base.term, |entry| entry.term), self.last_index())
     }
 
+    /// Whether it holds what `other` has committed, as far as neither has compacted that.
+    pub fn extends(&self, other: &Self) -> bool {
+        use raft::Storage;
+        let mut shared = self.base.index.max(other.base.index)..=other.ballot.commit;
+        shared.all(|index| match (self.entry(index), other.entry(index)) {
+            (Ok(own), Ok(other)) => own == other,
+            _ => self.term(index).ok() == other.term(index).ok(),
+        })
+    }
+
     pub fn is_sound(&self) -> bool {
         self.base.index.checked_add(self.entries.len() as u64).is_some()
             && (self.base.index..=self.last_index()).contains(&self.ballot.commit)

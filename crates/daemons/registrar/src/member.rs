@@ -59,8 +59,14 @@ impl Member {
 
     /// What a log would add up to if all of it were committed.
     pub fn replay(log: &Log) -> anyhow::Result<Registry> {
+        Self::replay_to(log, log.last_index())
+    }
+
+    /// What a log adds up to at `index`, which is not before its base.
+    pub fn replay_to(log: &Log, index: u64) -> anyhow::Result<Registry> {
         let mut registry = decode_base(&log.base)?;
-        for entry in log.entries.iter().filter(|entry| !entry.record.is_empty()) {
+        let entries = log.entries.iter().take((index - log.base.index) as usize);
+        for entry in entries.filter(|entry| !entry.record.is_empty()) {
             registry.apply(&codec::decode(&entry.record).context("it holds an unreadable record")?);
         }
         Ok(registry)
@@ -176,6 +182,13 @@ impl Member {
         };
         if ready.must_sync() && !is_restored {
             disk.append(&format::frame(&amendment))?;
+            // A lone registrar has no other copy. With a frame after it, damage to this write cannot
+            // pass for a torn end.
+            if log.voters.len() == 1 {
+                let from = amendment.from + amendment.entries.len() as u64;
+                let seal = Amendment { ballot: amendment.ballot, from, entries: Vec::new() };
+                disk.append(&format::frame(&seal))?;
+            }
         }
         ensure!(log.amend(amendment), "Raft's entries do not follow it");
         if is_restored {

@@ -3,15 +3,21 @@
 //! A registrar cannot tell an old or empty disk from a current one, so it may have forgotten votes
 //! and entries that others count on. Each of those is also known to another registrar. So before it
 //! takes part in Raft again, it asks the others for their logs and adopts the most recent.
+//!
+//! Terms and indexes order only the logs of one history. A backup from before the log began anew, or
+//! from a branch that was given up, has another, and must be outvoted.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use causeway_membership::Registry;
 use causeway_membership::planted::{Bug, planted};
 use causeway_wire::HostId;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
+use crate::member::Member;
 
 const ASK_PERIOD: Duration = Duration::from_millis(500);
 
@@ -34,6 +40,8 @@ pub struct Recovery {
     pub log: Log,
     since: Duration,
     others: BTreeMap<HostId, Other>,
+    /// No history has a majority among the answers so far.
+    is_split: bool,
 }
 
 struct Other {
@@ -57,7 +65,7 @@ impl Recovery {
         since: Duration,
     ) -> Self {
         let others = others.map(|other| (other, Other { next_ask: since, answer: None })).collect();
-        Self { nonce, log, since, others }
+        Self { nonce, log, since, others, is_split: false }
     }
 
     /// The registrars to ask now.
@@ -77,6 +85,7 @@ impl Recovery {
         if let Some(other) =
             self.others.get_mut(&from).filter(|_| log.is_sound() && log.voters == self.log.voters)
         {
+            self.is_split = false;
             other.answer =
                 Some(Answer { standing, log, is_late: asked >= self.since + ELECTION_WAIT });
         }
@@ -91,7 +100,7 @@ impl Recovery {
     }
 
     /// The log to go on with, once all others have answered, or a current leader and its majority.
-    pub fn conclude(&self, own: HostId, now: Duration) -> Option<Log> {
+    pub fn conclude(&mut self, own: HostId, now: Duration) -> Option<Log> {
         if planted(Bug::TrustOwnDisk) && now >= self.since {
             return Some(self.log.clone());
         }
@@ -101,18 +110,45 @@ impl Recovery {
         let active = || answers().filter(|at| at.is_late && at.standing != Standing::Recovering);
         let has_leader = active().count() > self.others.len().div_ceil(2)
             && active().any(|at| at.standing == Standing::Leading && at.log.ballot.term == term);
-        if now < self.since || self.missing().next().is_some() && !has_leader {
+        if now < self.since || self.is_split || self.missing().next().is_some() && !has_leader {
             return None;
         }
-        let mut log = logs().max_by_key(|log| log.recency())?.clone();
+        let chosen = choose(logs().collect()).cloned();
+        self.is_split = chosen.is_none();
+        let mut log = chosen?;
         // It may have voted in this term, so it gives no other vote before the next.
         (log.ballot.term, log.ballot.vote) = (term, if term > 0 { own.0 } else { 0 });
         Some(log)
     }
 }
 
+/// The most recent log that holds the commits of more logs than it lacks those of. In one history
+/// that is the most recent of all.
+fn choose(mut logs: Vec<&Log>) -> Option<&Log> {
+    // An upgrade hashes the jobs anew from the base on, so all must take the same base.
+    logs.sort_by_key(|log| Reverse((log.recency(), log.base.index)));
+    let lineage = |log: &Log| {
+        let committed = Member::replay_to(log, log.ballot.commit).ok().filter(Registry::is_founded);
+        committed.map(|registry| registry.position().lineage)
+    };
+    let lineages = Vec::from_iter(logs.iter().map(|log| lineage(log)));
+    let logs = || logs.iter().copied().zip(&lineages);
+    let chosen = logs().find(|&(log, lineage)| {
+        let agrees = |(other, its): &(&Log, &Option<u64>)| {
+            log.extends(other) && lineage.zip(**its).is_none_or(|(own, its)| own == its)
+        };
+        let (pro, contra): (Vec<_>, Vec<_>) =
+            logs().filter(|(other, _)| other.ballot.commit > 0).partition(agrees);
+        contra.is_empty() || pro.len() > contra.len()
+    });
+    chosen.map(|(log, _)| log)
+}
+
 #[cfg(test)]
 mod tests {
+    use causeway_membership::Record;
+    use causeway_wire::codec;
+
     use super::*;
     use crate::log::{Ballot, Entry};
 
@@ -133,6 +169,29 @@ mod tests {
         recovery.hear(HostId(2), ELECTION_WAIT, Standing::Recovering, log(3, 4));
         let adopted = recovery.conclude(HostId(9), ELECTION_WAIT).unwrap();
         assert_eq!((adopted.recency(), adopted.ballot.vote), ((3, 4), 9));
+    }
+
+    /// A committed log of one term, with a record for each number.
+    fn history(term: u64, lineages: &[u64]) -> Log {
+        let record = |&lineage| codec::encode(&Record::Found { lineage });
+        let entries = Vec::from_iter(lineages.iter().map(|at| Entry { term, record: record(at) }));
+        let ballot = Ballot { term, vote: 0, commit: entries.len() as u64 };
+        Log { ballot, entries, ..Log::default() }
+    }
+
+    fn compacted(mut log: Log) -> Log {
+        log.compact(log.last_index(), codec::encode(&Member::replay(&log).unwrap()));
+        log
+    }
+
+    #[test]
+    fn a_more_recent_log_of_another_history_is_outvoted() {
+        let (own, behind) = (history(1, &[7, 1, 2]), history(1, &[7, 1]));
+        let (branch, foreign) = (history(1, &[7, 3, 4, 5]), history(9, &[8, 1, 2, 3]));
+        for other in [branch, compacted(foreign.clone()), foreign] {
+            assert_eq!(choose(vec![&other, &behind, &own]), Some(&own));
+            assert_eq!(choose(vec![&other, &Log::default(), &own]), None);
+        }
     }
 
     #[test]

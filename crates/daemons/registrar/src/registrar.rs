@@ -96,12 +96,15 @@ impl<D: Disk> Registrar<D> {
     /// Fails if the disk holds something that it cannot read.
     pub fn new(config: Config, mut disk: D, now: Duration) -> anyhow::Result<Self> {
         let file = disk.read()?;
-        let (mut log, unread) = format::parse(&file)?;
-        anyhow::ensure!(
-            config.registrars.len() > 1 || !format::hides_writes(&file[file.len() - unread..]),
-            "it is damaged {unread} bytes before its end, and no other registrar has what follows. \
-             Restore it; or, with no job running, empty the state directory"
-        );
+        let (mut log, unread) = format::parse(file.as_deref().unwrap_or_default())?;
+        if let Some(file) = file.filter(|_| config.registrars.len() == 1) {
+            let sound = file.len() - unread;
+            anyhow::ensure!(
+                !file.is_empty() && format::is_torn_end(&file[sound..]),
+                "it is damaged after its first {sound} bytes, and no other registrar has what follows. \
+                 Restore it; or, with no job running, empty the state directory"
+            );
+        }
         let voters = BTreeSet::from_iter(config.registrars.iter().map(|id| id.0));
         anyhow::ensure!(
             log.voters.is_empty() || log.voters.iter().eq(&voters),

@@ -180,7 +180,7 @@ fn open_in(state: &TempDir, registrars: &[u64]) -> anyhow::Result<Registrar<Dire
         entries_max: 9,
         seed: 0,
     };
-    Registrar::new(config, Directory::open(state.path()).unwrap(), Duration::ZERO)
+    Registrar::new(config, Directory::open(state.path(), "one").unwrap(), Duration::ZERO)
 }
 
 #[test]
@@ -210,9 +210,44 @@ fn a_log_serves_only_the_registrars_that_it_was_written_for() {
 #[test]
 fn two_registrars_cannot_share_a_directory() {
     let state = TempDir::new().unwrap();
-    let _first = Directory::open(state.path()).unwrap();
+    let _first = Directory::open(state.path(), "one").unwrap();
     assert!(
-        Directory::open(state.path())
+        Directory::open(state.path(), "one")
             .is_err_and(|error| error.to_string().contains("another registrar"))
     );
+}
+
+#[test]
+fn a_directory_stays_its_first_registrars_with_no_lock() {
+    let state = TempDir::new().unwrap();
+    drop(Directory::open(state.path(), "one").unwrap());
+    assert!(Directory::open(state.path(), "two").is_err_and(|at| at.to_string().contains("one")));
+    assert!(Directory::open(state.path(), "one").is_ok());
+}
+
+#[test]
+fn a_lone_registrar_refuses_damage_to_any_byte_and_takes_any_torn_end() {
+    let state = TempDir::new().unwrap();
+    let mut registrar = open_in(&state, &[1]).unwrap();
+    while !registrar.leads() {
+        registrar.tick(Duration::ZERO);
+        registrar.poll(Duration::ZERO);
+    }
+    drop(registrar);
+    let path = state.path().join("log");
+    let whole = std::fs::read(&path).unwrap();
+    let opens = |file: &[u8]| {
+        std::fs::write(&path, file).unwrap();
+        open_in(&state, &[1]).is_ok()
+    };
+    // The last frame is a seal, which holds nothing.
+    let seal_bytes = 17;
+    for at in 0..whole.len() - seal_bytes {
+        let mut damaged = whole.clone();
+        damaged[at] ^= 0x55;
+        assert!(!opens(&damaged), "byte {at}");
+        assert!(!opens(&[&damaged[..], b" \0\0\0\x02"].concat()), "byte {at}, and a torn end");
+    }
+    assert!(!opens(&[]));
+    assert!((whole.len() - 2 * seal_bytes..=whole.len()).all(|length| opens(&whole[..length])));
 }

@@ -57,7 +57,14 @@ impl File {
     pub fn create() -> io::Result<Self> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = rustix::fs::memfd_create("causeway-segment", flags)?;
-        rustix::fs::ftruncate(&file, FILE_BYTES as u64)?;
+        rustix::fs::ftruncate(&file, FILE_BYTES as u64).map_err(|errno| match errno {
+            rustix::io::Errno::FBIG => io::Error::other(format!(
+                "shared memory is a sparse file of {} GiB, which the agent's limit on file size forbids; \
+                 start it under `ulimit -f unlimited`",
+                FILE_BYTES.div_ceil(1 << 30)
+            )),
+            errno => errno.into(),
+        })?;
         // No rank can shorten the file under another's mapping.
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         Ok(Self(file))

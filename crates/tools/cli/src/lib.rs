@@ -1,5 +1,8 @@
 //! The `causeway` command: argument parsing, and what each command prints.
 
+#[macro_use]
+mod print;
+
 mod check;
 mod fleet;
 mod heap;
@@ -10,6 +13,7 @@ mod registrar;
 mod resize;
 mod run;
 mod set;
+mod signals;
 mod site;
 
 use std::io::Write;
@@ -85,6 +89,7 @@ pub fn main() -> ExitCode {
         Arguments::parse_from(run::as_mpiexec(std::env::args_os().collect()));
     start_logging();
     exit_on_panic();
+    signals::survive_file_size_limit();
     heap::keep_freed_memory();
     let result = match command {
         Command::Run(command) => run::execute(command, &globals),
@@ -100,10 +105,13 @@ pub fn main() -> ExitCode {
         Command::Lab(command) => lab::execute(command, &globals),
         Command::Completions { shell } => print_completions(shell),
     };
-    result.unwrap_or_else(|error| {
+    let status = result.unwrap_or_else(|error| {
         eprintln!("causeway: {error:#}");
         ExitCode::FAILURE
-    })
+    });
+    let Some(error) = print::failure() else { return status };
+    eprintln!("causeway: the command has ended, but its output could not be written: {error}");
+    if status == ExitCode::SUCCESS { ExitCode::FAILURE } else { status }
 }
 
 fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
@@ -115,8 +123,12 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
 
 /// For a process that holds a socket or file for each of many others. The usual limit is 1,024.
 fn raise_descriptor_limit() -> rustix::io::Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+    raise_limit(Resource::Nofile)
+}
+
+fn raise_limit(resource: Resource) -> rustix::io::Result<()> {
+    let maximum = getrlimit(resource).maximum;
+    setrlimit(resource, Rlimit { current: maximum, maximum })
 }
 
 /// A runtime outlives the panic of a task, and a daemon without one of its tasks would look healthy
@@ -139,6 +151,7 @@ fn start_logging() {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
+        .log_internal_errors(false)
         .with_writer(std::io::stderr)
         .init();
 }

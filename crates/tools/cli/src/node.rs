@@ -83,6 +83,8 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
 impl Agent {
     fn run(self, globals: &Globals) -> anyhow::Result<()> {
         crate::raise_descriptor_limit()?;
+        // The node's shared memory is a very large sparse file.
+        crate::raise_limit(rustix::process::Resource::Fsize)?;
         crate::heap::share_one_heap();
         let cluster = Cluster::load(globals.cluster_file()?)?;
         let options = causeway_agent::Options {

@@ -232,16 +232,12 @@ fn conclude(
 }
 
 async fn interruption() -> anyhow::Result<Option<Outcome>> {
-    let [mut interrupt, mut terminate, mut hang_up] = [
-        signal(SignalKind::interrupt())?,
-        signal(SignalKind::terminate())?,
-        signal(SignalKind::hangup())?,
-    ];
-    tokio::select! {
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
-        _ = hang_up.recv() => {}
-    }
+    let numbers = [libc::SIGINT, libc::SIGTERM, libc::SIGHUP].into_iter();
+    let heeded =
+        numbers.filter(|&number| number != libc::SIGHUP || !crate::signals::is_ignored(number));
+    let caught = heeded.map(|number| signal(SignalKind::from_raw(number)));
+    let mut caught = caught.collect::<std::io::Result<Vec<_>>>()?;
+    futures::future::select_all(caught.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
     anyhow::bail!("interrupted; `causeway status` tells whether the resize had begun")
 }
 

@@ -17,8 +17,8 @@ pub struct Platter {
 }
 
 impl causeway_registrar::Disk for Disk {
-    fn read(&mut self) -> io::Result<Vec<u8>> {
-        Ok(self.0.borrow().bytes.clone())
+    fn read(&mut self) -> io::Result<Option<Vec<u8>>> {
+        Ok(Some(self.0.borrow().bytes.clone()).filter(|bytes| !bytes.is_empty()))
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -7,6 +7,7 @@ use causeway_wire::{DomainId, HostId, JobId, NodeId};
 
 use crate::job::span;
 use crate::messages::FromAggregator;
+use crate::node::is_plain_name;
 use crate::planted::{Bug, planted};
 use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, NODE_SUSPECT, TICK, Vigil, WITNESS_SILENCE};
 use crate::{NodeInfo, Rejection, Report};
@@ -43,6 +44,7 @@ struct AggregatorView {
     /// Those of `nodes` that have drained themselves, and whether each has been told that it is empty.
     drained: BTreeMap<NodeId, bool>,
     silent: BTreeSet<NodeId>,
+    objector: Option<(NodeId, String, Rejection)>,
     /// Only reports on each job's current version.
     reports: BTreeMap<JobId, Report>,
 }
@@ -110,6 +112,9 @@ impl Domains {
             }
             FromAggregator::Objection(rejection) => {
                 self.objections.insert(aggregator.domain(), rejection);
+            }
+            FromAggregator::Objector(objector) => {
+                view.objector = objector.filter(|(_, name, _)| is_plain_name(name));
             }
             FromAggregator::Hello | FromAggregator::Report(..) => {}
         }
@@ -257,6 +262,13 @@ impl Domains {
     /// Why a domain's relays do not follow the leader, if none does.
     pub fn objection(&self, domain: DomainId, now: Duration) -> Option<Rejection> {
         self.objections.get(&domain).copied().filter(|_| !self.is_live(domain, now))
+    }
+
+    /// A node that follows none of its domain's relays, and why.
+    pub fn objector(&self, domain: DomainId, now: Duration) -> Option<(&str, Rejection)> {
+        let mut objectors = self.live(domain, now).filter_map(|(_, view)| view.objector.as_ref());
+        let (_, name, rejection) = objectors.find(|(node, ..)| self.node(*node, now).is_none())?;
+        Some((name, *rejection))
     }
 
     fn of(&self, domain: DomainId) -> impl Iterator<Item = (HostId, &AggregatorView)> {

@@ -8,6 +8,9 @@ use crate::{
     Attempt, DomainView, EndedJob, Finding, Job, JobView, Life, Overview, Phase, RollbackStep,
 };
 
+const SET_BACK: &str =
+    "The registrars' disks were lost or set back: see \"Registrars\" in docs/epochs.md";
+
 impl Coordinator {
     pub(super) fn overview(&self) -> Overview {
         let jobs = self.registry.live().values().map(|job| {
@@ -46,17 +49,24 @@ impl Coordinator {
             uses: uses.range(crate::job::span(id)).map(|(&id, at)| (id, at.clone())).collect(),
             silent: self.silent_nodes(id),
             lists_all_nodes: self.domains.lists_all_nodes(id, now),
-            objection: self.objection(id),
+            objection: self.objection(id).or_else(|| self.nodes_objection(id)),
         };
         self.settings.domain_names.iter().map(view).collect()
     }
 
     pub(super) fn objection(&self, domain: DomainId) -> Option<String> {
         let rejection = self.domains.objection(domain, self.vigil.now())?;
+        let name = self.settings.domain_name(domain);
         Some(format!(
-            "the relays of {} do not believe the leading registrar, since {rejection}. The registrars' \
-             disks were lost or set back: see \"Registrars\" in docs/epochs.md",
-            self.settings.domain_name(domain)
+            "the relays of {name} do not believe the leading registrar, since {rejection}. {SET_BACK}"
+        ))
+    }
+
+    fn nodes_objection(&self, domain: DomainId) -> Option<String> {
+        let (node, rejection) = self.domains.objector(domain, self.vigil.now())?;
+        let name = self.settings.domain_name(domain);
+        Some(format!(
+            "agents of {name}, such as {node}, do not believe the leading registrar, since {rejection}. {SET_BACK}"
         ))
     }
 

@@ -1,6 +1,6 @@
 //! Runs the operator's commands that start and stop nodes, and sees what comes of them.
 
-use std::os::fd::AsFd;
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::sync::Mutex;
@@ -13,7 +13,8 @@ use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde::Serialize;
 use tokio::process::Child;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::file::Program;
 use super::names::Machine;
@@ -21,6 +22,9 @@ use super::{Fleet, Fleets};
 use crate::resize::NodeList;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
+
+/// What a command has left running in the background may hold its output open.
+const LAST_WORDS_WAIT: Duration = Duration::from_millis(200);
 
 /// A start command that fails may have started some nodes, as when a cloud runs out. They get this
 /// share of the usual wait.
@@ -278,10 +282,27 @@ async fn run(
     let mut command = tokio::process::Command::new(&program.path);
     command.args(&program.arguments).args(nodes.names());
     command.env("CAUSEWAY_DOMAIN", &fleet.domain_name).current_dir("/");
-    // Standard output is kept for this command's own JSON.
-    command.stdin(Stdio::null()).stdout(std::io::stderr().as_fd().try_clone_to_owned()?);
+    let (output, input) = io::pipe()?;
+    command.stdin(Stdio::null()).stdout(input.try_clone()?).stderr(input);
     let child = command.process_group(0).spawn().with_context(|| format!("cannot run {path}"))?;
-    Ok(timeout_at(until, Group(child).0.wait()).await.ok().transpose()?)
+    drop(command);
+    let (copying, copied) = oneshot::channel::<()>();
+    std::thread::spawn(move || {
+        copy_to_errors(output);
+        drop(copying);
+    });
+    let status = timeout_at(until, Group(child).0.wait()).await.ok().transpose()?;
+    timeout(LAST_WORDS_WAIT, copied).await.ok();
+    Ok(status)
+}
+
+/// Standard output is kept for this command's own JSON. A standard error that is closed or full must
+/// not end the operator's command halfway, so that never gets it itself.
+fn copy_to_errors(mut output: io::PipeReader) {
+    let mut buffer = [0; 4096];
+    while let Ok(length @ 1..) = output.read(&mut buffer) {
+        io::stderr().write_all(&buffer[..length]).ok();
+    }
 }
 
 impl Program {

@@ -1,0 +1,41 @@
+//! Printing that cannot end the work. The standard macros panic when a pipe is closed or a disk is
+//! full, so these take their names in this crate.
+
+use std::fmt::Arguments;
+use std::io::{self, ErrorKind, Write};
+use std::sync::OnceLock;
+
+static FIRST_FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+macro_rules! print {
+    ($($words:tt)*) => { $crate::print::to_output(format_args!($($words)*)) };
+}
+
+macro_rules! println {
+    () => { print!("\n") };
+    ($($words:tt)*) => { print!("{}\n", format_args!($($words)*)) };
+}
+
+macro_rules! eprint {
+    ($($words:tt)*) => { $crate::print::to_errors(format_args!($($words)*)) };
+}
+
+macro_rules! eprintln {
+    () => { eprint!("\n") };
+    ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
+}
+
+pub fn to_output(words: Arguments) {
+    if let Err(error) = io::stdout().write_fmt(words) {
+        FIRST_FAILURE.set(error).ok();
+    }
+}
+
+pub fn to_errors(words: Arguments) {
+    io::stderr().write_all(words.to_string().as_bytes()).ok();
+}
+
+/// Why some of the output is missing, unless its reader has left, as `head` does.
+pub fn failure() -> Option<&'static io::Error> {
+    FIRST_FAILURE.get().filter(|error| error.kind() != ErrorKind::BrokenPipe)
+}
