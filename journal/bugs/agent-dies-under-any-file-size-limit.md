@@ -15,5 +15,5 @@
 ## The fix
 
 - Cause: SIGXFSZ killed the agent as it sized its sparse shared memory.
-- Fix: every command and daemon catches SIGXFSZ, so such a write fails with an error. The agent raises a soft limit. Under a hard one it stays up, and the job fails with the cause and the remedy.
+- Fix: every command and daemon catches SIGXFSZ, so such a write fails with an error. The agent raises a soft limit. Under a hard one it exits at its start, with the cause and the remedy. Failing only when a rank attaches was tried first: the rank dialled again for ever.
 - Cost: a node under a hard limit of about 1 TiB or less still runs no rank. A smaller layout would lift that.

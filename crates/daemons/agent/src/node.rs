@@ -65,6 +65,8 @@ impl Node {
     ) -> anyhow::Result<Self> {
         let library_directory = state::private_directory(&options.library_directory)?;
         let mover = Mover::new(state.directory()).context("cannot install the restorer")?;
+        // A node that can run no rank must not be offered any.
+        causeway_shared_memory::Hub::create().context("cannot make the node's shared memory")?;
         let machine = rustix::system::sysinfo();
         let cores = options.cores.unwrap_or(std::thread::available_parallelism()?.get() as u32);
         let memory_bytes = machine.totalram * u64::from(machine.mem_unit);

@@ -30,8 +30,13 @@ fn two_thousand_seeds_keep_every_promise_through_rollbacks() {
 #[test]
 fn two_thousand_ranks_keep_every_promise() {
     let script = Script::Faults { span: Duration::from_secs(5), size: 500 };
-    let summary = run(Scenario::large(1, 2000, script)).unwrap();
-    assert!(summary.faults > 0 && summary.done > 0 && summary.delivered > 0, "{summary:?}");
+    // In two seeds of five the job finishes before any resize, and each new message changes which.
+    let has_resized = |seed| {
+        let summary = run(Scenario::large(seed, 2000, script.clone())).unwrap();
+        assert!(summary.delivered > 0, "{summary:?}");
+        summary.faults > 0 && summary.done > 0
+    };
+    assert!((1..=12).any(has_resized));
 }
 
 #[test]
