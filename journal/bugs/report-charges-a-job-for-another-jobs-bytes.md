@@ -1,6 +1,6 @@
 # `report` shows a job the bytes of another job in the same cloud, and charges it for them
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/report-charges-a-job-for-another-jobs-bytes`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,10 @@
 - The tester's cause: crates/tools/cli/src/run/meter.rs:93 sums each link's `sent_bytes`, which relays do not count by job (read).
 - The tester's idea for a fix: count bytes by job in the relays or agents.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: relays counted bytes only by link.
+- Fix: each relay also counts the packets that it sends over the wide area by job: frames by their port, streams by their console or by a mark that moves and images put on them. Between two readings a job bears that share of what the relay's links sent.
+- Cost: one look-up in a small table for each wide-area packet.
+- Also: the daemons' own talk is charged to no job. Counting at agents would have missed the relays' caches, and what dead nodes had sent.

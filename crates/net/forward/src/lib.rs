@@ -17,6 +17,7 @@ mod policy;
 mod relation;
 mod routes;
 mod turns;
+mod usage;
 
 pub use forwarder::{Counters, Event, Forwarder, Full, Reach, Received};
 pub use hop::{Hop, HopId};
@@ -26,3 +27,4 @@ pub use packet::{DATAGRAM_BYTES_MAX, Header, Kind, PACKET_BYTES_MAX, Unpacker, a
 pub use policy::Policy;
 pub use relation::Relation;
 pub use turns::ROUND;
+pub use usage::{Payer, Usage};

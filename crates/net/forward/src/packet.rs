@@ -61,6 +61,7 @@ pub struct Header {
     pub source: HostId,
     pub destination: HostId,
     /// Who takes a datagram at its destination. For ranks' frames it is their job and timeline.
+    /// A segment has the job for which its stream works, or zero.
     pub port: u64,
 }
 

@@ -26,7 +26,7 @@ mod trespass;
 pub use causeway_cluster::{
     CLUSTER_FILE, Cluster, Domain, DomainPlan, Registrar, Relay, add_domain, init, revoke,
 };
-pub use causeway_forward::{DATAGRAM_BYTES_MAX, Full, Header, Kind, Policy, Reach};
+pub use causeway_forward::{DATAGRAM_BYTES_MAX, Full, Header, Kind, Payer, Policy, Reach};
 pub use loopback::Loopback;
 pub use mesh::{Counters, Mesh, Neighbour, Receiver, Sender};
 pub use messages::{MessageReader, MessageWriter, messages};

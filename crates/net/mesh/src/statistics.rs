@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
-use causeway_forward::{Health, Hop};
+use causeway_forward::{Forwarder, Health, Hop, Usage};
 use causeway_transport::{Meter, quic};
 use causeway_wire::{HostId, Lane};
 use parking_lot::Mutex;
@@ -62,6 +62,7 @@ pub enum Carrier {
 pub struct RelayReport {
     pub relay: HostId,
     pub links: Vec<LinkStatistics>,
+    pub usage: Usage,
     /// Why it cannot reach each relay that it dials and is not connected to.
     pub failures: BTreeMap<HostId, String>,
     pub clock: SystemTime,
@@ -199,6 +200,7 @@ pub async fn serve(host: Arc<Host>, mut listener: Listener) {
         let report = RelayReport {
             relay: host.id,
             links: links(&host),
+            usage: host.inspect(Forwarder::usage),
             failures: host.failures.borrow().clone(),
             clock: SystemTime::now(),
             tcp_only: host.tcp_only,

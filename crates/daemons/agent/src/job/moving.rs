@@ -189,7 +189,11 @@ impl LocalJob {
             _ => &[],
         };
         let one = async |&Mover { copy, target, .. }: &Mover| {
-            let stream = self.node.mesh.connect(target.0, causeway_mover::SERVICE, Lane::Bulk);
+            let stream = self
+                .node
+                .mesh
+                .connect(target.0, causeway_mover::SERVICE, Lane::Bulk)
+                .for_job(self.id);
             let unfinished = Unfinished::new(&stream);
             let passage = Passage { job: self.id, attempt, member: copy.member };
             let source = Original { job: self, copy, attempt, departure: Some((target, moves)) };

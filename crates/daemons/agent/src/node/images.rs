@@ -183,7 +183,7 @@ impl Node {
         supplier: Supplier,
     ) -> Result<bool, String> {
         let Supplier { node, is_awaited } = supplier;
-        let mut stream = self.mesh.connect(node.0, SERVICE, Lane::Bulk);
+        let mut stream = self.mesh.connect(node.0, SERVICE, Lane::Bulk).for_job(job.id());
         let unfinished = Unfinished::new(&stream);
         let fetching = async {
             let (version, shard) = (job.version(), fetch.wanted);

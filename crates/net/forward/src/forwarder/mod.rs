@@ -21,6 +21,7 @@ use crate::policy::Policy;
 use crate::relation::Relation;
 use crate::routes::{Advert, Routes};
 use crate::turns::Turns;
+use crate::usage::{Tally, Usage};
 
 /// A relay's news is gathered for this long, since each piece goes to every member.
 const ADVERT_INTERVAL: Duration = Duration::from_millis(20);
@@ -94,6 +95,7 @@ pub struct Forwarder {
     advert: Advert,
     advertised: (u64, Duration),
     counters: Counters,
+    tally: Tally,
     events: VecDeque<Event>,
 }
 
@@ -116,8 +118,14 @@ impl Forwarder {
             advert: Advert::default(),
             advertised: (0, Duration::ZERO),
             counters: Counters::default(),
+            tally: Tally::default(),
             events: VecDeque::new(),
         }
+    }
+
+    /// What this relay has sent over the wide area.
+    pub fn usage(&self) -> Usage {
+        self.tally.usage()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

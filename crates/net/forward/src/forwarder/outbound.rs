@@ -199,7 +199,11 @@ impl Forwarder {
     ) {
         let (hop, lane) = (&mut self.hops[id], header.lane);
         let outbox = &mut hop.outboxes[lane as usize];
-        self.counters.queued_bytes += outbox.push(header, parts, receipt, now);
+        let bytes = outbox.push(header, parts, receipt, now);
+        self.counters.queued_bytes += bytes;
+        if hop.relation == Relation::Wide {
+            self.tally.add(header, bytes, now);
+        }
         let may_wait = lane == Lane::Small && matches!(header.kind, Kind::Deferred | Kind::Signal);
         if outbox.is_released {
             // Further connections join in once bulk data has a backlog.

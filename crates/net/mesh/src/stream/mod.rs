@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use causeway_stream::{Failure, segment};
-use causeway_wire::{HostId, Lane};
+use causeway_wire::{HostId, JobId, Lane};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::task::coop;
@@ -64,6 +64,12 @@ impl Stream {
     pub(crate) fn open(host: &Arc<Host>, peer: HostId, service: &str, lane: Lane) -> Stream {
         assert!(service.len() <= segment::SERVICE_BYTES_MAX, "a service's name passes the limit");
         Stream::new(host, host.streams.open(host, peer, service, lane))
+    }
+
+    /// Has relays count both directions as the job's bytes. A stream with its console needs no such word.
+    pub fn for_job(self, job: JobId) -> Stream {
+        self.handle.shared.state.lock().job = job;
+        self
     }
 
     /// The authenticated host at the other end.

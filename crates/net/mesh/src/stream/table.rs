@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use causeway_wire::{HostId, Lane, codec};
+use causeway_wire::{HostId, JobId, Lane, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc};
@@ -49,6 +49,8 @@ impl Shared {
 
 pub struct State {
     pub end: End,
+    /// What its segments have as their port. The end that accepts takes the opener's.
+    pub job: JobId,
     pub reader: Option<Waker>,
     pub writer: Option<Waker>,
 }
@@ -105,6 +107,9 @@ impl Streams {
         match found {
             Ok(shared) => {
                 let mut state = shared.state.lock();
+                if !key.opened_here && header.port != 0 {
+                    state.job = JobId(header.port as u32);
+                }
                 let was_gathering = state.end.is_gathering();
                 state.end.receive(&head, data, header.congested, now);
                 state.wake();
@@ -116,7 +121,7 @@ impl Streams {
                 let from_opener = key.opened_here;
                 let head =
                     Head { stream: key.stream, from_opener, body, received, ..Head::default() };
-                send(host, key.peer, Lane::Control, &head, &[]);
+                send(host, (key.peer, JobId::default()), Lane::Control, &head, &[]);
             }
             Err(None) => {}
         }
@@ -177,7 +182,7 @@ impl Table {
         if host.stop.is_cancelled() {
             end.fail(Failure::Aborted);
         }
-        let state = Mutex::new(State { end, reader: None, writer: None });
+        let state = Mutex::new(State { end, job: JobId::default(), reader: None, writer: None });
         let shared = Arc::new(Shared { key, state, due: Notify::new() });
         self.open.insert(key, shared.clone());
         *self.open_by_peer.entry(key.peer).or_default() += 1;
@@ -207,8 +212,14 @@ impl Table {
     }
 }
 
-fn send(host: &Arc<Host>, peer: HostId, lane: Lane, head: &Head, data: &[u8]) -> bool {
-    let header = Header::new(Kind::Segment, lane, host.id, peer);
+fn send(
+    host: &Arc<Host>,
+    (peer, job): (HostId, JobId),
+    lane: Lane,
+    head: &Head,
+    data: &[u8],
+) -> bool {
+    let header = Header { port: job.0.into(), ..Header::new(Kind::Segment, lane, host.id, peer) };
     let head = codec::encode(head);
     host.forward(|forwarder, now| forwarder.send(header, &[&head, data], now)).is_ok()
 }
@@ -238,8 +249,9 @@ async fn drive(host: Arc<Host>, shared: Arc<Shared>) {
                 state.wake();
                 break Head { body: Body::Reset, ..state.end.head(now) };
             }
+            let job = state.job;
             state.end.transmit(now, |lane, head, data| {
-                let taken = send(&host, peer, lane, head, data);
+                let taken = send(&host, (peer, job), lane, head, data);
                 blocked |= !taken;
                 taken
             });
@@ -255,6 +267,6 @@ async fn drive(host: Arc<Host>, shared: Arc<Shared>) {
         }
     };
     // In this order, a host with no streams has queued all their resets.
-    send(&host, peer, Lane::Control, &last, &[]);
+    send(&host, (peer, JobId::default()), Lane::Control, &last, &[]);
     host.streams.table.lock().remove(shared.key, last.received);
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use causeway_membership::{Job, Life, Measure};
 use causeway_membership_driver::Client;
+use causeway_mesh::{Payer, RelayReport};
 use causeway_placement::Speed;
 use causeway_wire::local::Question;
 use causeway_wire::{DomainId, Epoch, HostId, MemberId, codec};
@@ -26,9 +27,9 @@ struct Meter {
     epoch: Epoch,
     measure: Measure,
     logged: Measure,
-    /// The job's domains at the last reading, and what each link between them had sent.
+    /// The job's domains at the last reading, and what each of their relays had sent.
     domains: BTreeSet<DomainId>,
-    sent: BTreeMap<(HostId, HostId), u64>,
+    sent: BTreeMap<HostId, Sent>,
     /// The ranks' calls at the last reading of this epoch.
     calls: Option<(Instant, u64)>,
 }
@@ -89,15 +90,44 @@ impl Meter {
         if lately.len() == 1 {
             return;
         }
-        for link in client.mesh().all_links(LINKS_WAIT).await {
-            if let Some(before) = self.sent.insert((link.from, link.to), link.sent_bytes) {
-                // A relay that has restarted counts from zero.
-                let bytes = link.sent_bytes.checked_sub(before).unwrap_or(link.sent_bytes);
-                *self.measure.sent_bytes.entry(link.from.domain()).or_default() += bytes;
+        for report in client.mesh().relay_reports(LINKS_WAIT).await {
+            let now = Sent::of(&report, job);
+            if let Some(before) = self.sent.insert(report.relay, now) {
+                *self.measure.sent_bytes.entry(report.relay.domain()).or_default() +=
+                    now.share_since(before);
             }
         }
-        let is_current = |host: HostId| self.domains.contains(&host.domain());
-        self.sent.retain(|&(from, to), _| is_current(from) && is_current(to));
+        self.sent.retain(|relay, _| self.domains.contains(&relay.domain()));
+    }
+}
+
+/// One relay's counts of bytes.
+#[derive(Clone, Copy)]
+struct Sent {
+    /// With all that the links add: headers, acknowledgements, parity and repairs.
+    on_links: u64,
+    in_packets: u64,
+    /// The job's own packets, and its console's.
+    own: [u64; 2],
+}
+
+impl Sent {
+    fn of(report: &RelayReport, job: &Job) -> Self {
+        let payers = [Payer::Job(job.id()), Payer::Operator(job.console())];
+        Self {
+            on_links: report.links.iter().map(|link| link.sent_bytes).sum(),
+            in_packets: report.usage.bytes,
+            own: payers.map(|payer| report.usage.by_payer.get(&payer).copied().unwrap_or(0)),
+        }
+    }
+
+    /// The job bears the part of what the links sent that its packets have of all packets.
+    fn share_since(self, before: Self) -> u64 {
+        // A relay that has restarted, or has forgotten an idle job, counts from zero.
+        let growth = |now: u64, before| u128::from(now.checked_sub(before).unwrap_or(now));
+        let own = growth(self.own[0], before.own[0]) + growth(self.own[1], before.own[1]);
+        let all = growth(self.in_packets, before.in_packets).max(own).max(1);
+        (growth(self.on_links, before.on_links).saturating_mul(own) / all) as u64
     }
 }
 
