@@ -1,6 +1,6 @@
 # A Python or C++ leaver loses all that it has written and not flushed, and everything reports success
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-leaver-loses-what-python-or-cxx-wrote`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/runtime.rs:223 (read). The leaver calls C's `exit` inside the barrier. That flushes only C's and Fortran's streams. Python's buffers, its `atexit` list and C++ objects on the stack are never seen.
 - The tester's idea for a fix: where call_site/python.rs has found an interpreter, take its lock and end through it (`Py_Exit`, or run `atexit._run_exitfuncs` and flush every open `io` object). For C++ unwind the stack or say plainly in docs/elastic.md that only C and Fortran streams are flushed. Delete callbacks on `MPI_COMM_SELF`, which libraries use to close their files, do not run in a leaver either.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+Before it exits, a leaver runs Python's `atexit` list and closes every `io` object that is open for writing. It also finds libstdc++'s open file streams in its memory, and flushes them. If that fails it exits with 1.
+The script judges the C++ files too, one of them on the heap and moved. See [how a process ends](../how-a-process-ends.md).

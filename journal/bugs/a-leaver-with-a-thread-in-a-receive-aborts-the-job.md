@@ -1,6 +1,6 @@
 # A leave aborts the whole job if another thread of the leaver is in MPI_Recv
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-leaver-with-a-thread-in-a-receive-aborts-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/delivery/src/delivery/epochs.rs:157 (read). The seal fails every posted receive with `Failure::Sealed`. The thread wakes, its error goes to the fatal handler, and `runtime::abort` reports `Aborted` while the main thread still waits to be dismissed.
 - The tester's idea for a fix: once a rank is leaving, park any other thread that is in, or enters, an MPI call. The same happens to its sends and probes (`refuses_send`, `refuses_receive`), and to any call after `ENDED` is set while `atexit` handlers run.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+The seal comes after the exit handlers, and a thread that it then wakes is parked. Before that, an error of leaving that reaches the fatal handler parks only its thread. See [how a process ends](../how-a-process-ends.md).

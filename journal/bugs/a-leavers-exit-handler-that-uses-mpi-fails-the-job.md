@@ -1,6 +1,6 @@
 # A leaver whose exit handler uses MPI loses its output, panics and fails the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-leavers-exit-handler-that-uses-mpi-fails-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/runtime.rs:219-223 and 258 (read). Handlers run only after the seal and `ENDED`, and elastic/mod.rs:160 has marked even the leaver's own `MPI_COMM_SELF` as broken. The fatal handler then calls Rust's `exit` inside `exit`, which panics.
 - The tester's idea for a fix: keep local calls and `MPI_COMM_SELF` working until the handlers have run, or say in docs/elastic.md that they may call only `MPI_Finalize`. In `abort`, end with `_exit` if an exit is under way.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+A leaver's exit handlers run with MPI alive, and a communicator of one rank stays whole. One that needs the ranks that have gone on ends there with a line on standard error, and the others run.
+Our first version exited again at *every* barrier of a leaver's. The script passed, because its barrier came last; it has one before its write too. See [how a process ends](../how-a-process-ends.md).

@@ -1,6 +1,6 @@
 # MPI_Abort never ends the job while another thread waits in fgets
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/abort-hangs-while-a-thread-reads-a-stream`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/mpi-abi/src/environment.rs:62 (read). `fflush(NULL)` takes the lock of every open `FILE`, and the reader holds that of `stdin` while it blocks. This comes before the agent is told of the abort. Any stream will do: a `popen` pipe, a FIFO, or a write to a full pipe.
 - The tester's idea for a fix: tell the agent first and let it end the rank after a grace; or flush with `ftrylockfile`, or as `exit` does, without waiting for locks.
 - Found by: the mpi tester (a model)
+
+## The fix
+
+An abort first sets a timer of 5 s. If that rings, its handler tells the agent and exits, with no lock and no heap. The flush still comes before the telling, since the agent kills the job. See [how a process ends](../how-a-process-ends.md).

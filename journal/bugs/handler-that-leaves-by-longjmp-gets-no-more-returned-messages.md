@@ -1,6 +1,6 @@
 # After an error handler has left by longjmp, later returned messages never reach it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/handler-that-leaves-by-longjmp-gets-no-more-returned-messages`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/returned.rs:127-129 sets `IS_IN_HANDLER` and clears it only if the handler returns (read; the control agrees).
 - The tester's idea for a fix: store the stack address with the flag, and treat a call from a frame at or above it as outside the handler.
 - Found by: the known tester (a model)
+
+## The fix
+
+The flag is deleted. When errors wait, the library looks at the stack to see whether a handler is running, and its queue is in order before each handler is called.
+Comparing stack addresses, as proposed, would take any deeper call after the jump for the handler's. Cost: a backtrace for each call while errors wait.

@@ -37,6 +37,8 @@ pub struct Process {
     pub stopped_for: Option<AttemptId>,
     /// Set once it has ended and its output is flushed.
     pub exit: Option<Exit>,
+    /// It has been given some of the job's standard input.
+    pub has_input: bool,
     /// Its requests that [`Job::spawned`] has no answer to. Answered ones are ignored.
     pub spawns: Vec<SpawnRequest>,
 }
@@ -181,11 +183,20 @@ impl Reviewer<'_> {
         }
         if attempt.needs_barrier() {
             for seat in self.seats_here(job.map().seats()).filter(|seat| seat.world == WorldId(0)) {
-                let process = self.unclaimed.get(&self.living_copy(seat.member));
+                let process = self.unclaimed.get(&self.living_copy(seat.member)).copied();
                 let stage = process.and_then(|process| process.state).map(|state| state.stage);
                 if stage == Some(Stage::Finalizing) {
                     self.refuse(
                         "the program reached MPI_Finalize before a barrier that could resize it",
+                    );
+                }
+                // What it has read ahead cannot be handed on, and its successor would find an early end.
+                if process.is_some_and(|process| process.has_input)
+                    && matches!(&attempt.resize.change, Change::Leave(all) if all.contains(&seat.member))
+                {
+                    self.refuse(
+                        "rank 0 has the job's standard input, which no other rank can take over; \
+                         move it instead, or let the program open its input as a file",
                     );
                 }
                 let gathered = stage == Some(Stage::Gathered(attempt.id));
@@ -344,7 +355,8 @@ impl Reviewer<'_> {
         let is_adopting = job.attempt().is_some_and(Attempt::is_decided);
         let is_current = process.state.is_some_and(|state| state.epoch == Some(job.epoch()));
         if let Some(leaver) = job.leavers.get(&member) {
-            self.find(Finding::Lagging, is_adopting && !is_current);
+            // Once it is dismissed, its library listens no more.
+            self.find(Finding::Lagging, is_adopting && !is_current && !job.is_dismissed(member));
             self.find(Finding::Departing(leaver.epoch), true);
             self.find(
                 Finding::Draining,

@@ -25,6 +25,14 @@ pub fn frame(value: &impl Serialize) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body.as_slice()].concat()
 }
 
+/// As [`frame`], without the heap. `None` if `room` is too small.
+pub fn frame_in<'a>(value: &impl Serialize, room: &'a mut [u8]) -> Option<&'a [u8]> {
+    let (prefix, body) = room.split_first_chunk_mut::<LENGTH_BYTES>()?;
+    let length = postcard::to_slice(value, body).ok()?.len();
+    *prefix = (length as u32).to_le_bytes();
+    Some(&room[..LENGTH_BYTES + length])
+}
+
 /// The size of the message that follows `prefix`, if it is within the limit.
 pub fn length(prefix: [u8; LENGTH_BYTES]) -> io::Result<usize> {
     let length = u32::from_le_bytes(prefix) as usize;

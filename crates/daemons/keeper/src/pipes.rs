@@ -114,6 +114,10 @@ impl InputPipe {
         self.offset.filter(|_| self.writer.is_some() && self.waiting.is_empty())
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.offset > Some(0) || !self.waiting.is_empty()
+    }
+
     pub fn accept(&mut self, input: Input) {
         if self.wanted() == Some(input.offset) {
             self.writer.take_if(|_| input.bytes.is_empty());

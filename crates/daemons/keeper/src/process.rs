@@ -73,6 +73,7 @@ struct Told {
     ending: bool,
     finished: bool,
     input_wanted: Option<u64>,
+    input_begun: bool,
 }
 
 impl Keeper {
@@ -278,6 +279,9 @@ impl Keeper {
         let mut news: Vec<_> = self.outputs.read().cloned().map(FromKeeper::Output).collect();
         if let Some(input) = &mut self.input {
             input.write();
+            if input.has_begun() && !std::mem::replace(&mut self.told.input_begun, true) {
+                news.push(FromKeeper::InputBegun);
+            }
             if let Some(offset) =
                 input.wanted().filter(|&offset| self.told.input_wanted != Some(offset))
             {

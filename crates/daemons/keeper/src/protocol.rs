@@ -140,6 +140,8 @@ pub enum FromKeeper {
     },
     Output(Chunk),
     InputWanted(u64),
+    /// The process has been given some standard input.
+    InputBegun,
     /// Says how much standard input the process has read.
     Flushed {
         input_offset: u64,

@@ -36,9 +36,10 @@ pub fn start<L: Layer>(
     let mut background = Background { runtime, conversation, tick_at: None, calls: 0 };
     let builder = std::thread::Builder::new().name("causeway".to_owned());
     let thread = builder.stack_size(stack::bytes()).spawn(move || {
-        let _ = catch_unwind(AssertUnwindSafe(|| background.run()));
-        // Without this thread the rank would hang its peers.
-        std::process::abort();
+        if catch_unwind(AssertUnwindSafe(|| background.run())).is_err() {
+            // Without this thread the rank would hang its peers.
+            std::process::abort();
+        }
     });
     mask.thread_set_mask()?;
     thread.map(drop)
@@ -58,15 +59,18 @@ impl<L: Layer> Background<L> {
         loop {
             let new_demand = self.review_team();
             let mut locked = self.runtime.locked.lock();
+            if locked.endpoint.threads.is_stopping {
+                self.let_go(&mut locked);
+                locked.endpoint.paths.fenced = None;
+                self.conversation = None;
+                return self.runtime.turn.notify_all();
+            }
             new_demand.inspect(|&demand| locked.endpoint.membership.tell(&ToAgent::Cores(demand)));
             if agent_spoke {
                 self.listen(&mut locked);
             }
-            let Some(bell) =
-                locked.endpoint.threads.bells.as_ref().map(|bells| bells.background.clone())
-            else {
-                return;
-            };
+            let bells = locked.endpoint.threads.bells.as_ref().expect("a freeze makes new ones");
+            let bell = bells.background.clone();
             locked.endpoint.paths.rise(Sleeper::Background);
             locked.endpoint.paths.port.iter().for_each(|port| port.set_ticking(false));
             locked.endpoint.paths.direct.heard = false;
@@ -135,7 +139,10 @@ impl<L: Layer> Background<L> {
 
     fn listen(&mut self, locked: &mut MutexGuard<'_, Locked<L>>) {
         while let Some(conversation) = &mut self.conversation
-            && let Some(request) = conversation.listen(&mut locked.endpoint)
+            && let Some(request) = conversation
+                .requests
+                .pop_front()
+                .or_else(|| conversation.listen(&mut locked.endpoint))
         {
             match request {
                 Request::Ask(question) => conversation.answer(question, locked),
@@ -155,6 +162,18 @@ impl<L: Layer> Background<L> {
         }
     }
 
+    /// Closes the sockets and the segment that belong to this node.
+    fn let_go(&mut self, locked: &mut MutexGuard<'_, Locked<L>>) {
+        locked.wake_waiters(&self.runtime.turn);
+        locked.endpoint.threads.bells = None;
+        while locked.endpoint.threads.leader_asleep {
+            self.runtime.turn.wait(locked);
+        }
+        locked.endpoint.paths.detach();
+        locked.endpoint.paths.direct.set_address(None);
+        self.conversation.iter_mut().for_each(|talk| talk.hang_up(&mut locked.endpoint));
+    }
+
     /// Lets go of everything that belongs to this node, and freezes the process with the lock held.
     /// Nothing is accepted or confirmed from then until one copy is released, so either can go on.
     fn freeze(
@@ -163,16 +182,9 @@ impl<L: Layer> Background<L> {
         attempt: AttemptId,
         image: OwnedFd,
     ) {
+        self.let_go(locked);
         let Some(conversation) = &mut self.conversation else { return };
-        locked.wake_waiters(&self.runtime.turn);
-        locked.endpoint.threads.bells = None;
-        while locked.endpoint.threads.leader_asleep {
-            self.runtime.turn.wait(locked);
-        }
-        locked.endpoint.paths.detach();
         let fence = locked.endpoint.paths.fenced.take().map(|fenced| fenced.inode());
-        locked.endpoint.paths.direct.set_address(None);
-        conversation.hang_up(&mut locked.endpoint);
         let ticket = moving::freeze(attempt, image);
         // A new copy runs only once its attempt is decided, so an agent that knows less is behind.
         let decided = if ticket.is_some() { attempt } else { AttemptId(0) };

@@ -5,28 +5,15 @@ use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use causeway_wire::codec;
-use causeway_wire::local::{RankState, Stage, ToAgent, ToRank};
-use parking_lot::Mutex;
+use causeway_wire::local::{ToAgent, ToRank};
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
 use zeroize::{Zeroize, Zeroizing};
 
 const READ_BYTES: usize = 8192;
-
-static NEWEST: Mutex<Weak<UnixStream>> = Mutex::new(Weak::new());
-
-/// Tells the agent that the program has aborted, from a thread that cannot take the library's lock.
-pub fn report_abort(status: i32) {
-    if let Some(stream) = NEWEST.try_lock().and_then(|newest| newest.upgrade()) {
-        write(
-            &stream,
-            &ToAgent::State(RankState { stage: Stage::Aborted(status), ..RankState::default() }),
-        );
-    }
-}
 
 /// Overwrites what reading messages has left below the caller's frame. They may have held keys.
 #[inline(always)]
@@ -45,7 +32,6 @@ pub struct Connection {
 impl Connection {
     pub fn open(path: &str) -> io::Result<Self> {
         let stream = Arc::new(causeway_wire::socket::connect(path.as_ref(), path.as_ref())?);
-        *NEWEST.lock() = Arc::downgrade(&stream);
         Ok(Self { stream, bytes: Zeroizing::default(), descriptors: VecDeque::new() })
     }
 
@@ -103,16 +89,20 @@ impl Connection {
 
 /// A failure is left for the reading side to find. It reconnects, and says again how things stand.
 pub fn write(stream: &UnixStream, message: &ToAgent) {
-    let frame = codec::frame(message);
-    let mut rest = frame.as_slice();
+    write_frame(stream, &codec::frame(message));
+}
+
+/// Says whether all of it was written.
+pub fn write_frame(stream: &UnixStream, mut rest: &[u8]) -> bool {
     while !rest.is_empty() {
         match rustix::net::send(stream, rest, SendFlags::NOSIGNAL) {
             Ok(written) => rest = &rest[written..],
             Err(Errno::INTR) => {}
             Err(_) => {
                 let _ = stream.shutdown(std::net::Shutdown::Both);
-                return;
+                return false;
             }
         }
     }
+    true
 }

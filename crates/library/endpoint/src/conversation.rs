@@ -1,5 +1,6 @@
 //! The rank's half of `wire::local`: hello, and what to do with each message from the agent.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use parking_lot::MutexGuard;
 use crate::connection::{self, Connection};
 use crate::paths::fenced::Fenced;
 use crate::waiting::sleep_on;
-use crate::{Endpoint, Layer, Locked, clock, direct, moving, now};
+use crate::{Endpoint, Layer, Locked, abort, clock, direct, moving, now};
 
 /// How long a starting rank tries to reach an agent, which may be restarting.
 const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(60);
@@ -34,6 +35,8 @@ pub struct Conversation {
     pub team: Team,
     /// When to look at the team next.
     pub review_at: Duration,
+    /// What the agent asked before the background thread ran.
+    pub requests: VecDeque<Request>,
 }
 
 /// What the endpoint cannot do alone.
@@ -81,7 +84,27 @@ impl Conversation {
         let (team, review_at) = (Team::new(), now() + Team::REVIEW_PERIOD);
         endpoint.membership.tell(&ToAgent::Cores(team.demand()));
         let (connection, reconnect_at) = (Some(connection), Duration::ZERO);
-        Ok((Self { ticket, connection, reconnect_at, team, review_at }, endpoint))
+        Ok((
+            Self { ticket, connection, reconnect_at, team, review_at, requests: VecDeque::new() },
+            endpoint,
+        ))
+    }
+
+    /// Listens on the calling thread until the rank is up to date, or there is a request. The background
+    /// thread cannot start while `dlopen` runs a constructor, which may be what has called `MPI_Init`.
+    pub fn await_notice<B: Buffer>(&mut self, endpoint: &mut Endpoint<B>) {
+        loop {
+            match self.listen(endpoint) {
+                Some(cores @ Request::Cores(_)) => self.requests.push_back(cores),
+                Some(request) => return self.requests.push_back(request),
+                None => {
+                    match self.connection.as_ref().filter(|_| endpoint.placement().is_stale()) {
+                        Some(connection) => _ = sleep_on([Some(connection.stream.as_fd())], None),
+                        None => return,
+                    }
+                }
+            }
+        }
     }
 
     /// Connects if that is due, and obeys the agent's messages up to the first request.
@@ -193,6 +216,7 @@ fn attach<B: Buffer>(
     endpoint.paths.detach();
     endpoint.paths.port = Some(Port::attach(connection.descriptor()?, welcome.slot)?);
     endpoint.membership.welcome = welcome;
+    abort::note_welcome(&connection.stream);
     endpoint.set_ranks_on_node(endpoint.welcome().ranks_on_node);
     // Each connection starts from no cut, and the agent says only what differs.
     endpoint.delivery.set_cut(now(), Vec::new());

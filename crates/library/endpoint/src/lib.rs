@@ -4,6 +4,7 @@
 //! computes, and alone talks to the agent. A new agent, after a restart or a move, is one case:
 //! say hello, attach to its segment, and probe for what was lost.
 
+pub mod abort;
 mod activity;
 mod background;
 mod clock;
@@ -25,7 +26,6 @@ pub use causeway_delivery::{
     Undelivered, Wait, Whereabouts,
 };
 pub use clock::now;
-pub use connection::report_abort;
 pub use endpoint::Endpoint;
 pub use membership::Adopted;
 pub use moving::keep_together;

@@ -8,7 +8,7 @@ use causeway_delivery::Buffer;
 use causeway_wire::local::{Notice, RankState, SpawnPart, SpawnRequest, Stage, ToAgent, Welcome};
 use causeway_wire::{Change, DomainId, MemberId, NodeId, RankMap, WorldId};
 
-use crate::{Endpoint, connection, now};
+use crate::{Endpoint, abort, connection, now};
 
 /// An epoch after the first that this rank saw.
 #[derive(Clone, Debug)]
@@ -99,7 +99,7 @@ impl<B: Buffer> Endpoint<B> {
     pub fn set_stage(&mut self, stage: Stage) {
         let (epoch, warned_of) = (self.map().map(|map| map.epoch()), self.placement().warned_of());
         let state = RankState { epoch, stage, warned_of };
-        if std::mem::replace(&mut self.membership.state, state) != state {
+        if !abort::has_begun() && std::mem::replace(&mut self.membership.state, state) != state {
             self.membership.tell(&ToAgent::State(state));
         }
     }

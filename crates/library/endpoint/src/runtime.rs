@@ -39,7 +39,7 @@ pub trait Layer: Send + 'static {
 #[error("{0}")]
 pub struct StartError(String);
 
-/// The lock and the background thread. It lasts as long as the process.
+/// The lock and the background thread. The lock lasts as long as the process.
 pub struct Runtime<L: Layer> {
     pub(crate) locked: Mutex<Locked<L>>,
     /// Where threads wait while another of them polls.
@@ -68,7 +68,7 @@ impl Bells {
 /// on the waiter's bell. The others follow, and sleep until it has news.
 #[derive(Default)]
 pub(crate) struct Threads {
-    /// There are none during a move.
+    /// There are none during a move, or once the background thread has ended.
     pub bells: Option<Bells>,
     pub led: bool,
     pub leader_asleep: bool,
@@ -79,6 +79,8 @@ pub(crate) struct Threads {
     /// Counts the program's calls, so that the background thread can keep out of their way.
     pub calls: u64,
     pub patience: Patience,
+    /// The background thread is to end.
+    pub is_stopping: bool,
 }
 
 impl Threads {
@@ -99,7 +101,7 @@ impl<L: Layer> Runtime<L> {
         };
         let ticket = std::env::var_os(TICKET_VARIABLE).map(parse).transpose()?;
         let fail = |what: &str, error| StartError(format!("{what} on {}: {error}", host_name()));
-        let (conversation, mut endpoint) = match ticket {
+        let (mut conversation, mut endpoint) = match ticket {
             None => (None, alone()),
             Some(ticket) => {
                 let what = format!("cannot join the job through the agent at {}", ticket.socket);
@@ -109,7 +111,9 @@ impl<L: Layer> Runtime<L> {
         };
         let bells = Bells::new().map_err(|error| fail("cannot open a socket", error))?;
         endpoint.threads.bells = Some(bells);
-        let locked = Mutex::new(Locked { layer: build(&mut endpoint), endpoint });
+        let layer = build(&mut endpoint);
+        conversation.iter_mut().for_each(|talk| talk.await_notice(&mut endpoint));
+        let locked = Mutex::new(Locked { layer, endpoint });
         let runtime = &*Box::leak(Box::new(Self { locked, turn: Turn::default() }));
         background::start(runtime, conversation)
             .map_err(|error| fail("cannot start a thread", error))?;
@@ -124,6 +128,16 @@ impl<L: Layer> Runtime<L> {
     #[inline]
     pub fn try_lock(&self) -> Option<Guard<'_, L>> {
         Some(Guard { locked: self.locked.try_lock()?, turn: &self.turn, is_quiet: false })
+    }
+
+    /// For a rank that has been dismissed: ends the background thread, and closes every descriptor.
+    pub fn stop(&self) {
+        let mut locked = self.turn.lock(&self.locked);
+        locked.endpoint.threads.is_stopping = true;
+        while let Some(bells) = &locked.endpoint.threads.bells {
+            bells.background.ring();
+            self.turn.wait(&mut locked);
+        }
     }
 
     /// For a caller that may hold the lock already, as a signal handler's thread does.

@@ -10,7 +10,7 @@ use causeway_mpi::handler::{Kind, Slot};
 use causeway_mpi::{Name, Result, TAG_MAX, UNDEFINED, dynamic, elastic, handler, info, request};
 
 use crate::argument::{Comm, Out, Text};
-use crate::call_site;
+use crate::{call_site, leaving};
 
 const TYPE_SHARED: i32 = 1;
 const TYPE_HARDWARE_GUIDED: i32 = 2;
@@ -56,7 +56,7 @@ fn store_furnished(
 
 calls! {
     fn MPI_Barrier(comm: Comm) on comm {
-        elastic::barrier(&comm.get()?, call_site::current)
+        elastic::barrier(&comm.get()?, call_site::current).map(|()| leaving::exit_if_left())
     }
 
     fn MPI_Comm_rank(comm: Comm, rank: Out<i32>) on comm {

@@ -3,8 +3,7 @@
 use std::ffi::c_char;
 use std::sync::Once;
 
-use causeway_mpi::handler::Scope;
-use causeway_mpi::{Error, Result, info, lifecycle, returned, runtime};
+use causeway_mpi::{Result, ending, info, lifecycle, returned, runtime};
 
 use crate::argument::{Out, items};
 
@@ -48,19 +47,8 @@ calls! {
         provided.checked().map_or(Ok(()), |provided| provided.set(level))
     }
 
-    fn MPI_Finalize() {
-        lifecycle::finalise()?;
-        let code = returned::report_at("MPI_Finalize");
-        returned::report_unclaimed();
-        // The handler has seen this code already.
-        Error::check_callback(code, "error handler").map_err(|error| error.on(Scope::Return))
-    }
-
     fn MPI_Abort(_comm: i32, status: i32) {
-        // The job may be killed before this process reaches its exit.
-        // SAFETY: a null stream means all of them.
-        unsafe { libc::fflush(std::ptr::null_mut()) };
-        runtime::abort(status, &format!("the program called MPI_Abort with code {status}"))
+        ending::abort(status, format_args!("the program called MPI_Abort with code {status}"))
     }
 
     fn MPI_Initialized(flag: Out<i32>) {
@@ -130,6 +118,13 @@ calls! {
         Ok(())
     }
 }
+
+// Handlers first get what they can of the messages that have come back.
+twins!("MPI_Finalize", fn() -> i32 {
+    let code = crate::table::enter("MPI_Finalize", None, lifecycle::finalise);
+    returned::report_unclaimed();
+    code
+});
 
 twins!("MPI_Wtime", fn() -> f64 { causeway_endpoint::now().as_secs_f64() });
 twins!("MPI_Wtick", fn() -> f64 { 1e-9 });

@@ -17,7 +17,9 @@ calls! {
     }
 
     fn MPIX_Causeway_adopt(adopted: Out<i32>) {
-        adopted.checked()?.set(elastic::adopt_pending()?.into())
+        adopted.checked()?.set(elastic::adopt_pending()?.into())?;
+        crate::leaving::exit_if_left();
+        Ok(())
     }
 
     fn MPIX_Causeway_is_joiner(flag: Out<i32>) {

@@ -18,7 +18,7 @@ use crate::window::Win;
 const TEXT_BYTES: usize = 512;
 
 /// The first argument points to the object's handle. A handle narrower than `isize` is its low bytes.
-type Function = unsafe extern "C" fn(*mut isize, *mut i32, usize);
+type Function = unsafe extern "C-unwind" fn(*mut isize, *mut i32, usize);
 
 /// The function behind each handle, which the C++ library needs back.
 static FUNCTIONS: Mutex<BTreeMap<i32, (Kind, Function)>> = Mutex::new(BTreeMap::new());
@@ -26,7 +26,7 @@ static FUNCTIONS: Mutex<BTreeMap<i32, (Kind, Function)>> = Mutex::new(BTreeMap::
 #[unsafe(no_mangle)]
 extern "C" fn MPII_Errhandler_set_cxx(
     handle: i32,
-    proxy: unsafe extern "C" fn(i32, *mut isize, *mut i32, Function),
+    proxy: unsafe extern "C-unwind" fn(i32, *mut isize, *mut i32, Function),
 ) {
     let Some((kind, function)) = locked(&FUNCTIONS).get(&handle).copied() else { return };
     let kind =
@@ -68,6 +68,12 @@ impl HasHandler for Comm {
     }
 }
 
+/// The handler may throw, so it runs outside the call's body.
+fn call_handler(call: &str, object: impl HasHandler, code: i32) -> i32 {
+    let scope = object.with_handler(Slot::scope).map(|scope| _ = scope.invoke(code));
+    crate::table::enter(call, None, || scope)
+}
+
 /// The calls that each kind of object has.
 macro_rules! handler_calls {
     ($($type:ty: $create:ident $set:ident $get:ident $($call:ident)?;)*) => {$(calls! {
@@ -82,12 +88,10 @@ macro_rules! handler_calls {
         fn $get(object: $type, handle: Out<i32>) on object {
             handle.checked()?.set(object.with_handler(|slot, _| slot.get())?)
         }
-
-        $(fn $call(object: $type, code: i32) {
-            object.with_handler(Slot::scope)?.invoke(code);
-            Ok(())
-        })?
-    })*};
+    }
+    $(twins!(stringify!($call), fn(object: $type, code: i32) -> i32 {
+        call_handler(stringify!($call), object, code)
+    });)?)*};
 }
 
 handler_calls! {
@@ -130,7 +134,7 @@ macro_rules! closure_calls {
     ($($create:ident: $kind:ident;)*) => {$(calls! {
 
         fn $create(
-            function: Option<extern "C" fn(isize, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
+            function: Option<extern "C-unwind" fn(isize, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
             state: usize, handle: Out<i32>,
         ) {
             let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;

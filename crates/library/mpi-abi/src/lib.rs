@@ -30,6 +30,7 @@ mod hand_over;
 mod handler;
 mod info;
 mod launcher;
+mod leaving;
 mod op;
 mod partitioned;
 mod point;

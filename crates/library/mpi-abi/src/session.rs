@@ -1,7 +1,6 @@
 //! Sessions and their process sets.
 
 use std::ffi::c_char;
-use std::sync::Once;
 
 use causeway_mpi::handler::{Kind, Scope, Slot};
 use causeway_mpi::info::Info;
@@ -39,17 +38,9 @@ impl Handled for Session {
     }
 }
 
-extern "C" fn at_exit() {
-    let _ = std::panic::catch_unwind(lifecycle::at_exit);
-}
-
 calls! {
     fn MPI_Session_init(hints: i32, handler: i32, session: Out<Session>) {
-        static REGISTERED: Once = Once::new();
-        session.checked()?.set(Session(environment::start(|| lifecycle::open_session(hints, handler))?))?;
-        // SAFETY: the library is never unloaded, so the function outlives the process's exit.
-        REGISTERED.call_once(|| unsafe { libc::atexit(at_exit); });
-        Ok(())
+        session.checked()?.set(Session(environment::start(|| lifecycle::open_session(hints, handler))?))
     }
 
     fn MPI_Session_finalize(session: Out<Session>) on session {

@@ -5,6 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use causeway_mpi::handler::{self, Scope};
 use causeway_mpi::{Result, returned};
 
+use crate::call_site;
+
 /// A table of calls. This entry exports `MPI_Send`, `PMPI_Send`, `MPI_Send_c` and `PMPI_Send_c`:
 ///
 /// ```text
@@ -38,7 +40,7 @@ macro_rules! calls {
             const LARGE: bool = size_of::<Count>() == 8;
 
             #[inline(never)]
-            extern "C" fn call($($argument: $type),*) -> i32 {
+            extern "C-unwind" fn call($($argument: $type),*) -> i32 {
                 let _object: Option<&dyn $crate::table::Handled> = None;
                 $(
                     let object = $crate::table::Subject::subject(&$object);
@@ -57,9 +59,9 @@ macro_rules! twins {
     ($symbol:expr, fn($($argument:ident: $type:ty),*) -> $result:ty $body:block) => {
         const _: () = {
             #[unsafe(export_name = $symbol)]
-            extern "C" fn standard($($argument: $type),*) -> $result $body
+            extern "C-unwind" fn standard($($argument: $type),*) -> $result $body
             #[unsafe(export_name = concat!("P", $symbol))]
-            extern "C" fn profiled($($argument: $type),*) -> $result $body
+            extern "C-unwind" fn profiled($($argument: $type),*) -> $result $body
         };
     };
 }
@@ -101,10 +103,11 @@ impl<T: Handled> Handled for Option<T> {
     }
 }
 
+/// Error handlers run outside `catch_unwind` and with no lock held, so they may throw or jump.
 #[inline(always)]
 pub fn enter(call: &str, object: Option<&dyn Handled>, body: impl FnOnce() -> Result<()>) -> i32 {
     match catch_unwind(AssertUnwindSafe(body)) {
-        Ok(Ok(())) if returned::are_waiting() => returned::report_at(call),
+        Ok(Ok(())) if returned::are_waiting() => report_late_errors(call),
         Ok(Ok(())) => 0,
         Ok(Err(error)) => handler::raise(call, &error, object.and_then(Handled::scope)),
         // The library's state may be half changed, so no handler may let the program go on.
@@ -112,6 +115,18 @@ pub fn enter(call: &str, object: Option<&dyn Handled>, body: impl FnOnce() -> Re
             handler::raise(call, &error!(Intern, "this is a bug in Causeway"), Some(Scope::Fatal))
         }
     }
+}
+
+/// A handler's own MPI calls must not start on the next error, whose text would replace the one that it
+/// reads. Only the stack tells whether one is running, since it may have left by `longjmp`.
+#[cold]
+#[inline(never)]
+fn report_late_errors(call: &str) -> i32 {
+    if call_site::frames_of(report_late_errors as *const () as usize) > 1 {
+        return 0;
+    }
+    // A tail call would take this function's frame off the stack.
+    std::hint::black_box(returned::report_at(call))
 }
 
 #[cold]

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use crate::handle::{Table, locked};
-use crate::{Class, Error, Result, communicator, runtime};
+use crate::{Class, Error, Result, communicator, ending};
 
 pub const NULL: i32 = 0x1400_0000;
 pub const FATAL: i32 = 0x5400_0000;
@@ -150,7 +150,7 @@ impl Scope {
             Scope::Fatal => {
                 let text = crate::error::text_of(code).unwrap_or_else(|_| format!("error {code}"));
                 let class = crate::error::class_of(code).unwrap_or(code);
-                runtime::abort(if (1..256).contains(&class) { class } else { 1 }, &text)
+                ending::fail(class, &text)
             }
         }
     }
@@ -158,6 +158,7 @@ impl Scope {
 
 /// Gives the error of `call` to the proper handler, and returns its code if the handler returns.
 pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
+    ending::hold_if_exiting();
     let scope = error.scope().cloned().or(object).unwrap_or_else(Scope::unattached);
     // The standard names this very code, and programs compare with it. The statuses hold the details.
     let is_bare = error.class() == Class::InStatus && !matches!(scope, Scope::Fatal);

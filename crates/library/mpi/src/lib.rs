@@ -15,6 +15,7 @@ pub mod construct;
 pub mod datatype;
 pub mod dynamic;
 pub mod elastic;
+pub mod ending;
 pub mod engine;
 pub mod file;
 pub mod group;

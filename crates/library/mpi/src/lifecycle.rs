@@ -11,7 +11,10 @@ use crate::attribute::{Form, Value};
 use crate::handle::Table;
 use crate::handler::{self, Kind};
 use crate::info::Info;
-use crate::{ANY_SOURCE, Class, Group, PROC_NULL, Result, TAG_MAX, communicator, dynamic, runtime};
+use crate::{
+    ANY_SOURCE, Class, Group, PROC_NULL, Result, TAG_MAX, communicator, dynamic, ending, returned,
+    runtime,
+};
 
 static INITIALISED: AtomicBool = AtomicBool::new(false);
 static FINALISED: AtomicBool = AtomicBool::new(false);
@@ -43,7 +46,7 @@ pub fn initialise(level: i32) -> Result<i32> {
 pub fn finalise() -> Result<()> {
     ensure!(is_initialised(), Other, "MPI_Init has not been called");
     if runtime::has_ended() && !FINALISED.swap(true, SeqCst) {
-        // An exit handler of a rank that has left or aborted.
+        // An exit handler of a rank that has aborted.
         return Ok(());
     }
     ensure!(!is_finalised(), Other, "MPI_Finalize has been called already");
@@ -51,17 +54,26 @@ pub fn finalise() -> Result<()> {
         communicator::get(handle)?.properties.attributes.clear(handle)?;
     }
     if !USED_SESSIONS.load(SeqCst) {
-        runtime::finish()?;
+        ending::finish()?;
     }
     FINALISED.store(true, SeqCst);
     Ok(())
 }
 
-/// Finishes a process that has used sessions, if it has finalised MPI or else all its sessions.
+/// Runs the delete functions by which libraries learn of `MPI_Finalize`, which a leaver never reaches.
+pub fn tell_libraries() -> Result<()> {
+    communicator::get(communicator::SELF)?.properties.attributes.clear(communicator::SELF)
+}
+
+/// Runs after the program's exit handlers. It finishes a leaver, and a process that has used sessions and
+/// has finalised MPI or else all of those.
 pub fn at_exit() {
     let closed = if is_initialised() { is_finalised() } else { OPEN_SESSIONS.load(SeqCst) == 0 };
-    if closed && runtime::finish().is_ok() {
-        crate::returned::report_unclaimed();
+    if ending::is_leaver() || USED_SESSIONS.load(SeqCst) && closed {
+        ending::begin_exiting();
+        if ending::finish().is_ok() {
+            returned::report_unclaimed();
+        }
     }
 }
 

@@ -1,7 +1,6 @@
 //! Errors that arrive when their request is gone: messages that a leaver never received, or that the
 //! dead may not have.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,7 +12,7 @@ use crate::carrier::{self, Carrier};
 use crate::communicator::Channel;
 use crate::handle::locked;
 use crate::handler::Scope;
-use crate::{Class, Error, Result, runtime};
+use crate::{Class, Error, Result, ending, runtime};
 
 /// A returned message, for a program that collects them.
 pub struct Message {
@@ -33,11 +32,6 @@ static LATE: Mutex<Late> = Mutex::new(Late { errors: VecDeque::new(), messages: 
 
 /// Whether there are errors, so that each call can check without a lock.
 static WAITING: AtomicBool = AtomicBool::new(false);
-
-thread_local! {
-    /// A handler's own MPI calls must not start on the next error, whose text would replace the one that it reads.
-    static IS_IN_HANDLER: Cell<bool> = const { Cell::new(false) };
-}
 
 /// Keeps the error of a request that was freed, for the next call to report.
 pub(crate) fn defer(mut error: Error) {
@@ -119,14 +113,17 @@ pub fn are_waiting() -> bool {
 
 /// Reports late errors at the end of `call`, which has itself succeeded. Each goes to its handler.
 /// One whose handler is `MPI_ERRORS_RETURN` becomes this call's code if it
-/// communicates, and the rest wait their turn.
+/// communicates, and the rest wait their turn. A leaver's go to the job's report instead.
 pub fn report_at(call: &str) -> i32 {
-    if crate::task::is_running() || IS_IN_HANDLER.get() {
+    if crate::task::is_running() || ending::is_leaver() {
         return 0;
     }
-    WAITING.store(false, Ordering::Relaxed);
     loop {
-        let Some(error) = locked(&LATE).errors.pop_front() else { return 0 };
+        // A handler need not return, so all is in order before each one runs.
+        let mut late = locked(&LATE);
+        WAITING.store(late.errors.len() > 1, Ordering::Relaxed);
+        let Some(error) = late.errors.pop_front() else { return 0 };
+        drop(late);
         let code = || error.code(&format!("noticed in {call}, which itself succeeded"));
         match error.scope().cloned().unwrap_or_else(Scope::unattached) {
             Scope::Return => {
@@ -139,11 +136,7 @@ pub fn report_at(call: &str) -> i32 {
                 WAITING.store(true, Ordering::Relaxed);
                 return code;
             }
-            scope => {
-                IS_IN_HANDLER.set(true);
-                scope.invoke(code());
-                IS_IN_HANDLER.set(false);
-            }
+            scope => _ = scope.invoke(code()),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The library's life: start, the state under its lock, progress, and the end.
+//! The library's life: its start, the state under its lock, and progress.
 
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,13 +8,12 @@ use std::time::Duration;
 use causeway_endpoint::{Guard, Layer, Locked, Pattern, Runtime};
 use causeway_history::rank as history;
 use causeway_wire::MemberId;
-use causeway_wire::local::Stage;
 
 use crate::communicator::Context;
 use crate::elastic::Membership;
 use crate::engine::{Endpoint, Engine, Payload, Requests};
 use crate::handle::locked;
-use crate::{Result, returned, task};
+use crate::{Result, task};
 
 /// All that the library's one lock protects, besides the endpoint.
 pub struct State {
@@ -177,60 +176,19 @@ pub fn has_ended() -> bool {
     ENDED.load(Ordering::Relaxed)
 }
 
-/// Keeps the child of a `fork` from speaking for its parent, whose connections it shares.
+/// Refuses all later calls. The child of a `fork` must not speak for its parent, whose connections it shares.
 pub fn disown() {
     ENDED.store(true, Ordering::Relaxed);
 }
 
-/// Returns once all that this process sent is confirmed or returned, and nobody needs it.
-pub fn finish() -> Result<()> {
-    let mut library = lock()?;
-    library.endpoint().finalize();
-    await_dismissal(library);
-    Ok(())
+/// For a caller that may hold the lock already.
+pub(crate) fn lock_within(patience: Duration) -> Option<Library> {
+    RUNTIME.get().filter(|_| !has_ended())?.0.lock_within(patience).map(Library)
 }
 
-/// Hands back what this process never received, and exits.
-pub(crate) fn leave(mut library: Library) -> ! {
-    library.endpoint().leave();
-    await_dismissal(library);
-    returned::report_unclaimed();
-    std::process::exit(0)
-}
-
-fn await_dismissal(mut library: Library) {
-    library.wait_on_membership(|_, engine| engine.endpoint.notice().dismissed.then_some(()));
-    let engine = library.engine();
-    for error in engine.requests.uncollected_failures() {
-        report(&format!("member {}: {error}", engine.endpoint.member()));
-    }
-    ENDED.store(true, Ordering::Relaxed);
-    history::finished();
-}
-
-/// Ends the job with `status`. A reduction operation or a signal handler may call this with the lock held.
-pub fn abort(status: i32, cause: &str) -> ! {
-    let patience = Duration::from_secs(if task::is_running() { 0 } else { 1 });
-    let runtime = RUNTIME.get().filter(|_| !has_ended());
-    let mut library = runtime.and_then(|runtime| runtime.0.lock_within(patience)).map(Library);
-    match (&mut library, runtime) {
-        (Some(library), _) => {
-            let (membership, engine) = library.parts();
-            let node = &engine.endpoint.welcome().node_name;
-            report(&format!("rank {} on {node}: {cause}", membership.world.rank));
-            history::flush();
-            engine.endpoint.set_stage(Stage::Aborted(status));
-        }
-        (None, Some((_, member))) => {
-            report(&format!("member {member}: {cause}"));
-            causeway_endpoint::report_abort(status);
-        }
-        (None, None) => report(cause),
-    }
-    ENDED.store(true, Ordering::Relaxed);
-    drop(library);
-    // Outside a job, and before `MPI_Init`, nothing else tells an abort from a success.
-    std::process::exit((status as u8).max(1).into())
+/// Leaves the process to the program, with no thread or descriptor of the library's.
+pub(crate) fn stop() {
+    RUNTIME.get().inspect(|(runtime, _)| runtime.stop());
 }
 
 /// Writes one whole line to the job's error stream, which may be closed.

@@ -200,6 +200,7 @@ impl Bench {
             state: stage.map(|stage| RankState { epoch: Some(job.epoch()), stage, warned_of }),
             stopped_for: None,
             exit: exit.clone(),
+            has_input: false,
             spawns: Vec::new(),
         };
         let NodeInfo { id: node, incarnation, .. } = node(domain);

@@ -61,6 +61,9 @@ pub struct Process {
     pub pid: Option<u32>,
     ending: Option<Exit>,
     killed: bool,
+    has_input: bool,
+    /// The rank has ended inside a wrapper that runs on.
+    pub is_outlived: bool,
     /// Nothing of it runs, and the console has its output.
     pub finished: bool,
     /// The job no longer cares for it. It stays only until it has finished.
@@ -117,7 +120,9 @@ impl Process {
             copy,
             state,
             stopped_for,
-            exit: self.exit(),
+            // Only the wrapper knows the status.
+            exit: self.is_outlived.then_some(Exit::Code(0)).or(self.exit()),
+            has_input: self.has_input,
             spawns: self.spawns.clone(),
         }
     }
@@ -238,6 +243,7 @@ impl LocalJob {
                     process.tag.own_pid = pid;
                 }
             }
+            Some(FromKeeper::InputBegun) => process.has_input = true,
             Some(FromKeeper::Flushed { input_offset }) => {
                 process.flushes.pop_front().map(|waiter| waiter.send(input_offset));
             }
@@ -253,6 +259,7 @@ impl LocalJob {
         });
         if greets {
             self.report_pid(copy);
+            self.watch_wrapped_rank(copy);
         }
         if ends {
             self.node.demand_changed.notify_one();

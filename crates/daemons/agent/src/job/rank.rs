@@ -1,6 +1,7 @@
 //! The agent's end of its conversation with each rank.
 
 pub mod keys;
+mod wrapped;
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
@@ -177,7 +178,11 @@ impl LocalJob {
             Identity::Taken => return turn_away(ToRank::Taken).await,
             Identity::Orphan => return turn_away(ToRank::Orphaned).await,
         };
+        let holder = self.with_process(copy, |process| process.tag().holder).flatten();
         self.with_process(copy, |process| process.retag(|tag| tag.holder = caller));
+        if holder.is_none() {
+            self.watch_wrapped_rank(copy);
+        }
         self.welcome(&self.replica().await, copy, state, writer).with_context(refused)?;
         self.converse(copy, reader).await;
         Ok(())

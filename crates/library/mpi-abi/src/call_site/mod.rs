@@ -1,6 +1,6 @@
 //! Finds the chain of calls that has led to an MPI call.
 
-mod python;
+pub mod python;
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_void};
@@ -113,6 +113,12 @@ fn return_addresses() -> Vec<usize> {
         }
         addresses.resize(4 * addresses.len(), 0);
     }
+}
+
+/// How many calls of the function at this address are in progress on this thread.
+pub fn frames_of(function: usize) -> usize {
+    let is_in_it = |&address: &usize| locate(address).is_some_and(|it| it.function == function);
+    return_addresses().into_iter().filter(is_in_it).count()
 }
 
 /// The whole chain counts, so a wrapper that is called from two places makes two sites, whichever

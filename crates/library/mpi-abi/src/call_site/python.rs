@@ -1,6 +1,6 @@
-//! Asks a CPython interpreter in this process where its program is.
+//! Asks a CPython interpreter in this process where its program is, and has it clean up for a leaver.
 //!
-//! Nothing is linked, and no Python code runs, so the program's signal handlers and tracers see nothing.
+//! Nothing is linked, and the question runs no Python code, so the program's signal handlers and tracers see nothing.
 
 use std::ffi::{CStr, c_char, c_long, c_void};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -34,6 +34,7 @@ struct Interpreter {
     text: unsafe extern "C" fn(Pointer) -> *const c_char,
     release: unsafe extern "C" fn(Pointer),
     clear_error: unsafe extern "C" fn(),
+    run: unsafe extern "C" fn(*const c_char, Pointer) -> i32,
     none: usize,
     /// Since 3.11, where a call's own instruction changes as the interpreter specialises it.
     locate: Option<Locate>,
@@ -53,6 +54,7 @@ static INTERPRETER: LazyLock<Option<Interpreter>> = LazyLock::new(|| {
             text: find(c"PyUnicode_AsUTF8")?,
             release: find(c"Py_DecRef")?,
             clear_error: find(c"PyErr_Clear")?,
+            run: find(c"PyRun_SimpleStringFlags")?,
             none: find(c"_Py_NoneStruct")?,
             locate: find(c"PyCode_Addr2Location"),
         })
@@ -125,6 +127,19 @@ impl Drop for Object<'_> {
 /// An address in the interpreter's own file.
 pub fn code_address() -> Option<usize> {
     INTERPRETER.as_ref().map(|python| python.frame as usize)
+}
+
+/// Runs `script` if there is an interpreter, and says whether nothing failed. This thread keeps the
+/// interpreter's lock, so no other runs any more Python.
+pub fn run_last(script: &CStr) -> bool {
+    let Some(python) = INTERPRETER.as_ref() else { return true };
+    // SAFETY: the first call needs no lock, and the last holds it.
+    unsafe {
+        (python.is_initialised)() == 0 || {
+            (python.lock)();
+            (python.run)(script.as_ptr(), std::ptr::null_mut()) == 0
+        }
+    }
 }
 
 /// A hash of the chain of Python calls that this thread is in, if it is in any.

@@ -18,7 +18,7 @@ use crate::communicator::{self, Context};
 use crate::construct::{Introduction, link};
 use crate::handle::locked;
 use crate::info::Info;
-use crate::{Class, Communicator, Result, collective, letter, runtime};
+use crate::{Class, Communicator, Result, collective, ending, letter, runtime};
 
 static PARENT: AtomicI32 = AtomicI32::new(communicator::NULL);
 
@@ -103,7 +103,7 @@ pub(crate) fn meet_parents() -> Result<()> {
                 "member {} ends, as its spawn failed: {error}",
                 world.member()
             ));
-            runtime::finish()?;
+            ending::finish()?;
             std::process::exit(0)
         }
         parents => parents?,

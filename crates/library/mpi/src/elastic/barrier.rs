@@ -7,9 +7,9 @@ use causeway_wire::local::{CallSite, Offer, Stage};
 
 use super::{FIRST_WORLD, Membership, Stack, make_world, members_of, watch};
 use crate::runtime::{self, Library};
-use crate::{Communicator, Result, collective, communicator};
+use crate::{Communicator, Result, collective, communicator, ending};
 
-/// `MPI_Barrier`. Only an elastic world asks for the `stack`.
+/// `MPI_Barrier`, after which a [leaver](ending::must_exit) must exit. Only an elastic world asks for the `stack`.
 pub fn barrier(communicator: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
     if communicator.handle() != communicator::WORLD || !runtime::lock()?.parts().0.elastic {
         return collective::barrier(communicator);
@@ -93,7 +93,7 @@ pub(super) fn vote(
     }
 }
 
-/// Stays until `attempt` is decided, and says whether it changed the world. A leaver exits here.
+/// Stays until `attempt` is decided, and says whether it changed the world. A leaver must then exit.
 pub(super) fn gather(mut library: Library, attempt: AttemptId) -> Result<bool> {
     let (membership, engine) = library.parts();
     membership.resized = None;
@@ -118,7 +118,8 @@ fn enter_next_world(mut library: Library) -> Result<bool> {
     if let Some(map) = resized {
         let (member, properties) = (membership.world.member(), membership.world.properties.clone());
         if map.seat(member).is_none() {
-            runtime::leave(library);
+            ending::begin_leaving();
+            return Ok(true);
         }
         let members = members_of(&map, FIRST_WORLD);
         membership.survivors.clear();

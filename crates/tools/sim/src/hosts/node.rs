@@ -64,7 +64,14 @@ struct Local {
 
 impl Local {
     fn new(copy: CopyId, timeline: Timeline, stopped_for: Option<AttemptId>) -> Self {
-        let facts = Process { copy, state: None, stopped_for, exit: None, spawns: Vec::new() };
+        let facts = Process {
+            copy,
+            state: None,
+            stopped_for,
+            exit: None,
+            has_input: false,
+            spawns: Vec::new(),
+        };
         Self {
             facts,
             timeline,

@@ -127,7 +127,14 @@ impl Node {
     }
 
     pub fn add(&mut self, copy: CopyId, stopped_for: Option<AttemptId>) {
-        self.processes.push(Process { copy, state: None, stopped_for, exit: None, spawns: vec![] });
+        self.processes.push(Process {
+            copy,
+            state: None,
+            stopped_for,
+            exit: None,
+            has_input: false,
+            spawns: vec![],
+        });
         self.processes.sort_by_key(|process| process.copy);
     }
 

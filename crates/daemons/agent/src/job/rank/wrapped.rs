@@ -1,0 +1,54 @@
+//! Notices the end of a rank that runs inside a wrapper script, which is all that its keeper sees.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::time::Duration;
+
+use causeway_membership::CopyId;
+use causeway_wire::local::Stage;
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::job::LocalJob;
+use crate::job::process::Process;
+
+/// A wrapper that ends this soon gives the job the rank's own status.
+const WRAPPER_GRACE: Duration = Duration::from_secs(2);
+
+#[allow(unsafe_code)]
+fn register(pidfd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: the descriptor is owned, so it stays open and the same while it is registered.
+    Ok(unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }?)
+}
+
+impl LocalJob {
+    pub(in crate::job) fn watch_wrapped_rank(self: &Rc<Self>, copy: CopyId) {
+        let wrapped = |process: &mut Process| {
+            let tag = process.tag();
+            tag.holder.filter(|&pid| !tag.restored && process.pid != Some(pid as u32))
+        };
+        let Some(pid) = self.with_process(copy, wrapped).flatten().and_then(Pid::from_raw) else {
+            return;
+        };
+        let (job, rank) = (self.clone(), pidfd_open(pid, PidfdFlags::NONBLOCK));
+        self.spawn(async move {
+            match rank.map(register) {
+                Ok(Ok(rank)) if rank.readable().await.is_ok() => {}
+                Err(Errno::SRCH) => {}
+                _ => return tracing::warn!("cannot watch {} inside its wrapper", copy.member),
+            }
+            tokio::time::sleep(WRAPPER_GRACE).await;
+            job.with_process(copy, |process| {
+                let stage = process.tag().state.map(|state| state.stage);
+                let has_finished = matches!(stage, Some(Stage::Finalizing | Stage::Drained));
+                if !has_finished && !process.has_ended() {
+                    process.is_outlived = true;
+                    process.kill();
+                }
+            });
+        });
+    }
+}

@@ -1,0 +1,107 @@
+//! The end of a rank that aborts, which must reach its agent whatever state the process is in.
+//!
+//! A signal handler may abort while its thread holds the heap's lock, and another thread may hold a
+//! stream's for ever. So a timer is set first. When it rings, the agent is told and the process ends,
+//! with no lock and no heap.
+
+#![allow(unsafe_code)]
+
+use std::mem::ManuallyDrop;
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use causeway_wire::codec;
+use causeway_wire::local::{RankState, Stage, ToAgent};
+use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
+use parking_lot::Mutex;
+
+use crate::connection;
+
+/// How long the flushing of streams may take, and then how long exit handlers may.
+const GRACE_SECONDS: u32 = 5;
+
+/// The agent may be restarting. A node is given up long before these have passed.
+const TRIES_MAX: u32 = 1200;
+const TRY_GAP: Duration = Duration::from_millis(50);
+
+/// The last connection on which an agent has welcomed this rank. It reads all that comes on that.
+static WELCOMED: Mutex<Weak<UnixStream>> = Mutex::new(Weak::new());
+static HAS_AGENT: AtomicBool = AtomicBool::new(false);
+static STATUS: AtomicI32 = AtomicI32::new(0);
+static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
+static IS_UNTOLD: AtomicBool = AtomicBool::new(false);
+
+/// Once this holds, no other stage may be told.
+pub(crate) fn has_begun() -> bool {
+    HAS_BEGUN.load(SeqCst)
+}
+
+pub(crate) fn note_welcome(stream: &Arc<UnixStream>) {
+    *WELCOMED.lock() = Arc::downgrade(stream);
+    HAS_AGENT.store(true, SeqCst);
+}
+
+/// Sets the timer. From here on the process ends with `status`, whether or not it reaches [`finish`].
+pub fn begin(status: i32, is_in_job: bool) {
+    extern "C" fn give_up(_: i32) {
+        tell_agent();
+        // SAFETY: a signal handler may call this.
+        unsafe { libc::_exit(exit_status()) }
+    }
+    STATUS.store(status, SeqCst);
+    HAS_BEGUN.store(true, SeqCst);
+    IS_UNTOLD.store(is_in_job && HAS_AGENT.load(SeqCst), SeqCst);
+    let action = SigAction::new(SigHandler::Handler(give_up), SaFlags::empty(), SigSet::empty());
+    // SAFETY: the handler waits for no lock, and does not use the heap.
+    unsafe {
+        let _ = sigaction(Signal::SIGALRM, &action);
+        libc::alarm(GRACE_SECONDS);
+    }
+    let _ = SigSet::from(Signal::SIGALRM).thread_unblock();
+}
+
+/// Flushes the C library's streams, tells the agent and exits. In that order, since the agent kills the job.
+pub fn finish() -> ! {
+    // SAFETY: a null stream means all of them.
+    unsafe { libc::fflush(std::ptr::null_mut()) };
+    tell_agent();
+    // SAFETY: this only sets the timer again.
+    unsafe { libc::alarm(GRACE_SECONDS) };
+    exit(exit_status())
+}
+
+/// Writes out standard output, whose lock no reader holds.
+pub fn flush_output() {
+    unsafe extern "C" {
+        static stdout: *mut libc::FILE;
+    }
+    // SAFETY: the C library keeps its standard streams, even closed.
+    unsafe { libc::fflush(stdout) };
+}
+
+/// Unlike Rust's own, this may be called from an exit handler, and then runs the remaining ones.
+pub fn exit(status: i32) -> ! {
+    // SAFETY: the GNU C library allows that.
+    unsafe { libc::exit(status) }
+}
+
+/// Outside a job, and before `MPI_Init`, nothing else tells an abort from a success.
+fn exit_status() -> i32 {
+    (STATUS.load(SeqCst) as u8).max(1).into()
+}
+
+fn tell_agent() {
+    let state = RankState { stage: Stage::Aborted(STATUS.load(SeqCst)), ..RankState::default() };
+    let mut room = [0; 64];
+    let Some(frame) = codec::frame_in(&ToAgent::State(state), &mut room) else { return };
+    for _ in (0..TRIES_MAX).take_while(|_| IS_UNTOLD.load(SeqCst)) {
+        // Dropping the stream might free it.
+        let stream = WELCOMED.try_lock().and_then(|stream| stream.upgrade()).map(ManuallyDrop::new);
+        match stream.is_some_and(|stream| connection::write_frame(&stream, frame)) {
+            true => IS_UNTOLD.store(false, SeqCst),
+            false => std::thread::sleep(TRY_GAP),
+        }
+    }
+}

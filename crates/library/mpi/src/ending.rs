@@ -1,0 +1,127 @@
+//! How a process ends: it finalises, leaves or aborts.
+//!
+//! The first two share one order. The program cleans up while MPI still works, then the rank settles its
+//! messages and waits to be dismissed, and last it reports what the program can no longer learn.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use causeway_endpoint::abort;
+use causeway_history::rank as history;
+
+use crate::runtime::{self, report};
+use crate::{Class, Result, task};
+
+static IS_LEAVER: AtomicBool = AtomicBool::new(false);
+/// The program's exit handlers have all run.
+static IS_EXITING: AtomicBool = AtomicBool::new(false);
+static IS_ABORTING: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    /// This thread runs the exit of a leaver.
+    static LEAVES: Cell<bool> = const { Cell::new(false) };
+    /// It has yet to begin that.
+    static MUST_EXIT: Cell<bool> = const { Cell::new(false) };
+    static ABORTS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The world has gone on without this rank, whose call must not return to the program.
+pub(crate) fn begin_leaving() {
+    IS_LEAVER.store(true, SeqCst);
+    LEAVES.set(true);
+    MUST_EXIT.set(true);
+}
+
+/// Says, once, that this thread's last call has made the rank a leaver.
+#[inline]
+pub fn must_exit() -> bool {
+    is_leaver() && MUST_EXIT.take()
+}
+
+#[inline]
+pub(crate) fn is_leaver() -> bool {
+    IS_LEAVER.load(SeqCst)
+}
+
+pub(crate) fn begin_exiting() {
+    IS_EXITING.store(true, SeqCst);
+}
+
+/// Returns once all that this process sent is confirmed or returned, and nobody needs it. A leaver
+/// hands back what it never received.
+pub(crate) fn finish() -> Result<()> {
+    let mut library = runtime::lock()?;
+    if is_leaver() {
+        library.endpoint().leave();
+    } else {
+        library.endpoint().finalize();
+    }
+    library.wait_on_membership(|_, engine| engine.endpoint.notice().dismissed.then_some(()));
+    let engine = library.engine();
+    for error in engine.requests.uncollected_failures() {
+        report(&format!("member {}: {error}", engine.endpoint.member()));
+    }
+    runtime::disown();
+    history::finished();
+    drop(library);
+    if !IS_EXITING.load(SeqCst) {
+        runtime::stop();
+    }
+    Ok(())
+}
+
+/// Keeps a leaver's other threads from acting on the errors that its seal gives them.
+pub(crate) fn hold_if_exiting() {
+    if is_leaver() && IS_EXITING.load(SeqCst) && !LEAVES.get() {
+        park();
+    }
+}
+
+/// An error that has reached the fatal handler. One that a leaver has by leaving is no reason to end the
+/// job: it ends only the thread or the exit handler that met it.
+pub(crate) fn fail(class: i32, text: &str) -> ! {
+    let is_of_leaving =
+        matches!(Class::from_number(class), Some(Class::ProcAborted | Class::Returned));
+    if is_leaver() && is_of_leaving {
+        if !LEAVES.get() {
+            park();
+        }
+        let member = runtime::member().unwrap_or_default();
+        report(&format!("member {member} has left, so part of its clean-up was cut short: {text}"));
+        abort::exit(0);
+    }
+    abort(if (1..256).contains(&class) { class } else { 1 }, format_args!("{text}"))
+}
+
+/// Ends the job with `status`. A reduction operation or a signal handler may call this with any lock held.
+pub fn abort(status: i32, cause: std::fmt::Arguments) -> ! {
+    if ABORTS.replace(true) {
+        abort::finish();
+    } else if IS_ABORTING.swap(true, SeqCst) {
+        park();
+    }
+    abort::begin(status, !runtime::has_ended());
+    abort::flush_output();
+    let patience = Duration::from_secs(if task::is_running() { 0 } else { 1 });
+    let mut library = runtime::lock_within(patience);
+    match (&mut library, runtime::member()) {
+        (Some(library), _) => {
+            let (membership, engine) = library.parts();
+            let node = &engine.endpoint.welcome().node_name;
+            report(&format!("rank {} on {node}: {cause}", membership.world.rank));
+            history::flush();
+        }
+        (None, Ok(member)) if !runtime::has_ended() => report(&format!("member {member}: {cause}")),
+        (None, _) => report(&cause.to_string()),
+    }
+    runtime::disown();
+    drop(library);
+    abort::finish()
+}
+
+fn park() -> ! {
+    loop {
+        std::thread::sleep(Duration::MAX);
+    }
+}

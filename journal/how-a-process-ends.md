@@ -1,0 +1,36 @@
+# How a process ends
+
+Finalising, leaving, closing the last session and aborting each had a sequence of its own, and testers (models) found a fault in every one.
+Where no observation is given, a choice was only reasoned.
+
+## One order
+
+The program cleans up with MPI alive; the rank seals and is dismissed; the rest is reported. A leaver used to seal first and then call `exit`, so its handlers found MPI dead.
+It calls `exit` first, and the library's last step is a destructor in `.fini_array`. An `atexit` entry would run before the handlers that were registered earlier.
+The cost is that a leave takes as long as the leaver's clean-up, which it did anyway before its node could be switched off.
+
+## What other languages have buffered
+
+| Python | Verdict |
+|---|---|
+| `Py_Exit` | Tried by the model that grouped the bugs: the file stays empty, since frames that never end keep it alive |
+| Raise `SystemExit` in the caller | `with` and `finally` would run, but so would `except: comm.Abort()`, and compiled code between Python and the barrier would go on |
+| **Run `atexit`, then close every `io` object, outermost first** | Chosen. Objects that are no streams, such as a `ZipFile`, need an `atexit` entry |
+
+| C++ | Verdict |
+|---|---|
+| A forced unwind | Runs `catch (...)`, which in MPI programs calls `MPI_Abort`, and terminates at `noexcept` |
+| Stand in for `filebuf::open` and `close`, and keep a list | Touches every C++ job, misses moved streams, and must guess which libstdc++ to forward to |
+| Refuse the leave while a stream is open | Refuses every program with a log |
+| **Search the leaver's memory** | Chosen. It runs only in a leaver that has a writable `FILE` with no buffer. An object counts if it has the virtual table and holds such a `FILE` |
+
+A program with libstdc++ linked in statically has no symbols to go by, and is not helped.
+
+## Aborting
+
+| Option | Verdict |
+|---|---|
+| Tell the agent, then flush | The agent kills the job, and the last words are lost |
+| Tell the keeper, which kills after a grace | A rank has no channel to its keeper, and may be in another pid namespace |
+| Flush without locks | No C library promises a way |
+| **Set a timer, then flush and tell; the timer's handler tells too** | Chosen. A stuck abort costs 5 s |
