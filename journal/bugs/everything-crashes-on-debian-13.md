@@ -1,6 +1,6 @@
 # On Debian 13's glibc, every `causeway` command and every rank dies with SIGSEGV
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/everything-crashes-on-debian-13`
 - Rank: 1 (model-labelled)
 - Kind: crash
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/checkpoint/src/birth/loader.rs, `widen` (seen with strace). It makes the page of each size writable and then always read-only. The newer loader has a second size, for TLS descriptors, in its ordinary `.data` (offset 0x36f18; RELRO ends at 0x36000). That page also holds `_rtld_global`, so the next symbol lookup, `dlopen` or `exit` faults. The constructor is linked into the `causeway` binary too. K31 guessed only at a crash in a move between processors.
 - The tester's idea for a fix: restore the protection that the page had (compare with the loader's PT_GNU_RELRO), and do not run the constructor in daemons and commands. Run one CI test on a newer glibc. Distributions that took the TLS descriptor change into glibc 2.39 or 2.34 may be hit too (not tried).
 - Found by: the clients tester (a model)
+
+## The fix
+
+The cause was as seen. The page is made read-only again only if it lies in a `PT_GNU_RELRO` segment, rounded as the loader rounds it. Reading /proc/self/maps would do too, but /proc need not be mounted in a constructor. The constructor still runs in daemons, where it is harmless. The script downloads a C library, so it runs from `scripts/faults`.

@@ -3,6 +3,7 @@
 //! To bind a symbol at its first use, or to set up a thread-local variable, glibc saves the vector
 //! registers on the stack. It measures their size once, at start, and a larger set would overrun it.
 
+use std::ffi::{c_int, c_void};
 use std::sync::LazyLock;
 
 use rustix::mm::{MprotectFlags, mprotect};
@@ -60,18 +61,45 @@ fn is_loader(code: &[u8]) -> bool {
 
 fn widen(address: usize) -> bool {
     let size = address as *mut u64;
-    let page = (address / PAGE_BYTES * PAGE_BYTES) as *mut _;
-    // SAFETY: the loader reads a word there, and a larger one costs only stack. The page is in the
-    // part that the loader has made read-only.
+    let page = address / PAGE_BYTES * PAGE_BYTES;
+    // SAFETY: the loader reads a word there, and a larger one costs only stack. The page gets back the
+    // protection that it had.
     unsafe {
+        let protect = |flags| mprotect(page as *mut _, PAGE_BYTES, flags);
         if (SAVE_AREA_BYTES_MIN..SAVE_AREA_BYTES).contains(&size.read())
-            && mprotect(page, PAGE_BYTES, MprotectFlags::READ | MprotectFlags::WRITE).is_ok()
+            && protect(MprotectFlags::READ | MprotectFlags::WRITE).is_ok()
         {
             size.write(SAVE_AREA_BYTES);
-            let _ = mprotect(page, PAGE_BYTES, MprotectFlags::READ);
+            if is_sealed(page) {
+                let _ = protect(MprotectFlags::READ);
+            }
         }
         size.read() >= SAVE_AREA_BYTES
     }
+}
+
+/// Whether the loader made this page read-only once it had relocated it. The size for thread-local
+/// variables lies among its ordinary data.
+fn is_sealed(page: usize) -> bool {
+    unsafe extern "C" fn seals(
+        info: *mut libc::dl_phdr_info,
+        _: usize,
+        page: *mut c_void,
+    ) -> c_int {
+        // SAFETY: the dynamic linker describes a library that it keeps mapped during this call.
+        let (base, segments) = unsafe {
+            let info = &*info;
+            (info.dlpi_addr, std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()))
+        };
+        let page_of = |offset: u64| base.wrapping_add(offset) as usize / PAGE_BYTES * PAGE_BYTES;
+        let mut sealed = segments.iter().filter(|segment| segment.p_type == libc::PT_GNU_RELRO);
+        let holds_page = |it: &libc::Elf64_Phdr| {
+            (page_of(it.p_vaddr)..page_of(it.p_vaddr + it.p_memsz)).contains(&page.addr())
+        };
+        sealed.any(holds_page).into()
+    }
+    // SAFETY: `seals` takes its last argument for a number.
+    unsafe { libc::dl_iterate_phdr(Some(seals), page as *mut _) != 0 }
 }
 
 pub(crate) fn check() -> Result<(), Failure> {
