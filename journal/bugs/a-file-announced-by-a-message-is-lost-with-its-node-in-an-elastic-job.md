@@ -1,6 +1,6 @@
 # An elastic job reads a cut-short file that a message had announced as written, and exits with 0
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-file-announced-by-a-message-is-lost-with-its-node-in-an-elastic-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/home/mod.rs:253 and leases.rs:235 (read). Under an exclusive lease messages do not wait for writes; order rests on the recall. When the holder is lost, `retain_sessions` drops the lease as if it had been returned. A fixed-size job then rolls back, but an elastic one goes on with messages that were ahead of the file.
 - The tester's idea for a fix: grant no exclusive leases, on files or families of names, in an elastic job; or treat an unreturned one of a lost node as a failed write, and name the file.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. Leases on families of names are not affected, since messages wait for those changes. That was checked against the code, and by the script, which is right with the fix.
+- Fix: An elastic job gets no exclusive lease on a file. Failing the job for an unreturned lease was rejected: a log would turn each lost node into a lost job.
+- Cost: In an elastic job, a message that follows a write waits a round trip.

@@ -1,6 +1,6 @@
 # A cloud rank that appends and syncs reads its own record at an offset where it never was
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/appender-reads-its-record-where-it-never-was`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/remote/knowledge.rs:92 (read). An append is put into the node's kept contents at the size that the node last knew, with no lease, and reads are answered from that for a second. sync() (remote/writing.rs:149) says that reads then see what others have synced, but puts nothing in doubt.
 - The tester's idea for a fix: without an exclusive lease, treat an append as a blind change (keep the bytes before the old end at most), and let fsync end the file's knowledge.
 - Found by: the files tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: An append is worked out on the node only under an exclusive lease. Any other ends what the node knows of the file. `fsync` was left as it is: with that change it has nothing wrong to end.
+- Cost: A round trip for the first look at a file after an unleased append.

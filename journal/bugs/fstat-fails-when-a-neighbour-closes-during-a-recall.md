@@ -1,6 +1,6 @@
 # fstat of an open file fails with ESTALE if a neighbour closes the file while the call waits out a cut
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/fstat-fails-when-a-neighbour-closes-during-a-recall`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/remote/inodes.rs:102 with remote/session.rs:224 (read). The call names the file by the node's first handle, which is another rank's. Home postpones it, the mount queues it again unchanged, and the neighbour's Close overtakes it.
 - The tester's idea for a fix: choose the target anew when a call is queued again, or keep a handle open while a waiting call names it.
 - Found by: the files tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: A call that fails with `ESTALE` is made again if the mount would now name its file otherwise. Holding the `Close` back was rejected: it also returns a lease, so two nodes could wait for each other.
+- Cost: None.

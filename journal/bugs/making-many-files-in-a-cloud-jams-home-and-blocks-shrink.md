@@ -1,6 +1,6 @@
 # A cloud rank that makes a few thousand small files stands still for over a minute, and cannot be brought home
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/making-many-files-in-a-cloud-jams-home-and-blocks-shrink`
 - Rank: 1 (model-labelled)
 - Kind: hang
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/remote/names.rs:84, with lookup.rs:66 (read; the console's stacks are in `Censuses::take`). Every file that the node makes clears `is_renewing`. So once the census is ageing, each new name sends another renewal, and for each home lists the whole directory, in the session's one queue.
 - The tester's idea for a fix: clear the flag only when the renewal's own answer has come, and let one listing serve all the requests that were queued before it began.
 - Found by: the stress tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: Only a renewal's own answer allows the next, so a directory is listed at most twice a second for a node.
+- Cost: None.

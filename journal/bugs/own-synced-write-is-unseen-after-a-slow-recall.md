@@ -1,6 +1,6 @@
 # A cloud rank writes with O_SYNC, and its next read gives the old bytes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/own-synced-write-is-unseen-after-a-slow-recall`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/remote/session.rs:224 with remote/writing.rs:75 (read). The node drops what it knows when the write is queued. Home postpones the write while it recalls the other lease, and the mount queues it again, so the node's own lease watch (leases.rs:170) overtakes it and learns the old version as newer than the change. Nothing is dropped when the write finally runs.
 - The tester's idea for a fix: call change_blindly() again when a change that waited is answered. truncate by path, chmod, fallocate and setxattr (attributes.rs, filesystem.rs) have the same order.
 - Found by: the files tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: Writes that wait, `truncate`, `chmod`, `fallocate` and `setxattr` go through one function, which drops what the node knows both before the call and at its answer. A truncating open does so too.
+- Cost: None.

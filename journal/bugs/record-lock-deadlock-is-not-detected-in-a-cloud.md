@@ -1,6 +1,6 @@
 # Two cloud ranks that wait for each other's record locks hang, where at home one gets EDEADLK
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/record-lock-deadlock-is-not-detected-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,10 @@
 - The tester's cause: crates/state/files/src/remote/locks.rs:41-48 waits by trying again, so no kernel sees a waiter (read; the control agrees).
 - The tester's idea for a fix: let the console keep who waits for whom, and answer EDEADLK for a cycle.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: At each refused try of a waiter, home notes what it wants and holds, and answers `EDEADLK` if that closes a circle. A circle through a rank at home is still missed: its wait is in its own node's kernel, which does not follow the console's open-file locks.
+- Cost: A look at `/proc/self/fdinfo` for each such try.
+- Other tests: Unit tests in `home/deadlocks.rs`.

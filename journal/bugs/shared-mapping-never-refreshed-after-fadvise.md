@@ -1,6 +1,6 @@
 # A shared mapping in a cloud never shows changes if posix_fadvise came before mmap
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/shared-mapping-never-refreshed-after-fadvise`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/remote/mappings.rs:92 (read). The advice makes the kernel read pages while no mapping exists. The handle is then marked has_private_mapping for life, and the later shared mapping is never counted. readahead(), sendfile or an earlier private mapping through the same descriptor should do the same.
 - The tester's idea for a fix: do not keep the verdict for the handle; keep it only for a private mapping that was really seen, and look again when pages are read anew.
 - Found by: the files tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: The look into `/proc` is deleted. All pages are refreshed but those of a file that was opened by `exec`, or is ELF and only read.
+- Cost: Private mappings of data, and `sendfile`, now pay as shared mappings do.

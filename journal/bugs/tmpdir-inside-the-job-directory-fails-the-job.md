@@ -1,6 +1,6 @@
 # With `TMPDIR=$PWD/tmp`, a cloud rank's first temporary file fails the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/tmpdir-inside-the-job-directory-fails-the-job`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/temporary/src/directories.rs:36 counts a named directory as temporary if it lies deeper than the job's, though in a cloud it is served from home. The keeper then writes its own journal (journal.rs `write`) into `.causeway-job-*` through the mount, which home refuses to remote ranks and blames on the program (read).
 - The tester's idea for a fix: leave a `TMPDIR` or `--scratch` that lies in one of the job's directories out of `named` (agent/src/job/temporary.rs:37) and out of `exempt` (watching.rs:32), so that the undo journal covers it.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: `run` leaves a `TMPDIR` or `--scratch` that lies in a served directory out of the scratch directories, so all their users agree. Its files are home's, under the undo journal.
+- Cost: Such files cross the link, as they did.

@@ -1,6 +1,6 @@
 # unlink returns 0 in a cloud although home refuses it, and nobody is told
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/unlink-succeeds-but-the-file-stays`
 - Rank: 2 (model-labelled)
 - Kind: false success
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/home/session/caching.rs:209 (read) ignores every failure of a deferred Remove, and remote/naming.rs:51 keeps believing that the directory is writable after the node's own chmod.
 - The tester's idea for a fix: ignore only ENOENT, and forget writable_device when the directory's mode changes.
 - Found by: the files tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: Every lookup says anew whether its directory may be changed, and the node's own `chmod` ends that knowledge. A deferred removal that fails ends the job by name, unless the name has gone already.
+- Cost: One `access` at home for each lookup.

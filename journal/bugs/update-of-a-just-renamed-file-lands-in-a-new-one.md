@@ -1,6 +1,6 @@
 # A synced update of a file that was just renamed lands in a new file under the old name
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/update-of-a-just-renamed-file-lands-in-a-new-one`
 - Rank: 2 (model-labelled)
 - Kind: lost data, false success
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/remote/opening.rs:140 (read). A write-only open from the cache is sent home as a Create, though the program did not ask to create, and the answer is not compared with the inode. That is harmless only for O_CREAT with O_TRUNC or O_APPEND. The node's inode then has a handle to another file, which later calls on it use (inodes.rs:102).
 - The tester's idea for a fix: wait for home unless the open truncates or appends, and check the answer's number.
 - Found by: the files tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: An open goes ahead only through a handle that home already has for that very file. Any other waits, and home checks the file's identity. See [naming files by identity](../naming-files-by-identity.md). An open is never sent as a create.
+- Cost: One round trip for the first reopening of a file that the node has just made, and for each reopening on NFS.

@@ -1,6 +1,6 @@
 # Rotating a log ends the whole job if a cloud rank opens it for update in the same second
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/write-to-a-just-renamed-file-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/remote/opening.rs:157 (read). An O_RDWR open of a file that is all in the cache is answered at once and sent home by path, without O_CREAT. It fails there, so home has no such handle, and the next write, also deferred, counts as lost (home/session/caching.rs:209, promised_path).
 - The tester's idea for a fix: wait for home for an open that can write, unless the node holds the file or a lease on it.
 - Found by: the files tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: An open goes ahead only through a handle that home already has for that very file. Any other waits, and home checks the file's identity. See [naming files by identity](../naming-files-by-identity.md).
+- Cost: One round trip for the first reopening of a file that the node has just made, and for each reopening on NFS.

@@ -1,6 +1,6 @@
 # A cloud rank's write succeeds on a disk that has been full for seconds, and the job is then killed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/write-to-a-long-full-disk-succeeds-and-kills-the-job`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/files/src/remote/writing.rs:65 (read). The node's share of the free space is whatever its last open or write was told, however long ago. Neither time nor messages put it in doubt. remote/naming.rs:51 uses it too.
 - The tester's idea for a fix: let the share expire like other knowledge, so that the first write after a pause waits for home.
 - Found by: the files tester (a model)
+
+## The fix
+
+- Cause: As the tester read it. That was checked against the code, and by the script, which is right with the fix.
+- Fix: A node with a file open for writing asks for its room each second, and every lookup tells it too. Letting the figure expire was rejected: each line of a slow log would wait for home, and block in a cut.
+- Cost: One call a second from such a node, which nobody waits for.

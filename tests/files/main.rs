@@ -1,6 +1,7 @@
 //! A job's files and programs on nodes that do not share home's disk.
 
 mod kinds;
+mod model;
 mod order;
 mod outside;
 mod posix;

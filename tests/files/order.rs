@@ -73,6 +73,16 @@ fn a_rank_stays_in_its_directory_when_another_renames_it() {
 }
 
 #[test]
+fn a_file_that_was_taken_away_is_not_rewritten_under_its_old_name() {
+    holds("taken_away");
+}
+
+#[test]
+fn what_is_open_outlasts_its_name() {
+    holds("left_open");
+}
+
+#[test]
 fn shared_mappings_keep_each_others_bytes() {
     holds("mappings");
 }

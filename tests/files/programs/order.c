@@ -207,6 +207,40 @@ static void renamed_directory(void) {
     }
 }
 
+/* Rank 0 rewrites one file again and again. With no message, the last rank takes each away.
+ * Only an `open` that was under way can still reach it. */
+static void taken_away(void) {
+    enum { TAKEN = 8 };
+    int taken[TAKEN];
+    char name[32];
+    for (int value = 0; rank == 0 && access("enough", F_OK); value++, usleep(30000)) put("out", &value, sizeof value);
+    if (rank != size - 1) return;
+    for (int at = 0; at < TAKEN; at++) {
+        sprintf(name, "taken-%d", at);
+        do usleep(100000);
+        while (rename("out", name));
+        while ((taken[at] = number_in(name)) < 0) usleep(1000);
+    }
+    put("enough", "", 0);
+    for (int at = 0; at < TAKEN; at++) sprintf(name, "taken-%d", at), REQUIRE(number_in(name) <= taken[at] + 1);
+}
+
+/* A file and a directory that are open stay within reach when another rank renames the one and removes the other. */
+static void left_open(void) {
+    struct stat status;
+    char own[32];
+    if (rank == size - 1) put("first", &size, sizeof size), REQUIRE(mkdir("folder", 0755) == 0);
+    meet();
+    int file = open("first", O_RDONLY), folder = open("folder", O_RDONLY);
+    meet();
+    if (rank == size - 1) REQUIRE(rename("first", "second") == 0 && rmdir("folder") == 0 && mkdir("folder", 0755) == 0), put("first", "", 0);
+    meet();
+    sprintf(own, "/proc/self/fd/%d", file);
+    REQUIRE(fstat(open(own, O_RDWR), &status) == 0 && status.st_size == sizeof size);
+    REQUIRE(fstat(folder, &status) == 0 && status.st_nlink == 0 && fsync(folder) == 0);
+    REQUIRE(openat(folder, "new", O_WRONLY | O_CREAT, 0644) == -1 && access("folder/new", F_OK) == -1);
+}
+
 /* The ranks' bytes lie side by side in every page, and nobody calls `msync`. */
 static void mappings(void) {
     enum { BYTES = 3 * 4096 + 100 };
@@ -326,7 +360,7 @@ int main(int argc, char **argv) {
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
         CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims), CASE(taken),
-        CASE(renamed_directory), CASE(stores_without_faults), CASE(reopened_input),
+        CASE(renamed_directory), CASE(taken_away), CASE(left_open), CASE(stores_without_faults), CASE(reopened_input),
         CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -158,8 +158,8 @@ struct Observer {
 
 impl causeway_watch::Observer for Observer {
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
-        let leased = self.guard.as_mut().map(LeaseGuard::barred_looks).unwrap_or_default();
-        (!self.temporary.has_left_files()).then_some(leased)
+        let leased = self.guard.as_mut().map_or(Some(Vec::new()), LeaseGuard::barred_looks);
+        leased.filter(|_| !self.temporary.has_left_files())
     }
 
     fn before(&mut self, call: &Call) {

@@ -161,10 +161,15 @@ impl Fence {
         self.words().has_mappings.store(has_mappings.into(), SeqCst);
     }
 
+    #[inline]
+    pub fn has_mappings(&self) -> bool {
+        self.words().has_mappings.load(SeqCst) != 0
+    }
+
     /// Has the mount write back and drop the pages of shared mappings, which change and are read with no call.
     #[inline]
     pub fn refresh_mappings(&self) {
-        if self.words().has_mappings.load(SeqCst) != 0 {
+        if self.has_mappings() {
             self.await_refresh();
         }
     }

@@ -1,14 +1,15 @@
 //! What a mount asks of home.
 
+mod stat;
+
 use std::ffi::OsString;
-use std::fs::Metadata;
 use std::ops::{Range, RangeInclusive};
-use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use causeway_wire::JobId;
 use serde::{Deserialize, Serialize};
+pub use stat::{FileTime, Identity, Stat, inode_number, is_fresh, now_since_1970};
 
 use crate::census::{Census, Family};
 use crate::programs::Cargo;
@@ -79,17 +80,32 @@ pub struct Delivery {
     pub reply: Option<Reply>,
     /// By home's clock, since 1970.
     pub sent: Duration,
+    /// How many opens the mount may have on their way, and still not wait for the next.
+    pub spare_descriptors: u64,
 }
 
 /// An answer, or an error number.
 pub type Outcome = Result<Answer, i32>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Target {
     /// An absolute path with no symbolic link before its last part. The mount's kernel follows links.
     Path(OsString),
     /// Reaches a file that was renamed or deleted since it was opened.
     Open(Handle),
+}
+
+/// What one of a request's paths stands for. Others may have renamed things since the mount saw them there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Anchor {
+    /// The path is as good as any, since nobody can rename its directory.
+    None,
+    /// This directory, wherever it is now.
+    Directory(Identity),
+    /// The path's last part, in this directory.
+    In(Identity),
+    /// As `In` or `None`, but the call fails with `ESTALE` unless that is still this file's name.
+    File { directory: Option<Identity>, file: Identity },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +128,13 @@ pub enum Request {
         position: u64,
     },
     Space(Target),
+    /// Answered as a write of nothing would be.
+    Room(Handle),
+    /// Keeps a second handle for an open file, as a `LookUp` may. Fails if home will not.
+    Hold {
+        handle: Handle,
+        hold: Handle,
+    },
     Open {
         target: Target,
         handle: Handle,
@@ -164,6 +187,13 @@ pub enum Request {
         handle: Handle,
         lock: Lock,
     },
+    /// Like taking a record lock, for an owner that will ask again. It fails with `EDEADLK` if that would never
+    /// end. A `Queue` with no lock ends the wait.
+    AwaitRecords {
+        handle: Handle,
+        lock: Lock,
+        records: Records,
+    },
     FindConflict {
         handle: Handle,
         lock: Lock,
@@ -201,12 +231,7 @@ pub enum Request {
         contents: OsString,
     },
     Link {
-        from: OsString,
-        to: OsString,
-    },
-    /// Gives a name to the file of a `CreateUnnamed`.
-    LinkUnnamed {
-        handle: Handle,
+        from: Target,
         to: OsString,
     },
     /// The value of an extended attribute, or with no name the list of their names.
@@ -231,18 +256,16 @@ pub enum Request {
         directory: bool,
     },
     Outside(Query),
-    /// Runs the request if the directory of this number is still at this path, and else fails with `ESTALE`.
-    Inside {
-        directory: OsString,
-        number: u64,
-        request: Box<Request>,
-    },
-    /// Asks where the directories of recent [`Request::Inside`]s are now.
-    Whereabouts,
-    /// As `Stat`, but a free name is answered with an [`Absence`].
+    /// Has an anchor for each of the request's [paths](Request::paths_mut).
+    Anchored(Vec<Anchor>, Box<Request>),
+    /// Answered with a [`Sighting`].
     LookUp {
         path: OsString,
         wants_census: bool,
+        /// Home may keep the file under this handle, which reaches it through renames and can only be a target.
+        hold: Handle,
+        /// It does so even where that has a price, since the caller cannot lose another race for the name.
+        must_hold: bool,
     },
     /// As `Stat`, but fails unless the file has these contents.
     Verify {
@@ -260,8 +283,6 @@ pub enum Request {
     LeaseFamily {
         handle: Handle,
         directory: OsString,
-        /// As in `Inside`, unless it is a root.
-        number: Option<u64>,
         family: Family,
     },
     /// Gives a lease back. Closing its handle does so too.
@@ -272,11 +293,69 @@ pub enum Request {
 
 impl Request {
     pub fn written_bytes(&self) -> usize {
-        if let Request::Write { bytes, .. } = self { bytes.len() } else { 0 }
+        if let Request::Write { bytes, .. } = self.bare() { bytes.len() } else { 0 }
     }
 
     pub fn is_deferred(&self) -> bool {
-        matches!(self, Request::Deferred(_) | Request::Write { deferred: true, .. })
+        match self {
+            Request::Anchored(_, request) => request.is_deferred(),
+            _ => matches!(self, Request::Deferred(_) | Request::Write { deferred: true, .. }),
+        }
+    }
+
+    pub fn deferred(self) -> Self {
+        Request::Deferred(self.into())
+    }
+
+    /// For a request with one path.
+    pub fn anchored(self, anchor: Anchor) -> Self {
+        Request::Anchored(vec![anchor], self.into())
+    }
+
+    /// What lies inside the wrappers.
+    pub fn bare(&self) -> &Request {
+        match self {
+            Request::Anchored(_, request) | Request::Deferred(request) => request.bare(),
+            request => request,
+        }
+    }
+
+    /// Whether it takes one of home's descriptors.
+    pub fn opens(&self) -> bool {
+        use Request::{Create, CreateUnnamed, Open};
+        matches!(self.bare(), Open { .. } | Create { .. } | CreateUnnamed { .. })
+    }
+
+    /// The paths that it names, in order. A target that is a handle has a place, but no path.
+    pub fn paths_mut(&mut self) -> Vec<Option<&mut OsString>> {
+        fn path_in(target: &mut Target) -> Option<&mut OsString> {
+            if let Target::Path(path) = target { Some(path) } else { None }
+        }
+        match self {
+            Request::Deferred(request) => request.paths_mut(),
+            Request::Stat(target)
+            | Request::ReadLink(target)
+            | Request::Space(target)
+            | Request::Alter { target, .. }
+            | Request::Access { target, .. }
+            | Request::List { target, .. }
+            | Request::Open { target, .. }
+            | Request::Sync { target, .. }
+            | Request::GetAttribute { target, .. }
+            | Request::SetAttribute { target, .. }
+            | Request::Verify { target, .. } => vec![path_in(target)],
+            Request::Create { path, .. }
+            | Request::CreateUnnamed { directory: path, .. }
+            | Request::MakeDirectory { path, .. }
+            | Request::MakeNode { path, .. }
+            | Request::Symlink { path, .. }
+            | Request::Remove { path, .. }
+            | Request::LookUp { path, .. }
+            | Request::LeaseFamily { directory: path, .. } => vec![Some(path)],
+            Request::Link { from, to } => vec![path_in(from), Some(to)],
+            Request::Rename { from, to, .. } => vec![Some(from), Some(to)],
+            _ => Vec::new(),
+        }
     }
 }
 
@@ -297,14 +376,19 @@ impl Digest {
     }
 }
 
-/// What a mount needs in order to make a file of this name, and to find other names free, without asking.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Absence {
+/// What has a name, and what a mount needs in order to change that without asking.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sighting {
+    /// Absent if the name is free.
+    pub file: Option<Stat>,
+    pub is_held: bool,
     /// The directory's device, if making, renaming and removing files there is all but sure to succeed.
     pub writable_device: Option<u64>,
-    /// As in [`Opened`].
-    pub room: u64,
+    /// A device and its room, as in [`Opened`].
+    pub room: Option<(u64, u64)>,
     pub census: Option<Census>,
+    /// The directory's path, if that is not the one in the request.
+    pub moved_to: Option<OsString>,
 }
 
 /// Where a write's bytes go.
@@ -321,7 +405,7 @@ pub enum Place {
 pub enum Time {
     /// By the clock of home's file system.
     Now,
-    Since1970(Duration),
+    At(FileTime),
 }
 
 /// Home applies the rank's mask, since a directory's default access list may overrule it.
@@ -366,9 +450,8 @@ pub enum Answer {
         room: u64,
     },
     Bytes(Bytes),
-    Absent(Absence),
+    Sighted(Sighting),
     Found(Finding),
-    Whereabouts(Vec<(u64, OsString)>),
     Entries {
         entries: Vec<Entry>,
         more: bool,
@@ -392,82 +475,4 @@ pub struct Opened {
     pub blob: Option<BlobId>,
     /// How many bytes of deferred writes the mount may have on their way to this file's disk.
     pub room: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stat {
-    pub device: u64,
-    pub inode: u64,
-    pub mode: u32,
-    pub links: u32,
-    pub size: u64,
-    pub blocks: u64,
-    /// Since 1970.
-    pub accessed: Duration,
-    pub modified: Duration,
-    pub changed: Duration,
-}
-
-impl From<&Metadata> for Stat {
-    fn from(file: &Metadata) -> Self {
-        let time = |seconds: i64, nanoseconds: i64| {
-            Duration::new(seconds.max(0) as u64, nanoseconds as u32)
-        };
-        Self {
-            device: file.dev(),
-            inode: file.ino(),
-            mode: file.mode(),
-            links: file.nlink() as u32,
-            size: file.size(),
-            blocks: file.blocks(),
-            accessed: time(file.atime(), file.atime_nsec()),
-            modified: time(file.mtime(), file.mtime_nsec()),
-            changed: time(file.ctime(), file.ctime_nsec()),
-        }
-    }
-}
-
-pub fn now_since_1970() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-/// A file's inode number on every node. Fortran's and HDF5's libraries keep the numbers of open files,
-/// to see whether one is opened again, so another file must not have such a number after a move.
-///
-/// The lower half is home's. The upper half tells home's devices apart.
-pub fn inode_number(device: u64, inode: u64) -> u64 {
-    inode ^ (device.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33 << 32)
-}
-
-impl Stat {
-    pub fn is_regular(&self) -> bool {
-        self.mode & libc::S_IFMT == libc::S_IFREG
-    }
-
-    /// Whether it names something that lives in one host's kernel: a pipe, a socket or a device.
-    pub fn is_special(&self) -> bool {
-        !matches!(self.mode & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR | libc::S_IFLNK)
-    }
-
-    /// Whether its last change is so old that another could not leave its times as they are. Ask at home.
-    pub fn has_settled(&self) -> bool {
-        self.had_settled(now_since_1970())
-    }
-
-    /// As [`Self::has_settled`], at a time by home's clock.
-    pub fn had_settled(&self, then: Duration) -> bool {
-        let whole_seconds = self.changed.subsec_nanos() == 0;
-        let clock_step = Duration::from_millis(if whole_seconds { 2000 } else { 20 });
-        then.saturating_sub(self.changed) > clock_step
-    }
-
-    /// What tells this file from every other that exists now.
-    pub fn number(&self) -> u64 {
-        inode_number(self.device, self.inode)
-    }
-
-    /// What tells this version of its contents from every other. Reading it changes nothing here.
-    pub fn version(&self) -> (u64, u64, u64, Duration, Duration) {
-        (self.device, self.inode, self.size, self.modified, self.changed)
-    }
 }

@@ -65,8 +65,8 @@ pub enum Query {
     FindStart,
     /// A rank wants a [`Sight::Withheld`] file. This succeeds if the node has an equal copy.
     Want { path: OsString, own: Option<Fingerprint> },
-    /// A rank lists a directory, in which the node has these names.
-    List { path: OsString, own: Vec<OsString> },
+    /// A rank lists a directory, in which the node has these names. Positions are home's own.
+    List { path: OsString, own: Vec<OsString>, position: u64 },
     /// A rank tries to change this path. It always fails.
     Change(OsString, Change),
     /// A rank asks whether it may write to this path, or opens it for writing.
@@ -91,8 +91,8 @@ pub enum Finding {
         /// The code among these is about to be opened.
         needed: Vec<OsString>,
     },
-    /// Names, each with the file type bits of its mode.
-    Names(Vec<(OsString, u32)>),
+    /// Names, each with the file type bits of its mode, and the position of any further ones.
+    Names(Vec<(OsString, u32)>, Option<u64>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,8 +3,11 @@
 //! Home sends each such node the list of leased files. Its agent puts that where keepers can read it, and
 //! reports the files that its ranks already hold. A keeper sees each file call of its rank before the call
 //! runs, and has home recall any lease that is in the way.
+//!
+//! Such a rank may also see what a process outside the job has done, and tell others of it. Its reads are not
+//! watched, so a file that it uses at all gets no shared lease.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
@@ -17,13 +20,15 @@ use causeway_wire::{JobId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::census::Family;
-use crate::protocol::{LeaseKind, MountRequest};
+use crate::protocol::{LeaseKind, MountRequest, is_fresh, now_since_1970};
 use crate::remote::caller;
 
 /// The console's service for [`Inquiry`]s.
 pub const LEASE_SERVICE: &str = "leases";
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+const TOLD_MAX: usize = 64;
 
 /// An agent's first message.
 #[derive(Serialize, Deserialize)]
@@ -32,6 +37,9 @@ pub enum Inquiry {
     Follow,
     /// Home answers `()` once no lease is in the way.
     Recall(Touch),
+    /// Home answers `()`. The agent then says `true` if it still has no mount, so that all of its node's
+    /// sessions from before that answer are dead. Home confirms that with another `()`.
+    Unmounted,
 }
 
 /// One use of a file.
@@ -39,17 +47,30 @@ pub enum Inquiry {
 pub struct Touch {
     pub(crate) inode: u64,
     pub(crate) changes: bool,
+    /// When the file last changed, if that is so recent that a process outside the job may also have
+    /// changed a leased file, whose holders have yet to notice. The user of this one could tell them.
+    pub(crate) fresh_since: Option<Duration>,
 }
 
 impl Touch {
+    pub(crate) fn of(inode: u64, changes: bool) -> Self {
+        Self { inode, changes, fresh_since: None }
+    }
+
+    /// For a file that last `changed` at this time since 1970.
+    pub(crate) fn of_look(inode: u64, changed: Duration) -> Self {
+        Self {
+            inode,
+            changes: false,
+            fresh_since: is_fresh(changed, now_since_1970()).then_some(changed),
+        }
+    }
+
     pub(crate) fn of_name(
         path: &Path,
         inode_of: impl FnOnce(&Path) -> Option<u64>,
     ) -> Option<Self> {
-        Some(Self {
-            inode: Family::of(path.file_name()?).key(inode_of(path.parent()?)?),
-            changes: true,
-        })
+        Some(Self::of(Family::of(path.file_name()?).key(inode_of(path.parent()?)?), true))
     }
 
     pub(crate) fn clashes_with(self, lease: LeaseKind) -> bool {
@@ -93,11 +114,15 @@ impl Watchlist {
     }
 
     fn bars(&self, touch: Touch) -> bool {
-        self.files.get(&touch.inode).is_some_and(|&kind| touch.clashes_with(kind))
+        self.files.contains_key(&touch.inode)
+    }
+
+    fn has_shared(&self) -> bool {
+        self.files.values().any(|&kind| kind == LeaseKind::Shared)
     }
 
     fn change_of_all(&self) -> Vec<Touch> {
-        self.files.keys().map(|&inode| Touch { inode, changes: true }).collect()
+        self.files.keys().map(|&inode| Touch::of(inode, true)).collect()
     }
 }
 
@@ -114,11 +139,13 @@ pub struct LeaseGuard {
     plan: GuardPlan,
     /// With the file that it came from. That has no name left once there is a newer list.
     list: Option<(Watchlist, File)>,
+    /// The last looks at fresh changes that home has been told of.
+    told: VecDeque<Touch>,
 }
 
 impl LeaseGuard {
     pub fn new(plan: GuardPlan) -> Self {
-        Self { plan, list: None }
+        Self { plan, list: None, told: VecDeque::new() }
     }
 
     fn refresh(&mut self) {
@@ -129,15 +156,11 @@ impl LeaseGuard {
         }
     }
 
-    /// The inode numbers of the files at which even a look must wait for a lease.
-    pub fn barred_looks(&mut self) -> Vec<u64> {
+    /// The inode numbers of the only files at which a look must be seen. Nothing, if every look must be.
+    pub fn barred_looks(&mut self) -> Option<Vec<u64>> {
         self.refresh();
-        let Some((list, _)) = &self.list else { return Vec::new() };
-        list.files
-            .keys()
-            .copied()
-            .filter(|&inode| list.bars(Touch { inode, changes: false }))
-            .collect()
+        let Some((list, _)) = &self.list else { return Some(Vec::new()) };
+        (!list.has_shared()).then(|| list.files.keys().copied().collect())
     }
 
     /// Returns when no lease is in the way of the call.
@@ -146,7 +169,14 @@ impl LeaseGuard {
         let Some((list, _)) = self.list.as_ref().filter(|(list, _)| !list.files.is_empty()) else {
             return;
         };
-        let touch = |found: &Found, changes| Touch { inode: found.stat.stx_ino, changes };
+        let touch = |Found { stat, .. }: &Found, changes| match changes {
+            true => Touch::of(stat.stx_ino, true),
+            false => {
+                let changed =
+                    Duration::new(stat.stx_ctime.tv_sec.max(0) as u64, stat.stx_ctime.tv_nsec);
+                Touch::of_look(stat.stx_ino, changed)
+            }
+        };
         let named = |path: &PathBuf, changes| {
             Found::at(path.clone()).ok().map(|found| touch(&found, changes))
         };
@@ -167,7 +197,15 @@ impl LeaseGuard {
         };
         let inode_of = |directory: &Path| Some(Found::at(directory.into()).ok()?.stat.stx_ino);
         let families = names.into_iter().filter_map(|path| Touch::of_name(path, inode_of));
-        for touch in touches.into_iter().chain(families).filter(|&touch| list.bars(touch)) {
+        for touch in touches.into_iter().chain(families) {
+            let is_news =
+                touch.fresh_since.is_some() && list.has_shared() && !self.told.contains(&touch);
+            if is_news {
+                self.told.truncate(TOLD_MAX - 1);
+                self.told.push_front(touch);
+            } else if !list.bars(touch) {
+                continue;
+            }
             // The agent may be restarting.
             while self.recall(touch).is_err() {
                 std::thread::sleep(RETRY_DELAY);

@@ -49,11 +49,39 @@ impl LocalJob {
     }
 
     pub async fn follow_leases(self: Rc<Self>) {
+        self.spawn(self.clone().report_dead_mounts());
         self.replica_when(may_have_leases).await;
         loop {
             let _ = self.with_console(async |console| self.follow_leases_of(console).await).await;
             tokio::time::sleep(RECONNECT_DELAY).await;
         }
+    }
+
+    /// Home keeps a mount's locks and leases until it knows that the mount is gone: with the machine's last
+    /// life, or since.
+    async fn report_dead_mounts(self: Rc<Self>) {
+        let node = self.node.follower.node();
+        // Any other job ends or rolls back with the ranks that it had here.
+        let goes_on = |job: &Job| {
+            job.spec().settings.elastic || job.map().seats().iter().all(|seat| seat.node != node)
+        };
+        loop {
+            self.until(|| (!self.has_live_mount()).then_some(())).await;
+            self.replica_when(goes_on).await;
+            match self.with_console(async |console| self.report_unmounted(console).await).await {
+                Ok(()) => self.until(|| self.has_live_mount().then_some(())).await,
+                Err(_) => tokio::time::sleep(RECONNECT_DELAY).await,
+            }
+        }
+    }
+
+    async fn report_unmounted(&self, console: HostId) -> io::Result<()> {
+        let stream = self.node.mesh.connect(console, LEASE_SERVICE, Lane::Small);
+        let (mut reader, mut writer) = stream.messages::<(), _>();
+        writer.send(&Inquiry::Unmounted).await?;
+        reader.expect().await?;
+        writer.cast().send(&!(self.has_live_mount() || self.is_disowned())).await?;
+        reader.expect().await
     }
 
     /// The list stays through an agent's restart, since the ranks do.

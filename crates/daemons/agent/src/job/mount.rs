@@ -182,6 +182,10 @@ impl LocalJob {
         self.touch();
     }
 
+    pub fn has_live_mount(&self) -> bool {
+        self.mount.borrow().as_ref().is_some_and(|mount| !mount.status.borrow().ended)
+    }
+
     pub fn fence(&self) -> Option<Rc<Fence>> {
         self.mount.borrow().as_ref().map(|mount| mount.fence.clone())
     }

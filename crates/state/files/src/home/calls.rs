@@ -2,8 +2,9 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Permissions};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
@@ -23,13 +24,50 @@ const PAGE_ENTRIES_MAX: usize = 16 << 10;
 /// Linux allows no longer value of an extended attribute, and no longer list of their names.
 const ATTRIBUTE_BYTES_MAX: usize = 64 << 10;
 
+/// See name_to_handle_at(2).
+const HANDLE_BYTES_MAX: usize = 128;
+const AT_HANDLE_FID: i32 = 0x200;
+
 pub fn stat(file: &File) -> io::Result<Stat> {
     // An NFS client would answer from a cache that may be a minute old.
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
     rustix::fs::statx(file, "", flags, StatxFlags::BASIC_STATS).ok();
     let mut stat = Stat::from(&file.metadata()?);
     stat.links = super::undoing::own_links(file).unwrap_or(stat.links);
+    stat.generation = generation(file);
     Ok(stat)
+}
+
+/// A hash of the file's handle, which file systems make differ when they reuse an inode. Zero if it has none.
+#[allow(unsafe_code)]
+fn generation(file: &File) -> u64 {
+    #[repr(C)]
+    #[derive(Hash)]
+    struct FileHandle {
+        length: u32,
+        kind: i32,
+        bytes: [u8; HANDLE_BYTES_MAX],
+    }
+    // Since Linux 6.7 the second gives one even where the file system cannot open by it.
+    let found = [0, AT_HANDLE_FID].into_iter().find_map(|flag| {
+        let mut handle =
+            FileHandle { length: HANDLE_BYTES_MAX as u32, kind: 0, bytes: [0; HANDLE_BYTES_MAX] };
+        let (descriptor, flags, mut mount) = (file.as_raw_fd(), libc::AT_EMPTY_PATH | flag, 0);
+        // SAFETY: the kernel writes at most `length` bytes of the handle, and one `int`.
+        let result = unsafe {
+            let (handle, mount) = (&raw mut handle, &raw mut mount);
+            libc::syscall(
+                libc::SYS_name_to_handle_at,
+                descriptor,
+                c"".as_ptr(),
+                handle,
+                mount,
+                flags,
+            )
+        };
+        (result == 0).then_some(handle)
+    });
+    found.map_or(0, |handle| BuildHasherDefault::<DefaultHasher>::default().hash_one(handle))
 }
 
 /// A node cannot plant a set-user-id program at home.
@@ -107,7 +145,9 @@ pub fn alter(
         let [last_access, last_modification] = times.map(|time| match time {
             None => Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_OMIT },
             Some(Time::Now) => Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW },
-            Some(Time::Since1970(time)) => Timespec::try_from(time).unwrap_or_default(),
+            Some(Time::At(time)) => {
+                Timespec { tv_sec: time.seconds, tv_nsec: time.nanoseconds.into() }
+            }
         });
         let times = Timestamps { last_access, last_modification };
         rustix::fs::utimensat(CWD, path_of(found), &times, AtFlags::empty())?;

@@ -2,9 +2,13 @@
 //!
 //! A lease begins as a *candidate*. It is granted once every node that reaches the files directly has put it on
 //! its watchlist and found none of its ranks using the file, and nobody else has touched the file meanwhile.
-//! It ends only when its mount returns it, or has left the job: never by time.
+//! It ends only when its mount returns it, or is gone: never by time.
+//!
+//! A process outside the job recalls nothing, and its change is found only by the holder's next look. So
+//! before a process of the job sees any fresh change, an *audit* finds the leased files that have changed too.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -12,7 +16,8 @@ use causeway_wire::NodeId;
 use rustix::io::Errno;
 use tokio::sync::{Notify, watch};
 
-use crate::protocol::{Handle, LeaseKind};
+use super::calls;
+use crate::protocol::{Handle, LeaseKind, Stat};
 use crate::watchlist::{Survey, Touch, Watchlist};
 
 /// A call that was let through before there was a candidate has run by this time.
@@ -21,13 +26,23 @@ const CANDIDATE_TIME_MIN: Duration = Duration::from_millis(100);
 /// After a clash a file gets no lease of that kind for this long, so that sharing it costs few recalls.
 const QUIET_TIME: Duration = Duration::from_secs(10);
 
+const AUDITED_MAX: usize = 64 << 10;
+
 pub type SessionId = (NodeId, u64);
 
 #[derive(Default)]
 pub struct Leases {
     table: Mutex<Table>,
+    audits: Mutex<Audits>,
     /// Changes with the watchlist, and when a lease has been returned.
     pub changes: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct Audits {
+    last_begun: Option<Instant>,
+    /// The inodes and times of the changes that one has followed.
+    followed: HashSet<(u64, Duration)>,
 }
 
 #[derive(Default)]
@@ -44,6 +59,11 @@ struct Table {
     checked: HashMap<NodeId, u64>,
     /// The sessions that can run no call until some lease is returned.
     stalled: HashSet<SessionId>,
+    /// The files that a rank has used directly while they had a lease or a candidate.
+    used_directly: HashSet<u64>,
+    /// The shared leases whose files have changed with no recall.
+    outdated: HashSet<(SessionId, Handle)>,
+    refuses_exclusive_files: bool,
 }
 
 #[derive(Default)]
@@ -52,11 +72,23 @@ struct Mailbox {
     bell: Arc<Notify>,
 }
 
+impl Mailbox {
+    fn recall(&mut self, handle: Handle) {
+        if self.recalled.insert(handle) {
+            // A connection that has died unnoticed may be listening too.
+            self.bell.notify_waiters();
+            self.bell.notify_one();
+        }
+    }
+}
+
 struct Claim {
     session: SessionId,
     handle: Handle,
     held: Option<LeaseKind>,
     sought: Option<Candidate>,
+    /// For a shared lease, the file as it was when that was granted.
+    version: Option<(Arc<File>, Stat)>,
 }
 
 #[derive(Clone, Copy)]
@@ -78,25 +110,28 @@ impl Table {
         let mut holders = Vec::new();
         let others = self.files.get_mut(&touch.inode).into_iter().flatten();
         for claim in others.filter(|claim| Some(claim.session) != by) {
-            if let Some(kind) = claim.kind().filter(|&kind| touch.clashes_with(kind)) {
+            // With no session, it is a rank that reaches the file directly.
+            let ends = |kind: &LeaseKind| by.is_none() || touch.clashes_with(*kind);
+            if let Some(kind) = claim.kind().filter(ends) {
                 claim.sought = None;
                 self.quiet.insert((touch.inode, kind), Instant::now());
+                self.used_directly
+                    .extend((by.is_none() && kind == LeaseKind::Shared).then_some(touch.inode));
             }
-            if claim.held.is_some_and(|kind| touch.clashes_with(kind)) {
-                let mailbox = self.mailboxes.entry(claim.session).or_default();
-                if mailbox.recalled.insert(claim.handle) {
-                    // A connection that has died unnoticed may be listening too.
-                    mailbox.bell.notify_waiters();
-                    mailbox.bell.notify_one();
-                }
-                holders.push(claim.session);
+            if let Some(kind) = claim.held.filter(ends) {
+                self.mailboxes.entry(claim.session).or_default().recall(claim.handle);
+                holders.extend(touch.clashes_with(kind).then_some(claim.session));
             }
         }
+        let outdated = self.outdated.iter().filter(|_| touch.fresh_since.is_some());
+        holders
+            .extend(outdated.map(|&(session, _)| session).filter(|&session| Some(session) != by));
         holders
     }
 
     fn remove(&mut self, session: SessionId, handle: Handle) -> bool {
         let Some(inode) = self.inodes.remove(&(session, handle)) else { return false };
+        self.outdated.remove(&(session, handle));
         self.mailboxes.entry(session).and_modify(|mailbox| _ = mailbox.recalled.remove(&handle));
         let claims = self.files.get_mut(&inode).expect("a claim is in both maps");
         claims.retain(|claim| (claim.session, claim.handle) != (session, handle));
@@ -130,13 +165,14 @@ impl Leases {
         let claims = table.files.get(&inode).into_iter().flatten();
         let mut others = claims.filter(|claim| claim.session != session).filter_map(Claim::kind);
         if table.quiet.contains_key(&(inode, kind))
+            || kind == LeaseKind::Shared && table.used_directly.contains(&inode)
             || others.any(|other| other.max(kind) == LeaseKind::Exclusive)
         {
             return Err(Errno::BUSY);
         }
         let claims = table.files.entry(inode).or_default();
         if table.inodes.insert((session, handle), inode).is_none() {
-            claims.push(Claim { session, handle, held: None, sought: None });
+            claims.push(Claim { session, handle, held: None, sought: None, version: None });
         }
         let is_own = |claim: &&mut Claim| (claim.session, claim.handle) == (session, handle);
         let claim = claims.iter_mut().find(is_own).ok_or(Errno::INVAL)?;
@@ -155,6 +191,53 @@ impl Leases {
         }
         (claim.held, claim.sought) = (Some(kind), None);
         Ok(())
+    }
+
+    /// For a shared lease that has just been granted.
+    pub fn note_version(&self, session: SessionId, handle: Handle, file: Arc<File>, stat: Stat) {
+        let mut table = self.table();
+        let mut claims = table.files.get_mut(&stat.inode).into_iter().flatten();
+        if let Some(claim) = claims.find(|claim| (claim.session, claim.handle) == (session, handle))
+        {
+            claim.version.get_or_insert((file, stat));
+        }
+    }
+
+    /// Recalls the shared leases whose files have changed, if any of these uses is of a fresh change.
+    /// Such a use then clashes with them.
+    pub fn audit(&self, touches: &[Touch]) {
+        let asked = Instant::now();
+        for change in touches.iter().filter_map(|touch| Some((touch.inode, touch.fresh_since?))) {
+            let mut audits = self.audits.lock().unwrap();
+            if audits.followed.len() >= AUDITED_MAX {
+                audits.followed.clear();
+            }
+            if audits.followed.insert(change) && audits.last_begun < Some(asked) {
+                audits.last_begun = Some(Instant::now());
+                self.recall_outdated();
+            }
+        }
+    }
+
+    fn recall_outdated(&self) {
+        let versioned =
+            |claim: &Claim| Some(((claim.session, claim.handle), claim.version.clone()?));
+        let leased: Vec<_> = self.table().files.values().flatten().filter_map(versioned).collect();
+        let mut versions = HashMap::new();
+        for (lease @ (session, handle), (file, then)) in leased {
+            let look = || calls::stat(&file).map(|stat| stat.version()).ok();
+            if *versions.entry(then.number()).or_insert_with(look) != Some(then.version()) {
+                let mut table = self.table();
+                if table.inodes.contains_key(&lease) {
+                    table.outdated.insert(lease);
+                    table.mailboxes.entry(session).or_default().recall(handle);
+                }
+            }
+        }
+    }
+
+    pub fn refuses_exclusive_files(&self) -> bool {
+        self.table().refuses_exclusive_files
     }
 
     pub fn is_claimed(&self, session: SessionId, handle: Handle) -> bool {
@@ -225,21 +308,22 @@ impl Leases {
         table.checked.insert(host, version);
     }
 
-    pub fn set_hosts(&self, hosts: &BTreeSet<NodeId>) {
+    pub fn set_hosts(&self, hosts: &BTreeSet<NodeId>, refuses_exclusive_files: bool) {
         let mut table = self.table();
+        table.refuses_exclusive_files = refuses_exclusive_files;
         table.hosts.clone_from(hosts);
         table.checked.retain(|host, _| hosts.contains(host));
     }
 
-    /// Ends the leases of sessions that can make no more calls.
-    pub fn retain_sessions(&self, keep: impl Fn(SessionId) -> bool) {
+    /// Ends the leases of a session that can make no more calls.
+    pub fn end_session(&self, gone: SessionId) {
         let mut table = self.table();
         let ended: Vec<_> =
-            table.inodes.keys().copied().filter(|&(session, _)| !keep(session)).collect();
+            table.inodes.keys().copied().filter(|&(session, _)| session == gone).collect();
         for &(session, handle) in &ended {
             table.remove(session, handle);
         }
-        table.mailboxes.retain(|&session, _| keep(session));
+        table.mailboxes.remove(&gone);
         if !ended.is_empty() {
             self.changes.send_replace(());
         }
@@ -253,8 +337,8 @@ mod tests {
     use super::*;
 
     const INODE: u64 = 7;
-    const LOOK: Touch = Touch { inode: INODE, changes: false };
-    const CHANGE: Touch = Touch { inode: INODE, changes: true };
+    const LOOK: Touch = Touch { inode: INODE, changes: false, fresh_since: None };
+    const CHANGE: Touch = Touch { inode: INODE, changes: true, fresh_since: None };
 
     fn session(name: &str) -> SessionId {
         (NodeId::new(DomainId::HOME, name), 0)
@@ -274,7 +358,7 @@ mod tests {
             [Ok(()); 2]
         );
         assert_eq!(seek_twice(&leases, "c", LeaseKind::Exclusive), Err(Errno::BUSY));
-        assert_eq!(leases.clash(&[LOOK], None), []);
+        assert_eq!(leases.clash(&[LOOK], Some(session("c"))), []);
         assert_eq!(leases.clash(&[CHANGE], Some(session("a"))), [session("b")]);
         assert_eq!(leases.recalled(session("b")), [Handle(1)]);
         leases.release(session("b"), Handle(1));
@@ -288,10 +372,38 @@ mod tests {
     }
 
     #[test]
+    fn a_direct_look_ends_a_shared_lease_for_good_and_does_not_wait() {
+        let leases = Leases::default();
+        assert_eq!(seek_twice(&leases, "a", LeaseKind::Shared), Ok(()));
+        assert_eq!(
+            (leases.clash(&[LOOK], None), leases.recalled(session("a"))),
+            (vec![], vec![Handle(1)])
+        );
+        leases.release(session("a"), Handle(1));
+        leases.table().quiet.clear();
+        assert_eq!(seek_twice(&leases, "a", LeaseKind::Shared), Err(Errno::BUSY));
+    }
+
+    #[test]
+    fn a_look_at_a_fresh_change_waits_for_the_leases_on_files_that_changed_unnoticed() {
+        let (leases, file) = (Leases::default(), Arc::new(tempfile::tempfile().unwrap()));
+        let stat = Stat { inode: INODE, ..calls::stat(&file).unwrap() };
+        assert_eq!(seek_twice(&leases, "a", LeaseKind::Shared), Ok(()));
+        leases.note_version(session("a"), Handle(1), file.clone(), stat);
+        file.set_len(1).unwrap();
+        let holders = |changed| {
+            let look = [Touch::of_look(INODE + 1, changed)];
+            leases.audit(&look);
+            leases.clash(&look, Some(session("b")))
+        };
+        assert_eq!((holders(Duration::ZERO), holders(stat.changed)), (vec![], vec![session("a")]));
+    }
+
+    #[test]
     fn no_lease_is_granted_before_every_host_has_found_the_file_unused() {
         for (clashes, outcome) in [(vec![], Ok(())), (vec![LOOK], Err(Errno::BUSY))] {
             let (leases, host) = (Leases::default(), session("home").0);
-            leases.set_hosts(&[host].into());
+            leases.set_hosts(&[host].into(), false);
             assert_eq!(seek_twice(&leases, "a", LeaseKind::Exclusive), Err(Errno::INPROGRESS));
             leases.note_survey(host, Survey::Done { version: leases.watchlist().version, clashes });
             assert_eq!(seek_twice(&leases, "a", LeaseKind::Exclusive), outcome);

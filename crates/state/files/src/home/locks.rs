@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 
@@ -13,6 +14,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::Errno;
 
+use super::deadlocks::{Region, Waiter, Waiters};
 use super::open_file::OpenFile;
 use crate::descriptors::reopen;
 use crate::protocol::{Answer, Handle, Lock, Records};
@@ -35,6 +37,8 @@ pub struct Locks {
     queued: HashMap<Handle, Receiver<File>>,
     /// The open files that have come to hold a handle's `flock` in that way.
     granted: HashMap<Handle, File>,
+    /// The owners that wait for a record lock, each with the handle through which it asked.
+    waiting: HashMap<u64, (Handle, Arc<Waiter>)>,
 }
 
 impl Locks {
@@ -54,6 +58,7 @@ impl Locks {
             let file = self.granted.get(&handle).unwrap_or(&open.file);
             return Ok(rustix::fs::flock(file, operation)?);
         };
+        self.waiting.remove(&owner);
         let (_, holder) = match self.holders.entry((open.number, owner)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if lock == Lock::None => return Ok(()),
@@ -69,8 +74,34 @@ impl Locks {
         }
     }
 
+    pub fn await_records(
+        &mut self,
+        waiters: &Waiters,
+        handle: Handle,
+        open: &OpenFile,
+        lock: Lock,
+        records: Records,
+    ) -> io::Result<()> {
+        let taken = self.set(handle, open, lock, Some(records.clone()));
+        if taken.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            let mut held = Vec::new();
+            for (&(file, _), (_, holder)) in
+                self.holders.iter().filter(|(key, _)| key.1 == records.owner)
+            {
+                held.extend(
+                    lock_lines(holder)?.lines().filter_map(|line| parse_region(file, line)),
+                );
+            }
+            let wanted = Region { file: open.number, lock, bytes: records.bytes };
+            let waiter = waiters.add(Waiter { wanted, held }).ok_or(Errno::DEADLK)?;
+            self.waiting.insert(records.owner, (handle, waiter));
+        }
+        taken
+    }
+
     /// Waiting in home's kernel gives a remote rank the same chance as one at home.
     pub fn queue(&mut self, handle: Handle, open: &OpenFile, lock: Lock) -> io::Result<()> {
+        self.waiting.retain(|_, (through, _)| *through != handle || lock != Lock::None);
         if let Some(place) = self.queued.remove(&handle).filter(|_| lock != Lock::None) {
             match place.try_recv() {
                 Ok(file) => drop(self.granted.insert(handle, file)),
@@ -114,23 +145,38 @@ impl Locks {
         for file in
             holders.map(|(_, file)| file).chain(self.granted.get(&handle)).chain([&*open.file])
         {
-            let facts = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()))?;
-            lines.extend(facts.split_inclusive('\n').filter(|line| line.starts_with("lock:")));
+            lines += &lock_lines(file)?;
         }
         Ok(Answer::Bytes(lines.into()))
     }
 
     pub fn drop_owner(&mut self, open: &OpenFile, owner: u64) {
         self.holders.remove(&(open.number, owner));
+        self.waiting.remove(&owner);
     }
 
     pub fn drop_handle(&mut self, handle: Handle, open: &OpenFile) {
         self.holders.retain(|_, (first, _)| *first != handle);
+        self.waiting.retain(|_, (through, _)| *through != handle);
         self.queued.remove(&handle);
         self.granted.remove(&handle);
         // The caches may go on reading through this descriptor, so closing it would not be enough.
         let _ = open.file.unlock();
     }
+}
+
+fn lock_lines(file: &File) -> io::Result<String> {
+    let facts = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()))?;
+    Ok(facts.split_inclusive('\n').filter(|line| line.starts_with("lock:")).collect())
+}
+
+/// See proc_locks(5).
+fn parse_region(file: u64, line: &str) -> Option<Region> {
+    let [.., kind, _, _, start, end] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    let lock = if kind == "WRITE" { Lock::Exclusive } else { Lock::Shared };
+    Some(Region { file, lock, bytes: start.parse().ok()?..=end.parse().unwrap_or(BYTE_MAX) })
 }
 
 fn open_again(open: &OpenFile) -> io::Result<File> {

@@ -1,8 +1,10 @@
 //! The home side: the `run` command serves the job's directories, as the user who ran it.
 
 mod blobs;
+mod budget;
 mod calls;
 mod censuses;
+mod deadlocks;
 mod directories;
 mod keys;
 mod leases;
@@ -16,11 +18,12 @@ mod recalling;
 mod room;
 mod running;
 mod session;
+mod sessions;
 mod share;
 mod tree;
 mod undoing;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -37,7 +40,9 @@ use crate::blocks::{BLOCK_SERVICE, Counter};
 use crate::programs::Cargo;
 use crate::protocol::{Call, Delivery, now_since_1970};
 use blobs::Blobs;
+use budget::Budget;
 use censuses::Censuses;
+use deadlocks::Waiters;
 use directories::Directories;
 use leases::Leases;
 use links::Targets;
@@ -84,8 +89,10 @@ struct Home {
     report: Box<dyn Fn(Trouble) + Send + Sync>,
     pool: Pool,
     rooms: Rooms,
+    budget: Budget,
     censuses: Censuses,
     leases: Leases,
+    lock_waiters: Waiters,
     undo: Undo,
     directories: Directories,
     /// The error of the first deferred change that failed.
@@ -115,8 +122,10 @@ impl Server {
             report: Box::new(report),
             pool: Pool::default(),
             rooms: Rooms::default(),
+            budget: Budget::new(),
             censuses: Censuses::default(),
             leases: Leases::default(),
+            lock_waiters: Waiters::default(),
             undo: Undo::default(),
             directories: Directories::default(),
             loss: SetOnce::new(),
@@ -198,13 +207,7 @@ impl Server {
         self.home.undo.wait_for(timeline).await;
         let mut reader = reader.cast::<Call>();
         self.begin_search();
-        let session = {
-            let mut sessions = self.sessions.lock().unwrap();
-            let new = || Arc::new(Mutex::new(Session::named((node, id))));
-            let session = sessions.entry((node, id)).or_insert_with(new).clone();
-            self.home.rooms.set_mounts(sessions.len());
-            session
-        };
+        let session = self.session((node, id), timeline);
         // The next calls arrive and are decoded while one runs.
         let (arrived, calls) = mpsc::channel(running::CALLS_AHEAD_MAX);
         let room = Arc::new(Semaphore::new(BYTES_AHEAD_MAX as usize));
@@ -225,7 +228,11 @@ impl Server {
             let mut reply = None;
             loop {
                 let recalled = leases.recalled((node, id));
-                writer.send(&Delivery { recalled, reply, sent: now_since_1970() }).await?;
+                let spare_descriptors =
+                    self.home.budget.spare() / (2 * self.home.rooms.mounts() as u64);
+                writer
+                    .send(&Delivery { recalled, reply, sent: now_since_1970(), spare_descriptors })
+                    .await?;
                 reply = tokio::select! {
                     reply = replies.recv() => match reply {
                         Some(reply) => Some(reply),
@@ -241,20 +248,5 @@ impl Server {
     /// How many calls each node's ranks have had to wait for since this was last asked.
     pub fn take_awaited_calls(&self) -> HashMap<NodeId, u64> {
         std::mem::take(&mut self.awaited_calls.lock().unwrap())
-    }
-
-    /// Closes the files of the nodes that have left the job.
-    pub fn follow_hosts(&self, hosts: &BTreeSet<NodeId>) {
-        self.home.leases.set_hosts(hosts);
-        self.retain_nodes(|node| hosts.contains(&node));
-    }
-
-    fn retain_nodes(&self, keep: impl Fn(NodeId) -> bool) {
-        self.home.leases.retain_sessions(|(node, _)| keep(node));
-        let mut sessions = self.sessions.lock().unwrap();
-        for (_, session) in sessions.extract_if(|&(node, _), _| !keep(node)) {
-            // A dead node's connection keeps its session, and with it locks that other ranks need.
-            self.home.undo.retire(session);
-        }
     }
 }

@@ -126,8 +126,14 @@ impl OpenFile {
             self.close_duplicate()?;
             result.or_else(|error| if written > 0 { Ok(()) } else { Err(error) })?;
         }
-        let room = home.rooms.share(&self.file, self.device, written);
-        Ok(Answer::Written { bytes: written as u32, room })
+        Ok(self.written(home, written))
+    }
+
+    pub fn written(&self, home: &Home, bytes: usize) -> Answer {
+        Answer::Written {
+            bytes: bytes as u32,
+            room: home.rooms.share(&self.file, self.device, bytes),
+        }
     }
 
     fn put(&mut self, place: &Place, bytes: &[u8], written: &mut usize) -> io::Result<()> {

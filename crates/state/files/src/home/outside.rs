@@ -19,9 +19,9 @@ use super::keys::is_key;
 use super::links::Walk;
 use super::open_file::error_number;
 use super::tree::is_public;
-use super::{Home, Server, Trouble};
+use super::{Home, Server, Trouble, calls};
 use crate::descriptors::{is_program, link_contents, open_plain, path_of, reopen};
-use crate::protocol::{Answer, Stat};
+use crate::protocol::{Answer, Entry, Stat};
 use crate::sight::{
     Change, Finding, Fingerprint, KERNEL, NameSet, Query, Sight, is_system, is_under,
 };
@@ -87,7 +87,7 @@ impl Home {
         let finding = match query {
             Query::Find(paths) => self.find(&paths),
             Query::FindStart => self.find_start(),
-            Query::List { path, own } => Finding::Names(self.names(path.as_ref(), &own)?),
+            Query::List { path, own, position } => self.names(path.as_ref(), &own, position)?,
             Query::Want { path, own } => return self.compare(path.as_ref(), own),
             Query::Change(path, change) => return Err(self.refuse_change(path.as_ref(), change)),
             Query::MayWrite(path) => {
@@ -333,34 +333,37 @@ impl Home {
 
     /// A directory's names, if the node knows them all or may read them all. To leave some out would
     /// make them look absent.
-    fn names(&self, path: &Path, own: &[OsString]) -> io::Result<Vec<(OsString, u32)>> {
+    fn names(&self, path: &Path, own: &[OsString], position: u64) -> io::Result<Finding> {
         let found = open_outside(path).map_err(|_| Errno::NOENT)?;
         let is_open =
             self.is_target(path) || is_system(path) && is_public(path, &found.metadata()?);
         let own: HashSet<_> = own.iter().collect();
-        let mut names = Vec::new();
-        for entry in path_of(&found).read_dir()? {
-            let entry = entry?;
-            let (name, kind) = (entry.file_name(), entry.file_type()?);
+        let Answer::Entries { entries, more } = calls::list(&found, position)? else {
+            return Err(Errno::IO.into());
+        };
+        let (mut names, next) = (Vec::new(), entries.last().map(|last| last.next).filter(|_| more));
+        for Entry { name, kind, .. } in
+            entries.into_iter().filter(|it| it.name != "." && it.name != "..")
+        {
             if !is_open && !own.contains(&name) && !self.is_named_anyway(&path.join(&name)) {
                 return Err(self.refuse(path, Refusal::Unlisted));
             }
+            let kind = kind & libc::S_IFMT;
             names.push((
                 name,
-                match kind {
-                    _ if kind.is_dir() => libc::S_IFDIR,
-                    _ if kind.is_symlink() => libc::S_IFLNK,
-                    _ => libc::S_IFREG,
-                },
+                if matches!(kind, libc::S_IFDIR | libc::S_IFLNK) { kind } else { libc::S_IFREG },
             ));
         }
-        Ok(names)
+        Ok(Finding::Names(names, next))
     }
 
     /// The names in one of the system's directories, if anybody may list it.
     fn open_listing(&self, path: &Path) -> Option<Vec<(OsString, u32)>> {
         let is_open = is_system(path) && is_public(path, &path.metadata().ok()?);
-        is_open.then(|| self.names(path, &[]).ok()).flatten()
+        match is_open.then(|| self.names(path, &[], 0))? {
+            Ok(Finding::Names(names, None)) => Some(names),
+            _ => None,
+        }
     }
 
     /// Whether it is served, is on the way to something that is, or is code that anybody can read.

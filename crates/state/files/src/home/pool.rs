@@ -27,11 +27,11 @@ pub struct Pooled {
 impl Pool {
     /// Takes a file that has just been opened, which has checked the permission, and gives the one to use.
     pub fn join(&self, number: u64, file: Arc<File>, flags: OFlags) -> io::Result<Arc<Pooled>> {
-        if nfs::holds(&file) {
+        if !flags.contains(OFlags::PATH) && nfs::holds(&file) {
             // Its users cannot each switch that on and off.
             nfs::set_uncached(&file, true)?;
         }
-        let key = (number, flags & OFlags::RWMODE, name_of(&*file));
+        let key = (number, flags & (OFlags::RWMODE | OFlags::PATH), name_of(&*file));
         let known = self.0.lock().unwrap().get(&key).and_then(Weak::upgrade);
         if let Some(known) = known.filter(|known| exists(&known.file)) {
             return Ok(known);

@@ -35,7 +35,8 @@ impl Server {
             let is_clear = tokio::time::timeout(PATIENCE, returned).await.is_ok();
             return if is_clear { call } else { Call { request: Request::Postponed, ..call } };
         }
-        // The rank has gone on, so this call must keep its place among the session's.
+        // The rank has gone on, so this call must keep its place among the session's. Its node's messages
+        // wait for it. So a holder that is stalled has no queued write that anybody has been told of.
         if leases.stall(id, &holders) {
             let _stall = Stall(self, id);
             returned.await;
@@ -59,9 +60,23 @@ impl Server {
         stream: impl AsyncRead + AsyncWrite,
     ) -> io::Result<()> {
         let (mut reader, mut writer) = causeway_mesh::messages(stream);
-        if let Inquiry::Recall(touch) = reader.expect().await? {
-            self.recall(&[touch], None).await;
-            return writer.cast().send(&()).await;
+        match reader.expect().await? {
+            Inquiry::Follow => {}
+            Inquiry::Recall(touch) => {
+                let home = self.home.clone();
+                tokio::task::spawn_blocking(move || home.leases.audit(&[touch])).await?;
+                self.recall(&[touch], None).await;
+                return writer.cast().send(&()).await;
+            }
+            Inquiry::Unmounted => {
+                let earlier = self.sessions_of(node);
+                let mut writer = writer.cast();
+                writer.send(&()).await?;
+                if reader.cast().expect().await? {
+                    self.end_sessions(|id| earlier.contains(&id));
+                }
+                return writer.send(&()).await;
+            }
         }
         let (leases, mut reader) = (&self.home.leases, reader.cast::<Survey>());
         let mut changes = leases.changes.subscribe();

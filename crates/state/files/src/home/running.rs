@@ -34,6 +34,8 @@ enum Stop {
     Clash(Call, Vec<Touch>),
     /// The call of this number belongs to a timeline that is over.
     Fenced(u64),
+    /// The mount is gone, and its files have been closed.
+    Ended,
     /// The mount is slow to take replies.
     Unsent(Reply),
 }
@@ -58,6 +60,7 @@ impl Runner {
             (stop, self) = tokio::task::spawn_blocking(batch).await?;
             match stop {
                 Stop::Idle => {}
+                Stop::Ended => return Err(io::ErrorKind::PermissionDenied.into()),
                 Stop::Clash(call, touches) => {
                     cleared =
                         Some(self.server.clear_way(self.id, &self.session, call, touches).await)
@@ -81,6 +84,7 @@ impl Runner {
             }
             if !is_cleared && !home.leases.is_empty() {
                 let touches = self.session.lock().unwrap().touches(home, &call);
+                home.leases.audit(&touches);
                 if !home.leases.clash(&touches, Some(self.id)).is_empty() {
                     return Stop::Clash(call, touches);
                 }
@@ -88,8 +92,11 @@ impl Runner {
             let Some(admission) = home.undo.admit(self.timeline, id) else {
                 return Stop::Fenced(call.number);
             };
-            let reply = self.session.lock().unwrap().answer(home, &admission, call);
-            if let Some(reply) = reply
+            let mut session = self.session.lock().unwrap();
+            if session.has_ended {
+                return Stop::Ended;
+            }
+            if let Some(reply) = session.answer(home, &admission, call)
                 && let Err(unsent) = self.replied.try_send(reply)
             {
                 return Stop::Unsent(unsent.into_inner());
@@ -102,8 +109,10 @@ impl Runner {
 /// Whether a rank waits for the answer, and this is the call that counts for that wait.
 fn is_awaited(request: &Request) -> bool {
     let is_beside = matches!(
-        request,
+        request.bare(),
         Request::Close(_)
+            | Request::Hold { .. }
+            | Request::Room(_)
             | Request::FlushAll
             | Request::Flush { .. }
             | Request::Look(_)

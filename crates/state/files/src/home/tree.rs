@@ -136,13 +136,18 @@ impl Tree {
         Ok(self.roots.iter().find_map(beneath).unwrap_or(Err(Errno::ACCESS))?)
     }
 
-    /// The directory that holds a path's last part, and that part.
-    pub fn parent<'a>(&self, path: &'a OsStr) -> io::Result<(OwnedFd, &'a OsStr)> {
+    /// The directory that holds a path's last part, and that part, if that name may be changed.
+    pub fn split<'a>(&self, path: &'a OsStr) -> io::Result<(&'a Path, &'a OsStr)> {
         let path = Path::new(path);
         if self.scope.hides(path) || self.scope.shelters(path) {
             return Err(Errno::ACCESS.into());
         }
-        let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
+        Ok(path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?)
+    }
+
+    /// As [`Self::split`], with the directory open.
+    pub fn parent<'a>(&self, path: &'a OsStr) -> io::Result<(OwnedFd, &'a OsStr)> {
+        let (parent, name) = self.split(path)?;
         Ok((self.open(parent.as_os_str(), OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?, name))
     }
 }

@@ -80,6 +80,10 @@ impl Undo {
         retired.push(Arc::downgrade(&session));
     }
 
+    pub fn is_open(&self, timeline: Timeline) -> bool {
+        *self.opened.borrow() == timeline
+    }
+
     /// Nothing, if this timeline is over.
     pub fn admit(&self, timeline: Timeline, session: u64) -> Option<Admission<'_>> {
         let recorders = self.recorders.read().unwrap();
@@ -104,11 +108,11 @@ impl Server {
     /// Closes the files of the present timeline. None of its calls runs after this returns.
     pub fn fence(&self) {
         *self.home.undo.recorders.write().unwrap() = Recorders { timeline: None, each: Vec::new() };
-        self.retain_nodes(|_| false);
+        self.end_sessions(|_| true);
         for session in
             self.home.undo.retired.lock().unwrap().drain(..).flat_map(|session| session.upgrade())
         {
-            *session.lock().unwrap() = Session::default();
+            session.lock().unwrap().end();
         }
     }
 
@@ -171,11 +175,11 @@ fn change(
         Request::Rename { from, to, .. } => {
             return by_name(Call::Rename { from: name(from)?, to: name(to)? });
         }
-        Request::Link { from, to } => {
+        Request::Link { from: Target::Path(from), to } => {
             return by_name(Call::Link { file: Found::named(name(from)?).ok()?, to: name(to)? });
         }
-        Request::LinkUnnamed { handle, to } => {
-            let found = find(&Target::Open(*handle))?;
+        Request::Link { from, to } => {
+            let found = find(from)?;
             let file = Found::at(path_of(&*found)).ok()?;
             return Some((Call::Link { file, to: name(to)? }, Some(found)));
         }

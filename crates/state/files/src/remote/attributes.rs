@@ -2,11 +2,12 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
+use super::following::Reach;
+use super::holds::Confirmation;
 use super::numbers::NUMBERS_ATTRIBUTE;
 use super::volume::Volume;
 use super::waits::WAITS_ATTRIBUTE;
@@ -15,6 +16,7 @@ use crate::protocol::{Answer, Handle, Outcome, Request, Target, Time};
 impl Volume {
     pub fn alter(
         self: &Arc<Self>,
+        thread: u32,
         number: INodeNo,
         handle: Option<Handle>,
         changes: SetAttr,
@@ -26,16 +28,41 @@ impl Volume {
         {
             return then(Ok(Answer::Stat(stat)));
         }
-        self.state().inodes.get(number).change_blindly(&self.session.fence);
-        let target = handle.map_or_else(|| self.target(number), Target::Open);
         let times = [changes.atime, changes.mtime].map(|time| match time? {
-            TimeOrNow::SpecificTime(time) => Some(Time::Since1970(
-                time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(),
-            )),
+            TimeOrNow::SpecificTime(time) => Some(Time::At(time.into())),
             TimeOrNow::Now => Some(Time::Now),
         });
         let mode = changes.mode.map(|mode| mode.bits().into());
-        self.call_about(number, Request::Alter { target, mode, size: changes.size, times }, then);
+        let request = move |target| {
+            let target = handle.map_or(target, Target::Open);
+            Request::Alter { target, mode, size: changes.size, times }
+        };
+        let cuts_by_name = changes.size.is_some() && handle.is_none();
+        let is_meant = !cuts_by_name
+            || self.state().holds.take_confirmation(thread, number) == Confirmation::Final;
+        self.change((number, if is_meant { Reach::Anyhow } else { Reach::ByPath }), request, then);
+    }
+
+    /// Makes a change whose effect only home can tell. While it waits for a lease, other calls overtake it.
+    pub fn change(
+        self: &Arc<Self>,
+        (number, reach): (INodeNo, Reach),
+        request: impl Fn(Target) -> Request + Send + 'static,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let volume = self.clone();
+        let forget = move || {
+            let mut state = volume.state();
+            let inode = state.inodes.get(number);
+            inode.change_blindly(&volume.session.fence);
+            inode.names.writable_device = None;
+        };
+        forget();
+        let request = move |target, anchor| request(target).anchored(anchor);
+        self.call_anchored((number, reach), request, move |_, outcome| {
+            forget();
+            then(outcome)
+        });
     }
 
     /// With no name, it lists the names. The caller has `room` for this many bytes.
@@ -60,8 +87,8 @@ impl Volume {
             return then(Err(libc::ENODATA));
         }
         let Some(name) = name else { return self.list_attributes(thread, number, then) };
-        let request =
-            Request::GetAttribute { target: self.target(number), name: Some(name.into()) };
+        let name = name.to_owned();
+        let request = move |target| Request::GetAttribute { target, name: Some(name.clone()) };
         self.call_about(number, request, then);
     }
 
@@ -77,18 +104,22 @@ impl Volume {
         let settled = inode.current(self.horizon(thread)).filter(|known| known.blob.is_some());
         let changed = settled.map(|known| known.stat.changed);
         let kept = inode.attribute_names.clone().filter(|names| Some(names.0) == changed);
-        let (volume, target) = (self.clone(), inode.target());
+        let volume = self.clone();
         drop(state);
         if let Some((_, names)) = kept {
             return then(Ok(Answer::Bytes(names)));
         }
-        self.call_about(number, Request::GetAttribute { target, name: None }, move |outcome| {
-            if let Ok(Answer::Bytes(names)) = &outcome {
-                let names = changed.map(|changed| (changed, names.clone()));
-                volume.state().inodes.get(number).attribute_names = names;
-            }
-            then(outcome)
-        });
+        self.call_about(
+            number,
+            |target| Request::GetAttribute { target, name: None },
+            move |outcome| {
+                if let Ok(Answer::Bytes(names)) = &outcome {
+                    let names = changed.map(|changed| (changed, names.clone()));
+                    volume.state().inodes.get(number).attribute_names = names;
+                }
+                then(outcome)
+            },
+        );
     }
 
     /// With no value, it removes the attribute.
@@ -99,9 +130,13 @@ impl Volume {
         flags: u32,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        self.state().inodes.get(number).change_blindly(&self.session.fence);
-        let (target, value) = (self.target(number), value.map(Bytes::copy_from_slice));
-        let request = Request::SetAttribute { target, name: name.into(), value, flags };
-        self.call_about(number, request, then);
+        let (name, value) = (name.to_owned(), value.map(Bytes::copy_from_slice));
+        let request = move |target| Request::SetAttribute {
+            target,
+            name: name.clone(),
+            value: value.clone(),
+            flags,
+        };
+        self.change((number, Reach::Anyhow), request, then);
     }
 }

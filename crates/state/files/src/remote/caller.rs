@@ -32,16 +32,6 @@ pub async fn has_let_go(thread: u32, inode: u64) -> bool {
     matches!(looked.await, Ok(Ok(Ok(false))))
 }
 
-/// Whether this thread's process has a shared mapping of the file with this inode number. In doubt, it has.
-pub async fn maps_shared(thread: u32, inode: u64) -> bool {
-    let look = move || {
-        let mappings = mappings(format!("/proc/{thread}").as_ref())?;
-        io::Result::Ok(mappings.iter().any(|(own, access)| *own == inode && access.ends_with('s')))
-    };
-    let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look));
-    !matches!(looked.await, Ok(Ok(Ok(false))))
-}
-
 /// Whether this thread is in a system call that opens a file or reaches a socket. In doubt, it is not.
 pub async fn is_opening(thread: u32) -> bool {
     use libc::{
@@ -115,13 +105,12 @@ fn uses(process: u32) -> io::Result<Vec<Touch>> {
         let open = open_files(&task);
         let mapped = mappings(&task)?;
         if !mapped.is_empty() {
-            let mapped = mapped.into_iter().map(|(inode, access)| Touch {
-                inode,
-                changes: access.ends_with('s') && access.contains('w'),
+            let mapped = mapped.into_iter().map(|(inode, access)| {
+                Touch::of(inode, access.ends_with('s') && access.contains('w'))
             });
             return Ok(open?
                 .into_iter()
-                .map(|inode| Touch { inode, changes: false })
+                .map(|inode| Touch::of(inode, false))
                 .chain(mapped)
                 .collect());
         }

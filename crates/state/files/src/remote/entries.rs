@@ -1,41 +1,41 @@
 //! Tells the kernel which file has a name.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, FileType, Generation, INodeNo, ReplyEntry};
+use fuser::{Errno, Generation, INodeNo, ReplyEntry};
 
+use super::following::Reach;
 use super::knowledge::Asked;
-use super::lookup::stat_in;
-use super::replies::{attributes, kind, waypoint};
+use super::lookup::{Found, stat_in};
+use super::replies::{attributes, waypoint};
 use super::volume::Volume;
-use crate::protocol::{Request, Stat, Target};
+use crate::protocol::{Outcome, Request, Target};
 
-/// How long the kernel may pass through a directory without asking. It asks about files every time.
-pub const DIRECTORY_TRUST_TIME: Duration = Duration::from_secs(3);
 const FOREVER: Duration = Duration::from_secs(1 << 32);
 
 impl Volume {
-    /// Makes a call that gives a name to a file, and whose answer describes it.
+    /// Makes a call that gives a name to a new file, and whose answer describes it.
     pub fn add_name(
         self: &Arc<Self>,
         thread: u32,
         (parent, name): (INodeNo, &OsStr),
         reply: ReplyEntry,
-        request: impl FnOnce(std::ffi::OsString) -> Request,
+        request: impl FnOnce(OsString) -> Request,
     ) {
         let path = self.child(parent, name);
-        let request = request(path.clone().into());
-        let is_node = matches!(request, Request::MakeNode { .. });
-        let stopwatch = self.stopwatch(thread);
-        self.change_names(request, move |volume, outcome| {
-            stopwatch.stop();
-            let made = stat_in(outcome);
-            let special = made.ok().filter(|stat| is_node && stat.is_special());
-            volume.state().own_specials.extend(special.map(|stat| INodeNo(stat.number())));
-            volume.enter(Some(parent), path, made.map(|stat| (stat, Some(volume.asking()))), reply)
+        let request = self.inside(&mut self.state(), &[parent], request(path.clone().into()));
+        let enter = self.entering(thread, parent, path, reply);
+        let is_node = matches!(request.bare(), Request::MakeNode { .. });
+        self.after_stores(move |volume| {
+            volume.change_names(request, move |volume, asked, outcome| {
+                let made =
+                    stat_in(outcome.clone()).ok().filter(|stat| is_node && stat.is_special());
+                volume.state().own_specials.extend(made.map(|stat| INodeNo(stat.number())));
+                enter(asked, outcome)
+            })
         });
     }
 
@@ -43,18 +43,43 @@ impl Volume {
         self: &Arc<Self>,
         thread: u32,
         number: INodeNo,
-        name: (INodeNo, &OsStr),
+        (parent, name): (INodeNo, &OsStr),
         reply: ReplyEntry,
     ) {
-        let mut state = self.state();
-        let inode = state.inodes.get(number);
-        let unnamed = inode.handles.first().copied().filter(|_| inode.is_unnamed);
-        let from = inode.path.clone().into();
-        drop(state);
-        self.add_name(thread, name, reply, |to| match unnamed {
-            Some(handle) => Request::LinkUnnamed { handle, to },
-            None => Request::Link { from, to },
+        let path = self.child(parent, name);
+        let place = self.anchor_in(&mut self.state(), parent);
+        let (to, enter) = (OsString::from(&path), self.entering(thread, parent, path, reply));
+        let request = move |from, anchor| {
+            Request::Anchored(vec![anchor, place], Request::Link { from, to: to.clone() }.into())
+        };
+        self.after_stores(move |volume| {
+            let fence = volume.session.fence.clone();
+            volume.call_anchored((number, Reach::Anyhow), request, move |asked, outcome| {
+                fence.doubt_before(asked.stamp);
+                enter(asked, outcome)
+            })
         });
+    }
+
+    /// What takes home's description of the file that it has given this path.
+    fn entering(
+        self: &Arc<Self>,
+        thread: u32,
+        parent: INodeNo,
+        path: PathBuf,
+        reply: ReplyEntry,
+    ) -> impl FnOnce(Asked, Outcome) + Send + use<> {
+        let (volume, stopwatch) = (self.clone(), self.stopwatch(thread));
+        move |asked, outcome| {
+            stopwatch.stop();
+            let made = stat_in(outcome);
+            if let (Ok(stat), Some(name)) = (made, path.file_name()) {
+                let (mut state, file) = (volume.state(), Some(INodeNo(stat.number())));
+                state.inodes.get(parent).names.set(name, file, asked, &volume.session.fence);
+            }
+            let made = made.map(|stat| (stat, Some(asked)));
+            volume.enter(thread, Some(parent), path, made, reply)
+        }
     }
 
     /// Answers a lookup. `parent` is the path's directory, if the volume has that.
@@ -65,47 +90,52 @@ impl Volume {
         path: PathBuf,
         reply: ReplyEntry,
     ) {
-        if let Some(stat) = self.successor(thread, &path) {
-            return self.enter(parent, path, Ok((stat, None)), reply);
-        }
         let volume = self.clone();
         let own_path = path.clone();
-        let answer = move |found: Result<(Stat, _), _>| match found {
+        let answer = move |found: Found| match found {
             Ok((stat, _)) if stat.is_special() => drop(volume.runtime.clone().spawn(async move {
                 let target = Target::Path(path.clone().into());
                 let admitted = volume.admit_to_special(thread, target, stat).await;
-                volume.enter(parent, path, admitted.and(found), reply)
+                volume.enter(thread, parent, path, admitted.and(found), reply)
             })),
-            _ => volume.enter(parent, path, found, reply),
+            _ => volume.enter(thread, parent, path, found, reply),
         };
-        self.look_up(self.horizon(thread), parent, own_path, self.timed(thread, answer));
+        self.look_up(thread, parent, own_path, self.timed(thread, answer));
     }
 
     /// With a time, what was `found` is home's word and is kept.
     fn enter(
-        &self,
+        self: &Arc<Self>,
+        thread: u32,
         parent: Option<INodeNo>,
         path: PathBuf,
-        found: Result<(Stat, Option<Asked>), i32>,
+        found: Found,
         reply: ReplyEntry,
     ) {
-        // A rank must reach its agent's socket while home is cut off.
+        // A rank must reach its agent's socket while home is cut off. The kernel asks about any other
+        // name each time, since only the mount knows whether the caller has heard from others.
         let stays = self.leads_to_local(&path);
-        let (stat, asked) = match found {
-            Ok(found) => found,
-            Err(_) if stays => (waypoint(&path), None),
-            Err(number) => return reply.error(Errno::from_i32(number)),
-        };
-        let trust = match kind(stat.mode) {
-            _ if stays => FOREVER,
-            FileType::Directory => DIRECTORY_TRUST_TIME,
-            _ => Duration::ZERO,
-        };
+        let trust = if stays { FOREVER } else { Duration::ZERO };
+        let found = found.or_else(|error| stays.then(|| (waypoint(&path), None)).ok_or(error));
         let mut state = self.state();
-        let inode = state.inodes.found(path, &stat);
-        inode.parent = parent;
-        let generation = Generation(inode.generation);
-        asked.inspect(|&asked| self.learn(&mut state, INodeNo(stat.number()), (stat, None), asked));
-        reply.entry_with_ttls(&Duration::ZERO, &trust, &attributes(&stat), generation);
+        let entry = found.map(|(stat, asked)| {
+            let inode = state.inodes.found(path, &stat);
+            inode.parent = parent;
+            let generation = Generation(inode.generation);
+            if let Some(asked) = asked {
+                self.learn(&mut state, INodeNo(stat.number()), (stat, None), asked);
+            }
+            (attributes(&stat), generation)
+        });
+        if entry.is_err_and(|error| error == libc::ESTALE) {
+            state.holds.retrying.insert(thread);
+        }
+        drop(state);
+        self.with_fresh_pages(move || match entry {
+            Ok((file, generation)) => {
+                reply.entry_with_ttls(&Duration::ZERO, &trust, &file, generation)
+            }
+            Err(error) => reply.error(Errno::from_i32(error)),
+        });
     }
 }

@@ -59,8 +59,9 @@ impl Volume {
         family: Family,
     ) {
         let handle = self.session.new_handle();
-        let number = (parent != INodeNo::ROOT).then_some(parent.0);
-        let request = Request::LeaseFamily { handle, directory, number, family };
+        let Some((_, anchor)) = self.target(&mut self.state(), parent) else { return };
+        let request = Request::LeaseFamily { handle, directory, family };
+        let request = request.anchored(anchor);
         let volume = self.clone();
         let take = move |since| {
             volume.set_standing(parent, family, Standing::Leased(since));

@@ -1,5 +1,7 @@
 //! The kernel's FUSE requests, as calls to home. None is waited for here: each reply follows its answer.
 
+mod replying;
+
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
@@ -13,13 +15,14 @@ use fuser::{
     SetAttr, WriteFlags, XattrFlags,
 };
 
+use super::following::Reach;
 use super::numbers::NUMBER_AT_HOME;
 use super::replies::{
     attr, conflict, created, data, done, errno, extended, opened, space, written,
 };
 use super::volume::Volume;
 use super::writing::Closer;
-use crate::protocol::{Answer, Handle, Lock, NewMode, Records, Request};
+use crate::protocol::{Handle, Lock, NewMode, Records, Request};
 
 pub struct Filesystem(pub Arc<Volume>);
 
@@ -32,13 +35,6 @@ fn lock_of(lock: LockType) -> Lock {
         LockType::Read => Lock::Shared,
         LockType::Write => Lock::Exclusive,
         _ => Lock::None,
-    }
-}
-
-impl Filesystem {
-    /// What answers a request with `send`, and counts its caller's wait.
-    fn reply<R, T>(&self, caller: &Caller, reply: R, send: fn(R, T)) -> impl FnOnce(T) + use<R, T> {
-        self.0.timed(caller.pid(), move |answer| send(reply, answer))
     }
 }
 
@@ -78,7 +74,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyAttr,
     ) {
         let handle = handle.map(|handle| Handle(handle.0));
-        self.0.alter(ino, handle, changes, self.reply(caller, reply, attr));
+        self.0.alter(caller.pid(), ino, handle, changes, self.reply(caller, reply, attr));
     }
 
     fn getxattr(&self, caller: &Caller, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
@@ -124,7 +120,7 @@ impl fuser::Filesystem for Filesystem {
         if self.0.is_known_to_permit(self.0.horizon(caller.pid()), ino, mask.bits() as u32) {
             return reply.ok();
         }
-        let request = Request::Access { target: self.0.target(ino), mask: mask.bits() as u32 };
+        let request = move |target| Request::Access { target, mask: mask.bits() as u32 };
         self.0.call_about(ino, request, self.reply(caller, reply, done));
     }
 
@@ -184,16 +180,16 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn unlink(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.0.unlink((parent, name), self.reply(caller, reply, done));
+        let name = name.to_owned();
+        self.change_name(caller, (reply, done), move |volume, then| {
+            volume.unlink((parent, &name), then)
+        });
     }
 
-    fn rmdir(&self, _: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let request = Request::Remove { path: self.0.child(parent, name).into(), directory: true };
-        self.0.change_names(request, |volume, outcome| {
-            if let Ok(Answer::Stat(stat)) = &outcome {
-                volume.state().inodes.removed(stat);
-            }
-            done(reply, outcome);
+    fn rmdir(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = name.to_owned();
+        self.change_name(caller, (reply, done), move |volume, then| {
+            volume.remove_directory((parent, &name), then)
         });
     }
 
@@ -229,8 +225,10 @@ impl fuser::Filesystem for Filesystem {
             return reply.error(Errno::EINVAL);
         }
         self.0.session.fence.share(self.0.horizon(caller.pid()));
-        let names = ((parent, name), (new_parent, new_name));
-        self.0.rename(names, flags.bits(), self.reply(caller, reply, done));
+        let (name, new_name) = (name.to_owned(), new_name.to_owned());
+        self.change_name(caller, (reply, done), move |volume, then| {
+            volume.rename(((parent, &name), (new_parent, &new_name)), flags.bits(), then)
+        });
     }
 
     fn link(
@@ -262,13 +260,10 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyCreate,
     ) {
         let (horizon, mode) = (self.0.horizon(caller.pid()), new_mode(mode, umask));
-        self.0.create(
-            horizon,
-            (parent, name),
-            flags.0 as u32,
-            mode,
-            self.reply(caller, reply, created),
-        );
+        let name = name.to_owned();
+        self.change_name(caller, (reply, created), move |volume, then| {
+            volume.create(horizon, (parent, &name), flags.0 as u32, mode, then)
+        });
     }
 
     fn tmpfile(
@@ -304,7 +299,7 @@ impl fuser::Filesystem for Filesystem {
             // The kernel names an owner for a program's own reads, and none for its page cache's.
             reply(match owner {
                 Some(_) => volume.read(volume.horizon(thread), ino, handle, offset, length).await,
-                None => volume.read_pages(thread, ino, handle, offset, length).await,
+                None => volume.read_pages(ino, handle, offset, length).await,
             })
         });
     }
@@ -338,10 +333,9 @@ impl fuser::Filesystem for Filesystem {
         flags: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.0.state().inodes.get(ino).change_blindly(&self.0.session.fence);
         let (handle, flags) = (Handle(handle.0), flags.bits() as u32);
-        let request = Request::Allocate { handle, offset, length, flags };
-        self.0.session.call(request, self.reply(caller, reply, done));
+        let request = move |_| Request::Allocate { handle, offset, length, flags };
+        self.0.change((ino, Reach::Anyhow), request, self.reply(caller, reply, done));
     }
 
     fn flush(
@@ -383,7 +377,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = FileHandle(self.0.session.new_handle().0);
-        let request = Request::Access { target: self.0.target(ino), mask: libc::R_OK as u32 };
+        let request = |target| Request::Access { target, mask: libc::R_OK as u32 };
         self.0.call_about(ino, request, move |outcome| match outcome {
             Ok(_) => reply.opened(handle, FopenFlags::empty()),
             failed => reply.error(errno(failed)),
@@ -421,12 +415,12 @@ impl fuser::Filesystem for Filesystem {
         data_only: bool,
         reply: ReplyEmpty,
     ) {
-        let request = Request::Sync { target: self.0.target(ino), data_only };
-        self.0.session.call(request, |outcome| done(reply, outcome));
+        let request = move |target| Request::Sync { target, data_only };
+        self.0.call_about(ino, request, |outcome| done(reply, outcome));
     }
 
     fn statfs(&self, _: &Caller, ino: INodeNo, reply: ReplyStatfs) {
-        self.0.session.call(Request::Space(self.0.target(ino)), |outcome| space(reply, outcome));
+        self.0.call_about(ino, Request::Space, |outcome| space(reply, outcome));
     }
 
     fn getlk(

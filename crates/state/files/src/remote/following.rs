@@ -1,8 +1,7 @@
-//! Calls about a directory, which another node may have renamed or removed since this one found it.
+//! Names files and directories to home in a way that holds when another node has renamed or removed them.
 //!
-//! Home checks the directory's number. If it differs, the mount learns where its directories have gone,
-//! and answers `ESTALE`. The kernel then walks the caller's path again: a name leads to whatever has it
-//! now, and a working directory to the same directory in its new place.
+//! A path is only a hint. Home follows a directory by its identity. It reaches a file by a handle, or else
+//! checks that the name is still that file's. If not, the kernel is told `ESTALE`, and walks the path once more.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,55 +10,115 @@ use std::time::Duration;
 use fuser::INodeNo;
 use rustix::fs::{Mode, OFlags};
 
-use super::volume::Volume;
-use crate::protocol::{Answer, Outcome, Request};
+use super::knowledge::Asked;
+use super::volume::{State, Volume};
+use crate::protocol::{Anchor, Identity, Outcome, Request, Target};
 
-/// A visit may need a lock that the waiting caller holds. By this time the kernel has stopped trusting the old name.
-const VISITS_TIME_MAX: Duration = super::entries::DIRECTORY_TRUST_TIME;
+/// A visit may need a lock that the waiting caller holds.
+const VISIT_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// How a call comes to its file.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    Anyhow,
+    /// Only if the whole path under which it was last seen still leads to it.
+    ByPath,
+}
 
 impl Volume {
-    /// Makes a call that concerns this inode or, if it is a directory, a name in it.
+    /// Nothing for a root, which home holds, or for a directory that home may lack.
+    fn directory(&self, state: &mut State, number: INodeNo) -> Option<Identity> {
+        let inode = state.inodes.find(number)?;
+        (inode.is_directory && !self.leads_to_local(&inode.path)).then_some(inode.identity)
+    }
+
+    pub fn anchor_in(&self, state: &mut State, parent: INodeNo) -> Anchor {
+        self.directory(state, parent).map_or(Anchor::None, Anchor::In)
+    }
+
+    /// For a request whose paths are names in these directories.
+    pub fn inside(&self, state: &mut State, parents: &[INodeNo], request: Request) -> Request {
+        let anchor = |&parent| self.anchor_in(state, parent);
+        Request::Anchored(parents.iter().map(anchor).collect(), request.into())
+    }
+
+    /// Nothing if the kernel has forgotten it.
+    pub fn target(&self, state: &mut State, number: INodeNo) -> Option<(Target, Anchor)> {
+        if let Some(handle) = state.handle_for(number) {
+            return Some((Target::Open(handle), Anchor::None));
+        }
+        let inode = state.inodes.find(number)?;
+        let (target, file, parent) =
+            (Target::Path(inode.path.clone().into()), inode.identity, inode.parent);
+        let anchor = if inode.is_directory || number == INodeNo::ROOT {
+            self.directory(state, number).map_or(Anchor::None, Anchor::Directory)
+        } else {
+            Anchor::File {
+                directory: parent.and_then(|parent| self.directory(state, parent)),
+                file,
+            }
+        };
+        Some((target, anchor))
+    }
+
+    fn reach(&self, number: INodeNo, reach: Reach) -> Option<(Target, Anchor)> {
+        let mut state = self.state();
+        if reach == Reach::Anyhow {
+            return self.target(&mut state, number);
+        }
+        let inode = state.inodes.find(number)?;
+        Some((
+            Target::Path(inode.path.clone().into()),
+            Anchor::File { directory: None, file: inode.identity },
+        ))
+    }
+
+    /// Makes a call about this very file or directory.
     pub fn call_about(
         self: &Arc<Self>,
         number: INodeNo,
-        request: Request,
+        request: impl Fn(Target) -> Request + Send + 'static,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let mut state = self.state();
-        let inode = state.inodes.get(number);
-        let (directory, is_gone) = (inode.path.clone(), inode.is_gone);
-        let is_checked = inode.is_directory && !self.leads_to_local(&directory);
-        drop(state);
-        if is_gone {
-            return then(Err(libc::ENOENT));
-        } else if !is_checked {
-            return self.session.call(request, then);
-        }
-        let (volume, request) = (self.clone(), Box::new(request));
-        let request = Request::Inside { directory: directory.into(), number: number.0, request };
-        self.session.call(request, move |outcome| match outcome {
-            Err(libc::ESTALE) => volume.relocate(number, || then(Err(libc::ESTALE))),
-            outcome => then(outcome),
+        let request = move |target, anchor| request(target).anchored(anchor);
+        self.call_anchored((number, Reach::Anyhow), request, |_, outcome| then(outcome));
+    }
+
+    /// As [`Self::call_about`], for a caller that places the anchor itself, and wants the time of the call.
+    pub fn call_anchored(
+        self: &Arc<Self>,
+        (number, reach): (INodeNo, Reach),
+        request: impl Fn(Target, Anchor) -> Request + Send + 'static,
+        then: impl FnOnce(Asked, Outcome) + Send + 'static,
+    ) {
+        let Some(sent) = self.reach(number, reach) else {
+            return then(self.asking(), Err(libc::ESTALE));
+        };
+        let volume = self.clone();
+        self.session.call_stamped(request(sent.0.clone(), sent.1), move |asked, outcome| {
+            if matches!(outcome, Err(libc::ESTALE | libc::ENOENT)) {
+                volume.session.fence.doubt();
+            }
+            // The handle may have been closed, or the file renamed, by a call that overtook this one.
+            let has_changed =
+                || reach == Reach::Anyhow && volume.reach(number, reach) != Some(sent);
+            match outcome {
+                Err(libc::ESTALE) if has_changed() => {
+                    volume.call_anchored((number, reach), request, then)
+                }
+                outcome => then(asked, outcome),
+            }
         });
     }
 
-    fn relocate(self: &Arc<Self>, lost: INodeNo, then: impl FnOnce() + Send + 'static) {
-        let volume = self.clone();
+    /// Runs `then` once the kernel knows a directory's new path, which `getcwd` asks nobody for.
+    pub fn visit(&self, path: PathBuf, then: impl FnOnce() + Send + 'static) {
+        // Only this process's first thread is in the ranks' mount namespace.
+        let inside = Path::new("/proc/self/root").join(path.strip_prefix("/").unwrap_or(&path));
+        let open = || drop(rustix::fs::open(inside, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
         self.runtime.spawn(async move {
-            if let Ok(Answer::Whereabouts(places)) = volume.session.ask(Request::Whereabouts).await
-            {
-                let new_paths = volume.state().inodes.relocate(lost, places);
-                let visits = tokio::task::spawn_blocking(|| new_paths.into_iter().for_each(visit));
-                let _ = tokio::time::timeout(VISITS_TIME_MAX, visits).await;
-            }
+            let _ = tokio::time::timeout(VISIT_TIME_MAX, tokio::task::spawn_blocking(open)).await;
             then();
         });
     }
-}
-
-/// A kernel that meets a directory under a new name forgets the old one, also for `getcwd`.
-fn visit(path: PathBuf) {
-    // Only this process's first thread is in the ranks' mount namespace.
-    let inside = Path::new("/proc/self/root").join(path.strip_prefix("/").unwrap_or(&path));
-    let _ = rustix::fs::open(inside, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
 }

@@ -1,7 +1,6 @@
 //! The files that the kernel knows of, by number, and how to name each to home.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -14,10 +13,9 @@ use super::knowledge::{Knowledge, TRUST_TIME};
 use super::leases::Leasing;
 use super::mappings::Twin;
 use super::names::Names;
-use super::opening::Reopening;
 use super::standing::StandingOpen;
 use crate::census::Family;
-use crate::protocol::{Handle, Stat, Target};
+use crate::protocol::{Handle, Identity, Stat};
 
 /// For the contents of all files of a volume. Most of it is shared with writes that are on their way.
 const KEPT_BYTES_MAX: usize = 128 << 20;
@@ -36,18 +34,16 @@ pub struct Inode {
     pub path: PathBuf,
     /// The directory of that path, if the volume has it.
     pub parent: Option<INodeNo>,
-    /// Tells the kernel that a directory's number now belongs to a new file.
+    /// Tells the kernel that the number now belongs to a new file.
     pub generation: u64,
+    /// What home knows it by.
+    pub identity: Identity,
     lookups: u64,
     /// Home's device.
     pub device: u64,
     pub is_directory: bool,
-    /// It is a directory that another node has removed.
-    pub is_gone: bool,
     /// For a file whose number here is provisional, once home has made it.
     pub number_at_home: Option<u64>,
-    /// It was made with `O_TMPFILE`, and has had no name yet.
-    pub is_unnamed: bool,
     pub handles: Vec<Handle>,
     /// Whether a record lock was asked for, which closing any descriptor may then have to drop.
     pub has_record_locks: bool,
@@ -58,15 +54,11 @@ pub struct Inode {
     pub knowledge: Option<Knowledge>,
     /// Its key among the kept files, and the bytes counted for it.
     keeping: Option<(u64, usize)>,
-    /// Opens that were answered here and not yet by home. If one fails, only this node has the contents.
-    pub unconfirmed_opens: u32,
-    /// One did fail: the name had gone to another file. The contents stay as they are until the last close.
-    pub is_detached: bool,
     pub leasing: Leasing,
     pub twin: Option<Twin>,
+    pub has_page_watcher: bool,
     pub names: Names,
     pub families: HashMap<Family, Standing>,
-    pub reopening: Reopening,
     /// When it was last opened only to be read.
     pub last_opened: Option<std::time::Instant>,
     pub standing: Option<StandingOpen>,
@@ -79,17 +71,30 @@ pub struct Inode {
 impl Inode {
     /// What is known of it, if that may be given as an answer.
     pub fn current(&mut self, horizon: Horizon) -> Option<&mut Knowledge> {
-        let Self { knowledge, leasing, is_detached, .. } = self;
+        let Self { knowledge, leasing, .. } = self;
         knowledge.as_mut().filter(|Knowledge { asked, .. }| {
             let is_leased = leasing.covers(asked.stamp) && asked.time.elapsed() < TRUST_TIME;
-            *is_detached || is_leased || asked.is_current(horizon)
+            is_leased || asked.is_current(horizon)
         })
     }
 
     /// For a change whose effect only home can tell.
     pub fn change_blindly(&mut self, fence: &Fence) {
         self.changed = fence.stamp();
-        self.knowledge.take_if(|_| !self.is_detached);
+        self.knowledge = None;
+    }
+
+    /// Home may have given its number to another file.
+    pub fn is_described_by(&self, stat: &Stat) -> bool {
+        self.identity.matches(stat.identity()) && self.is_directory == stat.is_directory()
+    }
+
+    /// For a new file under its number. Whoever is still in the old directory, or has the old file open, as
+    /// NFS 3 allows, must not reach the new one.
+    fn begin_anew(&mut self) {
+        let Self { generation, lookups, handles, is_directory, keeping, .. } = std::mem::take(self);
+        let generation = generation + u64::from(is_directory || !handles.is_empty());
+        *self = Self { generation, lookups, keeping, ..Self::default() };
     }
 
     /// Whether home has let this node use the file in these ways, under its present mode.
@@ -97,12 +102,6 @@ impl Inode {
         let (granted, mode) = self.permitted;
         let is_same_mode = self.knowledge.as_ref().is_some_and(|known| known.stat.mode == mode);
         is_same_mode && access & !granted == 0
-    }
-
-    pub fn target(&self) -> Target {
-        self.handles
-            .first()
-            .map_or_else(|| Target::Path(self.path.clone().into()), |&handle| Target::Open(handle))
     }
 }
 
@@ -126,9 +125,14 @@ impl Inodes {
     /// Counts one lookup of the file that home has at `path`.
     pub fn found(&mut self, path: PathBuf, stat: &Stat) -> &mut Inode {
         let inode = self.by_number.entry(INodeNo(stat.number())).or_default();
-        (inode.path, inode.is_unnamed) = (path, false);
-        inode.device = stat.device;
-        (inode.is_directory, inode.is_gone) = (stat.mode & libc::S_IFMT == libc::S_IFDIR, false);
+        if !inode.is_described_by(stat) && inode.lookups > 0 {
+            inode.begin_anew();
+        }
+        inode.path = path;
+        (inode.device, inode.is_directory) = (stat.device, stat.is_directory());
+        if stat.generation != 0 || inode.identity.number == 0 {
+            inode.identity = stat.identity();
+        }
         inode.lookups += 1;
         inode
     }
@@ -152,11 +156,7 @@ impl Inodes {
         self.kept.insert(key, number);
         self.kept_bytes += bytes;
         while self.kept_bytes > KEPT_BYTES_MAX {
-            let is_spare = |number: &INodeNo| {
-                let inode = &self.by_number[number];
-                inode.unconfirmed_opens == 0 && !inode.is_detached
-            };
-            let Some(oldest) = self.kept.values().copied().find(is_spare) else { return };
+            let Some(&oldest) = self.kept.values().next() else { return };
             self.uncount(oldest);
             self.get(oldest)
                 .knowledge
@@ -189,20 +189,7 @@ impl Inodes {
         }
     }
 
-    /// Takes the present paths of directories, and gives the new ones. The `lost` one has gone, unless it
-    /// is among them.
-    pub fn relocate(&mut self, lost: INodeNo, places: Vec<(u64, OsString)>) -> Vec<PathBuf> {
-        self.find(lost).into_iter().for_each(|lost| lost.is_gone = true);
-        let mut new = Vec::new();
-        for (number, path) in places {
-            if let Some(inode) = self.find(INodeNo(number)) {
-                new.extend((inode.path != path).then(|| PathBuf::from(&path)));
-                (inode.path, inode.is_gone) = (path.into(), false);
-            }
-        }
-        new
-    }
-
+    /// For a directory, and all that is in it.
     pub fn renamed(&mut self, from: &Path, to: &Path) {
         for inode in self.by_number.values_mut() {
             if let Ok(rest) = inode.path.strip_prefix(from) {

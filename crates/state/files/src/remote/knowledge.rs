@@ -3,7 +3,7 @@
 //! Knowledge is *current* for a rank until it hears from another node, since only a message can tell a rank that a file
 //! has changed. A lease carries it past that. Processes outside the job send no messages, so time ends it too.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use causeway_fence::{Fence, Horizon, Stamp};
@@ -107,8 +107,13 @@ impl Knowledge {
 
     fn change(&mut self, size: u64) {
         let now = now_since_1970().max(self.stat.changed);
-        self.stat =
-            Stat { size, blocks: size.div_ceil(512), modified: now, changed: now, ..self.stat };
+        self.stat = Stat {
+            size,
+            blocks: size.div_ceil(512),
+            modified: (SystemTime::UNIX_EPOCH + now).into(),
+            changed: now,
+            ..self.stat
+        };
         self.blob = None;
     }
 }

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use causeway_fence::Stamp;
 use fuser::INodeNo;
 
-use super::inodes::Inode;
 use super::knowledge::TRUST_TIME;
 use super::volume::{State, Volume};
 use crate::protocol::{Handle, LeaseKind, Request};
@@ -161,39 +160,20 @@ impl Volume {
 
     /// Keeps what is known of a leased file young, for as long as it is being read.
     async fn watch(self: &Arc<Self>, number: INodeNo, lease: Lease) {
-        let mut paged = None;
-        while let Some(is_in_use) = self.while_held(number, lease, |inode, is_mapped| {
-            is_mapped || inode.leasing.used.is_some_and(|used| used.elapsed() < WATCH_TIME)
-        }) {
+        while let Some(is_in_use) = self.is_in_use(number, lease) {
             let next = tokio::time::sleep(TRUST_TIME / 2);
             if is_in_use {
                 self.look(number, lease.handle, self.asking()).await;
-            }
-            let mapped = self.while_held(number, lease, |inode, is_mapped| {
-                inode.knowledge.as_ref().filter(|_| is_mapped).map(|known| known.blob)
-            });
-            // Equal times prove nothing without a blob: a store through a mapping may leave them.
-            if let Some(blob) = mapped.flatten().filter(|&blob| blob.is_none() || blob != paged) {
-                let volume = self.clone();
-                let _ = tokio::task::spawn_blocking(move || volume.drop_pages(number)).await;
-                paged = blob;
-                self.while_held(number, lease, |inode, _| inode.leasing.covers_pages = true);
-                self.count_mappings(&mut self.state());
             }
             next.await;
         }
     }
 
-    /// `act` also learns whether the file has a shared mapping.
-    fn while_held<T>(
-        &self,
-        number: INodeNo,
-        lease: Lease,
-        act: impl FnOnce(&mut Inode, bool) -> T,
-    ) -> Option<T> {
+    /// Gives nothing once the lease has ended.
+    fn is_in_use(&self, number: INodeNo, lease: Lease) -> Option<bool> {
         let mut state = self.state();
-        let is_mapped = state.mapped.contains(&number);
-        let inode = state.inodes.find(number).filter(|inode| inode.leasing.held == Some(lease))?;
-        Some(act(inode, is_mapped))
+        let leasing = &state.inodes.find(number)?.leasing;
+        let is_in_use = leasing.used.is_some_and(|used| used.elapsed() < WATCH_TIME);
+        (leasing.held == Some(lease)).then_some(is_in_use)
     }
 }

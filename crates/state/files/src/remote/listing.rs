@@ -41,19 +41,22 @@ impl Volume {
         position: u64,
         reply: ReplyDirectory,
     ) {
-        let mut state = self.state();
+        let state = self.state();
         if let Some(entries) = state.listings.get(&handle).and_then(|page| page.from(position)) {
             return answer(entries, reply);
         }
-        let (volume, target) = (self.clone(), state.inodes.get(inode).target());
+        let volume = self.clone();
         drop(state);
-        self.call_about(inode, Request::List { target, position }, move |outcome| match outcome {
+        let request = move |target| Request::List { target, position };
+        self.call_about(inode, request, move |outcome| match outcome {
             Ok(Answer::Entries { entries, more }) => {
-                let mut state = volume.state();
                 // A name that has come or gone may be a sign that other files are ready.
                 volume.session.fence.doubt();
-                answer(&entries, reply);
-                state.listings.insert(handle, Page { entries, more });
+                volume.clone().with_fresh_pages(move || {
+                    let mut state = volume.state();
+                    answer(&entries, reply);
+                    state.listings.insert(handle, Page { entries, more });
+                });
             }
             other => reply.error(errno(other)),
         });

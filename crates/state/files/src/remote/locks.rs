@@ -30,14 +30,14 @@ impl Volume {
         state.lock_waiters.extend(waiter);
         state.inodes.get(inode).has_record_locks |= records.is_some();
         state.files.entry(handle).and_modify(|file| file.has_locked = true);
-        let queues = waiter.is_some() && records.is_none() && lock != Lock::None;
-        let request = if queues {
-            Request::Queue { handle, lock }
-        } else {
-            Request::Lock { handle, lock, records }
+        let request = match (waiter.is_some() && lock != Lock::None, records) {
+            (true, None) => Request::Queue { handle, lock },
+            (true, Some(records)) => Request::AwaitRecords { handle, lock, records },
+            (false, records) => Request::Lock { handle, lock, records },
         };
+        drop(state);
         let volume = self.clone();
-        self.runtime.spawn(async move {
+        let negotiate = async move {
             let outcome = loop {
                 match (volume.try_lock(inode, handle, request.clone()).await, waiter) {
                     (Err(libc::EWOULDBLOCK), Some(waiter)) => {
@@ -51,8 +51,9 @@ impl Volume {
                 }
             };
             volume.state().lock_waiters.retain(|&other| Some(other) != waiter);
-            done(reply, outcome);
-        });
+            volume.with_fresh_pages(|| done(reply, outcome));
+        };
+        self.after_stores(|volume| drop(volume.runtime.spawn(negotiate)));
     }
 
     /// Whoever held the lock before may have changed any file. A look at this one follows in the same round trip.
@@ -62,8 +63,8 @@ impl Volume {
         handle: Handle,
         request: Request,
     ) -> Outcome {
-        self.session.fence.doubt();
         let outcome = self.session.ask(request);
+        self.session.fence.doubt();
         self.look(inode, handle, self.asking()).await;
         outcome.await
     }

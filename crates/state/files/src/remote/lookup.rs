@@ -1,22 +1,19 @@
 //! Finding a file by its name, and describing it, without a call to home where that is safe.
 
 use std::ffi::OsStr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use causeway_fence::{Horizon, Stamp};
 use fuser::INodeNo;
 
 use super::caller::session_of;
 use super::extents::Extents;
+use super::holds::Confirmation;
 use super::knowledge::{Asked, Knowledge};
 use super::names::Finding;
 use super::volume::{State, Volume};
-use crate::protocol::{Answer, BlobId, Outcome, Request, Stat, Target};
-
-/// A change this old was known to any current answer, even if home's clocks disagree by seconds.
-const NEWS_AGE_MAX: Duration = Duration::from_secs(10);
+use crate::protocol::{Answer, BlobId, Outcome, Request, Sighting, Stat, is_fresh};
 
 /// How many kept files one round trip checks: at first, and at most. Home has to read each.
 pub const LOOKUPS_SAVED_FIRST: usize = 64 / VERIFIED_FILES_GROWTH;
@@ -25,23 +22,47 @@ const VERIFIED_FILES_MAX: usize = 1024;
 const VERIFIED_FILES_GROWTH: usize = 8;
 const VERIFIED_BATCH_BYTES_MAX: u64 = 32 << 20;
 
+/// How many names below a directory are asked for along with it.
+const NAMES_AHEAD_MAX: usize = 32;
+
+/// A file, with the time at which home was asked if this is its answer.
+pub type Found = Result<(Stat, Option<Asked>), i32>;
+
 impl Volume {
-    /// Gives the file at this path, with the time of that knowledge. `parent` is its directory, if the
-    /// volume has that.
+    /// Gives the file at this path. `parent` is its directory, if the volume has that.
     pub fn look_up(
         self: &Arc<Self>,
-        horizon: Horizon,
+        thread: u32,
         parent: Option<INodeNo>,
         path: PathBuf,
-        then: impl FnOnce(Result<(Stat, Option<Asked>), i32>) + Send + 'static,
+        then: impl FnOnce(Found) + Send + 'static,
     ) {
-        let mut state = self.state();
-        let (Some(parent), Some(name)) = (parent, path.file_name()) else {
-            let asked = self.asking();
-            return self.session.call(Request::Stat(Target::Path(path.into())), move |outcome| {
-                then(stat_in(outcome).map(|stat| (stat, Some(asked))))
-            });
+        let (volume, place) = (self.clone(), path.clone());
+        let then = move |found: Found| {
+            let mut state = volume.state();
+            // A path's directories come before its file.
+            let is_end = !found.is_ok_and(|(stat, _)| !stat.is_regular());
+            let is_retry = is_end && state.holds.retrying.remove(&thread);
+            // If the directory turned out to have moved, the caller's path may lead elsewhere by now.
+            let directory = parent.and_then(|parent| state.inodes.find(parent));
+            let is_in_place = directory.is_none_or(|it| Some(&*it.path) == place.parent());
+            if let Some((stat, asked)) = found.ok().filter(|(stat, _)| stat.is_regular()) {
+                let confirmation = match asked {
+                    Some(_) if is_retry => Confirmation::Final,
+                    Some(_) if is_in_place => Confirmation::Fresh,
+                    _ => Confirmation::None,
+                };
+                state.holds.note_lookup(thread, INodeNo(stat.number()), confirmation);
+            }
+            drop(state);
+            then(found)
         };
+        let (horizon, mut state) = (self.horizon(thread), self.state());
+        let must_hold = state.holds.retrying.contains(&thread);
+        let (Some(parent), Some(name), false) = (parent, path.file_name(), must_hold) else {
+            return self.send_lookup(&mut state, parent, path, (self.asking(), must_hold), then);
+        };
+        state.inodes.get(parent).names.note_use(name);
         let names = &state.inodes.get(parent).names;
         let (finding, before) = (names.find(name, horizon), names.last_found(name));
         let is_kept = |&(number, found): &(INodeNo, Stamp)| {
@@ -52,9 +73,9 @@ impl Volume {
         };
         match before.filter(is_kept).map_or(finding, |(number, _)| Finding::Present(number)) {
             Finding::Present(number) => {
-                let inode = state.inodes.find(number).filter(|inode| !inode.is_detached);
+                let inode = state.inodes.find(number);
                 if let Some(stat) = inode.and_then(|inode| Some(inode.current(horizon)?.stat)) {
-                    state.lookups_saved += 1;
+                    state.lookups_saved += usize::from(!stat.is_directory());
                     drop(state);
                     return then(Ok((stat, None)));
                 }
@@ -63,7 +84,12 @@ impl Volume {
                 let renews = state.inodes.get(parent).names.begin_renewal(asked);
                 drop(state);
                 if renews {
-                    self.ask_for_name(parent, path, drop);
+                    let volume = self.clone();
+                    self.ask_for_name(parent, path, move |_| {
+                        if let Some(parent) = volume.state().inodes.find(parent) {
+                            parent.names.end_renewal()
+                        }
+                    });
                 }
                 return then(Err(libc::ENOENT));
             }
@@ -90,49 +116,111 @@ impl Volume {
         self: &Arc<Self>,
         parent: INodeNo,
         path: PathBuf,
-        then: impl FnOnce(Result<(Stat, Option<Asked>), i32>) + Send + 'static,
+        then: impl FnOnce(Found) + Send + 'static,
     ) {
-        let (volume, asked) = (self.clone(), self.asking());
-        let name = path.file_name().expect("it is in a directory").to_owned();
         let mut state = self.state();
-        let names = &state.inodes.get(parent).names;
-        let (before, wants_census) = (names.last_known(&name), names.wants_census(&name));
-        if let Some(number) = before {
+        let asked = self.asking();
+        let name = path.file_name().expect("it is in a directory");
+        if let Some(number) = state.inodes.get(parent).names.last_known(name) {
             self.verify_from(&mut state, number, asked);
-            state
-                .inodes
-                .find(number)
-                .into_iter()
-                .for_each(|inode| self.open_ahead(inode, number, asked));
             self.keep_open(&mut state, number, asked.stamp);
+            self.renew_below(&mut state, number, asked);
         }
-        drop(state);
-        let request = Request::LookUp { path: path.into(), wants_census };
-        self.call_about(parent, request, move |outcome| {
-            let (fence, mut state) = (&volume.session.fence, volume.state());
-            let State { inodes, rooms, .. } = &mut *state;
-            let names = inodes.find(parent).map(|parent| &mut parent.names);
-            let found = match (outcome, names) {
-                (Ok(Answer::Absent(absence)), Some(names)) => {
-                    rooms.extend(absence.writable_device.map(|device| (device, absence.room)));
-                    names.note_absence(&name, absence, asked, fence);
-                    // Another has removed it, perhaps as a sign that other files are ready.
-                    before.inspect(|_| fence.doubt_before(asked.stamp));
-                    Err(libc::ENOENT)
+        self.send_lookup(&mut state, Some(parent), path, (asked, false), then);
+    }
+
+    /// A path is likely to go on from a directory as the last few did, and each part would cost a round trip.
+    fn renew_below(self: &Arc<Self>, state: &mut State, top: INodeNo, asked: Asked) {
+        let (mut pending, mut left) = (vec![top], NAMES_AHEAD_MAX);
+        while let Some(number) = pending.pop() {
+            let Some(directory) = state.inodes.find(number) else { continue };
+            for (name, file) in directory.names.last_used().into_iter().take(left) {
+                let path = state.inodes.get(number).path.join(name);
+                self.send_verify(state, file, asked);
+                self.send_lookup(state, Some(number), path, (asked, false), drop);
+                pending.push(file);
+                left -= 1;
+            }
+        }
+    }
+
+    /// Every answer about a name goes through here, whether or not somebody waits for it.
+    fn send_lookup(
+        self: &Arc<Self>,
+        state: &mut State,
+        parent: Option<INodeNo>,
+        path: PathBuf,
+        (asked, must_hold): (Asked, bool),
+        then: impl FnOnce(Found) + Send + 'static,
+    ) {
+        let name = path.file_name().unwrap_or_default().to_owned();
+        let directory = parent.and_then(|parent| state.inodes.find(parent));
+        let wants_census = directory.is_some_and(|it| it.names.wants_census(&name));
+        let (volume, hold) = (self.clone(), self.session.new_handle());
+        let request = Request::LookUp { path: path.into(), wants_census, hold, must_hold };
+        self.session.call(self.inside(state, parent.as_slice(), request), move |outcome| {
+            let Ok(Answer::Sighted(sighting)) = outcome else {
+                let error = outcome.err().unwrap_or(libc::EIO);
+                // The directory has gone.
+                if matches!(error, libc::ENOENT | libc::ESTALE) {
+                    volume.session.fence.doubt_before(asked.stamp);
                 }
-                (Ok(Answer::Stat(stat)), Some(names)) => {
-                    names.set(&name, Some(INodeNo(stat.number())), asked, fence);
-                    Ok((stat, Some(asked)))
-                }
-                (other, _) => Err(other.err().unwrap_or(libc::ENOENT)),
+                return then(Err(error));
             };
+            let (file, moved_to) = (sighting.file, sighting.moved_to.clone().map(PathBuf::from));
+            let mut state = volume.state();
+            state.rooms.extend(sighting.room);
+            if let Some(stat) = file.filter(|_| sighting.is_held) {
+                volume.take_hold(&mut state, &stat, hold);
+            }
+            let has_moved = parent.is_some_and(|parent| {
+                volume.learn_name(&mut state, (parent, &name), sighting, asked)
+            });
+            file.inspect(|&stat| {
+                volume.learn(&mut state, INodeNo(stat.number()), (stat, None), asked)
+            });
             drop(state);
-            then(found);
+            let answer = move || then(file.map(|stat| (stat, Some(asked))).ok_or(libc::ENOENT));
+            match moved_to.filter(|_| has_moved) {
+                Some(path) => volume.visit(path, answer),
+                None => answer(),
+            }
         });
     }
 
-    /// Has home check this file's kept contents, and those of the files that were kept after it. A long one
-    /// that was read through the caches is opened instead, since its times tell.
+    /// A name that has come, gone or passed to another file may be a sign that other files are ready, so
+    /// all older knowledge is then in doubt. Says whether the directory has a new path.
+    fn learn_name(
+        &self,
+        state: &mut State,
+        (parent, name): (INodeNo, &OsStr),
+        sighting: Sighting,
+        asked: Asked,
+    ) -> bool {
+        let Some(directory) = state.inodes.find(parent) else { return false };
+        let (names, fence) = (&mut directory.names, &self.session.fence);
+        let file = sighting.file.map(|stat| INodeNo(stat.number()));
+        let is_news = match names.last_seen(name) {
+            Some((_, seen)) if seen > asked.stamp => false,
+            Some((before, _)) => before != file,
+            None => sighting.file.is_some_and(|stat| self.is_fresh(&stat)),
+        };
+        names.set(name, file, asked, fence);
+        names.note_prospects(sighting.writable_device, sighting.census, asked);
+        let moved_to = sighting.moved_to.map(PathBuf::from).filter(|path| *path != directory.path);
+        let has_moved = moved_to.map(|path| directory.path = path).is_some();
+        if is_news || has_moved {
+            fence.doubt_before(asked.stamp);
+        }
+        has_moved
+    }
+
+    fn is_fresh(&self, stat: &Stat) -> bool {
+        is_fresh(stat.changed, self.session.time_at_home())
+    }
+
+    /// Has home check this file's kept contents, and the names and contents of the files that were kept after
+    /// it. For a long one that was read through the caches, its times tell.
     fn verify_from(self: &Arc<Self>, state: &mut State, first: INodeNo, asked: Asked) {
         if state.inodes.kept_from(first).next().is_none() {
             return;
@@ -149,70 +237,45 @@ impl Volume {
         for number in numbers {
             let inode = state.inodes.get(number);
             let is_doubted = number == first || inode.current(horizon).is_none();
-            let known = inode.knowledge.as_ref().filter(|_| is_doubted && !inode.is_detached);
-            let Some(known) = known else { continue };
-            let Some(digest) = known.digest() else {
-                if known.blob.is_some() && number != first {
-                    self.open_early(inode, number, libc::O_RDONLY as u32, asked);
-                }
+            let known = inode.knowledge.as_ref().filter(|_| is_doubted);
+            let Some(known) = known.filter(|it| it.is_verifiable() || it.blob.is_some()) else {
                 continue;
             };
-            bytes += known.stat.size;
-            let (volume, path) = (self.clone(), inode.path.clone());
-            let request = Request::Verify { target: Target::Path(path.clone().into()), digest };
-            let parent = inode.parent;
-            self.session.call(request, move |outcome| {
-                if volume.confirm_contents(number, outcome, asked) {
-                    volume.confirm_name(parent, &path, number, asked);
-                }
-            });
+            bytes += if known.is_verifiable() { known.stat.size } else { 0 };
+            let (parent, path) = (inode.parent, inode.path.clone());
+            self.send_verify(state, number, asked);
+            if number != first {
+                self.send_lookup(state, parent, path, (asked, false), drop);
+            }
             if bytes > VERIFIED_BATCH_BYTES_MAX {
                 break;
             }
         }
     }
 
-    pub fn confirm_name(
-        &self,
-        parent: Option<INodeNo>,
-        path: &Path,
-        number: INodeNo,
-        asked: Asked,
-    ) {
-        let mut state = self.state();
-        let parent = parent.and_then(|parent| state.inodes.find(parent));
-        if let Some((parent, name)) = parent.zip(path.file_name())
-            && Some(&*parent.path) == path.parent()
-        {
-            parent.names.set(name, Some(number), asked, &self.session.fence);
-        }
-    }
-
-    /// Takes the answer to a `Request::Verify`, and says whether the file is as it is known here.
-    fn confirm_contents(&self, number: INodeNo, outcome: Outcome, asked: Asked) -> bool {
-        let mut state = self.state();
-        let inode = state.inodes.find(number).filter(|inode| inode.changed < asked.stamp);
-        let inode = inode.filter(|inode| !inode.is_detached && inode.unconfirmed_opens == 0);
-        let Some(known) = inode.and_then(|inode| inode.knowledge.as_mut()) else { return false };
-        let stat = stat_in(outcome).ok().filter(|stat| stat.number() == number.0);
-        match stat {
-            Some(stat) => known.confirm(stat, asked),
-            None => known.extents = Extents::default(),
-        }
-        stat.is_some()
-    }
-
     /// Goes before a question about a file, so that the answer need not cost its kept contents.
     pub fn verify(self: &Arc<Self>, number: INodeNo, asked: Asked) {
-        let mut state = self.state();
-        let volume = self.clone();
-        if let Some(inode) = state.inodes.find(number)
-            && let Some(digest) = inode.knowledge.as_ref().and_then(Knowledge::digest)
-        {
-            self.session.call(Request::Verify { target: inode.target(), digest }, move |outcome| {
-                volume.confirm_contents(number, outcome, asked);
-            });
-        }
+        self.send_verify(&mut self.state(), number, asked);
+    }
+
+    fn send_verify(self: &Arc<Self>, state: &mut State, number: INodeNo, asked: Asked) {
+        let known = state.inodes.find(number).and_then(|inode| inode.knowledge.as_ref());
+        let Some(digest) = known.and_then(Knowledge::digest) else { return };
+        let Some((target, anchor)) = self.target(state, number) else { return };
+        let (volume, request) = (self.clone(), Request::Verify { target, digest });
+        self.session.call(request.anchored(anchor), move |outcome| {
+            let mut state = volume.state();
+            let inode = state.inodes.find(number).filter(|inode| inode.changed < asked.stamp);
+            let known = inode.and_then(|inode| inode.knowledge.as_mut());
+            // An answer to a later question may have brought other contents.
+            let Some(known) = known.filter(|known| known.asked.stamp <= asked.stamp) else {
+                return;
+            };
+            match stat_in(outcome) {
+                Ok(stat) if stat.number() == number.0 => known.confirm(stat, asked),
+                _ => known.extents = Extents::default(),
+            }
+        });
     }
 
     pub fn describe(
@@ -227,10 +290,10 @@ impl Volume {
         if let Some(known) = inode.current(horizon) {
             return then(Ok(Answer::Stat(known.stat)));
         }
-        let (volume, asked, request) = (self.clone(), self.asking(), Request::Stat(inode.target()));
+        let (volume, asked) = (self.clone(), self.asking());
         drop(state);
         self.verify(number, asked);
-        self.call_about(number, request, move |outcome| {
+        self.call_about(number, Request::Stat, move |outcome| {
             if let Ok(Answer::Stat(stat)) = outcome {
                 volume.learn(&mut volume.state(), number, (stat, None), asked);
             }
@@ -247,9 +310,12 @@ impl Volume {
         (stat, blob): (Stat, Option<BlobId>),
         asked: Asked,
     ) {
-        let Some(inode) = state.inodes.find(number).filter(|inode| !inode.is_detached) else {
-            return;
-        };
+        let Some(inode) = state.inodes.find(number) else { return };
+        if number != INodeNo::ROOT && !inode.is_described_by(&stat) {
+            // Its number has gone to a new file, which the kernel has yet to look up.
+            inode.knowledge = None;
+            return self.session.fence.doubt_before(asked.stamp);
+        }
         let is_outdated =
             inode.knowledge.as_ref().is_some_and(|known| known.asked.stamp > asked.stamp);
         if is_outdated || inode.changed > asked.stamp {
@@ -262,7 +328,7 @@ impl Volume {
             }
             unknown => unknown.replace(Knowledge::new(stat, blob, asked)).is_some(),
         };
-        if !is_as_known && stat.changed + NEWS_AGE_MAX > self.session.time_at_home() {
+        if !is_as_known && self.is_fresh(&stat) {
             self.session.fence.doubt_before(asked.stamp);
         }
     }
@@ -290,7 +356,8 @@ impl Volume {
             return then(Ok(Answer::Bytes(contents)));
         }
         let volume = self.clone();
-        self.session.call(Request::ReadLink(inode.target()), move |outcome| {
+        drop(state);
+        self.call_about(number, Request::ReadLink, move |outcome| {
             if let (Ok(Answer::Bytes(contents)), Some(changed)) = (&outcome, changed) {
                 volume.state().inodes.get(number).link_contents = Some((changed, contents.clone()));
             }

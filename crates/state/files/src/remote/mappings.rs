@@ -2,6 +2,9 @@
 //!
 //! So each page that the kernel reads has a *twin*, as in TreadMarks (Keleher et al., 1994), and only
 //! the bytes that differ from it go home.
+//!
+//! Loads and stores make no call. So the pages are written back and dropped, *refreshed*, wherever a program
+//! can learn of others or they of it: at a message, a lock or a change of names, and twice a second.
 
 use std::fs::File;
 use std::io;
@@ -10,11 +13,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use causeway_fence::Horizon;
 use fuser::INodeNo;
 
-use super::caller;
+use super::knowledge::{Asked, TRUST_TIME};
 use super::volume::{State, Volume};
-use crate::protocol::{Answer, Handle, Outcome};
+use crate::protocol::{Answer, BlobId, Handle, Outcome};
 
 /// What the kernel's pages of one file held when they were last read or written. It lies on the node's
 /// disk, since a mapping may be larger than memory.
@@ -48,16 +52,15 @@ impl Twin {
 }
 
 impl Volume {
-    /// A read for the kernel's page cache, which only mappings use.
+    /// A read for the kernel's page cache, which mappings and `sendfile` use.
     pub async fn read_pages(
         self: &Arc<Self>,
-        thread: u32,
         number: INodeNo,
         handle: Handle,
         offset: u64,
         length: u32,
     ) -> Outcome {
-        self.examine_mapping(thread, number, handle).await;
+        self.note_pages(number, handle).await;
         // The pages are for every rank of the node.
         let answer =
             self.read(self.session.fence.horizon(None), number, handle, offset, length).await?;
@@ -77,22 +80,67 @@ impl Volume {
         Ok(answer)
     }
 
-    /// Finds out whether a handle's pages are for a shared mapping. A library's are not.
-    async fn examine_mapping(&self, thread: u32, number: INodeNo, handle: Handle) {
-        let is_known = |file: &super::volume::OpenFile| file.has_private_mapping;
-        if self.state().files.get(&handle).is_none_or(is_known)
-            || self.state().mapped.contains(&number)
-        {
+    /// The kernel does not say what it wants pages for. Only those of code are taken to stay as they are.
+    async fn note_pages(self: &Arc<Self>, number: INodeNo, handle: Handle) {
+        const ELF_MAGIC: &[u8] = b"\x7fELF";
+        let is_code = |state: &State| state.files.get(&handle).is_none_or(|file| file.is_code);
+        if self.state().mapped.contains(&number) || is_code(&self.state()) {
             return;
         }
-        let is_shared = caller::maps_shared(thread, number.0).await;
+        let start = self.read(Horizon::default(), number, handle, 0, ELF_MAGIC.len() as u32).await;
         let mut state = self.state();
         let Some(file) = state.files.get_mut(&handle) else { return };
-        // One that can write may yet be mapped again, and its stores must not be missed.
-        file.has_private_mapping = !is_shared && !file.is_writable;
-        if is_shared && state.mapped.insert(number) {
+        file.is_code =
+            !file.is_writable && matches!(start, Ok(Answer::Bytes(it)) if it == ELF_MAGIC);
+        if !file.is_code && state.mapped.insert(number) {
+            self.count_mappings(&mut state);
+            let inode = state.inodes.get(number);
+            if !std::mem::replace(&mut inode.has_page_watcher, true) {
+                self.runtime.spawn(self.clone().watch_pages(number));
+            }
+        }
+    }
+
+    /// Refreshes a file's pages by time, unless it is only read and has not changed.
+    async fn watch_pages(self: Arc<Self>, number: INodeNo) {
+        let mut paged = None;
+        let mut next = tokio::time::sleep(TRUST_TIME / 2);
+        loop {
+            next.await;
+            next = tokio::time::sleep(TRUST_TIME / 2);
+            let Some(handle) = self.state().paged_handle(number) else { return };
+            let asked = self.asking();
+            self.look(number, handle, asked).await;
+            // Equal times prove nothing without a blob: a store through a mapping may leave them.
+            let version = self.state().unwritten_version(number, asked);
+            if version.is_none() || version != paged {
+                let volume = self.clone();
+                let _ = tokio::task::spawn_blocking(move || volume.drop_pages(number)).await;
+            }
+            paged = version;
+            let mut state = self.state();
+            if let Some(inode) = state.inodes.find(number) {
+                inode.leasing.covers_pages = inode.leasing.covers(asked.stamp);
+            }
             self.count_mappings(&mut state);
         }
+    }
+
+    /// Runs `then` once the stores so far are on their way home, ahead of any call that it makes.
+    pub fn after_stores(self: &Arc<Self>, then: impl FnOnce(&Arc<Self>) + Send + 'static) {
+        if !self.session.fence.has_mappings() {
+            return then(self);
+        }
+        let volume = self.clone();
+        self.runtime.spawn_blocking(move || {
+            volume.session.refresh_mappings();
+            then(&volume)
+        });
+    }
+
+    /// Runs `then` once no page is older than the last news from home.
+    pub fn with_fresh_pages(self: &Arc<Self>, then: impl FnOnce() + Send + 'static) {
+        if self.session.has_news_for_mappings() { self.after_stores(|_| then()) } else { then() }
     }
 
     /// Tells the node's ranks whether their messages have mappings to refresh.
@@ -109,9 +157,25 @@ impl Volume {
     }
 
     /// Has the kernel write back a file's changed pages, and drop the rest. It calls on the volume for that.
-    pub fn drop_pages(&self, number: INodeNo) {
+    fn drop_pages(&self, number: INodeNo) {
         // The file may have been closed and forgotten meanwhile.
         self.kernel.get().map(|kernel| kernel.inval_inode(number, 0, 0));
+    }
+}
+
+impl State {
+    /// With none, the file's watcher must end.
+    fn paged_handle(&mut self, number: INodeNo) -> Option<Handle> {
+        let inode = self.inodes.find(number)?;
+        inode.has_page_watcher = self.mapped.contains(&number) && !inode.handles.is_empty();
+        inode.handles.first().copied().filter(|_| inode.has_page_watcher)
+    }
+
+    /// As of that question or a later one, if no store can come from this node.
+    fn unwritten_version(&mut self, number: INodeNo, asked: Asked) -> Option<BlobId> {
+        let known = self.inodes.find(number)?.knowledge.as_ref()?;
+        let blob = known.blob.filter(|_| known.asked.stamp >= asked.stamp);
+        blob.filter(|_| !self.is_open_for_writing(number))
     }
 }
 

@@ -8,6 +8,7 @@ mod extents;
 mod families;
 mod filesystem;
 mod following;
+mod holds;
 mod inodes;
 mod knowledge;
 mod leases;
@@ -24,6 +25,7 @@ mod own_disk;
 mod reader;
 mod reading;
 mod replies;
+mod rooms;
 mod session;
 mod settling;
 mod special;
@@ -115,6 +117,7 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     }
     let introduce = |(volume, kernel): (Arc<Volume>, _)| {
         volume.kernel.get_or_init(|| kernel);
+        runtime.spawn(volume.clone().watch_rooms());
         volume
     };
     let volumes: Vec<_> = volumes.into_iter().map(introduce).collect();

@@ -1,6 +1,6 @@
 //! What a node knows of the names in one directory.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::{OsStr, OsString};
 
 use causeway_fence::{Fence, Horizon, Stamp};
@@ -8,10 +8,11 @@ use fuser::INodeNo;
 
 use super::knowledge::Asked;
 use crate::census::{Census, Family, fingerprint};
-use crate::protocol::Absence;
 
 /// Past this many, all is forgotten. That costs one round trip.
 const ENTRIES_MAX: usize = 64 << 10;
+
+const USED_MAX: usize = 4;
 
 /// Only home can say what a longer name's error is.
 const NAME_BYTES_MAX: usize = 255;
@@ -25,6 +26,8 @@ pub struct Names {
     /// A census from before this time may lack a name that is no longer among the entries.
     cleared: Stamp,
     is_renewing: bool,
+    /// The names that were last looked up.
+    used: VecDeque<OsString>,
     /// Home's device, if home expects that files can be made and removed here.
     pub writable_device: Option<u64>,
 }
@@ -63,6 +66,23 @@ impl Names {
         self.entries.get(name).and_then(|(file, asked)| Some(((*file)?, asked.stamp)))
     }
 
+    /// The file that had this name, if any had, when the node last knew.
+    pub fn last_seen(&self, name: &OsStr) -> Option<(Option<INodeNo>, Stamp)> {
+        self.entries.get(name).map(|(file, asked)| (*file, asked.stamp))
+    }
+
+    pub fn note_use(&mut self, name: &OsStr) {
+        if !self.used.iter().any(|used| used == name) {
+            self.used.truncate(USED_MAX - 1);
+            self.used.push_front(name.into());
+        }
+    }
+
+    /// Those of the names that were last looked up that had a file.
+    pub fn last_used(&self) -> Vec<(OsString, INodeNo)> {
+        self.used.iter().filter_map(|name| Some((name.clone(), self.last_known(name)?))).collect()
+    }
+
     /// A program that looks for one name again and again, such as a stop file's, needs no census.
     pub fn wants_census(&self, name: &OsStr) -> bool {
         !self.entries.contains_key(name)
@@ -73,6 +93,10 @@ impl Names {
         asked.is_ageing() && !std::mem::replace(&mut self.is_renewing, true)
     }
 
+    pub fn end_renewal(&mut self) {
+        self.is_renewing = false;
+    }
+
     pub fn set(&mut self, name: &OsStr, file: Option<INodeNo>, asked: Asked, fence: &Fence) {
         if self.entries.len() >= ENTRIES_MAX {
             *self = Self { cleared: fence.stamp(), ..Self::default() };
@@ -81,7 +105,6 @@ impl Names {
         if self.entries.get(name).is_none_or(is_newer) {
             self.entries.insert(name.into(), (file, asked));
         }
-        self.is_renewing = false;
     }
 
     /// Notes which file probably has a name now. That is never given as an answer.
@@ -93,12 +116,14 @@ impl Names {
         }
     }
 
-    pub fn note_absence(&mut self, name: &OsStr, absence: Absence, asked: Asked, fence: &Fence) {
-        self.set(name, None, asked, fence);
-        self.writable_device = absence.writable_device;
-        if let Some(Census { family, names }) =
-            absence.census.filter(|_| asked.stamp > self.cleared)
-        {
+    pub fn note_prospects(
+        &mut self,
+        writable_device: Option<u64>,
+        census: Option<Census>,
+        asked: Asked,
+    ) {
+        self.writable_device = writable_device;
+        if let Some(Census { family, names }) = census.filter(|_| asked.stamp > self.cleared) {
             self.censuses.retain(|_, (_, asked)| asked.is_current(Horizon::default()));
             self.censuses.insert(family, (names.into_iter().collect(), asked));
         }

@@ -2,12 +2,13 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use causeway_fence::{Horizon, Stamp};
 use fuser::{Generation, INodeNo};
 use tokio::sync::oneshot;
 
-use super::knowledge::Knowledge;
+use super::knowledge::{Asked, Knowledge};
 use super::names::Finding;
 use super::volume::{State, Volume};
 use crate::census::Family;
@@ -25,10 +26,10 @@ impl Volume {
     pub fn change_names(
         self: &Arc<Self>,
         request: Request,
-        then: impl FnOnce(&Volume, Outcome) + Send + 'static,
+        then: impl FnOnce(&Arc<Volume>, Asked, Outcome) + Send + 'static,
     ) {
         let volume = self.clone();
-        self.call_as_news(request, |_| true, move |outcome| then(&volume, outcome));
+        self.call_as_news(request, |_| true, move |asked, outcome| then(&volume, asked, outcome));
     }
 
     /// If the answer `is_news`, it puts in doubt all that was asked before the call. What is asked behind it stays good.
@@ -36,14 +37,14 @@ impl Volume {
         self: &Arc<Self>,
         request: Request,
         is_news: impl FnOnce(&Outcome) -> bool + Send + 'static,
-        then: impl FnOnce(Outcome) + Send + 'static,
+        then: impl FnOnce(Asked, Outcome) + Send + 'static,
     ) {
         let fence = self.session.fence.clone();
         self.session.call_stamped(request, move |queued, outcome| {
             if is_news(&outcome) {
-                fence.doubt_before(queued);
+                fence.doubt_before(queued.stamp);
             }
-            then(outcome);
+            then(queued, outcome);
         });
     }
 
@@ -62,18 +63,34 @@ impl Volume {
         self.has_family(state, parent, Family::of(name), found).then_some(number)
     }
 
-    /// Home recalls no lease for its holder's own change.
+    /// Whether no other node can have taken away the name under which this file was last seen.
+    pub fn keeps_own_name(self: &Arc<Self>, state: &mut State, number: INodeNo) -> bool {
+        let inode = state.inodes.get(number);
+        let (parent, path) = (inode.parent, inode.path.clone());
+        let name =
+            parent.filter(|&parent| state.inodes.find(parent).is_some()).zip(path.file_name());
+        name.is_some_and(|name| self.own_file(state, name) == Some(number))
+    }
+
+    /// Home recalls no lease for its holder's own change, and a removed file must not linger there.
     fn let_go_of_name(&self, state: &mut State, (parent, name): Name) {
         if let Some(number) = state.inodes.get(parent).names.last_known(name) {
             self.let_go(state, number);
+            self.drop_hold(state, number);
         }
     }
 
-    /// Records a change that this node makes now.
-    fn set_name(&self, state: &mut State, (parent, name): Name, file: Option<INodeNo>) {
+    /// Records a change that this node has made, in a call that was `asked` then.
+    fn set_name(
+        &self,
+        state: &mut State,
+        (parent, name): Name,
+        file: Option<INodeNo>,
+        asked: Asked,
+    ) {
         let (fence, directory) = (&self.session.fence, state.inodes.get(parent));
         let before = directory.names.last_known(name).filter(|&before| Some(before) != file);
-        directory.names.set(name, file, self.asking(), fence);
+        directory.names.set(name, file, asked, fence);
         directory.change_blindly(fence);
         // A file that is renamed loses one name and gains another.
         for (number, gain) in [(before, -1), (file, 1)] {
@@ -106,13 +123,14 @@ impl Volume {
             if let Finding::Absent(asked) = finding { asked.stamp } else { Stamp::default() };
         let may_race =
             is_exclusive && !self.has_family(&mut state, parent, Family::of(name), found);
-        let (Finding::Absent(absent), Some(device), false) = (finding, device, may_race) else {
-            let (request, name) = (request(None), name.to_owned());
+        let must_wait = may_race || !self.session.has_spare_descriptor();
+        let (Finding::Absent(absent), Some(device), false) = (finding, device, must_wait) else {
+            let (request, name) =
+                (self.inside(&mut state, &[parent], request(None)), name.to_owned());
             drop(state);
-            return self.change_names(request, move |volume, outcome| match outcome {
+            return self.change_names(request, move |volume, asked, outcome| match outcome {
                 Ok(Answer::Opened(opened)) => {
-                    let (asked, number) = (volume.asking(), INodeNo(opened.stat.number()));
-                    let mut state = volume.state();
+                    let (mut state, number) = (volume.state(), INodeNo(opened.stat.number()));
                     state.inodes.get(parent).names.set(
                         &name,
                         Some(number),
@@ -122,7 +140,8 @@ impl Volume {
                     let inode = state.inodes.found(path, &opened.stat);
                     inode.parent = Some(parent);
                     let generation = Generation(inode.generation);
-                    volume.opened(&mut state, (handle, flags), opened, asked);
+                    volume.opened(&mut state, number, (handle, flags), opened, asked);
+                    drop(state);
                     then(Ok((opened.stat, generation, handle)));
                 }
                 other => then(Err(other.err().unwrap_or(libc::EIO))),
@@ -134,16 +153,18 @@ impl Volume {
         let asked = if flags as i32 & libc::O_TRUNC != 0 { self.asking() } else { absent };
         let volume = self.clone();
         state.numbers.pending += 1;
-        self.session.defer(Request::Deferred(request(Some(number)).into()), move |outcome| {
-            volume.note_number_at_home(number, outcome)
-        });
+        self.session.defer(
+            self.inside(&mut state, &[parent], request(Some(number)).deferred()),
+            move |outcome| volume.note_number_at_home(number, outcome),
+        );
         let inode = state.inodes.found(path, &stat);
         inode.knowledge = Some(Knowledge::new(Stat { links: 0, ..stat }, None, asked));
         inode.parent = Some(parent);
         inode.permitted = (stat.mode >> 6 & (libc::R_OK | libc::W_OK) as u32, stat.mode);
-        self.set_name(&mut state, (parent, name), Some(INodeNo(number)));
+        self.set_name(&mut state, (parent, name), Some(INodeNo(number)), self.asking());
         state.inodes.count_kept(INodeNo(number));
         state.add_file(INodeNo(number), handle, flags);
+        drop(state);
         then(Ok((stat, Generation(0), handle)));
     }
 
@@ -153,11 +174,13 @@ impl Volume {
         self.let_go_of_name(&mut state, name);
         if self.device_for(&mut state, name).is_some() && self.own_file(&mut state, name).is_some()
         {
-            self.session.defer(Request::Deferred(request.into()), drop);
-            self.set_name(&mut state, name, None);
+            self.session.defer(self.inside(&mut state, &[name.0], request.deferred()), drop);
+            self.set_name(&mut state, name, None, self.asking());
+            drop(state);
             return then(Ok(Answer::Done));
         }
         let known = self.settled_version(&mut state, name);
+        let request = self.inside(&mut state, &[name.0], request);
         let (volume, parent, name) = (self.clone(), name.0, name.1.to_owned());
         drop(state);
         // To remove a file that nobody has touched since the node last looked tells nothing of others.
@@ -165,9 +188,24 @@ impl Volume {
             (Ok(Answer::Stat(removed)), Some(known)) => removed.version() != known.version(),
             _ => true,
         };
-        self.call_as_news(request, is_news, move |outcome| {
+        self.call_as_news(request, is_news, move |asked, outcome| {
             if outcome.is_ok() {
-                volume.set_name(&mut volume.state(), (parent, &name), None);
+                volume.set_name(&mut volume.state(), (parent, &name), None, asked);
+            }
+            then(outcome);
+        });
+    }
+
+    pub fn remove_directory(
+        self: &Arc<Self>,
+        (parent, name): Name,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let request = Request::Remove { path: self.child(parent, name).into(), directory: true };
+        let request = self.inside(&mut self.state(), &[parent], request);
+        self.change_names(request, |volume, _, outcome| {
+            if let Ok(Answer::Stat(stat)) = &outcome {
+                volume.state().inodes.removed(stat);
             }
             then(outcome);
         });
@@ -188,25 +226,30 @@ impl Volume {
             && flags == 0
             && matches!(devices, [Some(one), Some(other)] if one == other)
         {
-            self.session.defer(Request::Deferred(request.into()), drop);
-            self.set_name(&mut state, new, Some(number));
-            self.set_name(&mut state, old, None);
+            self.session.defer(self.inside(&mut state, &[old.0, new.0], request.deferred()), drop);
+            self.set_name(&mut state, new, Some(number), self.asking());
+            self.set_name(&mut state, old, None, self.asking());
             let inode = state.inodes.get(number);
             (inode.path, inode.parent) = (to, Some(new.0));
+            drop(state);
             return then(Ok(Answer::Done));
         }
         let moved = state.inodes.get(old.0).names.last_known(old.1);
+        let request = self.inside(&mut state, &[old.0, new.0], request);
         drop(state);
         let (left, (parent, name)) = (from.clone(), (new.0, new.1.to_owned()));
         let (answered, answer) = oneshot::channel();
-        self.change_names(request, move |volume, outcome| {
+        self.change_names(request, move |volume, _, outcome| {
             if outcome.is_ok() {
                 let mut state = volume.state();
-                state.inodes.renamed(&from, &to);
                 // The name is likely to be that file's, whose kept contents home will then check.
                 state.inodes.get(parent).names.expect(&name, moved);
-                let moved = moved.and_then(|moved| state.inodes.find(moved));
-                moved.into_iter().for_each(|inode| inode.parent = Some(parent));
+                if let Some(inode) = moved.and_then(|moved| state.inodes.find(moved)) {
+                    (inode.path, inode.parent) = (to.clone(), Some(parent));
+                    if inode.is_directory {
+                        state.inodes.renamed(&from, &to);
+                    }
+                }
             }
             let _ = answered.send(outcome);
         });
@@ -228,17 +271,18 @@ impl Volume {
 }
 
 fn new_file(device: u64, number: u64, mode: NewMode) -> Stat {
-    let now = now_since_1970();
+    let now = SystemTime::now().into();
     Stat {
         device,
         // Taking a number of a number gives the inode back.
         inode: inode_number(device, number),
+        generation: 0,
         mode: libc::S_IFREG | mode.asked & !mode.umask & 0o1777,
         links: 1,
         size: 0,
         blocks: 0,
         accessed: now,
         modified: now,
-        changed: now,
+        changed: now_since_1970(),
     }
 }

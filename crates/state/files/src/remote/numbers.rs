@@ -36,6 +36,7 @@ impl Volume {
         state.numbers.provisional.insert(opened.number_at_home, number);
         if let Some(inode) = state.inodes.find(INodeNo(number)) {
             inode.number_at_home = Some(opened.number_at_home);
+            inode.identity.generation = opened.stat.generation;
         }
     }
 

@@ -67,7 +67,7 @@ impl Volume {
         let mut state = self.state();
         let inode = state.inodes.get(number);
         inode.leasing.note_use();
-        let (is_current, is_detached) = (inode.current(horizon).is_some(), inode.is_detached);
+        let is_current = inode.current(horizon).is_some();
         let Some(known) = &mut inode.knowledge else { return Source::Home };
         if !is_current && asked.is_none_or(|asked| known.asked.stamp < asked.stamp) {
             return if known.blob.is_some() { Source::Doubted } else { Source::Home };
@@ -75,7 +75,7 @@ impl Volume {
         let size = known.stat.size;
         let kept = known.extents.read(wanted.start.min(size)..wanted.end.min(size));
         let source = kept.map(Source::Kept).or(known.blob.map(|blob| Source::Blob(blob, size)));
-        let can_renew = (known.blob.is_some() || known.is_verifiable()) && !is_detached;
+        let can_renew = known.blob.is_some() || known.is_verifiable();
         if can_renew && known.asked.is_ageing() && !std::mem::replace(&mut known.is_renewing, true)
         {
             drop(state);
@@ -172,16 +172,10 @@ impl Volume {
         let length = (fetched.end - fetched.start) as u32;
         let answer =
             self.session.ask(Request::Read { handle, offset: fetched.start, length }).await;
-        // Home's descriptor, if there is one, is then another file's.
-        if self.state().inodes.get(number).is_detached
-            && let Source::Kept(bytes) = self.source(horizon, number, handle, &wanted, None)
-        {
-            return Ok(Answer::Bytes(bytes));
-        }
         let Answer::Bytes(bytes) = answer? else { return Err(libc::EIO) };
         let mut state = self.state();
         let inode = state.inodes.get(number);
-        let is_unchanged = inode.changed < asked.stamp && !inode.is_detached;
+        let is_unchanged = inode.changed < asked.stamp;
         if let Some(known) = inode
             .knowledge
             .as_mut()

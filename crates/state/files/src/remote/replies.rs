@@ -9,7 +9,7 @@ use fuser::{
     ReplyCreate, ReplyData, ReplyEmpty, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 
-use crate::protocol::{Answer, Handle, Lock, Outcome, Stat};
+use crate::protocol::{Answer, FileTime, Handle, Lock, Outcome, Stat};
 
 /// Programs size their buffers by this, and each request costs a trip through this process.
 const BLOCK_SIZE_HINT: u32 = 128 << 10;
@@ -34,14 +34,13 @@ pub fn kind(mode: u32) -> FileType {
 
 /// Home's user ids mean nothing here. Home checks each access as the user who runs the job.
 pub fn attributes(stat: &Stat) -> FileAttr {
-    let time = |since| SystemTime::UNIX_EPOCH.checked_add(since).unwrap_or(SystemTime::UNIX_EPOCH);
     FileAttr {
         ino: INodeNo(stat.number()),
         size: stat.size,
         blocks: stat.blocks,
-        atime: time(stat.accessed),
-        mtime: time(stat.modified),
-        ctime: time(stat.changed),
+        atime: stat.accessed.into(),
+        mtime: stat.modified.into(),
+        ctime: SystemTime::UNIX_EPOCH.checked_add(stat.changed).unwrap_or(SystemTime::UNIX_EPOCH),
         crtime: SystemTime::UNIX_EPOCH,
         kind: kind(stat.mode),
         perm: stat.mode as u16 & 0o7777,
@@ -56,19 +55,19 @@ pub fn attributes(stat: &Stat) -> FileAttr {
 
 /// A directory that home may lack, on the way to one of this node's own.
 pub fn waypoint(path: &Path) -> Stat {
-    let (inode, never) =
-        (BuildHasherDefault::<DefaultHasher>::default().hash_one(path), Duration::ZERO);
+    let inode = BuildHasherDefault::<DefaultHasher>::default().hash_one(path);
     let mode = libc::S_IFDIR | 0o700;
     Stat {
         device: 0,
         inode,
+        generation: 0,
         mode,
         links: 2,
         size: 0,
         blocks: 0,
-        accessed: never,
-        modified: never,
-        changed: never,
+        accessed: FileTime::default(),
+        modified: FileTime::default(),
+        changed: Duration::ZERO,
     }
 }
 

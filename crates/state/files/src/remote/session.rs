@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use causeway_fence::{Fence, Mark, Stamp};
+use causeway_fence::{Fence, Horizon, Mark};
 use causeway_mesh::MessageWriter;
 use causeway_wire::Timeline;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
 use super::agent::{Agent, RETRY_DELAY};
+use super::knowledge::Asked;
 use crate::protocol::{
     Call, Delivery, Handle, MountRequest, Outcome, POSTPONED, Reply, Request, now_since_1970,
 };
@@ -27,7 +28,7 @@ const CALL_BYTES: usize = 256;
 /// Marks the number of a file that home has yet to make. Home's own numbers lack it.
 const PROVISIONAL_BIT: u64 = 1 << 63;
 
-type Then = Box<dyn FnOnce(Stamp, Outcome) + Send>;
+type Then = Box<dyn FnOnce(Asked, Outcome) + Send>;
 
 pub struct Session {
     id: u64,
@@ -39,6 +40,8 @@ pub struct Session {
     pub deferred: Notify,
     /// How many volumes have mappings that a message must refresh.
     mapping_volumes: Mutex<isize>,
+    /// The node's horizon before the last refresh that a file call has waited for.
+    refreshed: Mutex<Horizon>,
     /// What gives each lease back.
     leases: Mutex<HashMap<Handle, Box<dyn FnOnce() + Send>>>,
 }
@@ -47,10 +50,13 @@ pub struct Session {
 struct Calls {
     /// The number of the first unanswered call.
     answered: u64,
-    unanswered: VecDeque<(Request, Stamp, Then)>,
+    unanswered: VecDeque<(Request, Asked, Then)>,
     /// Home's clock and this node's, at the last delivery.
     clocks: (Duration, Duration),
     bytes: usize,
+    /// How many of them take a descriptor at home, and how many may before a rank has to wait.
+    opens: u64,
+    spare_descriptors: u64,
     waiting_for_room: VecDeque<Box<dyn FnOnce() + Send>>,
 }
 
@@ -69,6 +75,7 @@ impl Session {
             fence,
             deferred: Notify::new(),
             mapping_volumes: Mutex::new(0),
+            refreshed: Mutex::default(),
             leases: Mutex::default(),
         })
     }
@@ -82,15 +89,16 @@ impl Session {
         self.call_stamped(request, |_, outcome| then(outcome));
     }
 
-    /// `then` also learns a time such that every question with a later stamp has run after this call.
+    /// `then` also learns when the call was last queued. It ran after that, and before all that was asked later.
     pub fn call_stamped(
         &self,
         request: Request,
-        then: impl FnOnce(Stamp, Outcome) + Send + 'static,
+        then: impl FnOnce(Asked, Outcome) + Send + 'static,
     ) {
         let mut calls = self.calls.lock().unwrap();
         calls.bytes += cost(&request);
-        calls.unanswered.push_back((request, self.fence.stamp(), Box::new(then)));
+        calls.opens += u64::from(request.opens());
+        calls.unanswered.push_back((request, Asked::now(&self.fence), Box::new(then)));
         self.called.notify_one();
     }
 
@@ -125,6 +133,23 @@ impl Session {
         let mut count = self.mapping_volumes.lock().unwrap();
         *count += change;
         self.fence.set_has_mappings(*count > 0);
+    }
+
+    /// Blocks until all volumes' pages have been written back and dropped.
+    pub fn refresh_mappings(&self) {
+        let horizon = self.fence.horizon(None);
+        self.fence.refresh_mappings();
+        *self.refreshed.lock().unwrap() = horizon;
+    }
+
+    pub fn has_news_for_mappings(&self) -> bool {
+        self.fence.has_mappings() && *self.refreshed.lock().unwrap() != self.fence.horizon(None)
+    }
+
+    /// Whether home is sure to have a descriptor for one more open.
+    pub fn has_spare_descriptor(&self) -> bool {
+        let calls = self.calls.lock().unwrap();
+        calls.opens < calls.spare_descriptors
     }
 
     pub fn unanswered_bytes(&self) -> u64 {
@@ -196,8 +221,10 @@ impl Session {
         Some(Call { number, answered: calls.answered, request: request.clone() })
     }
 
-    fn take(&self, Delivery { recalled, reply, sent }: Delivery) {
-        self.calls.lock().unwrap().clocks = (sent, now_since_1970());
+    fn take(&self, Delivery { recalled, reply, sent, spare_descriptors }: Delivery) {
+        let mut calls = self.calls.lock().unwrap();
+        (calls.clocks, calls.spare_descriptors) = ((sent, now_since_1970()), spare_descriptors);
+        drop(calls);
         let give_back = |handle| {
             let lease = self.leases.lock().unwrap().remove(handle);
             lease.into_iter().for_each(|give_back| give_back());
@@ -216,6 +243,7 @@ impl Session {
         };
         calls.answered += 1;
         calls.bytes -= cost(&request);
+        calls.opens -= u64::from(request.opens());
         let has_room = calls.bytes <= UNANSWERED_BYTES_MAX;
         let waiting =
             if has_room { std::mem::take(&mut calls.waiting_for_room) } else { VecDeque::new() };

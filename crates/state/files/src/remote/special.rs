@@ -3,6 +3,7 @@
 //! A pipe's or socket's name is home's, but what it carries stays in one node's kernel, as on NFS. The
 //! other end of one that this node did not make may be on another host, so opening that fails the job.
 
+use std::ffi::OsString;
 use std::sync::Arc;
 
 use fuser::{Generation, INodeNo};
@@ -21,8 +22,9 @@ impl Volume {
     ) {
         let (volume, handle, asked) = (self.clone(), self.session.new_handle(), self.asking());
         let path = self.state().inodes.get(parent).path.clone();
+        let directory = OsString::from(&path);
         let request =
-            Request::CreateUnnamed { directory: path.clone().into(), handle, flags, mode };
+            move |_| Request::CreateUnnamed { directory: directory.clone(), handle, flags, mode };
         self.call_about(parent, request, move |outcome| {
             let Ok(Answer::Opened(opened)) = outcome else {
                 return then(Err(outcome.err().unwrap_or(libc::EIO)));
@@ -31,9 +33,16 @@ impl Volume {
             // The kernel shows such a file under this name too.
             let name = format!("#{}", opened.stat.inode);
             let inode = state.inodes.found(path.join(name), &opened.stat);
-            (inode.is_unnamed, inode.knowledge) = (true, None);
+            inode.knowledge = None;
             let generation = Generation(inode.generation);
-            volume.opened(&mut state, (handle, flags), opened, asked);
+            volume.opened(
+                &mut state,
+                INodeNo(opened.stat.number()),
+                (handle, flags),
+                opened,
+                asked,
+            );
+            drop(state);
             then(Ok((opened.stat, generation, handle)));
         });
     }

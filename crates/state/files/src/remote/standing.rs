@@ -14,7 +14,7 @@ use fuser::INodeNo;
 use super::inodes::Inode;
 use super::knowledge::TRUST_TIME;
 use super::volume::{OpenFile, State, Volume};
-use crate::protocol::{Answer, BLOCK_BYTES, BlobId, Handle, LeaseKind, Outcome, Request, Target};
+use crate::protocol::{Answer, BLOCK_BYTES, BlobId, Handle, LeaseKind, Outcome, Request};
 
 /// Home is asked about each such file twice a second. Opens that are further apart lose under 3% to their waits.
 const OPENS_APART_MAX: Duration = Duration::from_secs(5);
@@ -42,9 +42,16 @@ pub struct StandingOpen {
     records: HashMap<u32, u64>,
 }
 
+impl StandingOpen {
+    /// Once home has opened it.
+    pub fn open_handle(&self) -> Option<Handle> {
+        self.blob.map(|_| self.handle)
+    }
+}
+
 impl Inode {
     /// A handle for this very version of the file, which is known not to have changed.
-    pub fn standing_handle(&mut self, horizon: Horizon) -> Option<Handle> {
+    fn standing_handle(&mut self, horizon: Horizon) -> Option<Handle> {
         let blob = self.current(horizon)?.blob?;
         self.standing.as_ref().filter(|standing| standing.blob == Some(blob)).map(|it| it.handle)
     }
@@ -75,15 +82,16 @@ impl Volume {
         if !has_room || !is_reopened || state.is_open_for_writing(number) {
             return;
         }
+        let Some((target, anchor)) = self.target(state, number) else { return };
         let (handle, inode) = (self.session.new_handle(), state.inodes.get(number));
         let (openers, records) = Default::default();
         let job_version = self.session.fence.job_version();
         inode.standing =
             Some(StandingOpen { handle, since, job_version, blob: None, openers, records });
-        let target = Target::Path(inode.path.clone().into());
         state.standing.insert(number, handle);
         state.files.insert(handle, OpenFile::default());
         let (volume, request) = (self.clone(), Request::Open { target, handle, flags: 0 });
+        let request = request.anchored(anchor);
         self.session.call(request, move |outcome| volume.lease_standing(number, handle, outcome));
     }
 

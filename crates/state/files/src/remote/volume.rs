@@ -9,15 +9,15 @@ use std::task::{Context, Waker};
 use causeway_fence::Mark;
 use fuser::{INodeNo, Notifier};
 
+use super::holds::Holds;
 use super::inodes::Inodes;
 use super::knowledge::Asked;
 use super::listing::Page;
 use super::lookup::LOOKUPS_SAVED_FIRST;
 use super::numbers::Numbers;
-use super::opening::Successor;
 use super::reader::{ReadAhead, Reader};
 use super::session::Session;
-use crate::protocol::{Handle, Request, Target};
+use crate::protocol::{Handle, Request};
 
 /// The kernel's `__FMODE_EXEC`, among the flags of an open.
 const OPENED_BY_EXEC: u32 = 0x20;
@@ -40,11 +40,10 @@ pub struct State {
     /// The files that the mount itself keeps open.
     pub standing: HashMap<INodeNo, Handle>,
     pub listings: HashMap<Handle, Page>,
-    /// By the thread that is about to open each.
-    pub successors: HashMap<u32, Successor>,
+    pub holds: Holds,
     /// The requests that wait for a lock and have not been interrupted.
     pub lock_waiters: HashSet<u64>,
-    /// The files that have a shared mapping.
+    /// The files, other than code, of which the kernel has read pages.
     pub mapped: HashSet<INodeNo>,
     /// How far the node may write ahead, on each of home's devices.
     pub rooms: HashMap<u64, u64>,
@@ -62,12 +61,15 @@ pub struct State {
 #[derive(Default)]
 pub struct OpenFile {
     pub is_writable: bool,
-    /// Its pages are known to be for no shared mapping.
-    pub has_private_mapping: bool,
+    /// Home's.
+    pub device: u64,
+    /// It is known to be a program or a library.
+    pub is_code: bool,
     /// The fence's mark after its last write.
     pub last_write: Option<Mark>,
-    /// It has deferred writes that no `close` has followed.
-    pub has_written: bool,
+    /// How many deferred writes it has had, and how many of them a `close` or a sync has followed.
+    pub writes: u64,
+    pub flushed_writes: u64,
     /// Whether a lock was ever asked for through it.
     pub has_locked: bool,
     pub read_ahead: ReadAhead,
@@ -77,12 +79,11 @@ pub struct OpenFile {
 
 impl State {
     pub fn add_file(&mut self, inode: INodeNo, handle: Handle, flags: u32) {
-        self.inodes.get(inode).handles.push(handle);
+        let inode = self.inodes.get(inode);
+        inode.handles.push(handle);
         let is_writable = flags as i32 & libc::O_ACCMODE != libc::O_RDONLY;
-        // The kernel maps a program privately, and `/proc` is closed to us while it does.
-        let has_private_mapping = flags & OPENED_BY_EXEC != 0;
-        self.files
-            .insert(handle, OpenFile { is_writable, has_private_mapping, ..OpenFile::default() });
+        let (device, is_code) = (inode.device, flags & OPENED_BY_EXEC != 0);
+        self.files.insert(handle, OpenFile { is_writable, device, is_code, ..OpenFile::default() });
     }
 
     pub fn is_open_for_writing(&mut self, inode: INodeNo) -> bool {
@@ -104,7 +105,7 @@ impl Volume {
             files: HashMap::new(),
             standing: HashMap::new(),
             listings: HashMap::new(),
-            successors: HashMap::new(),
+            holds: Holds::default(),
             lock_waiters: HashSet::new(),
             mapped: HashSet::new(),
             rooms: HashMap::new(),
@@ -137,10 +138,6 @@ impl Volume {
         }
     }
 
-    pub fn target(&self, number: INodeNo) -> Target {
-        self.state().inodes.get(number).target()
-    }
-
     /// Whether a directory of this node is mounted at or under this path.
     pub fn leads_to_local(&self, path: &Path) -> bool {
         self.local.iter().any(|local| local.starts_with(path))
@@ -160,8 +157,6 @@ impl Volume {
         inode.handles.retain(|&open| open != handle);
         if inode.handles.is_empty() {
             inode.twin = None;
-            inode.knowledge.take_if(|_| inode.is_detached);
-            inode.is_detached = false;
             if state.mapped.remove(&number) {
                 self.count_mappings(&mut state);
             }

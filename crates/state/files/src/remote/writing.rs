@@ -6,6 +6,7 @@ use bytes::Bytes;
 use fuser::INodeNo;
 
 use super::caller;
+use super::following::Reach;
 use super::volume::Volume;
 use crate::protocol::{Answer, Handle, LeaseKind, Outcome, Place, Request, Stat, Target};
 
@@ -18,6 +19,16 @@ pub struct Closer {
     pub thread: u32,
     /// The owner of its process's record locks.
     pub lock_owner: u64,
+}
+
+/// Whether a write waits for home, so that its caller meets any error.
+#[derive(PartialEq)]
+enum Wait {
+    Always,
+    /// Unless the disk is sure to have room for it.
+    IfUnsure,
+    /// A store to a mapping has long succeeded, and so its failure must end the job.
+    Never,
 }
 
 impl Volume {
@@ -41,23 +52,23 @@ impl Volume {
         };
         let write = (place, Bytes::copy_from_slice(bytes));
         if !has(libc::O_DSYNC) {
-            return self.write(number, handle, write, true, then);
+            let wait = if flags.is_none() { Wait::Never } else { Wait::IfUnsure };
+            return self.write(number, handle, write, wait, then);
         }
         let (volume, data_only) = (self.clone(), !has(libc::O_SYNC));
-        self.write(number, handle, write, false, move |written| match written {
+        self.write(number, handle, write, Wait::Always, move |written| match written {
             Ok(_) => volume.sync(handle, data_only, move |synced| then(synced.and(written))),
             failed => then(failed),
         });
     }
 
-    /// Gives `then` the number of bytes written. That is at once if the write `may_defer`, and the disk is
-    /// sure to have room for it.
+    /// Gives `then` the number of bytes written.
     fn write(
         self: &Arc<Self>,
         number: INodeNo,
         handle: Handle,
         (place, bytes): (Place, Bytes),
-        may_defer: bool,
+        wait: Wait,
         then: impl FnOnce(Result<u32, i32>) + Send + 'static,
     ) {
         let (fence, mut state) = (&self.session.fence, self.state());
@@ -65,12 +76,16 @@ impl Volume {
         let room = state.rooms.get(&device).copied().unwrap_or(0);
         let is_sure = !matches!(place, Place::At(SURE_SIZE_MAX..))
             && self.session.unanswered_bytes() + u64::from(length) <= room;
-        let deferred = may_defer && is_sure;
+        let deferred = wait == Wait::Never || wait == Wait::IfUnsure && is_sure;
         let is_leased =
             state.inodes.get(number).leasing.is_exclusive() && !state.mapped.contains(&number);
         let inode = state.inodes.get(number);
-        match inode.knowledge.as_mut().is_some_and(|known| deferred && known.write(&place, &bytes))
-        {
+        // Only home knows where a file ends that others may be appending to.
+        let has_end = |since| inode.leasing.is_exclusive() && inode.leasing.covers(since);
+        let known = inode.knowledge.as_mut().filter(|known| {
+            deferred && (!matches!(place, Place::End) || has_end(known.asked.stamp))
+        });
+        match known.is_some_and(|known| known.write(&place, &bytes)) {
             true => inode.changed = fence.stamp(),
             false => inode.change_blindly(fence),
         }
@@ -85,11 +100,16 @@ impl Volume {
         };
         let request = Request::Write { handle, place, bytes, deferred };
         if !deferred {
-            return self.session.call(request, move |outcome| then(note(outcome)));
+            drop(state);
+            return self.change(
+                (number, Reach::Anyhow),
+                move |_| request.clone(),
+                move |outcome| then(note(outcome)),
+            );
         }
         self.session.call(request, move |outcome| _ = note(outcome));
         let Some(file) = state.files.get_mut(&handle) else { return then(Err(libc::EBADF)) };
-        file.has_written = true;
+        file.writes += 1;
         if !is_leased {
             let has_held_up = file.last_write.is_some_and(|mark| fence.wanted() >= mark);
             file.last_write = Some(self.session.raise_fence());
@@ -111,7 +131,7 @@ impl Volume {
         let (target, stat) = (Target::Open(handle), known.stat);
         inode.changed = self.session.fence.stamp();
         let request = Request::Alter { target, mode: None, size: Some(size), times: [None; 2] };
-        self.session.defer(Request::Deferred(request.into()), drop);
+        self.session.defer(request.deferred(), drop);
         Some(stat)
     }
 
@@ -128,30 +148,49 @@ impl Volume {
         let unlocks = state.inodes.get(number).has_record_locks;
         let Some(file) = state.files.get_mut(&handle) else { return then() };
         // On NFS only this makes the writes visible before a name that the rank makes next.
-        let has_written = std::mem::take(&mut file.has_written);
+        let has_written = std::mem::replace(&mut file.flushed_writes, file.writes) < file.writes;
         let (volume, owner) = (self.clone(), closer.lock_owner);
         let unlock = move |last| volume.session.defer(Request::Flush { handle, owner, last }, drop);
         if file.has_locked {
             // The kernel tells of a last close only after it has returned. By then the rank may have told
             // another to go ahead, which would find the file still locked.
-            self.runtime.spawn(async move {
-                unlock(caller::has_let_go(closer.thread, number.0).await);
-                then();
+            drop(state);
+            return self.after_stores(move |volume| {
+                volume.runtime.spawn(async move {
+                    unlock(caller::has_let_go(closer.thread, number.0).await);
+                    then();
+                });
             });
-            return;
-        } else if unlocks || has_written {
+        } else if unlocks {
+            drop(state);
+            return self.after_stores(move |_| {
+                unlock(false);
+                then()
+            });
+        } else if has_written {
             unlock(false);
         }
         then();
     }
 
-    /// Runs `then` once the file is on home's disk, and reads see what other ranks have synced.
+    /// Runs `then` once the file is on home's disk.
     pub fn sync(
         self: &Arc<Self>,
         handle: Handle,
         data_only: bool,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        self.session.call(Request::Sync { target: Target::Open(handle), data_only }, then);
+        let (volume, state) = (self.clone(), self.state());
+        let writes = state.files.get(&handle).map(|file| file.writes);
+        self.session.call(
+            Request::Sync { target: Target::Open(handle), data_only },
+            move |outcome| {
+                if let Some((file, writes)) = volume.state().files.get_mut(&handle).zip(writes) {
+                    file.flushed_writes =
+                        file.flushed_writes.max(if outcome.is_ok() { writes } else { 0 });
+                }
+                then(outcome)
+            },
+        );
     }
 }

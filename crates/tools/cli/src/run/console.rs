@@ -83,7 +83,7 @@ impl Console {
             nodes.hosts = job.hosts().clone();
             nodes.ever.extend(job.hosts());
         });
-        self.files.follow_hosts(job.hosts());
+        self.files.follow_hosts(job.hosts(), job.spec().settings.elastic);
     }
 
     fn offer<F: Future<Output = io::Result<()>> + Send>(

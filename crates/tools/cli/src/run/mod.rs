@@ -197,8 +197,17 @@ async fn run(
     let variables = environment.iter().chain(parts.iter().flat_map(|part| &part.env));
     let temporary = variables.filter(|(name, _)| name == "TMPDIR").map(|(_, path)| path.as_ref());
     let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);
+    // What lies in one of the job's directories is home's, like all else there.
+    let is_nodes_own = |path: &std::path::PathBuf| {
+        let real = path.canonicalize().unwrap_or_else(|_| path.clone());
+        !files.roots().any(|root| real.starts_with(root))
+    };
     let context = Context {
-        scratch: scratch.flat_map(std::path::absolute).map(Into::into).collect(),
+        scratch: scratch
+            .flat_map(std::path::absolute)
+            .filter(is_nodes_own)
+            .map(Into::into)
+            .collect(),
         environment,
         limits,
         baseline: options.cpu_baseline,

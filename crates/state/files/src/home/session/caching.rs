@@ -6,21 +6,17 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::Session;
-use crate::descriptors::path_of;
+use crate::home::tree::name_of;
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
 use crate::protocol::{
-    Absence, Answer, Call, Digest, LeaseKind, POSTPONED, Request, Stat, Target, VERIFIED_BYTES_MAX,
-    inode_number,
+    Anchor, Answer, Call, Digest, LeaseKind, POSTPONED, Request, Sighting, Stat, Target,
+    VERIFIED_BYTES_MAX,
 };
 use crate::watchlist::Touch;
-
-/// With fewer free inodes than this, a mount waits for each file that it makes.
-const FREE_FILES_MIN: u64 = 10_000;
 
 impl Session {
     pub(super) fn perform(
@@ -29,36 +25,46 @@ impl Session {
         admission: &Admission,
         request: Request,
     ) -> io::Result<Answer> {
-        let looked_in = match &request {
-            Request::Inside { directory, .. } => Some(Path::new(directory)),
-            Request::LookUp { path, .. } | Request::Verify { target: Target::Path(path), .. } => {
-                Path::new(path).parent()
-            }
-            _ => None,
-        };
-        looked_in.inspect(|directory| nfs::refresh_names(&home.tree, directory));
-        let request = match request {
-            Request::Inside { directory, number, request } => {
-                home.directories.check(&home.tree, &directory, number)?;
-                *request
-            }
-            request => request,
-        };
-        let is_deferred = request.is_deferred();
+        let (anchors, mut request) = without_anchors(request);
+        let (is_deferred, sent_to) = (request.is_deferred(), looked_in(&request));
+        let anchored = self.files.anchor(home, &anchors, &mut request);
+        let moved_to = looked_in(&request).filter(|now| Some(now) != sent_to.as_ref());
         let request = match request {
             Request::Deferred(request) => *request,
             request => request,
         };
-        let promised = is_deferred.then(|| promised_path(&request)).flatten();
-        let mut answer = match (self.dispatch(home, admission, request), promised) {
-            (Err(error), Some(path)) => {
-                home.lose(&path, &error);
-                return Err(error);
+        let promised = is_deferred.then(|| self.promised_path(home, &request)).flatten();
+        let removes = matches!(request, Request::Remove { .. });
+        let outcome = anchored.and_then(|()| {
+            if request.opens() && !home.budget.take() && !is_deferred {
+                return Err(Errno::MFILE.into());
             }
-            (answer, _) => answer?,
-        };
+            self.dispatch(home, admission, request)
+        });
+        self.files.weigh_anchors();
+        let mut answer = outcome.inspect_err(|error| {
+            let has_gone_already = removes && error.kind() == io::ErrorKind::NotFound;
+            promised.filter(|_| !has_gone_already).inspect(|path| home.lose(path, error));
+        })?;
         self.use_provisional_numbers(&mut answer);
+        if let Answer::Sighted(sighting) = &mut answer {
+            sighting.moved_to = moved_to.map(OsString::from);
+        }
         Ok(answer)
+    }
+
+    /// What to call the file if this deferred request fails. A write through a handle tells that itself.
+    fn promised_path(&self, home: &Home, request: &Request) -> Option<PathBuf> {
+        let target = match request {
+            Request::Create { path, .. }
+            | Request::Remove { path, .. }
+            | Request::Rename { to: path, .. } => return Some(path.into()),
+            Request::Write { handle, .. } if self.files.open.contains_key(handle) => return None,
+            Request::Open { target, .. } | Request::Alter { target, .. } => Some(target),
+            _ => None,
+        };
+        let found = target.and_then(|target| self.files.find(home, target).ok());
+        Some(found.map_or("a file that home does not have open".into(), |file| name_of(&*file)))
     }
 
     fn dispatch(
@@ -68,33 +74,40 @@ impl Session {
         request: Request,
     ) -> io::Result<Answer> {
         match request {
-            Request::LookUp { path, wants_census } => {
-                match self.run(home, admission, Request::Stat(Target::Path(path.clone()))) {
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                        absence(home, &path, wants_census).map(Answer::Absent).map_err(|_| error)
-                    }
-                    outcome => outcome,
+            Request::LookUp { path, wants_census, hold, must_hold } => self
+                .sight(home, admission, &path, wants_census, (hold, must_hold))
+                .map(Answer::Sighted),
+            Request::Hold { handle, hold } => {
+                match self.hold(home, &Target::Open(handle), hold, false)? {
+                    (stat, true) => Ok(Answer::Stat(stat)),
+                    (_, false) => Err(Errno::BUSY.into()),
                 }
             }
-            Request::Verify { target, digest } => verify(&*self.open.find(home, &target)?, digest),
+            Request::Verify { target, digest } => verify(&*self.files.find(home, &target)?, digest),
             Request::Create { number: Some(provisional), .. } => {
                 let answer = self.run(home, admission, request)?;
                 if let Answer::Opened(opened) = &answer {
-                    self.provisional.insert(opened.stat.number(), provisional);
+                    self.files.provisional.insert(opened.stat.number(), provisional);
                 }
                 Ok(answer)
             }
+            Request::Lease { kind: LeaseKind::Exclusive, .. }
+                if home.leases.refuses_exclusive_files() =>
+            {
+                Err(Errno::BUSY.into())
+            }
             Request::Lease { handle, kind } => {
-                let inode = self.open.get(handle)?.inode;
-                home.leases.seek(self.id.ok_or(Errno::INVAL)?, handle, inode, kind)?;
+                let (id, open) = (self.id.ok_or(Errno::INVAL)?, self.files.get(handle)?);
+                let stat = calls::stat(&open.file)?;
+                home.leases.seek(id, handle, open.inode, kind)?;
+                if kind == LeaseKind::Shared {
+                    home.leases.note_version(id, handle, open.file.clone(), stat);
+                }
                 Ok(Answer::Done)
             }
-            Request::LeaseFamily { handle, directory, number, family } => {
-                number.map_or(Ok(()), |number| {
-                    home.directories.check(&home.tree, &directory, number)
-                })?;
+            Request::LeaseFamily { handle, directory, family } => {
                 let key =
-                    family.key(self.open.find(home, &Target::Path(directory))?.metadata()?.ino());
+                    family.key(self.files.find(home, &Target::Path(directory))?.metadata()?.ino());
                 home.leases.seek(
                     self.id.ok_or(Errno::INVAL)?,
                     handle,
@@ -120,24 +133,18 @@ impl Session {
         }
     }
 
-    /// A file keeps the number that its mount gave it, for as long as the mount lasts.
     fn use_provisional_numbers(&self, answer: &mut Answer) {
-        let renumber = |stat: &mut Stat| {
-            if let Some(&number) =
-                self.provisional.get(&stat.number()).filter(|_| stat.is_regular())
-            {
-                stat.inode = inode_number(stat.device, number);
-            }
-        };
         match answer {
-            Answer::Stat(stat) => renumber(stat),
-            Answer::Opened(opened) => renumber(&mut opened.stat),
+            Answer::Stat(stat) | Answer::Sighted(Sighting { file: Some(stat), .. }) => {
+                self.files.renumber(stat)
+            }
+            Answer::Opened(opened) => self.files.renumber(&mut opened.stat),
             Answer::Entries { entries, .. } => {
                 for entry in
                     entries.iter_mut().filter(|entry| entry.kind & libc::S_IFMT == libc::S_IFREG)
                 {
                     entry.number =
-                        self.provisional.get(&entry.number).copied().unwrap_or(entry.number);
+                        self.files.provisional.get(&entry.number).copied().unwrap_or(entry.number);
                 }
             }
             _ => {}
@@ -146,11 +153,18 @@ impl Session {
 
     /// The files that a call is about to look at or change.
     pub fn touches(&mut self, home: &Home, call: &Call) -> Vec<Touch> {
-        let request = match &call.request {
-            _ if call.number < self.next => return Vec::new(),
-            Request::Inside { request, .. } | Request::Deferred(request) => request,
-            request => request,
-        };
+        if call.number < self.next {
+            return Vec::new();
+        }
+        let (anchors, mut request) = without_anchors(call.request.clone());
+        let anchored = self.files.anchor(home, &anchors, &mut request);
+        let touches = anchored.map(|()| self.touches_of(home, &request));
+        self.files.weigh_anchors();
+        touches.unwrap_or_default()
+    }
+
+    fn touches_of(&self, home: &Home, request: &Request) -> Vec<Touch> {
+        let (is_deferred, request) = (request.is_deferred(), request.bare());
         let truncates = |flags: &u32| *flags as i32 & libc::O_TRUNC != 0;
         let named = |path: &OsStr| Target::Path(path.into());
         let (targets, changes) = match request {
@@ -163,6 +177,8 @@ impl Session {
             Request::Look(handle) | Request::Read { handle, .. } => {
                 (vec![Target::Open(*handle)], false)
             }
+            // Nobody reads its answer. No message waits for it, so it must not hold up the writes behind it.
+            Request::Open { .. } if is_deferred => (Vec::new(), false),
             Request::Open { target, flags, .. } => (vec![target.clone()], truncates(flags)),
             Request::Create { path, flags, .. } => (vec![named(path)], truncates(flags)),
             Request::Alter { target, .. } | Request::SetAttribute { target, .. } => {
@@ -172,28 +188,37 @@ impl Session {
                 (vec![Target::Open(*handle)], true)
             }
             Request::Remove { path, .. } => (vec![named(path)], true),
-            Request::Link { from, to } | Request::Rename { from, to, .. } => {
-                (vec![named(from), named(to)], true)
-            }
+            Request::Link { from, to } => (vec![from.clone(), named(to)], true),
+            Request::Rename { from, to, .. } => (vec![named(from), named(to)], true),
             _ => (Vec::new(), false),
         };
         let names = match request {
             Request::Create { path, .. }
             | Request::MakeDirectory { path, .. }
             | Request::MakeNode { path, .. }
-            | Request::LinkUnnamed { to: path, .. }
             | Request::Symlink { path, .. }
             | Request::Remove { path, .. }
             | Request::Link { to: path, .. } => vec![path],
             Request::Rename { from, to, .. } => vec![from, to],
             _ => Vec::new(),
         };
-        let mut inode_of = |target| match target {
-            Target::Open(handle) => self.open.get(handle).ok().map(|file| file.inode),
-            target => Some(self.open.find(home, &target).ok()?.metadata().ok()?.ino()),
+        let metadata = |target| self.files.find(home, &target).ok()?.metadata().ok();
+        let touch = |target| match target {
+            Target::Open(handle) if changes && self.files.open.contains_key(&handle) => {
+                Some(Touch::of(self.files.open[&handle].inode, true))
+            }
+            target => {
+                let stat = Stat::from(&metadata(target)?);
+                let is_seen = !changes && !is_deferred;
+                Some(if is_seen {
+                    Touch::of_look(stat.inode, stat.changed)
+                } else {
+                    Touch::of(stat.inode, changes)
+                })
+            }
         };
-        let files = targets.into_iter().filter_map(&mut inode_of);
-        let mut touches: Vec<_> = files.map(|inode| Touch { inode, changes }).collect();
+        let inode_of = |target| metadata(target).map(|file| file.ino());
+        let mut touches: Vec<_> = targets.into_iter().filter_map(touch).collect();
         let family_of = |path: &OsString| {
             Touch::of_name(path.as_ref(), |directory| inode_of(named(directory.as_ref())))
         };
@@ -202,36 +227,16 @@ impl Session {
     }
 }
 
-/// What to call the file, if the failure of this deferred request would lose something.
-fn promised_path(request: &Request) -> Option<PathBuf> {
+fn without_anchors(request: Request) -> (Vec<Anchor>, Request) {
     match request {
-        // It has gone already, or stays as if the rank had been refused. Neither loses data.
-        Request::Remove { .. } => None,
-        // The mount has the contents, and a write through the handle would fail in its turn.
-        Request::Open { flags, .. } if *flags as i32 & libc::O_TRUNC == 0 => None,
-        Request::Create { path, .. } | Request::Rename { to: path, .. } => Some(path.into()),
-        _ => Some("a file that has been removed or has changed its mode".into()),
+        Request::Anchored(anchors, request) => (anchors, *request),
+        request => (Vec::new(), request),
     }
 }
 
-fn absence(home: &Home, path: &OsStr, wants_census: bool) -> io::Result<Absence> {
-    let (parent, name) =
-        Path::new(path).parent().zip(Path::new(path).file_name()).ok_or(Errno::INVAL)?;
-    let flags = OFlags::PATH | OFlags::DIRECTORY;
-    let directory = File::from(home.tree.open(parent.as_os_str(), flags, Mode::empty())?);
-    let metadata = directory.metadata()?;
-    let room = home.rooms.share(&directory, metadata.dev(), 0);
-    // In a sticky directory, a rename can fail for the owner of the file that it would replace.
-    let is_plain = metadata.mode() & libc::S_ISVTX == 0;
-    let may_change =
-        rustix::fs::access(path_of(&directory), Access::WRITE_OK | Access::EXEC_OK).is_ok();
-    let has_inodes = home.rooms.free_files(metadata.dev()) >= FREE_FILES_MIN;
-    let census = wants_census.then(|| home.censuses.take(&directory, name, home.rooms.mounts()));
-    Ok(Absence {
-        writable_device: (is_plain && may_change && has_inodes).then_some(metadata.dev()),
-        room,
-        census: census.and_then(Result::ok).flatten(),
-    })
+fn looked_in(request: &Request) -> Option<PathBuf> {
+    let Request::LookUp { path, .. } = request else { return None };
+    Path::new(path).parent().map(Path::to_owned)
 }
 
 /// Describes the file, if it has these contents.

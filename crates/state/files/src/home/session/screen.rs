@@ -3,7 +3,6 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::fs::{Access, Mode, OFlags};
@@ -46,14 +45,12 @@ impl Session {
                     }
                     self.link_targets.insert(*handle);
                     let file = reopen(&found, OFlags::RDONLY)?;
-                    return self.open.add(home, *handle, file, OFlags::RDONLY).map(Some);
+                    return self.files.add(home, *handle, file, OFlags::RDONLY).map(Some);
                 }
-                if let Target::Path(path) = target {
-                    guard(
-                        home,
-                        path,
-                        flags & libc::O_ACCMODE as u32 != 0 || flags & libc::O_TRUNC as u32 != 0,
-                    )?;
+                if flags & (libc::O_ACCMODE | libc::O_TRUNC) as u32 != 0 {
+                    self.guard_change(home, target)?;
+                } else if let Target::Path(path) = target {
+                    guard(home, path, false)?;
                 }
             }
             Request::GetAttribute { target, name } => {
@@ -61,23 +58,21 @@ impl Session {
                     return calls::get_attribute(&found, name.clone()).map(Some);
                 }
             }
-            Request::LinkUnnamed { handle, to } => {
-                // Any other file has, or had, a name that the rules for links are about.
-                if self.open.get(*handle)?.file.metadata()?.nlink() > 0 {
-                    return Err(Errno::PERM.into());
+            Request::Link { from: from @ Target::Open(_), to } => {
+                if self.link_target(home, from)?.is_some() {
+                    return Err(Errno::XDEV.into());
                 }
+                self.guard_change(home, from)?;
                 guard(home, to, true)?;
             }
             Request::Alter { target, .. } | Request::SetAttribute { target, .. } => {
                 if self.link_target(home, target)?.is_some() {
                     return Err(Errno::ROFS.into());
                 }
-                if let Target::Path(path) = target {
-                    guard(home, path, true)?;
-                }
+                self.guard_change(home, target)?;
             }
             Request::Close(handle) => drop(self.link_targets.remove(handle)),
-            Request::Read { handle, .. } => home.keep_key(&self.open.get(*handle)?.file)?,
+            Request::Read { handle, .. } => home.keep_key(&self.files.get(*handle)?.file)?,
             Request::ReadLink(Target::Path(path)) if home.tree.holds(path.as_ref()) => {
                 home.examine_served_link(path.as_ref())?
             }
@@ -87,7 +82,7 @@ impl Session {
             | Request::CreateUnnamed { directory: path, .. }
             | Request::Symlink { path, .. } => guard(home, path, false)?,
             Request::Create { path, .. } | Request::Remove { path, .. } => guard(home, path, true)?,
-            Request::Link { from, to } | Request::Rename { from, to, .. } => {
+            Request::Link { from: Target::Path(from), to } | Request::Rename { from, to, .. } => {
                 guard(home, from, true)?;
                 guard(home, to, true)?;
                 home.tree.parent(from)?;
@@ -98,14 +93,21 @@ impl Session {
         Ok(None)
     }
 
+    fn guard_change(&self, home: &Home, target: &Target) -> io::Result<()> {
+        match target {
+            Target::Path(path) => guard(home, path, true),
+            Target::Open(_) => home.keep_key(&*self.files.find(home, target)?),
+        }
+    }
+
     /// The file, if it lies outside the job's directories.
-    fn link_target(&mut self, home: &Home, target: &Target) -> io::Result<Option<File>> {
+    pub(super) fn link_target(&mut self, home: &Home, target: &Target) -> io::Result<Option<File>> {
         match target {
             Target::Path(path) if !home.tree.holds(path.as_ref()) => {
                 home.open_target(path.as_ref()).map(Some)
             }
             Target::Open(handle) if self.link_targets.contains(handle) => {
-                self.open.get(*handle)?.file.try_clone().map(Some)
+                self.files.find(home, target)?.try_clone().map(Some)
             }
             _ => Ok(None),
         }

@@ -1,5 +1,8 @@
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causeway_wire::codec;
@@ -9,7 +12,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::protocol::{
-    BLOCK_BYTES, BlockKey, Lock, NewMode, Opened, Outcome, Place, Records, Time,
+    BLOCK_BYTES, BlockKey, FileTime, Lock, NewMode, Opened, Outcome, Place, Records, Time,
 };
 use crate::{Scope, Server, Trouble};
 
@@ -139,7 +142,7 @@ fn damaged_requests_and_replies_are_refused_or_harmless() {
     let (handle, path) = (HANDLE, || root.join("file").into_os_string());
     let (lock, records) = (Lock::Exclusive, Records { owner: 1, bytes: 0..=u64::MAX >> 1 });
     let mode = NewMode { asked: 0o600, umask: 0 };
-    let times = [Some(Time::Now), Some(Time::Since1970(Duration::MAX))];
+    let times = [Some(Time::Now), Some(Time::At(FileTime { seconds: i64::MAX, nanoseconds: 0 }))];
     let requests = [
         Request::Create { path: path(), handle, flags: libc::O_RDWR as u32, mode, number: None },
         Request::Write { handle, place: Place::At(5), bytes: "text".into(), deferred: false },

@@ -166,14 +166,19 @@ impl View {
         if is_setting(path) && !names.is_empty() {
             return Ok(names);
         }
-        match self
-            .ask(Query::List { path: path.into(), own: names.keys().cloned().collect() })
-            .await
-        {
-            Ok(Answer::Found(Finding::Names(homes))) => Ok(homes.into_iter().collect()),
-            Err(libc::ENOENT) => Ok(names),
-            other => Err(other.err().unwrap_or(libc::EIO)),
+        let (mut homes, mut next) = (BTreeMap::new(), Some(0));
+        while let Some(position) = next {
+            let own = names.keys().cloned().collect();
+            match self.ask(Query::List { path: path.into(), own, position }).await {
+                Ok(Answer::Found(Finding::Names(page, further))) => {
+                    homes.extend(page);
+                    next = further;
+                }
+                Err(libc::ENOENT) => return Ok(names),
+                other => return Err(other.err().unwrap_or(libc::EIO)),
+            }
         }
+        Ok(homes)
     }
 
     /// Has the agent find or fetch a file with the contents of home's, once.

@@ -1,0 +1,55 @@
+//! The mounts that home serves. When one is gone, its open files, locks and leases end together.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use causeway_wire::{NodeId, Timeline};
+
+use super::Server;
+use super::leases::SessionId;
+use super::session::Session;
+
+impl Server {
+    /// A node has one mount at a time, so a new one has outlived the others.
+    pub(super) fn session(&self, id: SessionId, timeline: Timeline) -> Arc<Mutex<Session>> {
+        let mut sessions = self.sessions.lock().unwrap();
+        if let Some(known) = sessions.get(&id) {
+            return known.clone();
+        }
+        let session = Arc::new(Mutex::new(Session::named(id)));
+        sessions.insert(id, session.clone());
+        self.home.rooms.set_mounts(sessions.len());
+        drop(sessions);
+        if self.home.undo.is_open(timeline) {
+            self.end_sessions(|other| other.0 == id.0 && other != id);
+        }
+        session
+    }
+
+    pub(super) fn sessions_of(&self, node: NodeId) -> Vec<SessionId> {
+        self.sessions.lock().unwrap().keys().copied().filter(|id| id.0 == node).collect()
+    }
+
+    /// Closes the files of the nodes that have left the job. If the job `outlives_nodes`, the writes of a lost
+    /// one are not made again, and so no message may go ahead of them.
+    pub fn follow_hosts(&self, hosts: &BTreeSet<NodeId>, outlives_nodes: bool) {
+        self.home.leases.set_hosts(hosts, outlives_nodes);
+        self.end_sessions(|(node, _)| !hosts.contains(&node));
+    }
+
+    pub(super) fn end_sessions(&self, is_gone: impl Fn(SessionId) -> bool) {
+        let gone: Vec<_> = self.sessions.lock().unwrap().extract_if(|&id, _| is_gone(id)).collect();
+        if gone.is_empty() {
+            return;
+        }
+        gone.iter().for_each(|(_, session)| self.home.undo.retire(session.clone()));
+        // A connection may linger, and a call of it may still be running.
+        let home = self.home.clone();
+        std::thread::spawn(move || {
+            for (id, session) in gone {
+                session.lock().unwrap().end();
+                home.leases.end_session(id);
+            }
+        });
+    }
+}

@@ -1,0 +1,47 @@
+# Naming files by identity
+
+## The problem
+
+A mount named each file to home by the path where it had last seen it, let the kernel keep directories' names for 3 s, and answered opens before home had found the file.
+It counted on `ESTALE` to make the kernel start again. But the kernel swallows that in a revalidation, and never retries a call on a descriptor. Eleven bugs came of this. In the worst, a rank overwrote
+the checkpoint that had just been renamed to safety.
+
+## Directories (reasoned)
+
+| Option | Verdict |
+|---|---|
+| Invalidate the kernel's entries at each message | A rank would wait for the mount at every message, and the kernel's lock on a directory may be held by a call that waits for home |
+| A descriptor at home for each directory that a kernel remembers, as virtiofsd has | One `find` would use up the console's descriptors |
+| `open_by_handle_at` | Needs privilege |
+| **No time to live. Each path in a request has an anchor: its directory's number and generation** | Home tries the old path, then the name of a descriptor that it still holds, and then searches. The call runs relative to the descriptor, so a rename in between changes nothing |
+
+The generation is a hash of `name_to_handle_at`, which needs no privilege. The time of birth moves in ticks, and some file systems lack it.
+
+Each part of a path would now cost a round trip after a message. So a lookup of a directory takes along the names that were last used below it, up to 32.
+
+`getcwd` asks no file system. When an answer shows that a directory has moved, the mount opens the new path, as it did before, and the kernel corrects its entry.
+
+## Files
+
+| Option | Verdict |
+|---|---|
+| Every open waits | Correct, but 200 small files that are read again cost 200 round trips, and a program pays one for each of its libraries. Two tests forbid that |
+| Go ahead by path, and search if the file has gone | A removed file cannot be told from one that is being renamed, and may still be written to |
+| **Home holds what was just looked up, for a second** | An open through that handle is as if it had come straight after the lookup, which is what a kernel does. It can go ahead, for reading or writing |
+
+The first build let every such open go ahead, and passed all tests. Reading it again showed a loss. The kernel's lookup may itself be answered from memory, a second old. A rank that rewrites `out` again and again
+would then truncate the file that a consumer has meanwhile renamed and read, which no order of calls at home allows. So an open that can write goes by the hold only if that thread's lookup waited for home, or the name's family is leased.
+Any other waits, and home checks the whole path. So does each truncation by name, which could otherwise come a round trip after the rename.
+
+Holds replaced three mechanisms: the open that was sent beside a lookup, the file that was kept for a thread's second try, and the frozen copy of a file that had gone.
+
+A held file that is removed keeps its space, and on NFS a hidden name that blocks `rmdir`. So home holds none on NFS, none that is large beside the free space, and none once half its descriptors are used. An open then
+waits, by a path whose identity home checks. If it loses the race the kernel tries once more, and that lookup is held whatever the price.
+
+A hold had to be part of the lookup. As a call of its own it could have caught another file than the lookup did, in about one retry in a hundred of the test that replaces a file every 12 ms (by arithmetic).
+
+When a number passes to a new file, the kernel is told so only if the old one is a directory or is open. Otherwise a rank between its lookup and its open would get `EIO` whenever a neighbour found the successor.
+
+## Left
+
+An `O_PATH` descriptor makes no call when it is opened, so the mount cannot hold its file. Once another node has renamed that, calls on it fail with `ESTALE`. They used to act on whatever had the name.
