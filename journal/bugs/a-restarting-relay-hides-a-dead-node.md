@@ -1,6 +1,6 @@
 # A dead node is never given up while one relay of its domain keeps crashing and restarting
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-restarting-relay-hides-a-dead-node`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,8 @@
 - The tester's cause: crates/control/membership/src/coordinator/domains.rs, `tick`, needs every live relay to call the node silent, and a relay that starts begins its own time-out afresh (aggregator.rs, `witness_since`) (read). Its first `Silent` also clears `silent_since`.
 - The tester's idea for a fix: let a relay that has not heard the node since it started abstain after a second or two, if another has watched for the whole time-out.
 - Found by: the core tester (a model)
+
+## The fix
+
+- Cause: a relay that had just started counted as a witness for the node.
+- Fix: it tells the leader which nodes it has never heard, and counts for those as a dead relay does, until it hears them or times them out.

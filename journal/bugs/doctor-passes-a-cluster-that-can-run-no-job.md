@@ -1,6 +1,6 @@
 # `doctor` exits with 0 on a cluster whose relays refuse the registrars, where no job can start
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/doctor-passes-a-cluster-that-can-run-no-job`
 - Rank: 3 (model-labelled)
 - Kind: false success
@@ -11,3 +11,8 @@
 - The tester's cause: `nodes` (crates/tools/cli/src/site/doctor/network.rs:205) asks only for a leader and counts nodes. It ignores the domains' objections and the list of live registrars, which `status` shows (read).
 - The tester's idea for a fix: fail for a domain that objects and for each registrar that is down, as for a relay.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: `doctor` asked only for a leader.
+- Fix: it fails for a domain whose relays or agents refuse the log, and warns of each registrar that is down.

@@ -1,6 +1,6 @@
 # `leave JOB NODE` is an error, though the manual allows it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/leave-does-not-take-a-nodes-name`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: `Pool::leave` (crates/control/placement) takes the name for a domain's (inferred from the message).
 - The tester's idea for a fix: look it up with `Pool::place`, as `join` does.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: `Pool::leave` looked only for a domain.
+- Fix: it takes a domain or a node.
+- Also: `shrink --abandon` gives up whole domains by design, and says so.

@@ -1,6 +1,6 @@
 # `run` says only "channel closed" when all registrars come back on old disks
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/run-says-only-channel-closed-when-the-registrars-are-set-back`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: `Client::watch` drops its sender without a reason, and crates/tools/cli/src/run/supervise.rs:48 prints tokio's error (read). `attach` has the same text.
 - The tester's idea for a fix: pass the watch's last error on, with the pointer to "Registrars".
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: the watch's closing was printed as tokio words it.
+- Fix: it closes for one cause only, which `run` and `attach` name.

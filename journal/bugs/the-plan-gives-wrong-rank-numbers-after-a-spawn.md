@@ -1,6 +1,6 @@
 # A resize's plan gives wrong rank numbers once the job has spawned children
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/the-plan-gives-wrong-rank-numbers-after-a-spawn`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,8 @@
 - The tester's cause: crates/tools/cli/src/resize/report.rs:95 numbers all the map's seats in turn, across worlds (read).
 - The tester's idea for a fix: number each world by itself, as `ranks` in inspect/epochs.rs does.
 - Found by: the core tester (a model)
+
+## The fix
+
+- Cause: the plan numbered seats across worlds.
+- Fix: the plan and `status JOB` number each world by itself, and write ranks as `epochs` does.

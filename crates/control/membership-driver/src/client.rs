@@ -40,6 +40,9 @@ impl std::fmt::Display for NoLeader {
 
 impl std::error::Error for NoLeader {}
 
+/// Why the channel of [`Client::watch`] closes.
+pub const JOB_FORGOTTEN: &str = "the registrars do not know the job any more, so their disks were lost or set back: see \"Registrars\" in docs/epochs.md";
+
 /// A cheap handle. Requests survive a change of leader, and take effect at most once.
 ///
 /// A job lives only while a client on the mesh of its `console` does. Make one client a mesh.

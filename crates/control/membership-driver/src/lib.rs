@@ -10,7 +10,7 @@ mod follower;
 mod links;
 
 pub use aggregator::run_aggregator;
-pub use client::{Client, NoLeader};
+pub use client::{Client, JOB_FORGOTTEN, NoLeader};
 pub use clock::Clock;
 pub use follower::{Capacity, Follower};
 pub use links::Links;

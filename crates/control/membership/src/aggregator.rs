@@ -60,6 +60,7 @@ struct Agent {
     /// When anything last came from it, and when a message of this protocol did.
     heard: Duration,
     spoke: Duration,
+    has_spoken: bool,
     /// Present from its hello until its link ends.
     info: Option<NodeInfo>,
     is_listed: bool,
@@ -106,7 +107,7 @@ impl Aggregator {
     pub fn handle_agent(&mut self, node: NodeId, link: Link<FromAgent>, now: Duration) {
         let Link::Message(message) = link else { return self.disconnect(node) };
         let agent = self.agents.entry(node).or_default();
-        (agent.heard, agent.spoke) = (now, now);
+        (agent.heard, agent.spoke, agent.has_spoken) = (now, now, true);
         match message {
             FromAgent::Hello { node: info, seen } if info.id == node && agent.info.is_none() => {
                 agent.info = Some(info);
@@ -297,6 +298,11 @@ impl Aggregator {
         self.folds.clear();
         for job in self.replica.jobs().cloned().unwrap_or_default().values() {
             self.refold(job, now);
+        }
+        let unheard = self.agents.iter().filter(|(_, agent)| !agent.has_spoken);
+        let unheard = BTreeSet::from_iter(unheard.map(|(&node, _)| node));
+        if !unheard.is_empty() {
+            self.tell_leader(FromAggregator::Unheard(unheard));
         }
         self.tell_leader(FromAggregator::Silent(self.silent.clone()));
     }

@@ -86,6 +86,8 @@ pub enum FromAggregator {
     },
     /// The nodes that this relay has not heard for the node time-out.
     Silent(BTreeSet<NodeId>),
+    /// The jobs' nodes that this relay has not heard since it started. It is no witness for those.
+    Unheard(BTreeSet<NodeId>),
     Report(JobId, Report),
     /// Echoes a ping. Its age bounds the age of all that came before it, and proves both directions.
     Pong {

@@ -60,8 +60,11 @@ impl Pool {
                     members.extend(named(&world, ranks)?.iter().map(|(_, seat)| seat.member));
                 }
                 Leaver::Domain(Share { domain: name, count }) => {
-                    let domain = self.domain(name)?;
-                    let there = world.iter().rev().filter(|seat| seat.node.domain() == domain);
+                    let place = self.place(name)?;
+                    let there = world.iter().rev().filter(|seat| match place {
+                        Place::Domain(domain) => seat.node.domain() == domain,
+                        Place::Node(node) => seat.node == node.id,
+                    });
                     let there: Vec<_> = there.map(|seat| seat.member).collect();
                     let count = count.map_or(there.len(), |count| count as usize);
                     if there.is_empty() {
@@ -323,6 +326,8 @@ mod tests {
         assert_eq!(layout(&pool, &grown), "home-0 0, east-0 1-2, east-1 3-4");
         let leave = pool.leave(&grown, &words("east:1 0")).unwrap();
         assert_eq!(leave, Change::Leave(vec![MemberId(0), MemberId(7)]));
+        let by_node = pool.leave(&grown, &words("east-1")).unwrap();
+        assert_eq!(by_node, Change::Leave(vec![MemberId(6), MemberId(7)]));
         assert_eq!(pool.leave(&grown, &words("east home")), Err(PlacementError::NobodyLeft));
     }
 

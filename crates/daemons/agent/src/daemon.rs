@@ -33,6 +33,7 @@ pub async fn run(
     let data_path = tokio::spawn(node.switch.clone().pump(node.mesh.clone()));
     tokio::select! {
         result = serve(&agent) => result,
+        cause = node.mesh.name_clash() => bail!("{cause}; give each agent of a domain its own --name"),
         ended = data_path => bail!("the data path stopped: {ended:?}"),
         () = ending::catch(&agent)? => bail!("a signal has ended the agent"),
     }

@@ -79,6 +79,7 @@ pub async fn serve(
             (command, link) = commands.next() => registrar.handle_command(command, link, clock.now()),
             now = clock.tick() => {
                 registrar.set_domain_names(domain_names(&mesh));
+                registrar.set_lacks_relay(mesh.reach().borrow().relays.is_empty());
                 registrar.tick(now);
                 let jobs = registrar.registry().map(|registry| registry.live().clone());
                 gauges.send_modify(|gauges| {

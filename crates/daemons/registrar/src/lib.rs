@@ -14,6 +14,7 @@ mod recovery;
 mod registrar;
 #[cfg(test)]
 mod sample;
+mod stranding;
 
 pub use daemon::{Timeouts, serve};
 pub use disk::{Directory, Disk};

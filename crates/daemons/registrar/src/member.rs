@@ -103,6 +103,13 @@ impl Member {
         }
     }
 
+    /// Stops leading or campaigning. It still votes.
+    pub fn abstain(&mut self) {
+        if self.node.raft.state != StateRole::Follower {
+            self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+        }
+    }
+
     pub fn step(&mut self, from: HostId, bytes: &[u8]) -> anyhow::Result<()> {
         let Ok(message) = Message::parse_from_bytes(bytes) else { return Ok(()) };
         let raft = &self.node.raft;

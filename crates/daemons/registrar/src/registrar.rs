@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::log::Log;
 use crate::member::Member;
 use crate::recovery::{Recovery, Standing};
+use crate::stranding::Stranding;
 use crate::{Disk, format};
 
 /// How often a driver calls [`Registrar::tick`].
@@ -57,6 +58,10 @@ pub enum PeerMessage {
     },
     /// The sender is using up its disk's reserve. It repeats this for as long as that is so.
     Full,
+    /// The sender leads, and reaches no relay.
+    Stranded,
+    /// The answer of one that does.
+    HasRelay,
 }
 
 #[derive(Debug, Default)]
@@ -87,6 +92,7 @@ pub struct Registrar<D> {
     /// When each registrar, this one included, was last known to have a full disk.
     full: BTreeMap<HostId, Duration>,
     told: BTreeMap<HostId, (u64, Duration)>,
+    stranding: Stranding,
     vigil: Vigil,
     next_round: Duration,
     output: Output,
@@ -129,6 +135,7 @@ impl<D: Disk> Registrar<D> {
             heard: BTreeMap::new(),
             full: BTreeMap::new(),
             told: BTreeMap::new(),
+            stranding: Stranding::default(),
             vigil: Vigil::new(now),
             next_round: now,
             output: Output::default(),
@@ -163,6 +170,10 @@ impl<D: Disk> Registrar<D> {
         self.config.settings.domain_names = names;
     }
 
+    pub fn set_lacks_relay(&mut self, lacks_relay: bool) {
+        self.stranding.lacks_relay = lacks_relay;
+    }
+
     pub fn handle_peer(&mut self, from: HostId, message: PeerMessage, now: Duration) {
         self.observe(now);
         match (message, &mut self.state) {
@@ -180,7 +191,11 @@ impl<D: Disk> Registrar<D> {
                 }
             }
             (PeerMessage::Full, _) => drop(self.full.insert(from, now)),
-            (PeerMessage::Tell { .. } | PeerMessage::Raft(_), _) => {}
+            (PeerMessage::Stranded, State::Member(_)) if !self.stranding.lacks_relay => {
+                self.output.to_peers.push((from, PeerMessage::HasRelay));
+            }
+            (PeerMessage::HasRelay, _) => self.stranding.give_way(now),
+            (PeerMessage::Tell { .. } | PeerMessage::Raft(_) | PeerMessage::Stranded, _) => {}
         }
     }
 
@@ -205,8 +220,14 @@ impl<D: Disk> Registrar<D> {
 
     pub fn tick(&mut self, now: Duration) {
         self.observe(now);
+        if self.stranding.observe(self.leads(), now) {
+            self.output.to_peers.extend(self.config.others().map(|to| (to, PeerMessage::Stranded)));
+        }
         if let State::Member(member) = &mut self.state {
             member.tick();
+            if self.stranding.abstains(now) {
+                member.abstain();
+            }
             self.check_room(now);
         }
         if let Some(coordinator) = self.coordinator.as_mut().filter(|_| now >= self.next_round) {

@@ -17,7 +17,7 @@ use crate::hop_io::HopIo;
 use crate::host::Host;
 use crate::inbound::Inbound;
 use crate::meeting::{self, Meeting};
-use crate::{carrier, roster};
+use crate::{carrier, namesake, roster};
 use causeway_transport::handshake::{Connection, Peer, Purpose, check_grant};
 use causeway_transport::within;
 
@@ -85,6 +85,7 @@ async fn accept(
         );
         let hops = host.hop_count();
         ensure!(hops < HOPS_MAX, "{} has its limit of {HOPS_MAX} connections", host.greeting.name);
+        namesake::check(host, peer)?;
         meeting = meeting::before_answering(host, peer)?;
         Ok(())
     };

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use crate::connect::{HANDSHAKE_TIMEOUT, QUIET_START, admit, forget_earlier_start, run, watch};
 use crate::hop_io::HopIo;
 use crate::host::Host;
+use crate::namesake::Refusals;
 use crate::{Cluster, meeting};
 use causeway_transport::handshake::{Connection, Greeting, Peer, Purpose};
 use causeway_transport::within;
@@ -117,8 +118,10 @@ pub async fn dial_relays(host: Arc<Host>) {
 
 async fn keep_dialling(host: Arc<Host>, relay: HostId) {
     let (mut delay, mut warned) = (REDIAL_DELAY_MIN, String::new());
+    let mut refusals = Refusals::default();
     loop {
         if let Some(hop) = host.hop(relay) {
+            refusals = Refusals::default();
             host.failures.send_if_modified(|failures| failures.remove(&relay).is_some());
             let since = host.now();
             while hop.stop.run_until_cancelled(hop.outgrown.notified()).await.is_some() {
@@ -133,6 +136,7 @@ async fn keep_dialling(host: Arc<Host>, relay: HostId) {
                 delay = REDIAL_DELAY_MIN;
             }
         } else if let Err(cause) = dial_relay(&host, relay, None).await {
+            refusals.note(&host, &cause);
             if host.now() > QUIET_START && host.id.role() != Role::Operator && cause != warned {
                 tracing::warn!("{cause}");
                 warned.clone_from(&cause);

@@ -38,6 +38,8 @@ pub struct Host {
     pub meetings: Meetings,
     pub directory: Directory,
     pub direct_dials: Semaphore,
+    /// Why a relay keeps refusing this host, if another has its name.
+    pub name_clash: watch::Sender<Option<String>>,
     /// Why each relay that is not connected could not be reached, at the last try.
     pub failures: watch::Sender<BTreeMap<HostId, String>>,
     /// For each wide-area link that was ever up.
@@ -111,6 +113,7 @@ impl Host {
             meetings: Meetings::default(),
             directory: Directory::default(),
             direct_dials: Semaphore::new(dial::DIRECT_DIALS_MAX),
+            name_clash: Default::default(),
             failures: Default::default(),
             gauges: Mutex::default(),
             stop,

@@ -17,6 +17,7 @@ mod meeting;
 mod mesh;
 mod messages;
 pub mod metrics;
+mod namesake;
 mod roster;
 mod statistics;
 mod stream;

@@ -309,6 +309,13 @@ impl Mesh {
         self.relay_reports(wait).await.into_iter().flat_map(|report| report.links).collect()
     }
 
+    /// Returns, with a relay's words, once it is clear that another host has this one's name.
+    pub async fn name_clash(&self) -> String {
+        let mut clash = self.host.name_clash.subscribe();
+        let cause = clash.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
+        cause.unwrap_or_default()
+    }
+
     /// Why this host cannot reach each relay that it dials and is not connected to.
     pub fn failures(&self) -> BTreeMap<HostId, String> {
         self.host.failures.borrow().clone()

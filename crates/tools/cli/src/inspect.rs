@@ -1,6 +1,6 @@
 //! The commands that look at jobs and the cluster, and `cancel`.
 
-mod epochs;
+pub mod epochs;
 mod report;
 mod status;
 mod table;

@@ -44,6 +44,7 @@ struct AggregatorView {
     /// Those of `nodes` that have drained themselves, and whether each has been told that it is empty.
     drained: BTreeMap<NodeId, bool>,
     silent: BTreeSet<NodeId>,
+    unheard: BTreeSet<NodeId>,
     objector: Option<(NodeId, String, Rejection)>,
     /// Only reports on each job's current version.
     reports: BTreeMap<JobId, Report>,
@@ -88,6 +89,9 @@ impl Domains {
                     .filter(|node| own.contains(&node.id) && node.is_plain())
                     .take(room);
                 for node in up {
+                    if view.unheard.remove(&node.id) {
+                        self.silent_since.remove(&node.id);
+                    }
                     view.drained.extend(node.is_drained.then_some((node.id, false)));
                     view.nodes.insert(node.id, node);
                 }
@@ -95,10 +99,14 @@ impl Domains {
             FromAggregator::Silent(nodes) => {
                 // At once, since a node that is back may be given ranks before the next tick.
                 self.silent_since.retain(|node, _| {
-                    !own.contains(node) || nodes.contains(node) || planted(Bug::OneWitness)
+                    !own.contains(node)
+                        || nodes.contains(node)
+                        || view.unheard.contains(node)
+                        || planted(Bug::OneWitness)
                 });
                 view.silent = nodes.range(own).copied().collect();
             }
+            FromAggregator::Unheard(nodes) => view.unheard = nodes.range(own).copied().collect(),
             FromAggregator::Pong { stamp, unreachable } => {
                 let stamp = stamp.min(now);
                 if view.answered.is_none_or(|last| now > last + WITNESS_SILENCE) {
@@ -152,7 +160,11 @@ impl Domains {
         let now = vigil.now();
         self.unlisted.retain(|_, (_, since)| now < *since + NAME_MEMORY);
         let suspects = self.aggregators.values().flat_map(|view| &view.silent).filter(|node| {
-            let mut witnesses = self.live(node.domain(), now).peekable();
+            // Otherwise a relay that keeps restarting would start the time-out afresh for all.
+            let is_witness =
+                |view: &AggregatorView| view.silent.contains(node) || !view.unheard.contains(node);
+            let mut witnesses =
+                self.live(node.domain(), now).filter(|(_, view)| is_witness(view)).peekable();
             witnesses.peek().is_some()
                 && witnesses.all(|(_, view)| view.silent.contains(node) || planted(Bug::OneWitness))
         });

@@ -41,13 +41,12 @@ impl Serialize for Json<'_> {
 
 pub fn render(history: &History, account: Option<&Account>, cluster: &Cluster) -> String {
     let rows = epochs(history).map(|(map, (change, count))| {
-        let mut places: BTreeMap<(WorldId, DomainId), Vec<u32>> = BTreeMap::new();
+        let mut places: BTreeMap<(WorldId, DomainId), Vec<_>> = BTreeMap::new();
         for (seat, rank) in map.seats().iter().zip(ranks(&map)) {
-            places.entry((seat.world, seat.node.domain())).or_default().push(rank);
+            places.entry((seat.world, seat.node.domain())).or_default().push((seat.world, rank));
         }
-        let places = places.into_iter().map(|((world, domain), ranks)| {
-            let world = if world == WorldId(0) { String::new() } else { format!("{world}/") };
-            format!("{world}{}:{}", runs(&ranks), cluster.domain_name(domain))
+        let places = places.into_iter().map(|((_, domain), ranks)| {
+            format!("{}:{}", in_worlds(ranks), cluster.domain_name(domain))
         });
         vec![
             map.epoch().to_string(),
@@ -83,6 +82,17 @@ fn epochs(history: &History) -> impl Iterator<Item = (RankMap, (&'static str, us
         };
         (map, change)
     })
+}
+
+/// Such as `0-3,8 w1/0-1`, for ranks of the first world and of a spawned one.
+pub fn in_worlds(ranks: impl IntoIterator<Item = (WorldId, u32)>) -> String {
+    let mut worlds: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    ranks.into_iter().for_each(|(world, rank)| worlds.entry(world).or_default().push(rank));
+    let words = worlds.into_iter().map(|(world, ranks)| match world {
+        WorldId(0) => runs(&ranks),
+        _ => format!("{world}/{}", runs(&ranks)),
+    });
+    Vec::from_iter(words).join(" ")
 }
 
 /// Each seat's rank in its own world.

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use indicatif::{DecimalBytes, HumanBytes};
 
+use super::epochs::in_worlds;
 use super::status::{Domain, Host, JobStatus, Link, Snapshots, Status};
-use super::table::{plain, runs, table};
+use super::table::{plain, table};
 
 const ENDED_SHOWN_MAX: usize = 5;
 const DEATHS_SHOWN_MAX: usize = 5;
@@ -160,9 +161,9 @@ fn protection(snapshots: &Snapshots) -> impl Iterator<Item = String> {
 /// rarest come first, since a culprit is usually alone.
 fn rank_waits(job: &JobStatus) -> String {
     let group = |key: fn(&str) -> &str| {
-        let mut groups: BTreeMap<&str, Vec<u32>> = BTreeMap::new();
+        let mut groups: BTreeMap<&str, Vec<_>> = BTreeMap::new();
         for wait in &job.rank_waits {
-            groups.entry(key(&wait.waits_for)).or_default().push(wait.rank);
+            groups.entry(key(&wait.waits_for)).or_default().push((wait.world, wait.rank));
         }
         Vec::from_iter(groups)
     };
@@ -173,7 +174,7 @@ fn rank_waits(job: &JobStatus) -> String {
     }
     groups.sort_by_key(|(_, ranks)| (ranks.len(), ranks[0]));
     let rows = groups.iter().take(WAITS_SHOWN_MAX).map(|(text, ranks)| {
-        let list = runs(ranks);
+        let list = in_worlds(ranks.iter().copied());
         let is_long = list.len() > RANK_LIST_BYTES_MAX;
         vec![if is_long { format!("{} ranks", ranks.len()) } else { list }, (*text).into()]
     });

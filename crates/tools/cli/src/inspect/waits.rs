@@ -6,7 +6,7 @@ use std::time::Duration;
 use causeway_membership::Job;
 use causeway_mesh::Mesh;
 use causeway_wire::local::{Question, Wait};
-use causeway_wire::{DomainId, codec};
+use causeway_wire::{DomainId, WorldId, codec};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -19,6 +19,8 @@ const ANSWER_WAIT: Duration = Duration::from_secs(4);
 
 #[derive(Serialize)]
 pub struct RankWait {
+    #[serde(skip)]
+    pub world: WorldId,
     pub rank: u32,
     pub member: String,
     pub node: String,
@@ -37,6 +39,7 @@ pub async fn ask(mesh: &Mesh, job: &Job, is_reachable: impl Fn(DomainId) -> bool
         answers.filter_map(|(member, bytes)| Some((member, codec::decode(&bytes).ok()?))).collect();
     let seats = job.map().seats().iter().zip(ranks(job.map()));
     let wait = seats.map(|(seat, rank)| RankWait {
+        world: seat.world,
         rank,
         member: seat.member.to_string(),
         node: job.node_name(seat.node).into(),

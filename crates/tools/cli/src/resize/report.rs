@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use causeway_membership::Outcome;
-use causeway_placement::{Ranks, Standing};
+use causeway_placement::Standing;
 use causeway_wire::{Change, NodeId, Seat};
 use serde::Serialize;
 
@@ -14,6 +14,7 @@ use super::node_list::NodeList;
 use super::plan::Plan;
 use super::scene::Scene;
 use crate::fleet::{Starts, Stopped};
+use crate::inspect::epochs::{in_worlds, ranks};
 
 pub const REFUSED: u8 = 3;
 pub const PENDING: u8 = 4;
@@ -95,12 +96,12 @@ impl Report {
 
     pub fn plan(&mut self, plan: &Plan, scene: &Scene) {
         let mut domains: BTreeMap<_, Vec<(u32, &Seat)>> = BTreeMap::new();
-        for (rank, seat) in (0..).zip(plan.map.seats()) {
+        for (rank, seat) in ranks(&plan.map).zip(plan.map.seats()) {
             domains.entry(seat.node.domain()).or_default().push((rank, seat));
         }
         let domains = domains.into_iter().map(|(domain, seats)| DomainSummary {
             domain: scene.pool.domain_name(domain),
-            ranks: seats.iter().map(|&(rank, _)| rank).collect::<Ranks>().to_string(),
+            ranks: in_worlds(seats.iter().map(|&(rank, seat)| (seat.world, rank))),
             rank_count: seats.len(),
             nodes: seats
                 .iter()

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use causeway_keeper::Limits;
 use causeway_membership::{Cause, Exit, Job};
-use causeway_membership_driver::Client;
+use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_wire::local::Question;
 use causeway_wire::{JobId, NodeId, Program, codec};
 use futures::future::join_all;
@@ -140,7 +140,7 @@ async fn until_ranks_answer(client: &Client, job: &Job) {
 pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<u8> {
     let mut versions = client.watch(client.job(name).await?);
     let is_known = |job: &Arc<Job>| job.console_site().is_some() || job.is_closed();
-    let job = versions.wait_for(is_known).await.context("lost track of the job")?.clone();
+    let job = versions.wait_for(is_known).await.ok().context(JOB_FORGOTTEN)?.clone();
     // A machine that shuts down sends the others, and the job is to outlive this one.
     let signals = Signals::catch(&[libc::SIGINT, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2])?;
     let follow = async {
@@ -159,8 +159,7 @@ pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<
                 "causeway: note: job {name} was not detached, so its output goes to its `run` command"
             );
         }
-        let job =
-            versions.wait_for(|job| job.is_closed()).await.context("lost track of the job")?;
+        let job = versions.wait_for(|job| job.is_closed()).await.ok().context(JOB_FORGOTTEN)?;
         Ok(supervise::conclude(&job))
     };
     tokio::select! {

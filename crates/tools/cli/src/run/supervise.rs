@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use causeway_membership::Job;
-use causeway_membership_driver::Client;
+use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_wire::JobId;
 
 use super::console::Console;
@@ -44,7 +44,7 @@ pub async fn until_closed(
             break job;
         }
         tokio::select! {
-            changed = versions.changed() => changed.context("lost track of the job")?,
+            changed = versions.changed() => changed.ok().context(JOB_FORGOTTEN)?,
             Ok(()) = broken.changed() => order(client, job.id(), None),
             () = tokio::time::sleep(ENDING_TIME_USUAL), if job.is_doomed() && !delay_told => {
                 delay_told = true;

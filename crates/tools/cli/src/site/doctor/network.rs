@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use causeway_membership::Overview;
 use causeway_membership_driver::Client;
 use causeway_mesh::{Carrier, Cluster, Domain, Mesh, RelayReport};
 use causeway_mover::Cpu;
@@ -208,11 +209,19 @@ fn tuning(cluster: &Cluster, reports: &[RelayReport], findings: &mut Findings) {
 }
 
 async fn nodes(client: &Client, findings: &mut Findings) {
-    let domains = match client.domains(&[]).await {
-        Ok(domains) => domains,
+    let Overview { registrars, domains, .. } = match client.overview().await {
+        Ok(overview) => overview,
         Err(error) => return findings.add(Verdict::Failed, "registrars", error),
     };
     findings.add(Verdict::Ok, "registrars", "one of them leads");
+    for (registrar, _) in registrars.into_iter().filter(|(_, is_up)| !is_up) {
+        let name = name(&client.mesh().cluster(), registrar).to_owned();
+        let text = format!("{name} is down; start it before any other restarts");
+        findings.add(Verdict::Warning, "registrars", text);
+    }
+    for objection in domains.iter().flat_map(|domain| &domain.objection) {
+        findings.add(Verdict::Failed, "registrars", objection);
+    }
     let counts: Vec<_> =
         domains.iter().map(|domain| format!("{} {}", domain.name, domain.nodes.len())).collect();
     let has_nodes = domains.first().is_some_and(|home| !home.nodes.is_empty());
