@@ -1,6 +1,6 @@
 # An agent with a cloud's credentials takes a home node's place by its name, and gets a job that was meant for home
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/cloud-agent-takes-the-place-of-a-home-node`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,10 @@
 - The tester's cause: crates/control/placement/src/names.rs:40 lets an exact match in any domain win over a looser one at home, and an agent chooses its own name (read).
 - The tester's idea for a fix: call matches in more than one domain ambiguous, or require DOMAIN/NODE for a node outside home. A cloud's agent with the very name also wins whenever home's node is down or not yet up, as under `--wait` in slurm.sbatch. `move`, `grow` and `drain` use the same function.
 - Found by: the guards tester (a model)
+
+## The fix
+
+- Cause: an exact match in any domain won over a looser one at home.
+- Fix: matches in two domains are ambiguous. A host file's bare names mean home, and `slurm.sbatch` writes its nodes' domain, so a node that is down or not yet up cannot be replaced either.
+- Cost: a host file must write a cloud's node as `DOMAIN/NODE`.
+- Also: a bare name on a command line may still mean a cloud's node, if home has no live one like it.

@@ -11,3 +11,9 @@
 - The tester's cause: crates/daemons/agent/src/job/mount.rs:167: a new rank would look for the mount's fence by its name in the old directory (read).
 - The tester's idea for a fix: give a new rank the fence's descriptor, as a frozen rank already gets it from the agent.
 - Found by: the known tester (a model)
+
+## Why it is still open
+
+By the code, the fence is not all that a new rank lacks. The agent asks the mount's view for a mover's files through a socket in the removed directory, and the mount's
+namespace was given that same directory as the node's own. So handing over the fence would replace a clear refusal, with the job running on, by a later failure. No fix was
+run. Next to try: pass the fence in the rank's welcome, and ask the view over the mount's own connection to the agent, which outlives the directory.

@@ -34,7 +34,9 @@ fn ranks_inherit_environment_directory_limits_and_arguments() {
 fn mpiexec_takes_hydras_flags_and_host_files() {
     let lab = Lab::up(LAB);
     std::os::unix::fs::symlink(causeway_harness::causeway(), lab.path("mpirun")).unwrap();
-    lab.write("hosts", "\u{feff}# two each\r\neast-0:2\r\nhome-1\r\n");
+    lab.write("hosts", "east-0\n");
+    lab.exec("home-login", "./mpirun -np 1 -f hosts true").exited(1).said("write east/east-0");
+    lab.write("hosts", "\u{feff}# two each\r\neast/east-0:2\r\nhome-1\r\n");
     let finished =
         lab.exec("home-login", "./mpirun -np 4 -l -f hosts -genv A b sh -c 'echo $A $(hostname)'");
     let expected = ["[0] b east-0", "[1] b east-0", "[2] b home-1", "[3] b east-0"];

@@ -15,6 +15,8 @@ pub struct Host {
     slots: Option<u32>,
     /// The most ranks that it may start with.
     slots_max: Option<u32>,
+    /// A host file lists home's nodes, and a cloud's agent could take the name of one that is down.
+    must_be_home: bool,
 }
 
 impl FromStr for Host {
@@ -54,14 +56,17 @@ impl FromStr for Host {
             name: name.ok_or_else(|| wrong(text))?.into(),
             slots: slots.or(slots_max),
             slots_max,
+            must_be_home: false,
         })
     }
 }
 
 pub fn read(file: &Path) -> anyhow::Result<Vec<Host>> {
     let text = std::fs::read_to_string(file).map_err(anyhow::Error::from);
-    text.and_then(|text| parse(&text))
-        .with_context(|| format!("cannot use the host file {}", file.display()))
+    let mut hosts = (text.and_then(|text| parse(&text)))
+        .with_context(|| format!("cannot use the host file {}", file.display()))?;
+    hosts.iter_mut().for_each(|host| host.must_be_home = !host.name.contains('/'));
+    Ok(hosts)
 }
 
 fn parse(text: &str) -> anyhow::Result<Vec<Host>> {
@@ -78,12 +83,19 @@ fn parse(text: &str) -> anyhow::Result<Vec<Host>> {
 }
 
 fn node<'a>(pool: &'a Pool, host: &Host) -> anyhow::Result<&'a Node> {
-    pool.node_named(&host.name).map_err(|error| match error {
+    let node = pool.node_named(&host.name).map_err(|error| match error {
         PlacementError::UnknownPlace { name, .. } => {
             anyhow!("no live node is named {name:?}; see `causeway status`")
         }
         error => error.into(),
-    })
+    })?;
+    let (name, domain) = (&host.name, node.id.domain());
+    ensure!(
+        !host.must_be_home || domain == DomainId::HOME,
+        "no live node at home is named {name:?}; if the host file means a cloud's, write {}/{name}",
+        pool.domain_name(domain)
+    );
+    Ok(node)
 }
 
 /// The nodes at home among `hosts`, whether or not they get a rank.
@@ -160,7 +172,10 @@ mod tests {
             clean
         );
         assert_eq!(parse("a:2 # first\rb\rc:4\r").unwrap(), clean);
-        assert_eq!(clean[0], Host { name: "a".into(), slots: Some(2), slots_max: None });
+        assert_eq!(
+            clean[0],
+            Host { name: "a".into(), slots: Some(2), slots_max: None, must_be_home: false }
+        );
     }
 
     #[test]
