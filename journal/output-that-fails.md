@@ -2,7 +2,7 @@
 
 Rust's print macros panic when a pipe is closed or a disk is full, and a panic ends the process. That abandoned a `grow` between starting nodes and stopping them.
 
-The `cli` crate has macros of the same names that cannot panic, and clippy denies the standard ones in the whole workspace. New names would have meant a change at
+The `cli` crate has macros of the same names that cannot panic, and clippy denies the standard ones there and in the daemons. New names would have meant a change at
 every call, and the next person would have typed the old ones anyway.
 
 - A lost message on standard error is dropped.

@@ -4,6 +4,7 @@
 //! closures, so they are hashed only when a history is kept.
 
 use std::io;
+use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
@@ -155,7 +156,7 @@ fn write(action: impl FnOnce(&mut Writer) -> io::Result<()>) {
     }
     let mut writer = WRITER.lock().unwrap_or_else(PoisonError::into_inner);
     if let Some(Err(error)) = writer.as_mut().map(action) {
-        eprintln!("causeway: {error}; this rank's history ends here");
+        writeln!(std::io::stderr(), "causeway: {error}; this rank's history ends here").ok();
         *writer = None;
     }
 }

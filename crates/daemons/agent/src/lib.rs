@@ -15,6 +15,9 @@
 //! | `job` | One job's processes, files and streams, for one timeline |
 //! | `node` | What all jobs share: the mesh, the switch, the disk and the snapshots' images |
 
+// The standard macros panic when a pipe is closed or a disk is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod agent;
 mod condition;
 pub mod console;

@@ -4,6 +4,9 @@
 //! console has not confirmed, and a tag in which the agent notes what it knows of the rank. It
 //! listens on a socket in the agent's state directory, where a new agent finds it.
 
+// The standard macros panic when a pipe is closed or a disk is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod address;
 mod child;
 mod handle;

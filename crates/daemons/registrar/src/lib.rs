@@ -4,6 +4,9 @@
 //! reads no clock and touches nothing but its [`Disk`], so the simulator runs it as it is. [`serve`]
 //! runs it on the mesh.
 
+// The standard macros panic when a pipe is closed or a disk is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod daemon;
 mod disk;
 mod format;

@@ -1,6 +1,9 @@
 //! The relay daemon. The mesh forwards; beside it run the domain's aggregator and its file cache.
 //! A relay keeps nothing that is not also somewhere else.
 
+// The standard macros panic when a pipe is closed or a disk is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod generations;
 
 use std::path::Path;

@@ -1,5 +1,8 @@
 //! The `causeway` command: argument parsing, and what each command prints.
 
+// The standard macros panic when a pipe is closed or a disk is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 #[macro_use]
 mod print;
 
