@@ -1,6 +1,6 @@
 # Editing a namelist that a rank has left open makes the next loss of a node end the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/edited-input-makes-every-rollback-fail`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/mover/src/manifest.rs:218 and crates/library/checkpoint/src/descriptors/saved.rs:283 (read). A snapshot holds an open input only by its path, inode and hash, and nothing keeps that inode. Mapped files are put in the store for just this reason.
 - The tester's idea for a fix: at the mark, link (or, if small, copy) each file that ranks have open for reading into the journal, and reopen that if the name has gone to another file. Removing or renaming a consumed input has the same effect, and home's copy stays exposed for up to an hour.
 - Found by: the rollback tester (a model)
+
+A snapshot knew an open input only by its name. Its image now holds each open input of up to 1 MiB, to 16 MiB a rank. That includes files that are open for writing but older than the rank, as Fortran's are. If a rollback finds the same file or an equal one under the name, it opens that. Otherwise the rank gets the old content in a file without a name, which is what it would have had.
+
+Not covered: a larger open input that is removed or replaced still fails a rollback to a snapshot in which it was open. [What a stopped rank needs](../what-a-stopped-rank-needs.md) says why, and what to try.

@@ -1,6 +1,6 @@
 # After a move, writes to an ordinary open file whose name begins with `.nfs` are silently lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/file-named-like-nfs-is-taken-for-deleted`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/mod.rs:132 (read). `classify_file` takes any such name for NFS's stand-in for a deleted file, and gives the new copy a private, nameless one.
 - The tester's idea for a fix: also require that the file is on NFS, and that the rest of the name is 24 hexadecimal digits. crates/state/undo/src/past.rs, `locate`, makes the same guess.
 - Found by: the leads tester (a model)
+
+A name now counts as NFS's only with exactly 24 hexadecimal digits, on NFS or on a mount.

@@ -1,6 +1,6 @@
 # A file that a rank opens just before it stops is not checked, and it reads on in the target's other file of that name
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/input-opened-just-before-a-move-becomes-the-targets-file`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,5 @@
 - The tester's cause: crates/state/mover/src/source.rs:136 surveys the running rank and stops it afterwards, so a file that is opened in between is in no manifest. crates/library/checkpoint/src/descriptors/saved.rs:291 checks on the target only files that are written or served (read).
 - The tester's idea for a fix: have the stopped rank compare its open files with those of the last survey, and refuse if there is a new one; or carry size and time in `Saved`. A snapshot has the same gap.
 - Found by: the moves tester (a model)
+
+The same cause as a snapshot's stale manifest. If the stopped rank lists a file that its last survey did not, the source sends a new manifest, and the target checks that before it starts the new copy. See [What a stopped rank needs](../what-a-stopped-rank-needs.md).

@@ -1,6 +1,6 @@
 # A move forgets a process's membarrier registration, so programs that use liburcu abort
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/membarrier-fails-after-move`
 - Rank: 3 (model-labelled)
 - Kind: crash
@@ -11,3 +11,5 @@
 - The tester's cause: the registration belongs to the address space, and crates/library/checkpoint/src/attributes.rs neither saves it nor refuses the move (read).
 - The tester's idea for a fix: read MEMBARRIER_CMD_GET_REGISTRATIONS, or try each private command, and register again in the new copy. The GS base and `mlockall(MCL_FUTURE)` are not carried either (read).
 - Found by: the moves tester (a model)
+
+The registrations are read, or on kernels before 6.3 found by trying each barrier, and made again in the new copy. Each thread's GS base is carried too. `MCL_FUTURE` is not: on a target with a lower limit it would make later allocations fail.

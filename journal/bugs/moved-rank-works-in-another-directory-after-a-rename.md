@@ -1,6 +1,6 @@
 # A moved rank lands in the wrong working directory if another rank renamed it, and overwrites a file there
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/moved-rank-works-in-another-directory-after-a-rename`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/procfs.rs:79 (read). The working directory is saved as the text of /proc/self/cwd, which on a mount is the old name until a call notices the rename (crates/state/files/src/remote/following.rs:41). The target enters whatever has that name. Open files and directories are checked for that, and refuse the move; the working directory is not.
 - The tester's idea for a fix: save the directory's number at home and check it on arrival, as for open files, and stat "." first so that the mount follows the rename. A snapshot saves the same text.
 - Found by: the files tester (a model)
+
+The stopped rank now looks at `.` first, so that a mount follows the rename, and checks that the path still leads there. In the job's directories the new copy compares the inode number of what it has entered, and refuses the move on a difference. A rollback does not compare, since it makes a removed directory anew.

@@ -1,6 +1,6 @@
 # A move clears O_NONBLOCK on the standard streams, so a rank that polls its input hangs
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/nonblocking-input-blocks-after-move`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/saved.rs:320 duplicates the new keeper's stream, and `Saved::install` never applies the saved `flags` to it (read).
 - The tester's idea for a fix: `F_SETFL` the saved status flags on `Standard` descriptors; a second opening such as /dev/stdin needs a reopening of its own. A rollback has the same fault.
 - Found by: the moves tester (a model)
+
+A stream now gets its saved flags. Duplicates share them as before, and a second opening, such as /dev/stdin, is opened again by itself.

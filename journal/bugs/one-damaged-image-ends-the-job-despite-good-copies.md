@@ -1,6 +1,6 @@
 # One damaged image on a surviving node ends the job, though the other nodes could rebuild it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/one-damaged-image-ends-the-job-despite-good-copies`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,5 @@
 - The tester's cause: crates/daemons/agent/src/node/images.rs:156 takes a local image that has a label as complete, and nothing drops it after its checksum fails. control/membership/src/participant/images.rs:169 reports that with `lacks_image` false, so each retry reads the same file (read).
 - The tester's idea for a fix: on a bad checksum remove the local copy and fetch it again from the holders. An image is checked only when an agent restarts (`Archive::recover`), so `status` also calls a damaged snapshot safe.
 - Found by: the rollback tester (a model)
+
+A local copy was trusted for its label. A node now checks its copy's hash before it restores from it, and fetches it again if that is wrong. A node that is asked for a shard checks that first, since one bad shard would spoil the joined image. It costs one more read of each image in a rollback. Images are not checked while they lie idle.

@@ -1,6 +1,6 @@
 # A rank whose only live System V object was its 65th is moved to another machine
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/rank-with-its-65th-system-v-object-is-moved`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/system_v.rs:45 drops an object when its 64 slots are full (read; the control agrees).
 - The tester's idea for a fix: let the table grow, or remember an overflow and refuse from then on.
 - Found by: the known tester (a model)
+
+The table has 1,024 places, and an object that finds none is remembered, and refuses every later move by name.

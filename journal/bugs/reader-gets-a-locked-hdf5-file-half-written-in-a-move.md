@@ -1,6 +1,6 @@
 # A process that waits for an HDF5 file's lock gets it in a move, and reads the file half-written
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/reader-gets-a-locked-hdf5-file-half-written-in-a-move`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: the new copy queues for the lock (crates/library/checkpoint/src/descriptors/locks.rs, `claim`), so an earlier waiter wins when the old copy dies. `take_over` notices only changes (read).
 - The tester's idea for a fix: hand the open file itself to whoever holds the lock next (the console, for a cloud), so that it is never dropped; or refuse the move if /proc/locks shows a waiter.
 - Found by: the known tester (a model)
+
+The kernel gives a lock to the earliest waiter. The source's agent now looks for waiters in /proc/locks before the stop, and both agents look again once the new copy has queued. A waiter refuses the move by name. Later waiters queue behind the new copy.
+
+Handing the open file over, as the tester proposed, works only inside one kernel, and an `flock` cannot pass between two NFS clients. So a process that only tries the lock can still get it in the instant between the copies, and a waiter on a host that is neither source nor target is not seen.

@@ -1,6 +1,6 @@
 # A snapshot that is called safe cannot be restored if a rank renamed or removed a file just before it stopped
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/safe-snapshot-cannot-be-restored-if-a-file-was-being-renamed`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,5 @@
 - The tester's cause: crates/state/mover/src/saving.rs:89 (read). `capture` surveys the rank's open files while it still runs, and only then stops it (:96). The manifest so lists a file that the rank has closed and renamed by the time of its image. manifest.rs `check` demands each listed file at every restore, though the image does not need it. In a move this only costs a retry.
 - The tester's idea for a fix: take the manifest's open files from the stopped rank, or skip the check of open files in a rollback, where the restorer checks the real ones. The working directory comes from the same early survey, as do the mapped files (see a twin of this bug, which fails the other way round).
 - Found by: the rollback tester (a model)
+
+The manifest came from a survey of the running rank. The rank now lists its directory and its open and mapped files once it has stopped, and sends that ahead of its image. A snapshot's manifest is made from that list, and a listed file that is gone fails the snapshot, so the one before is kept. See [What a stopped rank needs](../what-a-stopped-rank-needs.md).

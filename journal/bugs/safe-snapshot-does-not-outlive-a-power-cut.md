@@ -1,6 +1,6 @@
 # A snapshot that was called safe is gone after its nodes lose power together and come back
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/safe-snapshot-does-not-outlive-a-power-cut`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,5 @@
 - The tester's cause: crates/state/mover/src/archive.rs:3: images are never synced (read; the control agrees).
 - The tester's idea for a fix: sync the images of a snapshot that the user asked for, and of home's copy, before calling it safe.
 - Found by: the known tester (a model)
+
+Each image or shard, its label, the stored code and their directories are now synced before the node reports them. That holds for every snapshot, since any may be the one that is needed. The ranks run meanwhile, but a snapshot is safe only once its holders' disks have taken it.

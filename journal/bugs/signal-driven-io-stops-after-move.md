@@ -1,6 +1,6 @@
 # After a move, a descriptor with O_ASYNC sends no SIGIO any more
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/signal-driven-io-stops-after-move`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/saved.rs (`Saved`) keeps no owner or signal, and `rebuild` passes O_ASYNC to `open`, where it has no effect (read).
 - The tester's idea for a fix: carry F_GETOWN_EX and F_GETSIG, and set O_ASYNC with F_SETFL; or refuse. F_NOTIFY watches, a memfd's seals and an unnamed file's times are dropped as silently (the last two were seen).
 - Found by: the moves tester (a model)
+
+A descriptor with `O_ASYNC`, or a directory with `F_NOTIFY`, now refuses the move by name. A memfd's seals and an unnamed file's times, which were dropped as silently, are carried.

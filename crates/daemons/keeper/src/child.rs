@@ -70,6 +70,9 @@ impl Child {
         let mut command =
             Command::new(if here.is_file() { here.as_os_str() } else { &launch.program });
         command.args(&launch.arguments).env_clear().envs(launch.environment.iter().cloned());
+        command.envs([causeway_checkpoint::streams_variable(
+            [&input, &output, &error].map(AsFd::as_fd),
+        )]);
         command.stdin(input).stdout(output).stderr(error).process_group(0);
         let taken = launch.pids.as_ref().map(|rule| rule.taken.clone()).unwrap_or_default();
         let share = Arc::new(Mutex::new(share));

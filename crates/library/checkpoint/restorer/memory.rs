@@ -77,7 +77,9 @@ pub fn map<'a>(
                 }
             };
             let is_vouched_for = replacement(path).is_some() || has_inode(file, mapping.inode);
-            if *fingerprint != mapping.fingerprint || !is_vouched_for {
+            // A shared mapping of the very same file is meant to show what has been written to it.
+            let may_differ = mapping.kind == Mapping::SHARED_FILE && replacement(path).is_none();
+            if *fingerprint != mapping.fingerprint && !may_differ || !is_vouched_for {
                 return Err(failure!("its mapped file {} has just been replaced", Lossy(path)));
             }
             descriptor = file.0;

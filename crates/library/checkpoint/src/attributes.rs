@@ -1,9 +1,11 @@
-//! The process's directory, limits and memory bounds.
+//! The process's limits and memory bounds.
 
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 use rustix::fs::Mode;
 
+use crate::identity::is_in_job;
+use crate::mappings::original_path;
 use crate::procfs;
 use crate::scheduling::ProcessSettings;
 use crate::shared::sys::{Attempt, Errno, File, each_line, syscall};
@@ -31,8 +33,6 @@ const STAT_FIELDS: [usize; 11] = [26, 27, 45, 46, 47, 0, 28, 48, 49, 50, 51];
 const BREAK: usize = 5;
 
 pub struct Attributes {
-    /// The restorer enters this.
-    pub directory: PathText,
     umask: Mode,
     /// Soft and hard.
     limits: [[u64; 2]; LIMITS],
@@ -40,6 +40,8 @@ pub struct Attributes {
     auxiliary_vector: [u8; 512],
     /// A process must ask its kernel before it uses AMX.
     may_use_tiles: bool,
+    /// The `membarrier` commands with which it has registered.
+    barriers: usize,
     settings: ProcessSettings,
 }
 
@@ -66,8 +68,11 @@ impl Attributes {
         let _ = unsafe { syscall!(libc::SYS_arch_prctl, ARCH_GET_XCOMP_PERM, &raw mut permitted) };
         Ok(Attributes {
             may_use_tiles: permitted >> TILE_DATA & 1 == 1,
-            directory: procfs::directory()?,
-            umask: Mode::from_raw_mode(procfs::status("Umask:", 8).unwrap_or(0o22) as u32),
+            barriers: registered_barriers(),
+            umask: Mode::from_raw_mode(
+                procfs::status("Umask:", 8).ok_or_else(|| failure!("cannot read its umask"))?
+                    as u32,
+            ),
             limits: std::array::from_fn(limit),
             bounds,
             settings: ProcessSettings::current(),
@@ -92,7 +97,13 @@ impl Attributes {
             }
             let wanted = [soft.min(ceiling), hard.min(ceiling)];
             // SAFETY: `wanted` has the layout of an rlimit.
-            let _ = unsafe { syscall!(libc::SYS_setrlimit, resource, wanted.as_ptr()) };
+            unsafe { syscall!(libc::SYS_setrlimit, resource, wanted.as_ptr()) }
+                .or_cannot(format_args!("set limit number {resource} on the target"))?;
+        }
+        for command in (0..usize::BITS).map(|bit| 1 << bit).filter(|bit| self.barriers & bit != 0) {
+            // SAFETY: the call takes no pointer.
+            unsafe { syscall!(libc::SYS_membarrier, command) }
+                .or_cannot("use membarrier on the target")?;
         }
         if self.may_use_tiles {
             // SAFETY: the call takes no pointer.
@@ -109,7 +120,16 @@ impl Attributes {
 
     /// Makes /proc/self/exe right, if the process has the capability. This may ask a file server.
     pub fn name_executable(&self, executable: BorrowedFd) {
-        let _ = self.set_bounds(executable.as_raw_fd());
+        // A program may look for its data beside itself, so a copy of one of the job's does not give its own name.
+        let name = procfs::link(format_args!("/proc/self/fd/{}", executable.as_raw_fd()));
+        let original = name.ok().and_then(|name| {
+            let path = PathText::from_bytes(original_path(name.bytes()));
+            let is_copy = path.bytes() != name.bytes() && is_in_job(path.bytes());
+            is_copy.then(|| File::open(path.as_c_str(), File::READ_ONLY).ok())?
+        });
+        if original.is_none_or(|original| self.set_bounds(original.0).is_err()) {
+            let _ = self.set_bounds(executable.as_raw_fd());
+        }
     }
 
     fn set_bounds(&self, executable: i32) -> Result<(), Errno> {
@@ -123,6 +143,17 @@ impl Attributes {
         // An older kernel has a shorter vector.
         set(self.bounds.auxiliary_bytes).or_else(|_| set(0)).map(drop)
     }
+}
+
+/// Before Linux 6.3 only trying a barrier tells. The command that registers for one is twice its number.
+fn registered_barriers() -> usize {
+    const GET_REGISTRATIONS: usize = 1 << 9;
+    const PRIVATE_BARRIERS: [usize; 3] = [1 << 3, 1 << 5, 1 << 7];
+    // SAFETY: the call takes no pointer.
+    let ask = |command: usize| unsafe { syscall!(libc::SYS_membarrier, command) };
+    ask(GET_REGISTRATIONS).unwrap_or_else(|_| {
+        PRIVATE_BARRIERS.into_iter().filter(|&barrier| ask(barrier).is_ok()).sum::<usize>() * 2
+    })
 }
 
 fn limit(resource: usize) -> [u64; 2] {

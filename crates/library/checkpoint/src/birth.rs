@@ -5,6 +5,7 @@ pub(crate) mod loader;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, SystemTime};
 
 use rustix::fs::{AtFlags, FileType, StatxFlags};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub const NEW_IDS_VARIABLE: &str = "CAUSEWAY_NEW_IDS";
 
 /// Set to `1`, lets ranks see which nodes they are on, although a move changes that.
 pub const REAL_NODES_VARIABLE: &str = "CAUSEWAY_REAL_NODES";
+
+/// The devices and inodes of the launcher's three streams. A wrapper may have put others in their places.
+const STREAMS_VARIABLE: &str = "CAUSEWAY_STREAMS";
 
 /// What a process asks of any node that it moves to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +48,7 @@ pub fn identify(file: BorrowedFd) -> Option<(Inode, FileType)> {
 /// The launcher's standard streams. A program may later redirect them, or keep them under other numbers.
 static STREAMS: Mutex<[Option<Inode>; 3]> = Mutex::new([None; 3]);
 static RSEQ: OnceLock<Option<Rseq>> = OnceLock::new();
+static LOADED_AT: OnceLock<SystemTime> = OnceLock::new();
 static BASELINE: Mutex<Option<Cpu>> = Mutex::new(None);
 static RELIANCE: Mutex<Option<Reliance>> = Mutex::new(None);
 /// How many the launcher had installed.
@@ -57,6 +62,11 @@ static AT_LOAD: extern "C" fn() = at_load;
 
 extern "C" fn at_load() {
     note_launcher();
+    if let Ok(text) = std::env::var(STREAMS_VARIABLE) {
+        let mut numbers = text.split(' ').map(|number| number.parse().ok());
+        *STREAMS.lock().unwrap() = std::array::from_fn(|_| numbers.next()?.zip(numbers.next()?));
+    }
+    LOADED_AT.get_or_init(SystemTime::now);
     loader::widen_save_area();
     rseq();
     *BASELINE.lock().unwrap() =
@@ -65,6 +75,19 @@ extern "C" fn at_load() {
     ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
     let sees = std::env::var_os(REAL_NODES_VARIABLE).is_some_and(|value| value == "1");
     SEES_REAL_NODES.store(sees, Ordering::Relaxed);
+}
+
+/// What a launcher that gives a process these streams must put in its environment.
+pub fn streams_variable(streams: [BorrowedFd; 3]) -> (&'static str, String) {
+    let numbers =
+        streams.map(|stream| identify(stream).map(|(inode, _)| inode).unwrap_or_default());
+    (STREAMS_VARIABLE, numbers.map(|(device, inode)| format!("{device} {inode}")).join(" "))
+}
+
+/// Whether the process began after this time of a file's.
+pub fn is_after(seconds: i64, nanoseconds: i64) -> bool {
+    let time = Duration::new(seconds.max(0) as u64, nanoseconds as u32);
+    LOADED_AT.get().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok()) > Some(time)
 }
 
 /// This is first called at load. Later the dynamic linker's lock may be held by a constructor that waits for ours.

@@ -4,9 +4,10 @@ use std::ffi::OsString;
 use std::ops::Range;
 
 pub use crate::dump::is_written;
+pub use crate::freeze::Purpose;
 pub use crate::mappings::SHIPPED_DIRECTORY;
 pub use crate::replaced::is_on_overlay;
-pub use crate::shared::image::{ABANDONED, ACCEPTED, READY, REFUSAL, ROLLBACK_VARIABLE};
+pub use crate::shared::image::{ABANDONED, ACCEPTED, INVENTORY, READY, REFUSAL, ROLLBACK_VARIABLE};
 pub use crate::shared::sys::PAGE;
 pub use crate::verdict::{children, release};
 

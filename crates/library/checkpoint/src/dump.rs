@@ -9,6 +9,7 @@ use crate::mappings::{self, Kind, Region};
 use crate::shared::image::{Fingerprint, Header, Index, Mapping, Opening, READ, Record, Run, Span};
 use crate::shared::sys::{self, Attempt, Errno, PAGE, syscall};
 use crate::shared::text::{Failure, PathText};
+use crate::views::Views;
 
 // Bits of a pagemap entry.
 const PRESENT: u64 = 1 << 63;
@@ -20,11 +21,12 @@ const GUARD: u64 = 1 << 58;
 pub fn write<'a>(
     socket: RawFd,
     header: &Header,
+    views: &Views,
     openings: impl Iterator<Item = (OFlags, &'a [u8])>,
 ) -> Result<(), Failure> {
     let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
     let pagemap = pagemap.or_cannot("open /proc/self/pagemap")?;
-    // The header tells the agent that the process has stopped, and the mappings take milliseconds to list.
+    // The restorer can begin with the header, and the mappings take milliseconds to list.
     sys::send(socket, header.bytes()).or_cannot("send the image")?;
     let sent = size_of::<Header>();
     let mut table = Table { socket, page: [0; PAGE], sent, length: sent };
@@ -32,11 +34,12 @@ pub fn write<'a>(
         table.push(Opening { flags: flags.bits() as usize, path_length: path.len() }.bytes())?;
         table.push(path)?;
     }
-    write_mappings(table, &pagemap)?;
+    write_mappings(table, &pagemap, views)?;
     let mut pages =
         Pages { socket, lender: Lender::new(socket), pagemap, index: Index::zeroed(), bytes: 0 };
     mappings::each(|region| match region.classify()? {
         Kind::Kernel | Kind::File { shared: true } => Ok(()),
+        _ if views.contains(region) => Ok(()),
         kind => pages.add_region(region, kind).or_cannot("send the image"),
     })?;
     let end = Index::zeroed();
@@ -44,13 +47,14 @@ pub fn write<'a>(
     sent.and_then(|()| sys::send(socket, end.bytes())).or_cannot("send the image")
 }
 
-fn write_mappings(mut table: Table, pagemap: &OwnedFd) -> Result<(), Failure> {
+fn write_mappings(mut table: Table, pagemap: &OwnedFd, views: &Views) -> Result<(), Failure> {
     let mut last = (PathText::EMPTY, Fingerprint::default());
     mappings::each_with_advice(|region| {
         let mut mapping = Mapping { advice: region.advice, ..Mapping::zeroed() };
         (mapping.span, mapping.protection) = (region.span, region.protection);
         mapping.kind = match region.classify()? {
             Kind::Kernel => return Ok(()),
+            _ if views.contains(region) => Mapping::ANONYMOUS,
             Kind::Anonymous | Kind::Copied => Mapping::ANONYMOUS,
             Kind::Stack => Mapping::STACK,
             Kind::File { shared: false } => Mapping::PRIVATE_FILE,

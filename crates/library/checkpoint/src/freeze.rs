@@ -12,7 +12,9 @@ use rustix::net::Shutdown;
 
 use crate::attributes::Attributes;
 use crate::descriptors::Descriptors;
+use crate::directory::Directory;
 use crate::identity::Identities;
+use crate::inventory::Inventory;
 use crate::parking::{self, Parking};
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR, Span};
@@ -22,6 +24,7 @@ use crate::signals::Actions;
 use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
 use crate::usage::{Account, Spent};
+use crate::views::Views;
 use crate::{birth, clock, dump, handlers, mappings, survey, thread, vectors, verdict};
 
 /// How often, and how far apart, a thread is given the chance to return from a signal handler.
@@ -32,6 +35,13 @@ static MOVED: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn has_moved() -> bool {
     MOVED.load(Ordering::Relaxed)
+}
+
+/// Why a process is stopped. Its agent puts this on the stream, as one byte, before it asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Move,
+    Snapshot,
 }
 
 /// Which copy returned from [`freeze`].
@@ -69,7 +79,9 @@ pub fn freeze(token: u32, stream: OwnedFd) -> Outcome {
 /// The kernel's state, copied into the process's memory so that it travels with the rest.
 struct Carried {
     attributes: Attributes,
+    directory: Directory,
     descriptors: Descriptors,
+    views: Views,
     identities: Identities,
     temporary: TemporaryFiles,
     timers: Timers,
@@ -81,7 +93,7 @@ struct Carried {
 impl Carried {
     /// The working directory, if it is one that the image brings, and that a restorer cannot enter.
     fn late_directory(&self) -> Option<&PathText> {
-        Some(&self.attributes.directory).filter(|path| self.temporary.carries(path.bytes()))
+        Some(&self.directory.path).filter(|path| self.temporary.carries(path.bytes()))
     }
 
     fn restore_files(&self, handoff: &Handoff) -> Result<(), Failure> {
@@ -89,14 +101,21 @@ impl Carried {
         self.temporary.restore(is_rollback)?;
         if let Some(path) = self.late_directory() {
             rustix::process::chdir(path.as_c_str()).or_cannot(format_args!("enter {path}"))?;
+        } else if !is_rollback {
+            self.directory.check_entered()?;
         }
         self.descriptors.restore(handoff.opened, is_rollback)?;
+        self.views.restore()?;
         self.identities.restore(&self.temporary)
     }
 }
 
 fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failure> {
     rustix::io::ioctl_fionbio(stream, false).or_cannot("use the image stream")?;
+    let mut asked = [0];
+    sys::fill(stream.as_raw_fd(), &mut asked).or_cannot("read the image stream")?;
+    let purpose =
+        if asked == [Purpose::Snapshot as u8] { Purpose::Snapshot } else { Purpose::Move };
     let vdso = mappings::vdso()?;
     let (parking, in_handler) = stop_outside_handlers(vdso.code)?;
 
@@ -107,15 +126,19 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     if !vectors::can_move(vector_state) {
         return Err(failure!("a thread holds data in AMX or APX registers"));
     }
+    let directory = Directory::save()?;
     let mut temporary = TemporaryFiles::list()?;
     temporary.note_versions()?;
-    let descriptors = Descriptors::save(stream.as_raw_fd(), &temporary)?;
+    let mut inventory = Inventory::begin(directory.path.bytes(), &[], &temporary)?;
+    let descriptors = Descriptors::save(stream.as_raw_fd(), purpose, &temporary, &mut inventory)?;
     temporary.read_contents()?;
     // Pending signals are noted after this, so a timer that fires in between is not lost.
     let mut timers = Timers::save()?;
     timers.note_pending(parking.seal()?)?;
     let carried = Carried {
         attributes: Attributes::save()?,
+        directory,
+        views: Views::save(&descriptors, &temporary)?,
         descriptors,
         identities: Identities::save(stream.as_raw_fd(), &temporary)?,
         temporary,
@@ -137,15 +160,22 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         host_name: birth::host_name(),
     };
 
+    let listed = [&image::INVENTORY, &inventory.bytes().len().to_le_bytes(), inventory.bytes()];
+    listed
+        .iter()
+        .try_for_each(|part| sys::send(stream.as_raw_fd(), part))
+        .or_cannot("send the image")?;
+    drop(inventory);
+
     let (locks, mut written) = (&carried.descriptors.locks, Ok(()));
     locks.offer();
     let handoff = parking.checkpoint(|| {
         let directory = (
             OFlags::empty(),
-            carried.late_directory().map_or(carried.attributes.directory.bytes(), |_| b"/"),
+            carried.late_directory().map_or(carried.directory.path.bytes(), |_| b"/"),
         );
         let openings = [directory].into_iter().chain(carried.descriptors.openings());
-        written = dump::write(stream.as_raw_fd(), &header, openings);
+        written = dump::write(stream.as_raw_fd(), &header, &carried.views, openings);
     });
     if let Some(handoff) = &handoff {
         finish_new_copy(&carried, &parking, handoff);

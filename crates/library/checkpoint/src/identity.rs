@@ -61,10 +61,10 @@ extern "C" fn at_load() {
     };
 }
 
-/// Whether a path is in one of the job's directories.
+/// Whether a path is, or is in, one of the job's directories.
 pub(crate) fn is_in_job(path: &[u8]) -> bool {
     let holds = |root: &CString| {
-        path.strip_prefix(root.as_bytes()).is_some_and(|rest| rest.starts_with(b"/"))
+        path.strip_prefix(root.as_bytes()).is_some_and(|rest| matches!(rest, [] | [b'/', ..]))
     };
     DIRECTORIES.get().into_iter().flatten().any(holds)
 }

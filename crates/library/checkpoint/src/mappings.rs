@@ -33,7 +33,7 @@ pub struct Region<'a> {
     pub inode: Inode,
     /// As in [`Mapping`]. It is zero unless it comes from [`each_with_advice`].
     pub advice: u64,
-    shared: bool,
+    pub is_shared: bool,
 }
 
 pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(), Failure> {
@@ -56,6 +56,7 @@ pub fn each_with_advice(
             Some((_, advice)) => 1 << advice,
             None if flag == b"lo" => Mapping::LOCKED,
             None if flag == b"sh" => Mapping::MAY_WRITE_FILE,
+            None if flag == b"gd" => Mapping::GROWS_DOWN,
             None => 0,
         };
         visit(&Region { advice: words(flags).map(bit).sum(), ..Region::parse(heading.bytes())? })
@@ -85,8 +86,8 @@ impl Region<'_> {
         let allowed =
             [READ, WRITE, EXECUTE].into_iter().zip(flags).filter(|(_, flag)| **flag != b'-');
         let protection = allowed.map(|(bit, _)| bit).sum();
-        let (inode, shared) = (parse_inode(line).unwrap_or_default(), flags[3] == b's');
-        Ok(Region { span, protection, offset, name, inode, advice: 0, shared })
+        let (inode, is_shared) = (parse_inode(line).unwrap_or_default(), flags[3] == b's');
+        Ok(Region { span, protection, offset, name, inode, advice: 0, is_shared })
     }
 
     pub fn classify(&self) -> Result<Kind, Failure> {
@@ -100,34 +101,39 @@ impl Region<'_> {
             Err(failure!("it uses addresses above {ADDRESS_END:#x}, which not every node has"))
         } else if self.span.start < RESTORER.end && RESTORER.start < self.span.end {
             Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
-        } else if self.shared && may_change {
+        } else if self.is_shared && may_change {
             Err(failure!("it has shared memory ({shown})"))
         } else if name == b"[vdso]" || name.ends_with(DELETED) || is_replaced(self.inode) {
             Ok(Kind::Copied)
-        } else if name == b"[stack]" {
+        } else if name == b"[stack]" || name.is_empty() && self.advice & Mapping::GROWS_DOWN != 0 {
+            // Advice splits the stack, and only its top part keeps the name.
             Ok(Kind::Stack)
         } else if matches!(name, b"" | b"[heap]" | b"/dev/zero") || name.starts_with(b"[anon:") {
             Ok(Kind::Anonymous)
         } else if name.starts_with(b"/") && (!segment || name.starts_with(b"/dev/shm/")) {
-            Ok(Kind::File { shared: self.shared })
+            Ok(Kind::File { shared: self.is_shared })
         } else {
             Err(failure!("it maps {shown}, which belongs to its node"))
         }
     }
 
-    /// The path under which the program first mapped the file.
     pub fn original_path(&self) -> &[u8] {
-        let mut rest = self.name;
-        let mut previous: &[u8] = &[];
-        while let Some(length) = rest.iter().skip(1).position(|&byte| byte == b'/') {
-            let (component, after) = rest.split_at(length + 1);
-            if previous == SHIPPED_DIRECTORY.as_bytes() {
-                return after;
-            }
-            (previous, rest) = (&component[1..], after);
-        }
-        self.name
+        original_path(self.name)
     }
+}
+
+/// The path under which the program first mapped the file that has this name.
+pub fn original_path(name: &[u8]) -> &[u8] {
+    let mut rest = name;
+    let mut previous: &[u8] = &[];
+    while let Some(length) = rest.iter().skip(1).position(|&byte| byte == b'/') {
+        let (component, after) = rest.split_at(length + 1);
+        if previous == SHIPPED_DIRECTORY.as_bytes() {
+            return after;
+        }
+        (previous, rest) = (&component[1..], after);
+    }
+    name
 }
 
 #[cfg(test)]
@@ -136,13 +142,7 @@ mod tests {
 
     #[test]
     fn a_shipped_file_is_known_by_its_first_path() {
-        let original = |name: &'static str| {
-            let (span, name) = (Span::default(), name.as_bytes());
-            Region { span, protection: 0, offset: 0, name, inode: (0, 0), advice: 0, shared: false }
-                .original_path()
-                .to_vec()
-        };
-        assert_eq!(original("/state/causeway-shipped/12ab/usr/lib/a.so"), b"/usr/lib/a.so");
-        assert_eq!(original("/usr/lib/a.so"), b"/usr/lib/a.so");
+        assert_eq!(original_path(b"/state/causeway-shipped/12ab/usr/lib/a.so"), b"/usr/lib/a.so");
+        assert_eq!(original_path(b"/usr/lib/a.so"), b"/usr/lib/a.so");
     }
 }

@@ -8,6 +8,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use rustix::mm::{self, MapFlags, ProtFlags};
 
 use crate::list::List;
+use crate::mappings::Region;
+use crate::shared::image::{Span, WRITE};
 use crate::shared::sys::each_line;
 use crate::shared::text::{Failure, failure, number, words};
 use crate::{context, mappings, procfs};
@@ -84,12 +86,20 @@ pub(crate) fn check() -> Result<(), Failure> {
     for &id in procfs::threads()?.iter() {
         stack_pointer(id).map_or(Ok(()), |pointer| pointers.push(pointer))?;
     }
-    mappings::each(|region| {
+    let check_region = |below: &mut Span, region: &Region| {
         let bottom = region.span.start..region.span.end.min(region.span.start + needed);
-        if region.name != b"[stack]" && pointers.iter().any(|pointer| bottom.contains(pointer)) {
+        // Advice splits a stack, whose room then goes on below.
+        let is_split = std::mem::take(below).end == region.span.start;
+        *below = if region.protection & WRITE != 0 { region.span } else { Span::default() };
+        let grows = matches!(region.classify(), Ok(mappings::Kind::Stack));
+        if !is_split && !grows && pointers.iter().any(|pointer| bottom.contains(pointer)) {
             let kibibytes = needed.div_ceil(1024);
             return Err(failure!("a thread has less than {kibibytes} KiB of stack left"));
         }
         Ok(())
-    })
+    };
+    // Only the slower list shows that the lowest part of a split stack grows.
+    let below = &mut Span::default();
+    mappings::each(|region| check_region(below, region))
+        .or_else(|_| mappings::each_with_advice(|region| check_region(below, region)))
 }

@@ -1,6 +1,6 @@
 //! Says what a move would carry and what would stop it, while the process runs.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -8,6 +8,8 @@ use std::os::unix::ffi::OsStrExt;
 use rustix::process::{WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
+use crate::descriptors::Lock;
+use crate::inventory::{Files, Inventory, OpenFile, Usage};
 use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
@@ -26,42 +28,13 @@ pub struct Survey {
     pub needs: Needs,
     /// Why the process cannot move, each as a clause such as "descriptor 7 is a socket".
     pub obstacles: Vec<String>,
-    /// Empty if an image holds it.
-    pub directory: OsString,
     /// Its pid, unless it has moved before. A restorer passes everything on to the process.
     pub first_pid: Option<u32>,
-    pub mapped: Vec<MappedFile>,
-    /// Without those that an image holds.
-    pub open: Vec<OpenFile>,
+    pub files: Files,
     /// The temporary files that it has used, and that still exist. An image holds those that it has written.
     pub temporary: Vec<OpenFile>,
     /// The members that it must stay on one node with. The caller fills this in.
     pub companions: Vec<u32>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MappedFile {
-    /// The name that an image gives it.
-    pub path: OsString,
-    /// Where it is on this node, which differs if it was shipped here.
-    pub local_path: OsString,
-    /// Its number on this node.
-    pub inode: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct OpenFile {
-    pub path: OsString,
-    pub usage: Usage,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Usage {
-    /// An equal copy of the file would do.
-    Reads,
-    /// It may be agreeing on something with other processes.
-    Locks,
-    Writes,
 }
 
 /// The slow part of a survey, which comes just before the rest.
@@ -70,7 +43,7 @@ pub struct Review(Result<(), Failure>);
 /// Looks up the names of the mapped files. That may cross the wide area, so the caller should hold no
 /// lock that the program needs.
 pub fn review() -> Review {
-    Review(replaced::review())
+    Review(replaced::review().and_then(|()| descriptors::check_mapped_locks()))
 }
 
 /// Looks at the calling process, which runs on. The descriptors and address ranges given are the
@@ -90,11 +63,9 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         birth::loader::check(),
         crate::identity::check_loader(),
         Timers::save().map(drop),
-        survey.add_descriptors(our_descriptors),
         review.0,
         survey.add_mappings(our_ranges),
-        procfs::directory().map(|directory| survey.directory = owned(directory.bytes())),
-        survey.add_temporary_files(),
+        survey.add_files(our_descriptors, our_ranges),
     ];
     for failure in outcomes.into_iter().filter_map(Result::err) {
         survey.add_obstacle(&failure);
@@ -141,62 +112,47 @@ impl Survey {
         }
     }
 
-    fn add_descriptors(&mut self, ours: &[RawFd]) -> Result<(), Failure> {
-        let all = descriptors::list(ours)?;
-        for descriptor in all.iter() {
-            let Some(path) = descriptor.path() else { continue };
-            match descriptor.classify(&path, &all) {
-                Ok(descriptors::Kind::Named) => match descriptor.usage(&path) {
-                    Ok(usage) => self.open.push(OpenFile { path: owned(path.bytes()), usage }),
-                    Err(failure) => self.add_obstacle(&failure),
-                },
-                Ok(descriptors::Kind::Deleted) => self.bytes += descriptor.size().unwrap_or(0),
-                Ok(_) => {}
-                Err(failure) => self.add_obstacle(&failure),
-            }
-        }
-        self.open.sort();
-        self.open.dedup();
-        Ok(())
-    }
-
-    fn add_temporary_files(&mut self) -> Result<(), Failure> {
-        let files = TemporaryFiles::list()?;
-        self.bytes += files.carried_bytes();
-        self.open.retain(|file| !files.carries(file.path.as_bytes()));
-        if files.carries(self.directory.as_bytes()) {
-            self.directory.clear();
-        }
-        self.temporary.extend(files.files().map(|(path, is_written)| OpenFile {
-            path: owned(path),
+    fn add_files(
+        &mut self,
+        our_descriptors: &[RawFd],
+        our_ranges: &[Range<usize>],
+    ) -> Result<(), Failure> {
+        let temporary = TemporaryFiles::list()?;
+        self.bytes += temporary.carried_bytes();
+        self.temporary.extend(temporary.files().map(|(path, is_written)| OpenFile {
+            path: OsStr::from_bytes(path).to_owned(),
             usage: if is_written { Usage::Writes } else { Usage::Reads },
         }));
+        let mut inventory = Inventory::begin(procfs::directory()?.bytes(), our_ranges, &temporary)?;
+        let all = descriptors::list(our_descriptors)?;
+        for descriptor in all.iter() {
+            let Some(path) = descriptor.path() else { continue };
+            let noted = descriptor.classify(&path, &all).and_then(|kind| match kind {
+                descriptors::Kind::Named => match Lock::of(descriptor.number, &path)? {
+                    _ if temporary.carries(path.bytes()) => Ok(()),
+                    lock => descriptor.add_to(&mut inventory, &path, lock),
+                },
+                descriptors::Kind::Deleted => {
+                    self.bytes += descriptor.size().unwrap_or(0);
+                    Lock::of(descriptor.number, &path).map(drop)
+                }
+                _ => Ok(()),
+            });
+            noted.unwrap_or_else(|failure| self.add_obstacle(&failure));
+        }
+        self.files = Files::decode(inventory.bytes()).expect("it has just been written");
         Ok(())
     }
 
     fn add_mappings(&mut self, ours: &[Range<usize>]) -> Result<(), Failure> {
         mappings::each(|region| {
-            if ours.iter().any(|range| range.contains(&region.span.start)) {
-                return Ok(());
-            }
             match region.classify() {
-                Ok(mappings::Kind::File { .. }) => self.mapped.push(MappedFile {
-                    path: owned(region.original_path()),
-                    local_path: owned(region.name),
-                    inode: region.inode.1,
-                }),
+                _ if ours.iter().any(|range| range.contains(&region.span.start)) => {}
                 Ok(mappings::Kind::Copied) => self.bytes += region.span.length() as u64,
                 Ok(_) => {}
                 Err(failure) => self.add_obstacle(&failure),
             }
             Ok(())
-        })?;
-        self.mapped.sort();
-        self.mapped.dedup();
-        Ok(())
+        })
     }
-}
-
-fn owned(path: &[u8]) -> OsString {
-    OsStr::from_bytes(path).to_owned()
 }

@@ -1,6 +1,6 @@
 //! The System V objects that a process has asked for. They are its node's, and no descriptor shows them.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crate::shared::sys::syscall;
 use crate::shared::text::{Failure, failure};
@@ -12,8 +12,10 @@ pub enum SystemV {
     Segment,
 }
 
-/// Each is zero, or a kind above an id. With so many alive, those that do not fit hardly matter.
-static OBJECTS: [AtomicU64; 64] = [const { AtomicU64::new(0) }; 64];
+/// Each is zero, or a kind above an id.
+static OBJECTS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+/// One did not fit, and may still exist.
+static HAS_OVERFLOWED: AtomicBool = AtomicBool::new(false);
 
 /// The kind's name, if the object in a slot still exists.
 fn living(object: u64) -> Option<&'static str> {
@@ -42,7 +44,9 @@ impl SystemV {
             })
             .is_ok()
         };
-        let _ = id >= 0 && OBJECTS.iter().any(takes);
+        if id >= 0 && !OBJECTS.iter().any(takes) {
+            HAS_OVERFLOWED.store(true, Ordering::Relaxed);
+        }
     }
 }
 
@@ -54,6 +58,9 @@ pub fn check() -> Result<(), Failure> {
         }
         // On another node the id would mean something else.
         let _ = slot.compare_exchange(object, 0, Ordering::Relaxed, Ordering::Relaxed);
+    }
+    if HAS_OVERFLOWED.load(Ordering::Relaxed) {
+        return Err(failure!("it has used more than {} System V objects at once", OBJECTS.len()));
     }
     Ok(())
 }

@@ -1,10 +1,9 @@
 //! The images that a node keeps for snapshots. Each is the transfer that a move would send.
 //!
-//! They are plain files that are never synced. So the kernel holds them in spare memory, writes them
-//! out when a rank wants that memory, and keeps them through a restart of the agent.
+//! They are plain files, and are synced before they count, so they outlive a restart of the agent or the node.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use causeway_program_store::Content;
@@ -51,18 +50,19 @@ impl Archive {
     pub fn recover(&self) -> Vec<Passage> {
         let paths = fs::read_dir(&self.directory).into_iter().flatten().flatten();
         let paths: Vec<_> = paths.map(|entry| entry.path()).collect();
-        let is_whole = |&image: &Passage| {
-            let content =
-                self.open(image).and_then(|(label, file)| Ok((label, Content::of(&file)?)));
-            content.is_ok_and(|(label, content)| label.stored == content)
-        };
         let labels =
             paths.iter().filter(|path| path.extension().is_some_and(|kind| kind == "label"));
-        let whole: Vec<_> = labels.filter_map(|path| parse(path)).filter(is_whole).collect();
+        let whole: Vec<_> =
+            labels.filter_map(|path| parse(path)).filter(|&image| self.is_whole(image)).collect();
         for path in paths.iter().filter(|path| parse(path).is_none_or(|at| !whole.contains(&at))) {
             let _ = fs::remove_file(path);
         }
         whole
+    }
+
+    pub fn is_whole(&self, image: Passage) -> bool {
+        let content = self.open(image).and_then(|(label, file)| Ok((label, Content::of(&file)?)));
+        content.is_ok_and(|(label, content)| label.stored == content)
     }
 
     /// A file for an image of about this size. Its room is set aside at once, since many images arrive
@@ -97,11 +97,28 @@ impl Archive {
         Ok(())
     }
 
-    pub fn keep(&self, image: Passage, file: NamedTempFile, label: &Label) -> io::Result<()> {
+    /// Puts an image and its label on the disk.
+    pub fn sync(&self, file: NamedTempFile, label: &Label) -> io::Result<[NamedTempFile; 2]> {
         // This gives back the room that the image did not need.
         file.as_file().set_len(file.as_file().metadata()?.len())?;
+        let mut labelled = NamedTempFile::new_in(&self.directory)?;
+        labelled.write_all(&codec::encode(label))?;
+        let files = [file, labelled];
+        files.iter().try_for_each(|file| file.as_file().sync_all()).map(|()| files)
+    }
+
+    /// Names what [`Archive::sync`] gave.
+    pub fn keep(&self, image: Passage, [file, label]: [NamedTempFile; 2]) -> io::Result<()> {
         file.persist(self.path(image, "image"))?;
-        fs::write(self.path(image, "label"), codec::encode(label))
+        label.persist(self.path(image, "label"))?;
+        Ok(())
+    }
+
+    pub fn sync_names(&self) -> io::Result<()> {
+        self.directory
+            .ancestors()
+            .take(2)
+            .try_for_each(|directory| File::open(directory)?.sync_all())
     }
 
     pub fn open(&self, image: Passage) -> io::Result<(Label, File)> {
@@ -142,7 +159,7 @@ mod tests {
     fn keep_one(archive: &Archive, mut file: NamedTempFile, member: u32) -> Passage {
         let image = Passage { job: JobId(1), attempt: AttemptId(2), member: MemberId(member) };
         file.write_all(b"image").unwrap();
-        let manifest = Manifest::describe(&Survey::default(), &Store::new("/none".into()));
+        let manifest = Manifest::describe(&Survey::default(), true, &Store::new("/none".into()));
         let content = Content::of(&file.reopen().unwrap()).unwrap();
         let label = Label {
             manifest: manifest.unwrap(),
@@ -151,7 +168,7 @@ mod tests {
             shard: None,
             stored: content,
         };
-        archive.keep(image, file, &label).unwrap();
+        archive.keep(image, archive.sync(file, &label).unwrap()).unwrap();
         image
     }
 

@@ -49,6 +49,13 @@ impl Mover {
         wanted: Option<Shard>,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> io::Result<()> {
+        // One bad shard would spoil an image that the others could give.
+        let is_shard = |&image: &Passage| {
+            self.0.archive.open(image).is_ok_and(|(label, _)| label.shard.is_some())
+        };
+        if let Some(shard) = image.clone().ok().filter(is_shard) {
+            self.discard_damaged_image(shard).await;
+        }
         let open = |image| self.0.archive.open(image).map_err(|error| error.to_string());
         let (mut label, file) = match image.and_then(open) {
             Ok(opened) => opened,
@@ -123,6 +130,6 @@ impl Mover {
         if label.shard.is_none() && stored != label.image {
             return Err(Refusal::new("its copy is damaged"));
         }
-        Ok(self.0.archive.keep(image, file, &Label { stored, ..label })?)
+        Ok(self.keep_synced(image, file, Label { stored, ..label }).await?)
     }
 }

@@ -14,6 +14,7 @@ mod estimate;
 mod fetching;
 mod host;
 mod likeness;
+mod locks;
 mod manifest;
 mod memory;
 mod pages;

@@ -37,6 +37,8 @@ pub struct Manifest {
     directory: Option<Entry>,
     open: Vec<Entry>,
     pub mapped: Vec<Entry>,
+    /// The files on which the rank has an exclusive lock.
+    pub locked: Vec<OsString>,
 }
 
 /// A file on the source.
@@ -49,6 +51,9 @@ pub struct Entry {
     /// For a file that is only read, so that a copy will do.
     pub content: Option<Content>,
     usage: Usage,
+    /// Of a mapped file, as in [`MappedFile`](causeway_checkpoint::MappedFile).
+    pub is_code: bool,
+    pub is_mapped_shared: bool,
     /// Of a directory, its [`ancestors`].
     ancestors: Vec<Identity>,
 }
@@ -114,15 +119,17 @@ fn holds_store(directory: &Path) -> bool {
 pub enum Found {
     /// An equal file has its name.
     InPlace,
-    /// The job's file service supplies it, and only the restorer can see which file that is.
-    Served,
+    /// Its name must lead to the very file that the rank has mapped, which the restorer checks.
+    Same,
     Shipped(PathBuf),
     Missing,
 }
 
 impl Manifest {
-    /// Describes the files of `survey`, and its directory unless that is empty.
-    pub fn describe(survey: &Survey, store: &Store) -> Result<Manifest, Refusal> {
+    /// Describes the files of `survey`, and its directory unless that is empty. If the rank `runs`, it may have closed and
+    /// removed a file since.
+    pub fn describe(survey: &Survey, runs: bool, store: &Store) -> Result<Manifest, Refusal> {
+        let files = &survey.files;
         let entry = |path: &OsString, local: &OsString, usage, hashed_bytes_max| {
             let local = Path::new(local);
             let (identity, metadata) = Identity::of(local)?;
@@ -137,33 +144,39 @@ impl Manifest {
                 is_shipped,
                 content,
                 usage,
+                is_code: false,
+                is_mapped_shared: false,
                 ancestors,
             })
         };
-        let needed = |path: &OsString, local| {
-            let entry = entry(path, local, Usage::Reads, u64::MAX);
-            entry.map_err(|error| {
-                Refusal::new(format_args!("cannot read {}: {error}", local.display()))
-            })
+        let cannot_read = |path: &OsString, error| {
+            Refusal::new(format_args!("cannot read {}: {error}", path.display()))
         };
-        // A running program may have closed and removed a file since the survey.
-        let open = survey.open.iter().filter_map(|file| {
-            entry(&file.path, &file.path, file.usage, HASHED_INPUT_BYTES_MAX).ok()
+        let needed = |path: &OsString, local| {
+            entry(path, local, Usage::Reads, u64::MAX).map_err(|error| cannot_read(local, error))
+        };
+        let open = files.open.iter().filter_map(|file| {
+            match entry(&file.path, &file.path, file.usage, HASHED_INPUT_BYTES_MAX) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && runs => None,
+                entry => Some(entry.map_err(|error| cannot_read(&file.path, error))),
+            }
         });
-        let mapped = survey.mapped.iter().map(|file| {
+        let mapped = files.mapped.iter().map(|file| {
             let entry = needed(&file.path, &file.local_path)?;
+            let entry = Entry { is_code: file.is_code, is_mapped_shared: file.is_shared, ..entry };
             if entry.identity.inode == file.inode || is_on_overlay(file.local_path.as_ref()) {
                 return Ok(entry);
             }
             let path = file.path.display();
             Err(Refusal::new(format_args!("its mapped file {path} has just been replaced")))
         });
-        let directory = Some(&survey.directory).filter(|directory| !directory.is_empty());
+        let directory = Some(&files.directory).filter(|directory| !directory.is_empty());
         Ok(Manifest {
             bytes: survey.bytes,
             needs: survey.needs,
             directory: directory.map(|directory| needed(directory, directory)).transpose()?,
-            open: open.collect(),
+            open: open.collect::<Result<_, _>>()?,
+            locked: files.locked.clone(),
             mapped: mapped.collect::<Result<_, _>>()?,
         })
     }
@@ -252,12 +265,27 @@ impl Entry {
         }
     }
 
+    /// Where the store has it.
+    pub fn stored(&self, store: &Store) -> Option<PathBuf> {
+        let content = self.content?;
+        store.place(self.path.as_ref(), content).filter(|place| store.holds(place, content))
+    }
+
+    fn is_stored_code(&self, store: &Store) -> bool {
+        self.is_code && self.stored(store).is_some()
+    }
+
     fn find(&self, store: &Store, shown: Option<Shown>) -> Result<Found, Refusal> {
         match shown {
             Some(Shown::Code(content)) if self.content == Some(content) => {
                 return Ok(Found::InPlace);
             }
-            Some(Shown::Target { .. }) if !self.is_shipped => return Ok(Found::Served),
+            Some(Shown::Target { .. }) if !self.is_shipped && !self.is_stored_code(store) => {
+                return Ok(Found::Same);
+            }
+            None if self.is_mapped_shared && !self.is_shipped && self.is_shared() => {
+                return Ok(Found::Same);
+            }
             Some(Shown::Own) if !self.is_shipped && self.has_copy(store) => {
                 return Ok(Found::InPlace);
             }
@@ -275,7 +303,7 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
-    use causeway_checkpoint::{MappedFile, OpenFile};
+    use causeway_checkpoint::{Files, MappedFile, OpenFile};
 
     use super::*;
 
@@ -297,7 +325,7 @@ mod tests {
 
         /// Checks `survey` against another file with this content, at the same path.
         fn check_against(&self, survey: Survey, content: &str) -> Result<Vec<Found>, Refusal> {
-            let manifest = Manifest::describe(&survey, &self.store).unwrap();
+            let manifest = Manifest::describe(&survey, true, &self.store).unwrap();
             let other = self.directory.path().join("other");
             fs::write(&other, content).unwrap();
             fs::rename(other, self.file()).unwrap();
@@ -305,7 +333,8 @@ mod tests {
         }
 
         fn open(&self, usage: Usage) -> Survey {
-            Survey { open: vec![OpenFile { path: self.file(), usage }], ..Survey::default() }
+            let open = vec![OpenFile { path: self.file(), usage }];
+            Survey { files: Files { open, ..Files::default() }, ..Survey::default() }
         }
     }
 
@@ -327,8 +356,13 @@ mod tests {
         let scene = Scene::new();
         let survey = || {
             let inode = fs::metadata(scene.file()).unwrap().ino();
-            let mapped = vec![MappedFile { path: scene.file(), local_path: scene.file(), inode }];
-            Survey { mapped, ..Survey::default() }
+            let mapped = vec![MappedFile {
+                path: scene.file(),
+                local_path: scene.file(),
+                inode,
+                ..MappedFile::default()
+            }];
+            Survey { files: Files { mapped, ..Files::default() }, ..Survey::default() }
         };
         assert_eq!(scene.check_against(survey(), "first"), Ok(vec![Found::InPlace]));
         assert_eq!(scene.check_against(survey(), "other"), Ok(vec![Found::Missing]));

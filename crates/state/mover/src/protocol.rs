@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | stage | [`Opening`], an offer of the rank's pages | [`Wanted`] |
 //! | | if anything was wanted: each file, then the pages, as transfers | [`Held`] |
-//! | prepare | [`Opening`], `()` at the stop, the image as a transfer, the agent's note | [`Outcome`], early if it fails |
+//! | prepare | [`Opening`], [`Stopped`], the image as a transfer, the agent's note | [`Outcome`], early if it fails |
 //!
 //! So a rank stands still for one round trip beyond the time that its bytes take.
 
@@ -49,6 +49,9 @@ pub type Wanted = Result<Wishes, Refusal>;
 
 /// The positions, among the keys, of the pages that the target now holds.
 pub type Held = Result<Vec<usize>, Refusal>;
+
+/// A new manifest, if the rank has opened or mapped more between its last survey and its stop.
+pub type Stopped = Option<Manifest>;
 
 pub type Outcome = Result<(), Refusal>;
 

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 
 use causeway_checkpoint::Survey;
+use causeway_checkpoint::carrier::Purpose;
 use causeway_program_store::{Content, Store};
 use tempfile::NamedTempFile;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -58,10 +59,9 @@ impl Mover {
         ranks: usize,
         pause: Pause,
     ) -> Result<Room, Refusal> {
-        let survey = self.survey(source).await?;
+        // The store remembers the hashes, which the capture would otherwise wait for.
+        let (_, survey) = self.describe(source, self.survey(source).await?, true).await?;
         self.blocking(move |shared| {
-            // The store remembers the hashes, which the capture would otherwise wait for.
-            Manifest::describe(&survey, &shared.store)?;
             let file = shared.archive.incoming(survey.bytes).map_err(Refusal::new)?;
             // Half of the spare memory is left for ranks that grow.
             let memory_bytes_max = memory::available_bytes() / 2 / ranks as u64;
@@ -87,22 +87,23 @@ impl Mover {
         Room(mut image): Room,
     ) -> Result<Captured, Refusal> {
         let survey = self.survey(source).await?;
-        let describe = self.blocking(move |shared| {
-            let manifest = Manifest::describe(&survey, &shared.store)?;
-            let mapped = survey.mapped.iter().map(|file| File::open(&file.local_path));
-            Ok((manifest, mapped.collect::<io::Result<_>>().map_err(Refusal::new)?, survey))
+        let (_socket, files, mut input) = source::stop(source, Purpose::Snapshot).await?;
+        let packing = spawn_blocking(move || {
+            image.read(&mut input)?;
+            source::accept(input)?;
+            image.finish()
         });
-        let copy = async {
-            let (socket, mut input) = source::stop(source).await?;
-            let packing = spawn_blocking(move || {
-                image.read(&mut input)?;
-                source::accept(input)?;
-                image.finish()
-            });
-            Ok::<_, Refusal>((socket, packing, source.note().await))
+        let describe = async {
+            let (manifest, survey) =
+                self.describe(source, Survey { files, ..survey }, false).await?;
+            self.blocking(|_| {
+                let mapped = survey.files.mapped.iter().map(|file| File::open(&file.local_path));
+                Ok((manifest, mapped.collect::<io::Result<_>>().map_err(Refusal::new)?, survey))
+            })
+            .await
         };
-        let ((manifest, mapped, survey), (_socket, packing, note)) =
-            tokio::try_join!(describe, copy)?;
+        let note = async { Ok::<_, Refusal>(source.note().await) };
+        let ((manifest, mapped, survey), note) = tokio::try_join!(describe, note)?;
         Ok(Captured { packing, _socket, manifest, mapped, survey, note })
     }
 
@@ -112,24 +113,53 @@ impl Mover {
         id: Passage,
         captured: Captured,
     ) -> Result<Option<Buffer>, Refusal> {
-        let Captured { packing, _socket, manifest, mapped, note, .. } = captured;
+        let Captured { packing, _socket, mut manifest, mapped, note, .. } = captured;
         let (file, buffer) = transfer::joined(packing).await.map_err(cannot_copy)?;
         let hashed = self.blocking(|_| Content::of(&file.reopen()?).map(|content| (file, content)));
         let (file, image) = hashed.await.map_err(cannot_copy)?;
-        let _alone = self.0.archive.stocking.lock().await;
+        let alone = self.0.archive.stocking.lock().await;
         let stocked = self.blocking(|shared| {
-            for (entry, mut original) in manifest.mapped.iter().zip(mapped) {
+            for (entry, mut original) in manifest.mapped.iter_mut().zip(mapped) {
                 if let Some(content) = entry.content.filter(|_| !is_stocked(entry, &shared.store)) {
                     let mut copy = shared.store.incoming()?;
                     io::copy(&mut original, &mut copy)?;
-                    shared.store.keep(copy, entry.path.as_ref(), content)?;
+                    match shared.store.keep(copy, entry.path.as_ref(), content) {
+                        // A file that is written while it is mapped is of use only in its place.
+                        Err(error)
+                            if error.kind() == io::ErrorKind::InvalidData
+                                && entry.is_mapped_shared =>
+                        {
+                            entry.content = None;
+                        }
+                        kept => kept?,
+                    }
                 }
             }
             Ok(manifest)
         });
         let manifest = stocked.await.map_err(cannot_copy)?;
+        drop(alone);
         let label = Label { manifest, note, image, shard: None, stored: image };
-        self.0.archive.keep(id, file, &label).map(|()| buffer).map_err(cannot_copy)
+        self.keep_synced(id, file, label).await.map(|()| buffer).map_err(cannot_copy)
+    }
+
+    /// Only the names are given on the caller's thread, so that an image that is discarded meanwhile leaves nothing.
+    pub(crate) async fn keep_synced(
+        &self,
+        id: Passage,
+        file: NamedTempFile,
+        label: Label,
+    ) -> io::Result<()> {
+        let files = self.blocking(move |shared| shared.archive.sync(file, &label)).await?;
+        self.0.archive.keep(id, files)?;
+        self.blocking(|shared| shared.archive.sync_names()).await
+    }
+
+    /// Removes this node's copy of an image if it has gone bad, so that it is fetched again.
+    pub async fn discard_damaged_image(&self, image: Passage) {
+        if !self.blocking(move |shared| shared.archive.is_whole(image)).await {
+            self.discard_image(image);
+        }
     }
 
     /// Starts a new copy from an image that is here. It waits to be released with the image's attempt.
@@ -146,9 +176,7 @@ impl Mover {
 }
 
 pub fn is_stocked(entry: &Entry, store: &Store) -> bool {
-    entry.content.is_none_or(|content| {
-        store.place(entry.path.as_ref(), content).is_some_and(|place| store.holds(&place, content))
-    })
+    entry.content.is_none() || entry.stored(store).is_some()
 }
 
 fn cannot_copy(error: io::Error) -> Refusal {

@@ -2,24 +2,24 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_checkpoint::Survey;
-use causeway_checkpoint::carrier::{ACCEPTED, REFUSAL};
+use causeway_checkpoint::carrier::{ACCEPTED, INVENTORY, Purpose, REFUSAL};
+use causeway_checkpoint::{Files, Survey};
 use causeway_program_store::Shown;
 use causeway_wire::codec;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::manifest::Manifest;
 use crate::pages::{Known, Seed};
-use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted};
+use crate::protocol::{self, Held, Opening, Outcome, Phase, Stopped, Wanted};
 use crate::scan::{self, Scan};
-use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, transfer};
+use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, locks, transfer};
 
 /// A program that reads /proc or runs a short command is an obstacle for a moment only.
 const SURVEYS_MAX: u32 = 3;
@@ -30,6 +30,9 @@ const SCANNED_BYTES_MIN: u64 = 2 << 20;
 
 /// The longest reason that a rank or a restorer may give.
 pub const REASON_BYTES_MAX: u64 = 1024;
+
+/// Room for as many mappings as Linux allows by default, each with a path of the greatest length.
+const INVENTORY_BYTES_MAX: u64 = 1 << 28;
 
 /// A socket to a rank or restorer. Dropping this ends it for every copy, which wakes a blocked thread.
 pub struct ImageSocket(pub UnixStream);
@@ -88,7 +91,7 @@ impl Mover {
         may_share: bool,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Staged, Refusal> {
-        let survey = self.open(Phase::Stage, passage, source, &mut stream).await?;
+        let (_, survey) = self.open(Phase::Stage, passage, source, &mut stream).await?;
         let (pid, seed) = (source.pid(), Seed::of(passage));
         let mut scan = None;
         let (has_company, baggage) =
@@ -108,7 +111,8 @@ impl Mover {
         let mut sent = Sent::default();
         let invalid = || io::Error::from(io::ErrorKind::InvalidData);
         for position in wishes.files {
-            let file = File::open(&survey.mapped.get(position).ok_or_else(invalid)?.local_path)?;
+            let file =
+                File::open(&survey.files.mapped.get(position).ok_or_else(invalid)?.local_path)?;
             sent += transfer::send_whole(file, &mut stream).await?;
         }
         sent += match (wishes.pages, scan) {
@@ -133,9 +137,14 @@ impl Mover {
         staged: Staged,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Sent, Refusal> {
-        self.open(Phase::Prepare, passage, source, &mut stream).await?;
-        let (_socket, image) = stop(source).await?;
-        protocol::write(&mut stream, &()).await?;
+        let (surveyed, survey) = self.open(Phase::Prepare, passage, source, &mut stream).await?;
+        let (_socket, files, image) = stop(source, Purpose::Move).await?;
+        let locked = files.locked.clone();
+        let mut news: Stopped = None;
+        if !surveyed.cover(&files) {
+            news = Some(self.describe(source, Survey { files, ..survey }, false).await?.0);
+        }
+        protocol::write(&mut stream, &news).await?;
 
         let (mut answers, mut stream) = tokio::io::split(stream);
         let sending = async {
@@ -146,79 +155,104 @@ impl Mover {
         };
         // A target that gives up answers early, and says why.
         let answer = async { protocol::read::<Outcome>(&mut answers).await? };
-        tokio::try_join!(biased; answer, sending).map(|((), sent)| sent)
+        let ((), sent) = tokio::try_join!(biased; answer, sending)?;
+        // The new copy has joined each queue by now, perhaps in this kernel.
+        self.blocking(move |_| locks::check_waiters(&locked, 1)).await.map(|()| sent)
     }
 
-    /// Sends the first message of either phase, and returns the survey that it describes.
+    /// Sends the first message of either phase, and returns the files as the rank listed them, and the survey
+    /// that the message describes.
     async fn open(
         &self,
         phase: Phase,
         passage: Passage,
         source: &impl Source,
         stream: &mut (impl AsyncWrite + Unpin),
-    ) -> Result<Survey, Refusal> {
+    ) -> Result<(Files, Survey), Refusal> {
         let survey = self.survey(source).await?;
-        let (manifest, survey) =
-            self.blocking(|shared| (Manifest::describe(&survey, &shared.store), survey)).await;
-        protocol::write(stream, &Opening { phase, passage, manifest: manifest? }).await?;
-        Ok(survey)
+        let (files, locked) = (survey.files.clone(), survey.files.locked.clone());
+        self.blocking(move |_| locks::check_waiters(&locked, 0)).await?;
+        let (manifest, survey) = self.describe(source, survey, true).await?;
+        protocol::write(stream, &Opening { phase, passage, manifest }).await?;
+        Ok((files, survey))
     }
 
-    /// What a rank needs of another node, with its mapped files named as the agent reaches them.
     pub(crate) async fn survey(&self, source: &impl Source) -> Result<Survey, Refusal> {
-        let mut survey = clear_survey(source).await?;
+        let survey = clear_survey(source).await?;
         if source.is_at_home() {
             self.platform().admit_return(survey.needs)?;
         }
-        let open = survey.open.iter().map(|file| &file.path);
-        let paths = open
-            .chain(survey.mapped.iter().map(|file| &file.local_path))
-            .chain([&survey.directory]);
+        Ok(survey)
+    }
+
+    /// What a rank needs of another node. The survey keeps only those files, with the mapped ones named as the
+    /// agent reaches them.
+    pub(crate) async fn describe(
+        &self,
+        source: &impl Source,
+        mut survey: Survey,
+        runs: bool,
+    ) -> Result<(Manifest, Survey), Refusal> {
+        let files = &mut survey.files;
+        let open = files.open.iter().map(|file| &file.path);
+        let paths =
+            open.chain(files.mapped.iter().map(|file| &file.local_path)).chain([&files.directory]);
         let view = source
             .look_in_view(paths.filter(|path| !source.serves(path.as_ref())).cloned().collect())
             .await?;
         let unserved = |path: &std::ffi::OsString| {
             !source.serves(Path::new(path)) && !matches!(view.get(path), Some(Shown::Target { .. }))
         };
-        survey.open.retain(|file| {
+        files.open.retain(|file| {
             unserved(&file.path) && !matches!(view.get(&file.path), Some(Shown::Code(_)))
         });
-        survey.mapped.retain(|file| unserved(&file.local_path));
-        if !unserved(&survey.directory) {
-            survey.directory.clear();
+        // Code may be rebuilt while a snapshot still needs it.
+        files.mapped.retain(|file| file.is_code || unserved(&file.local_path));
+        if !unserved(&files.directory) {
+            files.directory.clear();
         }
         // The rank may see other files than its agent does.
         let root = format!("/proc/{}/root", scan::rank_pid(source.pid()));
         let root = if std::fs::read_link(&root).is_ok() { root.as_str() } else { "" };
-        for file in &mut survey.mapped {
+        for file in &mut files.mapped {
             file.local_path = [root.as_ref(), &*file.local_path].join(OsStr::new(""));
         }
-        Ok(survey)
+        self.blocking(move |shared| Ok((Manifest::describe(&survey, runs, &shared.store)?, survey)))
+            .await
     }
 }
 
-/// The image of a stopped rank. It can be read for as long as its [`ImageSocket`] is kept.
-pub type Image = io::Chain<io::Cursor<Vec<u8>>, UnixStream>;
-
-/// Freezes a rank.
-pub async fn stop(source: &impl Source) -> Result<(ImageSocket, Image), Refusal> {
-    let (socket, theirs) = ImageSocket::pair()?;
+/// Freezes a rank, and gives its files and its image. That can be read for as long as its [`ImageSocket`] is kept.
+pub async fn stop(
+    source: &impl Source,
+    purpose: Purpose,
+) -> Result<(ImageSocket, Files, UnixStream), Refusal> {
+    let (mut socket, theirs) = ImageSocket::pair()?;
+    socket.0.write_all(&[purpose as u8])?;
     source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
     let start = socket.read_up_to(REFUSAL.len() as u64).await?;
     if start == REFUSAL {
         return Err(Refusal::new(String::from_utf8_lossy(
             &socket.read_up_to(REASON_BYTES_MAX).await?,
         )));
-    } else if start.is_empty() {
-        return Err(Refusal::new("it ended, or lost its agent, before it could be stopped"));
     }
-    let image = Read::chain(io::Cursor::new(start), socket.0.try_clone()?);
-    Ok((socket, image))
+    let length =
+        socket.read_up_to(size_of::<u64>() as u64).await?.try_into().map(u64::from_le_bytes);
+    let mut files = None;
+    if let Some(length) =
+        length.ok().filter(|&length| start == INVENTORY && length <= INVENTORY_BYTES_MAX)
+    {
+        files = Files::decode(&socket.read_up_to(length).await?);
+    }
+    let files = files
+        .ok_or_else(|| Refusal::new("it ended, or lost its agent, before it could be stopped"))?;
+    let image = socket.0.try_clone()?;
+    Ok((socket, files, image))
 }
 
 /// Tells the rank that all of its image has been read, so that it waits to be released.
-pub fn accept(image: Image) -> io::Result<()> {
-    let accepted = image.into_inner().1.write_all(&[ACCEPTED]);
+pub fn accept(mut image: UnixStream) -> io::Result<()> {
+    let accepted = image.write_all(&[ACCEPTED]);
     accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_checkpoint::carrier::{self, PAGE, READY};
-use causeway_program_store::{SHIPPED_BYTES_MAX, Shown, Store};
+use causeway_program_store::SHIPPED_BYTES_MAX;
 use causeway_wire::MemberId;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -17,10 +17,12 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use crate::baggage::Inspector;
 use crate::manifest::{Entry, Found, Manifest};
 use crate::pages::{Offer, Seed};
-use crate::protocol::{self, Held, Opening, Outcome, Phase, Wanted, Wishes};
+use crate::protocol::{self, Held, Opening, Outcome, Phase, Stopped, Wanted, Wishes};
 use crate::scan::OFFERED_PAGES_MAX;
 use crate::source::{ImageSocket, REASON_BYTES_MAX};
-use crate::{Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Target, memory, transfer};
+use crate::{
+    Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Target, locks, memory, transfer,
+};
 
 /// How long a refusal waits for the source to read it.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -94,16 +96,17 @@ impl Mover {
             let mut found = manifest.check(&shared.store, &view)?;
             let each = manifest.mapped.iter().zip(&mut found).zip(served);
             for ((entry, found), _) in each.filter(|(_, is_served)| *is_served) {
-                // The view has fetched the libraries, and a copy on the node's disk never waits for home.
-                match (view.get(&entry.path), entry.stored(&shared.store)) {
-                    (Some(Shown::Code(_)), Some(place)) => *found = Found::Shipped(place),
+                // The view or a snapshot has fetched the code. A copy never waits for home, or changes with its file.
+                match entry.stored(&shared.store) {
+                    Some(place) if entry.is_code => *found = Found::Shipped(place),
                     _ if entry.is_shipped => {}
-                    _ => *found = Found::Served,
+                    _ => *found = Found::Same,
                 }
             }
             Ok(Checked {
                 arrivals,
                 bytes: manifest.bytes,
+                locked: manifest.locked,
                 mapped: manifest.mapped.into_iter().zip(found).collect(),
             })
         })
@@ -160,22 +163,26 @@ impl Mover {
         &self,
         target: &impl Target,
         passage: Passage,
-        checked: Checked,
+        mut checked: Checked,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Result<Inspector<UnixStream>, Refusal> {
-        let (pool, arguments) = (checked.arrivals.pool.clone(), self.restorer_arguments(checked)?);
-        protocol::read::<()>(stream).await?;
+        if let Some(manifest) = protocol::read::<Stopped>(stream).await? {
+            checked = self.check(target, passage, manifest).await?;
+        }
+        let (pool, locked) = (checked.arrivals.pool.clone(), checked.locked.clone());
+        let arguments = self.restorer_arguments(checked)?;
         let deliver = async |socket| {
             let inspector =
                 transfer::receive(stream, pool, Inspector::new(socket), u64::MAX).await?;
             Ok((inspector, protocol::read(stream).await?))
         };
-        self.run_restorer(target, passage, arguments, deliver).await
+        let inspector = self.run_restorer(target, passage, arguments, deliver).await?;
+        self.blocking(move |_| locks::check_waiters(&locked, 1)).await.map(|()| inspector)
     }
 
     pub(crate) fn restorer_arguments(&self, checked: Checked) -> Result<Vec<OsString>, Refusal> {
         let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
-            Found::Served => None,
+            Found::Same => None,
             Found::InPlace => Some(Ok((entry.path.clone(), entry.path))),
             Found::Shipped(place) => Some(Ok((entry.path, place.into()))),
             Found::Missing => Some(Err(Refusal::new(format_args!(
@@ -238,14 +245,8 @@ async fn take_leave(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
 pub(crate) struct Checked {
     arrivals: Arc<Arrivals>,
     bytes: u64,
+    locked: Vec<OsString>,
     mapped: Vec<(Entry, Found)>,
-}
-
-impl Entry {
-    fn stored(&self, store: &Store) -> Option<PathBuf> {
-        let content = self.content?;
-        store.place(self.path.as_ref(), content).filter(|place| store.holds(place, content))
-    }
 }
 
 impl Checked {

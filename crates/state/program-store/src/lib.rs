@@ -106,7 +106,7 @@ impl Store {
             && let Some(same) = files_under(&self.folder(content)).first()
         {
             let _ = place.parent().map(fs::create_dir_all);
-            let _ = fs::hard_link(same, place);
+            let _ = fs::hard_link(same, place).and_then(|()| self.sync_names(place));
         }
         place.exists()
     }
@@ -124,7 +124,7 @@ impl Store {
     pub fn keep(&self, file: NamedTempFile, path: &Path, content: Content) -> io::Result<()> {
         let place = self.place(path, content).ok_or(io::ErrorKind::InvalidFilename)?;
         if Content::of(&file.reopen()?)? != content {
-            return Err(io::Error::other("it changed while it was sent"));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it changed while it was sent"));
         }
         file.as_file().set_permissions(fs::Permissions::from_mode(0o555))?;
         // Its name will be taken as proof of its content, also after a power cut.
@@ -136,13 +136,20 @@ impl Store {
         }
         fs::create_dir_all(place.parent().unwrap_or(&self.directory))?;
         // A program cannot be started while a descriptor is open for writing it.
-        match file.into_temp_path().persist_noclobber(place) {
+        match file.into_temp_path().persist_noclobber(&place) {
             // A rank may have mapped the first copy, and would see a replaced one as deleted.
             Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => {
                 Err(failure.error)
             }
-            _ => Ok(()),
+            _ => self.sync_names(&place),
         }
+    }
+
+    /// A snapshot that is called safe counts on the file.
+    fn sync_names(&self, place: &Path) -> io::Result<()> {
+        let top = self.directory.parent().unwrap_or(&self.directory);
+        let mut folders = place.ancestors().skip(1).take_while(|folder| folder.starts_with(top));
+        folders.try_for_each(|folder| File::open(folder)?.sync_all())
     }
 
     fn prune(&self, bytes_max: u64) {

@@ -96,9 +96,14 @@ impl LocalJob {
         };
         let is_served =
             |path: &OsString| view.roots.iter().any(|root| Path::new(path).starts_with(root));
-        // The program stays in place, so that `/proc/self/exe` is true, and so does data, which may change.
+        // Data stays in place, since it may change. Nothing at home keeps a program from changing that runs elsewhere.
+        let programs = self.setting.get().into_iter().flat_map(|setting| &setting.context.programs);
+        let is_code = |path: &OsString| {
+            is_library(path.as_ref())
+                || programs.clone().any(|program| program.served.contains(path))
+        };
         let (mut paths, in_place): (Vec<_>, Vec<_>) =
-            paths.into_iter().partition(|path| !is_served(path) || is_library(path.as_ref()));
+            paths.into_iter().partition(|path| !is_served(path) || is_code(path));
         paths.retain(|path| is_served(path) || view.covers(path.as_ref()));
         let warming = join_all(in_place.into_iter().map(|path| view.warm(*mounted_by, path)));
         let (mut reader, mut writer) =

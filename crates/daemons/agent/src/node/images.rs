@@ -145,8 +145,9 @@ impl Node {
         });
     }
 
-    /// Turns a shard that is here into the whole image.
+    /// Turns a shard that is here into the whole image, and replaces a copy that has gone bad.
     pub async fn complete_image(&self, job: JobId, image: ImageId) -> Result<(), String> {
+        self.mover.discard_damaged_image(passage(job, image)).await;
         self.fetch(job, image, None).await
     }
 

@@ -1,18 +1,21 @@
 //! Hands file locks from the old copy to the new.
 //!
 //! A shared lock is taken by the new copy while the old still holds it, so it never lapses. For an
-//! exclusive one the new copy waits in the kernel's queue, and gets it as the old copy dies. Another
-//! waiter could win instead, so that is done only for HDF5 files, whose locks nobody waits for.
+//! exclusive one the new copy waits in the kernel's queue, and gets it as the old copy dies. An earlier
+//! waiter would win instead, so that is done only for HDF5 files, and only while agents see no waiter.
 
 use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
 use super::borrow;
+use crate::freeze::Purpose;
 use crate::list::List;
+use crate::mappings::{self, Kind};
 use crate::shared::async_syscall::AsyncSyscall;
+use crate::shared::image::EXECUTE;
 use crate::shared::sys::{self, Attempt, Errno, MONOTONIC, PAGE, each_line, syscall};
-use crate::shared::text::{Failure, PathText, failure, words};
+use crate::shared::text::{Failure, PathText, failure, number, words};
 use crate::{clock, procfs};
 
 /// Asks the job's file service for a descriptor's locks, of which this kernel has no record. The
@@ -48,17 +51,27 @@ impl Lock {
             }
             Ok(())
         };
+        let listed = each_line(format_args!("/proc/self/fdinfo/{number}"), &mut note);
         // A running process may have closed it since.
-        let _ = each_line(format_args!("/proc/self/fdinfo/{number}"), &mut note);
+        if listed.is_err() && rustix::io::fcntl_getfd(borrow(number)).is_ok() {
+            listed?;
+        }
         let mut lines = [0; PAGE];
         match served_locks(number, &mut lines) {
             Ok(length) => lines[..length].split(|&byte| byte == b'\n').try_for_each(note)?,
             Err(Errno(libc::EOVERFLOW)) => found = Some(Err(())),
+            Err(error @ Errno(libc::EIO | libc::ENOTCONN | libc::ENOMEM)) => {
+                return Err(error).or_cannot(format_args!("list its locks on {path}"));
+            }
+            // File systems refuse a request that they do not know in many ways.
             Err(_) => {}
         }
         match found.transpose() {
             Err(()) => Err(failure!("it holds a record lock or a lease on {path}")),
-            Ok(Some(Lock::Exclusive)) if !is_hdf5(number) => {
+            // Nobody else can have a deleted file, of which the new copy gets its own.
+            Ok(Some(Lock::Exclusive))
+                if !path.bytes().ends_with(procfs::DELETED) && !is_hdf5(number) =>
+            {
                 Err(failure!("it holds an exclusive lock on {path}, which is not an HDF5 file"))
             }
             Ok(lock) => Ok(lock),
@@ -74,6 +87,45 @@ fn served_locks(number: RawFd, lines: &mut [u8; PAGE]) -> Result<usize, Errno> {
     // SAFETY: the request names the size of `lines`.
     let length = unsafe { syscall!(libc::SYS_ioctl, number, LIST_LOCKS, lines.as_mut_ptr()) };
     length.map(|length| length.min(PAGE))
+}
+
+/// A lock lasts as long as its opening, which a mapping keeps when the descriptor has been closed. A new copy
+/// maps an opening of its own. Reading the kernel's table holds up the node's locks, so code and the system's
+/// files are taken to have none.
+pub fn check_mapped_locks() -> Result<(), Failure> {
+    let (mut data, mut code) = (Vec::new(), Vec::new());
+    mappings::each(|region| {
+        if region.protection & EXECUTE != 0 {
+            code.push(region.inode.1);
+        } else if matches!(region.classify(), Ok(Kind::File { .. }))
+            && !region.original_path().starts_with(b"/usr/")
+        {
+            data.push((region.inode.1, Failure::from_bytes(region.name)));
+        }
+        Ok(())
+    })?;
+    data.retain(|(inode, _)| !code.contains(inode));
+    for descriptor in super::list(&[])?.iter() {
+        let is_mapped = data.iter().any(|(inode, _)| *inode == descriptor.inode.1);
+        let locked = format_args!("/proc/self/fdinfo/{}", descriptor.number);
+        if is_mapped && procfs::word(locked, "lock:").is_some() {
+            data.retain(|(inode, _)| *inode != descriptor.inode.1);
+        }
+    }
+    if data.is_empty() {
+        return Ok(());
+    }
+    each_line(format_args!("/proc/locks"), |line| {
+        let mut fields = words(line).skip(1);
+        let (kind, owner) = (fields.next(), fields.nth(2).and_then(|word| number(word, 10)));
+        let inode =
+            fields.next().and_then(|file| number(file.rsplit(|&byte| byte == b':').next()?, 10));
+        let is_own = kind == Some(b"FLOCK") && owner == Some(std::process::id().into());
+        match data.iter().find(|(mapped, _)| is_own && Some(*mapped) == inode) {
+            Some((_, path)) => Err(failure!("it holds a lock on {path} through a mapping")),
+            None => Ok(()),
+        }
+    })
 }
 
 /// Whether this node has a file from the job's file service.
@@ -131,14 +183,15 @@ enum Owner {
 pub struct Locks {
     held: List<Held>,
     /// The first of two bytes far past any file's end. Each copy has a record lock on one of them
-    /// in every locked file, by which the other sees whether it is still there.
-    markers: i64,
+    /// in every locked file, by which the other sees whether it is still there. A snapshot has no other copy.
+    markers: Option<i64>,
 }
 
 impl Locks {
-    pub fn new() -> Locks {
+    pub fn new(purpose: Purpose) -> Locks {
         let unique = sys::clock_nanoseconds(MONOTONIC) ^ i64::from(std::process::id()) << 39;
-        Locks { held: List::new(), markers: 1 << 62 | unique & ((1 << 61) - 1) }
+        let markers = (purpose == Purpose::Move).then_some(1 << 62 | unique & ((1 << 61) - 1));
+        Locks { held: List::new(), markers }
     }
 
     pub fn add(&mut self, number: RawFd, lock: Lock) -> Result<(), Failure> {
@@ -146,6 +199,10 @@ impl Locks {
         let (range, status) = unsafe { (std::mem::zeroed(), std::mem::zeroed()) };
         let (syscall, version) = Default::default();
         self.held.push(Held { number, lock, syscall, range, status, version })
+    }
+
+    pub fn of(&self, number: RawFd) -> Option<Lock> {
+        self.held.iter().find(|held| held.number == number).map(|held| held.lock)
     }
 
     /// In the old copy, before it is copied.
@@ -201,11 +258,11 @@ impl Locks {
 
     /// Waits until the other copy's locks are gone, so that the program does not find them in its way.
     fn outlive(&self, own: Owner, other: Owner) {
+        let Some(markers) = self.markers else { return };
         let is_marked = |held: &Held| {
             let range = held.range.get();
             held.syscall.finish().is_ok()
-                && (range.l_type, range.l_start)
-                    == (libc::F_RDLCK as i16, self.markers + other as i64)
+                && (range.l_type, range.l_start) == (libc::F_RDLCK as i16, markers + other as i64)
         };
         self.on_markers(own, libc::F_OFD_SETLK, libc::F_UNLCK);
         let deadline = clock::now() + WATCH_PATIENCE;
@@ -224,9 +281,10 @@ impl Locks {
 
     /// Where a file system refuses this, the copies just do not wait for each other.
     fn on_markers(&self, owner: Owner, command: i32, kind: i32) {
+        let Some(markers) = self.markers else { return };
         on_each(self.held.iter(), |held| {
             let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
-            let l_start = self.markers + owner as i64;
+            let l_start = markers + owner as i64;
             held.range.set(libc::flock { l_type, l_whence, l_start, l_len: 1, l_pid: 0 });
             (
                 libc::SYS_fcntl,

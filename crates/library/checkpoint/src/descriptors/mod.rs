@@ -2,19 +2,22 @@
 
 mod locks;
 mod probing;
+mod reopening;
 mod saved;
 
 use std::os::fd::{BorrowedFd, RawFd};
 
-use rustix::fs::{FileType, OFlags};
-pub use saved::{Descriptors, write_all};
+use rustix::event::{PollFd, PollFlags};
+use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
-use self::locks::Lock;
-use crate::Usage;
+pub use self::locks::{Lock, check_mapped_locks};
+pub use self::reopening::{reopen, write_all};
+pub use self::saved::Descriptors;
 use crate::birth::{self, Inode};
+use crate::inventory::{Inventory, Usage};
 use crate::list::List;
 use crate::procfs::{self, DELETED};
-use crate::shared::sys::Attempt;
+use crate::shared::sys::{Attempt, syscall};
 use crate::shared::text::{Failure, PathText, failure};
 
 /// Devices that hold no state, and are the same on every node.
@@ -38,7 +41,7 @@ pub enum Kind {
     Device,
     /// A file without a name, whose content travels.
     Deleted,
-    /// A pipe with both ends in this process, whose content travels.
+    /// A pipe with both ends in this process, or with no writer left, whose content travels.
     Pipe,
     Event,
 }
@@ -80,15 +83,21 @@ impl Descriptor {
         self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
     }
 
-    /// What it does with the named file at `path`. The lock on an HDF5 file that is only read just
+    /// Lists what it does with the named file at `path`. The lock on an HDF5 file that is only read just
     /// keeps that file as it is.
-    pub fn usage(&self, path: &PathText) -> Result<Usage, Failure> {
-        Ok(match Lock::of(self.number, path)? {
+    pub fn add_to(
+        &self,
+        inventory: &mut Inventory,
+        path: &PathText,
+        lock: Option<Lock>,
+    ) -> Result<(), Failure> {
+        let usage = match lock {
             _ if self.writes() => Usage::Writes,
             None => Usage::Reads,
             Some(Lock::Shared) if locks::is_hdf5(self.number) => Usage::Reads,
             Some(_) => Usage::Locks,
-        })
+        };
+        inventory.add_open(path.bytes(), usage, lock == Some(Lock::Exclusive))
     }
 
     pub fn size(&self) -> Result<u64, Failure> {
@@ -105,6 +114,9 @@ impl Descriptor {
         let same = || all.iter().filter(|other| other.inode == self.inode);
         let stream = birth::stream(number, self.inode);
         match (self.file_type, stream) {
+            _ if self.sends_signals() => {
+                Err(failure!("descriptor {number} is set to send signals"))
+            }
             (FileType::RegularFile | FileType::Directory, _) if name.starts_with(b"/") => {
                 self.classify_file(path)
             }
@@ -117,6 +129,7 @@ impl Descriptor {
             (FileType::Fifo, _) if same().any(Self::reads) && same().any(Self::writes) => {
                 Ok(Kind::Pipe)
             }
+            (FileType::Fifo, _) if self.has_hung_up() => Ok(Kind::Pipe),
             (FileType::Fifo, _) => {
                 Err(failure!("descriptor {number} is a pipe to another process"))
             }
@@ -125,11 +138,36 @@ impl Descriptor {
         }
     }
 
+    /// Whether it is the reading end of a pipe that nobody can write to any more, as a here-document is.
+    fn has_hung_up(&self) -> bool {
+        let mut polled = [PollFd::from_borrowed_fd(borrow(self.number), PollFlags::empty())];
+        rustix::event::poll(&mut polled, Some(&Timespec::default())).is_ok()
+            && polled[0].revents().contains(PollFlags::HUP)
+    }
+
+    /// By `O_ASYNC`, or by `F_NOTIFY`, of which only the owner shows.
+    fn sends_signals(&self) -> bool {
+        // SAFETY: the call takes no pointer.
+        let owner = || unsafe { syscall!(libc::SYS_fcntl, self.number, libc::F_GETOWN) };
+        self.flags.contains(OFlags::ASYNC)
+            || self.file_type == FileType::Directory && owner().is_ok_and(|owner| owner != 0)
+    }
+
+    /// NFS keeps an open file that was deleted under `.nfs` and 24 digits, until its last user closes it. A mount
+    /// of such a directory shows that name too.
+    fn is_hidden_by_nfs(&self, path: &[u8]) -> bool {
+        let digits =
+            path.rsplit(|&byte| byte == b'/').next().and_then(|name| name.strip_prefix(b".nfs"));
+        let is_remote = |system: StatFs| {
+            [libc::NFS_SUPER_MAGIC, libc::FUSE_SUPER_MAGIC].contains(&system.f_type)
+        };
+        digits.is_some_and(|digits| digits.len() == 24 && digits.iter().all(u8::is_ascii_hexdigit))
+            && rustix::fs::fstatfs(borrow(self.number)).is_ok_and(is_remote)
+    }
+
     fn classify_file(&self, path: &PathText) -> Result<Kind, Failure> {
         let (number, name) = (self.number, path.bytes());
-        // NFS keeps an open file that was deleted under such a name, until its last user closes it.
-        let hidden =
-            name.rsplit(|&byte| byte == b'/').next().is_some_and(|last| last.starts_with(b".nfs"));
+        let hidden = self.is_hidden_by_nfs(name);
         let deleted = name.ends_with(DELETED) || hidden;
         if name.starts_with(b"/proc/") || name.starts_with(b"/sys/") {
             Err(failure!("descriptor {number} is {path}, which belongs to its node"))

@@ -2,25 +2,32 @@
 
 use std::ffi::CStr;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 
 use rustix::event::EventfdFlags;
-use rustix::fs::{self, FileType, MemfdFlags, Mode, OFlags, SeekFrom};
+use rustix::fs::{self, Access, FileType, OFlags, SeekFrom};
 use rustix::io::{self, FdFlags};
-use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
 use super::locks::{Lock, Locks, is_served};
 use super::probing::{are_duplicates, examine_event, is_open_elsewhere, lists_more};
+use super::reopening::{
+    Metadata, has_content, new_pipe, open_as_owner, peek, read_at, reopen, write_all,
+};
 use super::{Descriptor, Kind, borrow};
-use crate::birth;
-use crate::birth::Inode;
+use crate::birth::{self, Inode};
+use crate::freeze::Purpose;
+use crate::inventory::Inventory;
 use crate::list::List;
-use crate::procfs::{DELETED, MEMFD};
 use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::OPENINGS_MAX;
 use crate::shared::sys::{self, Attempt, Errno, syscall};
-use crate::shared::text::{Failure, Lossy, PathText, Text, failure};
+use crate::shared::text::{Failure, Lossy, PathText, failure};
 use crate::temporary::TemporaryFiles;
+
+/// A snapshot holds the open inputs up to this size, such as namelists, since the user may edit or remove them.
+/// It reads them while the job stands still.
+const SPARE_BYTES_MAX: u64 = 1 << 20;
+const SPARES_BYTES_MAX: usize = 16 << 20;
 
 /// A path, and what opening it gave.
 type Found<'a> = (&'a [u8], Result<OwnedFd, Errno>);
@@ -41,7 +48,7 @@ enum Recipe {
     Standard(usize),
     /// It shares its offset and flags with an earlier one.
     Duplicate(RawFd),
-    /// It is another opening of an earlier one's pipe or deleted file.
+    /// It is another opening of an earlier one's stream, pipe or deleted file.
     Sibling(RawFd),
     Named {
         path: Stored,
@@ -49,9 +56,11 @@ enum Recipe {
         is_unique: bool,
         /// It comes from the job's file service, or from the image.
         opens_late: bool,
+        /// What it held, for a rollback that finds another file under its name.
+        spare: Option<(Metadata, Stored)>,
     },
     Deleted {
-        mode: Mode,
+        metadata: Metadata,
         path: Stored,
         content: Stored,
     },
@@ -92,8 +101,15 @@ pub struct Descriptors {
 }
 
 impl Descriptors {
-    pub fn save(stream: RawFd, temporary: &TemporaryFiles) -> Result<Descriptors, Failure> {
-        let mut this = Descriptors { saved: List::new(), bytes: List::new(), locks: Locks::new() };
+    /// Adds to the `inventory` the files that the target must have.
+    pub fn save(
+        stream: RawFd,
+        purpose: Purpose,
+        temporary: &TemporaryFiles,
+        inventory: &mut Inventory,
+    ) -> Result<Descriptors, Failure> {
+        let (locks, mut spared_bytes) = (Locks::new(purpose), 0);
+        let mut this = Descriptors { saved: List::new(), bytes: List::new(), locks };
         let all = super::list(&[stream])?;
         let classify = |descriptor: &Descriptor| {
             let number = descriptor.number;
@@ -103,7 +119,7 @@ impl Descriptors {
         };
         // Saving closes copies of descriptors, which would drop a record lock on the same file.
         for descriptor in all.iter() {
-            if let (Kind::Named, path) = classify(descriptor)?
+            if let (Kind::Named | Kind::Deleted, path) = classify(descriptor)?
                 && let Some(lock) = Lock::of(descriptor.number, &path)?
             {
                 this.locks.add(descriptor.number, lock)?;
@@ -117,10 +133,19 @@ impl Descriptors {
                 ));
             }
             let mut recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
-            if let Recipe::Named { is_unique, opens_late, .. } = &mut recipe
-                && temporary.carries(path.bytes())
-            {
-                (*is_unique, *opens_late) = (false, true);
+            if let Recipe::Named { is_unique, opens_late, spare, .. } = &mut recipe {
+                if temporary.carries(path.bytes()) {
+                    (*is_unique, *opens_late) = (false, true);
+                } else {
+                    check_rights(descriptor, &path)?;
+                    if purpose == Purpose::Snapshot && spared_bytes < SPARES_BYTES_MAX {
+                        *spare = this.spare(descriptor, &path)?;
+                    }
+                    match spare {
+                        Some((_, content)) => spared_bytes += this.stored(*content).len(),
+                        None => descriptor.add_to(inventory, &path, this.locks.of(number))?,
+                    }
+                }
             }
             this.saved.push(Saved {
                 number,
@@ -135,6 +160,39 @@ impl Descriptors {
         }
         this.saved.chunks(OPENINGS_MAX).try_for_each(|batch| this.flush_and_check_names(batch))?;
         Ok(this)
+    }
+
+    /// Fortran opens its inputs for writing too, so a file that is older than the process counts as one.
+    fn spare(
+        &mut self,
+        descriptor: &Descriptor,
+        path: &PathText,
+    ) -> Result<Option<(Metadata, Stored)>, Failure> {
+        let file = borrow(descriptor.number);
+        if descriptor.file_type != FileType::RegularFile || !descriptor.reads() {
+            return Ok(None);
+        }
+        let status = fs::fstat(file).or_cannot(format_args!("examine {path}"))?;
+        let is_input =
+            !descriptor.writes() || birth::is_after(status.st_mtime, status.st_mtime_nsec as i64);
+        if !is_input || status.st_size as u64 > SPARE_BYTES_MAX {
+            return Ok(None);
+        }
+        let metadata =
+            Metadata::of(file, path.bytes()).or_cannot(format_args!("examine {path}"))?;
+        let content = self.bytes.grow(status.st_size as usize)?;
+        // `O_PATH` and `O_DIRECT` allow no such read. The file is then needed under its name, as a large one is.
+        Ok(read_at(file, &mut self.bytes[content.clone()], 0).then(|| (metadata, content.into())))
+    }
+
+    /// The descriptor of a deleted file that travels as its content.
+    pub fn deleted(&self, inode: u64, name: &[u8]) -> Option<RawFd> {
+        let is_it = |saved: &&Saved| matches!(saved.recipe, Recipe::Deleted { path, .. } if self.path(path).to_bytes() == name);
+        self.saved
+            .iter()
+            .filter(|saved| saved.inode.1 == inode)
+            .find(is_it)
+            .map(|saved| saved.number)
     }
 
     /// Network file systems send their buffered writes when any copy of a descriptor is closed. And
@@ -184,22 +242,27 @@ impl Descriptors {
     ) -> Result<Recipe, Failure> {
         let number = descriptor.number;
         let mut same = earlier.iter().filter(|other| other.inode == descriptor.inode);
-        if let Kind::Standard(stream) = kind {
-            return Ok(Recipe::Standard(stream));
-        }
         if let Some(twin) = same.clone().find(|other| are_duplicates(descriptor, other)) {
             return Ok(Recipe::Duplicate(twin.number));
         }
         Ok(match (kind, same.next()) {
+            (Kind::Standard(_), Some(sibling)) if descriptor.file_type == FileType::Fifo => {
+                Recipe::Sibling(sibling.number)
+            }
+            (Kind::Standard(stream), _) => Recipe::Standard(stream),
             (Kind::Deleted | Kind::Pipe, Some(sibling)) => Recipe::Sibling(sibling.number),
             (Kind::Deleted, None) => {
                 let content = self.bytes.grow(descriptor.size()? as usize)?;
                 reopen(number, OFlags::RDONLY)
                     .and_then(|file| sys::fill(file.as_raw_fd(), &mut self.bytes[content.clone()]))
                     .or_cannot(format_args!("read {path}"))?;
-                let mode = fs::fstat(borrow(number)).or_cannot("read a file's mode")?.st_mode;
-                let (path, mode) = (self.store(path.bytes())?, Mode::from_raw_mode(mode));
-                Recipe::Deleted { path, mode, content: content.into() }
+                let metadata = Metadata::of(borrow(number), path.bytes());
+                let metadata = metadata.or_cannot(format_args!("examine {path}"))?;
+                Recipe::Deleted {
+                    path: self.store(path.bytes())?,
+                    metadata,
+                    content: content.into(),
+                }
             }
             (Kind::Pipe, None) => {
                 let (capacity, copy, length) = peek(number).or_cannot("read a pipe")?;
@@ -216,7 +279,8 @@ impl Descriptors {
                 let is_served = is_served(number);
                 let is_unique = descriptor.file_type == FileType::RegularFile
                     && (descriptor.writes() || is_served);
-                Recipe::Named { path: self.store(path.bytes())?, is_unique, opens_late: is_served }
+                let path = self.store(path.bytes())?;
+                Recipe::Named { path, is_unique, opens_late: is_served, spare: None }
             }
         })
     }
@@ -266,12 +330,20 @@ impl Descriptors {
                 let Some((path, file)) = late[at].take() else {
                     return (early[at] >= 0).then(|| self.set_aside(early[at]));
                 };
+                let file = match (file, self.name(&batch[at])) {
+                    (Err(Errno(libc::EACCES)), Some(name)) => {
+                        open_as_owner(name, batch[at].opening_flags())
+                    }
+                    (file, _) => file,
+                };
                 let file = file.or_cannot(format_args!("open {} on the target", Lossy(path)));
                 Some(file.and_then(|file| self.set_aside(file.into_raw_fd())))
             });
             for (saved, named) in batch.iter().zip(named) {
-                saved.install(named.unwrap_or_else(|| self.rebuild(saved, &streams))?)?;
-                self.check_identity(saved, is_rollback)?;
+                saved.install(match named {
+                    Some(found) => self.choose(saved, found, is_rollback)?,
+                    None => self.rebuild(saved, &streams)?,
+                })?;
             }
         }
         self.locks.claim()
@@ -280,18 +352,44 @@ impl Descriptors {
     /// The name may have gone to another file since the stop. Devices differ between nodes, and the
     /// file service keeps only the low half of an inode's number. A rollback has put every name back, but
     /// makes a removed directory anew.
-    fn check_identity(&self, saved: &Saved, is_rollback: bool) -> Result<(), Failure> {
-        let Recipe::Named { path, is_unique, .. } = saved.recipe else { return Ok(()) };
-        let found = birth::identify(borrow(saved.number));
-        if is_rollback && saved.is_directory && matches!(found, Some((_, FileType::Directory))) {
-            return Ok(());
+    fn choose(
+        &self,
+        saved: &Saved,
+        found: Result<OwnedFd, Failure>,
+        is_rollback: bool,
+    ) -> Result<OwnedFd, Failure> {
+        let Recipe::Named { path, is_unique, spare, .. } = saved.recipe else { return found };
+        let will_do = |file: &OwnedFd| {
+            let Some(((_, inode), kind)) = birth::identify(file.as_fd()) else { return false };
+            lasting_inode(file.as_raw_fd(), inode) as u32 == saved.lasting_inode as u32
+                || is_rollback && saved.is_directory && kind == FileType::Directory
+                || !is_unique
+                    && match spare {
+                        Some((_, content)) => has_content(file.as_fd(), self.stored(content)),
+                        // The agents have compared them.
+                        None => !is_served(file.as_raw_fd()),
+                    }
+        };
+        match (found, spare) {
+            (Ok(file), _) if will_do(&file) => Ok(file),
+            // The process would have gone on with a file that has lost its name.
+            (_, Some((metadata, content))) => {
+                self.unnamed(path, metadata, content, saved.opening_flags())
+            }
+            (found, None) => found.and(Err(replaced(self.path(path).to_bytes()))),
         }
-        let found = found.map(|((_, inode), _)| lasting_inode(saved.number, inode));
-        let is_same = found.is_some_and(|inode| inode as u32 == saved.lasting_inode as u32);
-        if !is_same && (is_unique || is_served(saved.number)) {
-            return Err(replaced(self.path(path).to_bytes()));
-        }
-        Ok(())
+    }
+
+    fn unnamed(
+        &self,
+        path: Stored,
+        metadata: Metadata,
+        content: Stored,
+        flags: OFlags,
+    ) -> Result<OwnedFd, Failure> {
+        let path = self.path(path).to_bytes();
+        let file = metadata.rebuild(path, self.stored(content), flags);
+        file.or_cannot(format_args!("write {} on the target", Lossy(path)))
     }
 
     /// Opens those of a batch that go by their paths, and for whose place there are `flags`.
@@ -317,17 +415,14 @@ impl Descriptors {
         let flags = saved.opening_flags();
         let like = |file: OwnedFd| reopen(file.as_raw_fd(), flags);
         match saved.recipe {
-            Recipe::Standard(stream) => io::dup(&streams[stream]).or_cannot("copy a stream"),
+            Recipe::Standard(stream) => io::dup(&streams[stream])
+                .and_then(|copy| fs::fcntl_setfl(&copy, flags).map(|()| copy))
+                .or_cannot("copy a stream"),
             Recipe::Duplicate(twin) => io::dup(borrow(twin)).or_cannot("copy a descriptor"),
             Recipe::Sibling(sibling) => reopen(sibling, flags).or_cannot("open a file again"),
             Recipe::Named { .. } => unreachable!("named files are opened together"),
-            Recipe::Deleted { path, mode, content } => {
-                let path = self.path(path).to_bytes();
-                unnamed_file(path)
-                    .and_then(|file| write_all(file.as_fd(), self.stored(content)).and(like(file)))
-                    // A file that was made with `O_TMPFILE` may yet be given a name.
-                    .and_then(|file| Ok(fs::fchmod(&file, mode).map(|()| file)?))
-                    .or_cannot(format_args!("write {} on the target", Lossy(path)))
+            Recipe::Deleted { path, metadata, content } => {
+                self.unnamed(path, metadata, content, flags)
             }
             Recipe::Pipe { capacity, content } => {
                 let (reader, writer) = new_pipe(capacity).or_cannot("make a pipe")?;
@@ -349,7 +444,11 @@ impl Descriptors {
 
 impl Position {
     fn of(descriptor: &Descriptor, path: &PathText) -> Result<Position, Failure> {
-        let offset = fs::tell(borrow(descriptor.number)).unwrap_or(0);
+        let offset = match fs::tell(borrow(descriptor.number)) {
+            // A pipe has none, and nor has a descriptor with `O_PATH`.
+            Err(io::Errno::SPIPE | io::Errno::BADF) => 0,
+            offset => offset.or_cannot(format_args!("find its place in {path}"))?,
+        };
         if offset == 0 || descriptor.file_type != FileType::Directory {
             Ok(Position::Offset(offset))
         } else if lists_more(descriptor.number) == Ok(false) {
@@ -389,6 +488,21 @@ impl Saved {
     }
 }
 
+/// A new copy must be able to open the file for writing again. If it is the user's, it can allow itself.
+fn check_rights(descriptor: &Descriptor, path: &PathText) -> Result<(), Failure> {
+    let how = fs::AtFlags::EMPTY_PATH | fs::AtFlags::STATX_DONT_SYNC;
+    let owner = || {
+        fs::statx(borrow(descriptor.number), c"", how, fs::StatxFlags::UID).map(|file| file.stx_uid)
+    };
+    if descriptor.writes()
+        && owner() != Ok(rustix::process::geteuid().as_raw())
+        && fs::access(path.as_c_str(), Access::WRITE_OK) == Err(io::Errno::ACCESS)
+    {
+        return Err(failure!("it writes {path}, which it may not open again"));
+    }
+    Ok(())
+}
+
 /// A mount gives a new file a number of its own, with the top bit set, and can tell home's.
 fn lasting_inode(number: RawFd, mut inode: u64) -> u64 {
     const NUMBER_AT_HOME: usize = 0x8008_4302;
@@ -401,48 +515,4 @@ fn lasting_inode(number: RawFd, mut inode: u64) -> u64 {
 
 fn replaced(path: &[u8]) -> Failure {
     failure!("its open file {} has been renamed or replaced", Lossy(path))
-}
-
-fn reopen(number: RawFd, flags: OFlags) -> Result<OwnedFd, Errno> {
-    let path = Text::<32>::format(format_args!("/proc/self/fd/{number}"));
-    Ok(fs::open(path.as_c_str(), flags - OFlags::NOFOLLOW, Mode::empty())?)
-}
-
-fn new_pipe(capacity: usize) -> Result<(OwnedFd, OwnedFd), Errno> {
-    let (reader, writer) = pipe::pipe_with(PipeFlags::NONBLOCK)?;
-    pipe::fcntl_setpipe_size(&writer, capacity)?;
-    Ok((reader, writer))
-}
-
-/// A pipe's capacity, a copy of what it holds, and the length of that. The pipe keeps its content.
-fn peek(number: RawFd) -> Result<(usize, OwnedFd, usize), Errno> {
-    let original = reopen(number, OFlags::RDONLY | OFlags::NONBLOCK)?;
-    let capacity = pipe::fcntl_getpipe_size(&original)?;
-    let (reader, writer) = new_pipe(capacity)?;
-    match pipe::tee(&original, &writer, capacity, SpliceFlags::NONBLOCK) {
-        Err(io::Errno::AGAIN) => Ok((capacity, reader, 0)),
-        length => Ok((capacity, reader, length?)),
-    }
-}
-
-/// A file without a name: beside the old one if that is possible, or else in /tmp or in memory.
-fn unnamed_file(old_path: &[u8]) -> Result<OwnedFd, Errno> {
-    let create = |directory: &CStr| {
-        fs::open(directory, OFlags::TMPFILE | OFlags::RDWR, Mode::RUSR | Mode::WUSR)
-    };
-    let in_memory =
-        |name| fs::memfd_create(Text::<250>::from_bytes(name).as_c_str(), MemfdFlags::empty());
-    if let Some(name) = old_path.strip_prefix(MEMFD) {
-        return Ok(in_memory(name.strip_suffix(DELETED).unwrap_or(name))?);
-    }
-    let parent = old_path.iter().rposition(|&byte| byte == b'/').unwrap_or(0);
-    let beside = create(PathText::from_bytes(&old_path[..parent]).as_c_str());
-    Ok(beside.or_else(|_| create(c"/tmp")).or_else(|_| in_memory(b"moved"))?)
-}
-
-pub fn write_all(file: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
-    while !bytes.is_empty() {
-        bytes = &bytes[io::write(file, bytes)?..];
-    }
-    Ok(())
 }

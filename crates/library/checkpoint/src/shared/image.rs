@@ -8,7 +8,8 @@
 //! 2. batches, each an [`Index`] followed by the pages of its runs;
 //! 3. an empty index.
 //!
-//! A process that cannot be copied writes [`REFUSAL`] and its reason instead.
+//! Ahead of it a process writes [`INVENTORY`], a length in eight bytes, and a list of its files. One that cannot be
+//! copied writes [`REFUSAL`] and its reason instead.
 
 use core::ffi::CStr;
 use core::ops::Range;
@@ -18,6 +19,7 @@ use super::sys::{Errno, File, PAGE};
 use super::text::{Failure, Text, failure};
 
 pub const MAGIC: [u8; 8] = *b"cwimage3";
+pub const INVENTORY: [u8; 8] = *b"cwlisted";
 pub const REFUSAL: [u8; 8] = *b"cwrefuse";
 
 /// From an agent, after a whole image. The source then waits for a verdict, where the end of the
@@ -209,7 +211,7 @@ pub struct Mapping {
     pub span: Span,
     pub protection: usize,
     pub kind: usize,
-    /// A bit for each `madvise` advice that holds for it, by number, and the two above those.
+    /// A bit for each `madvise` advice that holds for it, by number, and the three above those.
     pub advice: u64,
     pub offset: usize,
     pub fingerprint: Fingerprint,
@@ -242,6 +244,7 @@ impl Mapping {
     pub const LOCKED: u64 = 1 << 63;
     /// It is shared, and was made from a descriptor that could write, so `mprotect` can make it writable.
     pub const MAY_WRITE_FILE: u64 = 1 << 62;
+    pub const GROWS_DOWN: u64 = 1 << 61;
 
     pub fn has_file(&self) -> bool {
         self.kind >= Self::PRIVATE_FILE

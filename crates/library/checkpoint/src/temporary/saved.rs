@@ -142,7 +142,12 @@ impl TemporaryFiles {
             let left = room.checked_sub(name.status.st_size as u64);
             let is_wanted =
                 name.entry == Entry::Offered || self.bytes[name.path.clone()] == *working_directory;
-            let may_follow = is_wanted || kind(&name.status).is_file() && !is_private;
+            // It has another name, and has not been used. A copy would be parted from that without a word.
+            let is_linked = name.entry == Entry::Offered
+                && kind(&name.status).is_file()
+                && name.status.st_nlink > 1;
+            let may_follow =
+                !is_linked && (is_wanted || kind(&name.status).is_file() && !is_private);
             if let Some(left) = left.filter(|_| may_follow) {
                 (name.is_carried, room) = (true, left);
                 name.site = name.site.or_else(|| Site::around(&self.bytes[name.path.clone()]));
@@ -250,9 +255,7 @@ impl TemporaryFiles {
             for pair in names.windows(2) {
                 self.names[pair[1].1].same_as = Some(self.names[pair[0].1].path.clone());
             }
-            let mut each = names.iter().map(|&(_, at)| &self.names[at]);
-            each.find(|name| name.is_written())
-                .map_or(Ok(()), |name| self.require_links(name, names.len()))?;
+            self.require_links(&self.names[names[0].1], names.len())?;
         }
         Ok(())
     }

@@ -17,9 +17,12 @@ use crate::subject::{Subject, restorer_command};
 async fn a_damaged_image_gets_a_reason_and_never_a_crash() {
     let subject = Subject::running("counter.c", &[]);
     let (mut ours, theirs) = UnixStream::pair().unwrap();
+    ours.write_all(&[carrier::Purpose::Move as u8]).unwrap();
     subject.freeze(theirs.into()).await.unwrap();
     let mut image = Vec::new();
     ours.read_to_end(&mut image).unwrap();
+    let inventory_bytes = usize::from_le_bytes(image[8..16].try_into().unwrap());
+    image.drain(..16 + inventory_bytes);
     assert!(image.len() > 8 * PAGE && image.len() % PAGE == 0);
 
     let mut random = StdRng::seed_from_u64(1);

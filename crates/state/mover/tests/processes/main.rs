@@ -85,6 +85,11 @@ async fn files_pipes_and_buffered_output_move() {
 }
 
 #[tokio::test]
+async fn unnamed_files_keep_their_seals_times_locks_and_mappings() {
+    survives_moves("unnamed.c").await;
+}
+
+#[tokio::test]
 async fn handlers_timers_and_pending_signals_move() {
     survives_moves("signals.c").await;
 }
@@ -199,6 +204,7 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("socket", "is a socket"),
         ("child", "it has a child process"),
         ("pipe", "is a pipe to another process"),
+        ("async", "is set to send signals"),
         ("epoll", "anon_inode:[eventpoll]"),
         ("lock", "which is not an HDF5 file"),
         ("record", "it holds a record lock"),

@@ -24,7 +24,8 @@ int main(int count, char **arguments) {
     int ends[2];
     if (!strcmp(obstacle, "socket")) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
     if (!strcmp(obstacle, "child") && fork() == 0) _exit(0);
-    if (!strcmp(obstacle, "pipe")) CHECK(pipe(ends) == 0 && close(ends[1]) == 0);
+    if (!strcmp(obstacle, "pipe")) CHECK(pipe(ends) == 0 && close(ends[0]) == 0);
+    if (!strcmp(obstacle, "async")) CHECK(pipe(ends) == 0 && fcntl(ends[0], F_SETFL, O_ASYNC) == 0);
     if (!strcmp(obstacle, "epoll")) CHECK(epoll_create1(0) >= 0);
     if (!strcmp(obstacle, "lock")) CHECK(flock(open("locked", O_RDWR | O_CREAT, 0666), LOCK_EX) == 0);
     if (!strcmp(obstacle, "record")) CHECK(lockf(open("locked", O_RDWR | O_CREAT, 0666), F_LOCK, 0) == 0);

@@ -1,0 +1,157 @@
+//! The files that a process needs of a node: its directory, and those that it has open or mapped.
+//!
+//! A survey lists them while the process runs, and the process lists them again once it has stopped. Only that list
+//! is true of the image, so it goes ahead of it.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::list::List;
+use crate::mappings::{self, Kind, original_path};
+use crate::shared::image::EXECUTE;
+use crate::shared::text::Failure;
+use crate::temporary::TemporaryFiles;
+
+/// What an image names and does not hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Files {
+    /// Empty if an image holds it.
+    pub directory: OsString,
+    pub mapped: Vec<MappedFile>,
+    pub open: Vec<OpenFile>,
+    /// The open files on which it has an exclusive lock.
+    pub locked: Vec<OsString>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MappedFile {
+    /// The name that an image gives it.
+    pub path: OsString,
+    /// Where it is on this node, which differs if it was shipped here.
+    pub local_path: OsString,
+    /// Its number on this node.
+    pub inode: u64,
+    /// Some of it is executable.
+    pub is_code: bool,
+    /// Some mapping must show what is written to the file later.
+    pub is_shared: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OpenFile {
+    pub path: OsString,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Usage {
+    /// An equal copy of the file would do.
+    Reads,
+    /// It may be agreeing on something with other processes.
+    Locks,
+    Writes,
+}
+
+// What a record is of. An open file's is its `Usage`.
+const DIRECTORY: u8 = 3;
+const LOCKED: u8 = 4;
+const MAPPED: u8 = 8;
+const CODE: u8 = 1;
+const SHARED: u8 = 2;
+
+/// [`Files`] without a heap. Each record is a kind, an inode's number, and a path with a zero after it.
+pub(crate) struct Inventory(List<u8>);
+
+impl Inventory {
+    /// Lists the directory and the mappings, but for those that begin in the ranges of `ours`.
+    pub fn begin(
+        directory: &[u8],
+        ours: &[Range<usize>],
+        temporary: &TemporaryFiles,
+    ) -> Result<Inventory, Failure> {
+        let mut this = Inventory(List::new());
+        if !temporary.carries(directory) {
+            this.add(DIRECTORY, 0, directory)?;
+        }
+        mappings::each(|region| match region.classify() {
+            _ if ours.iter().any(|range| range.contains(&region.span.start)) => Ok(()),
+            Ok(Kind::File { shared }) if !(shared && temporary.carries(region.name)) => {
+                let code = if region.protection & EXECUTE != 0 { CODE } else { 0 };
+                this.add(
+                    MAPPED | code | if shared { SHARED } else { 0 },
+                    region.inode.1,
+                    region.name,
+                )
+            }
+            _ => Ok(()),
+        })?;
+        Ok(this)
+    }
+
+    pub fn add_open(
+        &mut self,
+        path: &[u8],
+        usage: Usage,
+        is_exclusive: bool,
+    ) -> Result<(), Failure> {
+        self.add(usage as u8, 0, path)?;
+        if is_exclusive { self.add(LOCKED, 0, path) } else { Ok(()) }
+    }
+
+    fn add(&mut self, kind: u8, inode: u64, path: &[u8]) -> Result<(), Failure> {
+        [&[kind][..], &inode.to_le_bytes(), path, &[0]]
+            .iter()
+            .try_for_each(|part| self.0.extend(part).map(drop))
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Files {
+    /// Reads an inventory. Nothing, if it is damaged.
+    pub fn decode(mut records: &[u8]) -> Option<Files> {
+        let (mut files, mut mapped) = (Files::default(), BTreeMap::new());
+        while let Some((&kind, rest)) = records.split_first() {
+            let (inode, rest) = rest.split_first_chunk()?;
+            let (name, rest) = rest.split_at(rest.iter().position(|&byte| byte == 0)?);
+            let (path, inode) = (OsStr::from_bytes(name).to_owned(), u64::from_le_bytes(*inode));
+            records = &rest[1..];
+            match kind {
+                DIRECTORY => files.directory = path,
+                LOCKED => files.locked.push(path),
+                MAPPED.. => {
+                    let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {
+                        path: OsStr::from_bytes(original_path(name)).to_owned(),
+                        local_path: path,
+                        inode,
+                        ..MappedFile::default()
+                    });
+                    file.is_code |= kind & CODE != 0;
+                    file.is_shared |= kind & SHARED != 0;
+                }
+                _ => {
+                    let usage =
+                        *[Usage::Reads, Usage::Locks, Usage::Writes].get(usize::from(kind))?;
+                    files.open.push(OpenFile { path, usage });
+                }
+            }
+        }
+        files.mapped = mapped.into_values().collect();
+        files.open.sort();
+        files.open.dedup();
+        Some(files)
+    }
+
+    /// Whether a node that has these has all of `others` too.
+    pub fn cover(&self, others: &Files) -> bool {
+        self.directory == others.directory
+            && others.open.iter().all(|file| self.open.binary_search(file).is_ok())
+            && others.mapped.iter().all(|file| self.mapped.contains(file))
+    }
+}

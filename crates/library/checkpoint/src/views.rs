@@ -1,0 +1,97 @@
+//! Shared mappings of files that travel in the image. They must show the file that the new copy makes, and so
+//! are mapped once that is there.
+
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
+
+use rustix::fs::{Mode, OFlags};
+use rustix::mm::{self, MapFlags, ProtFlags};
+
+use crate::descriptors::{Descriptors, reopen};
+use crate::list::List;
+use crate::mappings::{self, Region};
+use crate::shared::image::{Mapping, Span};
+use crate::shared::sys::{Attempt, Errno};
+use crate::shared::text::{Failure, PathText};
+use crate::temporary::TemporaryFiles;
+
+struct View {
+    span: Span,
+    protection: usize,
+    offset: usize,
+    may_write: bool,
+    file: Source,
+}
+
+#[allow(clippy::large_enum_variant)]
+enum Source {
+    Temporary(PathText),
+    Deleted(RawFd),
+}
+
+pub struct Views(List<View>);
+
+impl Views {
+    pub fn save(descriptors: &Descriptors, temporary: &TemporaryFiles) -> Result<Views, Failure> {
+        let source = |region: &Region| match region.is_shared {
+            true if temporary.carries(region.name) => {
+                Some(Source::Temporary(PathText::from_bytes(region.name)))
+            }
+            true => descriptors.deleted(region.inode.1, region.name).map(Source::Deleted),
+            false => None,
+        };
+        let (mut views, mut has_any) = (List::new(), false);
+        mappings::each(|region| {
+            has_any |= source(region).is_some();
+            Ok(())
+        })?;
+        if has_any {
+            mappings::each_with_advice(|region| {
+                let Region { span, protection, offset, .. } = *region;
+                let may_write = region.advice & Mapping::MAY_WRITE_FILE != 0;
+                source(region).map_or(Ok(()), |file| {
+                    views.push(View { span, protection, offset, may_write, file })
+                })
+            })?;
+        }
+        Ok(Views(views))
+    }
+
+    /// The image keeps only the place of such a mapping.
+    pub fn contains(&self, region: &Region) -> bool {
+        region.is_shared && self.0.iter().any(|view| view.span == region.span)
+    }
+
+    pub fn restore(&self) -> Result<(), Failure> {
+        self.0.iter().try_for_each(View::restore).or_cannot("map a temporary file on the target")
+    }
+}
+
+impl View {
+    fn restore(&self) -> Result<(), Errno> {
+        let access = if self.may_write { OFlags::RDWR } else { OFlags::RDONLY };
+        // SAFETY: the descriptor is in place, and no other thread runs.
+        let own = |number| unsafe { BorrowedFd::borrow_raw(number) };
+        let allows = |flags: OFlags| [access, OFlags::RDWR].contains(&(flags & OFlags::RWMODE));
+        match self.file {
+            // Another opening would look like another process's at the next stop.
+            Source::Deleted(number) if rustix::fs::fcntl_getfl(own(number)).is_ok_and(allows) => {
+                self.map(own(number))
+            }
+            Source::Deleted(number) => self.map(reopen(number, access)?),
+            Source::Temporary(ref path) => {
+                self.map(rustix::fs::open(path.as_c_str(), access, Mode::empty())?)
+            }
+        }
+    }
+
+    fn map(&self, file: impl AsFd) -> Result<(), Errno> {
+        let (start, length) = (self.span.start as *mut _, self.span.length());
+        let (protection, flags) = (
+            ProtFlags::from_bits_retain(self.protection as u32),
+            MapFlags::SHARED | MapFlags::FIXED,
+        );
+        // SAFETY: the restorer has kept this place free, and no other thread runs.
+        unsafe { mm::mmap(start, length, protection, flags, file, self.offset as u64) }?;
+        Ok(())
+    }
+}
