@@ -5,9 +5,14 @@ Where no observation is given, a choice was only reasoned.
 
 ## One order
 
-The program cleans up with MPI alive; the rank seals and is dismissed; the rest is reported. A leaver used to seal first and then call `exit`, so its handlers found MPI dead.
-It calls `exit` first, and the library's last step is a destructor in `.fini_array`. An `atexit` entry would run before the handlers that were registered earlier.
-The cost is that a leave takes as long as the leaver's clean-up, which it did anyway before its node could be switched off.
+A leaver used to seal, switch MPI off and call `exit`, so its handlers found MPI dead.
+
+| Option | Verdict |
+|---|---|
+| Clean up first, and seal in the library's destructor | Built first, and its tests passed. But an exit handler may free the buffer of an open send, which the seal then reads |
+| **Seal and be dismissed first, and leave MPI on** | Chosen. Calls that need no message work in exit handlers, such as MPI-IO on `MPI_COMM_SELF` |
+
+The library's last step is a destructor in `.fini_array`. An `atexit` entry would run before the handlers that were registered earlier.
 
 ## What other languages have buffered
 

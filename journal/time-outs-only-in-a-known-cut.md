@@ -12,4 +12,5 @@ a rank whose confirmations wait behind its node's file writes. Two excuses had b
 | The receiver's agent answers for it | Shows that the node lives, which the cut already says |
 | **Only a known cut** | Chosen. It deletes two fields of each pair, and lets a rank with a time-out confirm lazily like any other |
 
-A time-out therefore comes no sooner than the agents notice the cut, and a send to a paused node waits until the node returns or is given up.
+Our first version still ran a send's clock from its posting, so a moment's outage failed a send that had long waited for its receive. The clock runs only in a cut.
+A time-out therefore counts from when the agents notice the cut, and a send to a paused node waits until the node returns or is given up.

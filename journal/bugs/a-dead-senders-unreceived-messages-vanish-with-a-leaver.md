@@ -1,6 +1,6 @@
 # A dead sender's large messages get no line when their receiver leaves without them
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-dead-senders-unreceived-messages-vanish-with-a-leaver`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/delivery/src/delivery/epochs.rs, `seal_if_due`, the arm `(None, _) => {}` (read). The leaver has the envelope, and drops it since the payload died with its sender.
 - The tester's idea for a fix: print the line from the envelope's length and tag. It needs no payload. It also says "both left" of a sender that died.
 - Found by: the core tester (a model)
+
+## The fix
+
+Fixed with [its sibling](a-leavers-returns-vanish-if-their-sender-dies-meanwhile.md): the line is printed from the envelope.

@@ -1,6 +1,6 @@
 # A planned leave fails a non-blocking collective call on some ranks, and it succeeds on others
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-leave-fails-a-collective-call-on-some-ranks-and-not-on-others`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/elastic/barrier.rs, `gather`, reports a rank as gathered whatever collective calls it has open, and the leave's epoch then fails those that have not ended yet (elastic/mod.rs, `adopt`; collective/execute.rs, `proceed`) (read).
 - The tester's idea for a fix: vote against the offer, or stay ungathered, while this rank has a collective call open that holds a leaver. Every rank drives progress in the barrier, so calls that all have started do end.
 - Found by: the core tester (a model)
+
+## The fix
+
+A rank says that it has gathered only when it has no collective call open that holds a leaver. All ranks drive progress in the barrier, so a call that all have started ends, and succeeds everywhere.
+Voting against the offer would never release a program that has such a call open at every barrier. Cost: a call that only some ranks have started holds the job in the barrier until the leave is refused.

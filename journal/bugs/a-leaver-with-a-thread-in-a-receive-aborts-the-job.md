@@ -14,4 +14,4 @@
 
 ## The fix
 
-The seal comes after the exit handlers, and a thread that it then wakes is parked. Before that, an error of leaving that reaches the fatal handler parks only its thread. See [how a process ends](../how-a-process-ends.md).
+In a leaver, an error of leaving that reaches the fatal handler parks only its thread. Parking at any error would hang an exit handler that joins the thread. See [how a process ends](../how-a-process-ends.md).

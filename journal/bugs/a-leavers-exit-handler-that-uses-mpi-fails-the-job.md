@@ -14,5 +14,5 @@
 
 ## The fix
 
-A leaver's exit handlers run with MPI alive, and a communicator of one rank stays whole. One that needs the ranks that have gone on ends there with a line on standard error, and the others run.
+A leaver's exit handlers run with MPI alive, and a communicator of one rank stays whole. One that needs a message ends there with a line on standard error, and the others run.
 Our first version exited again at *every* barrier of a leaver's. The script passed, because its barrier came last; it has one before its write too. See [how a process ends](../how-a-process-ends.md).

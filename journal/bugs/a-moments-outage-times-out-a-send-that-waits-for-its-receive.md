@@ -1,6 +1,6 @@
 # A relay's restart ends a job with `--send-timeout`, if a send was only waiting for its receive
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-moments-outage-times-out-a-send-that-waits-for-its-receive`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/delivery/src/timeout.rs, `time_out` (read). A send's clock runs from its posting, also while its envelope is confirmed and it waits for a receive. `unreachable` then fires it at the next tick, with no time of its own. The remedy in causes/core.md, 6, keeps this.
 - The tester's idea for a fix: time the cut: fail a send only when its peer has been unreachable for the whole time-out, and the send is that old too.
 - Found by: the core tester (a model)
+
+## The fix
+
+A send's clock runs only while its receiver is cut off, and starts again with each cut. Cost: a send that was posted before the cut was known fails later, by the time that the agents took to notice.

@@ -1,6 +1,6 @@
 # An array of structs with a resized member arrives wrong, where the same binary is right on MPICH
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-struct-with-a-resized-member-sends-other-bytes-than-mpich`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/datatype/src/bounds.rs, `lower` and `upper` (read). A member's markers override the bounds of all the other members. That is the standard's rule, and MPICH does not follow it.
 - The tester's idea for a fix: in a struct, take the hull of each member's bounds, resized or not, as MPICH does. Compare the padding and `MPI_LB` and `MPI_UB` with it too.
 - Found by: the core tester (a model), from an earlier tester's note
+
+## The fix
+
+Bounds follow MPICH: a resized type's are ordinary ones, and `MPI_LB` and `MPI_UB` rule only the struct that names them. A seeded program then compared 5,433 nested types with MPICH 4.0.2, and 502 still differed.
+That showed two more rules: MPICH pads before it applies a marker, and pads no struct whose members all have one type. With those, one differs, a nested struct with a marker. Types with blocks of length zero can differ too,
+since MPICH gives them an extent. `tests.rs` holds a case of each rule. Cost: a program that relies on the standard's rule, and so is wrong on MPICH, is wrong here too.

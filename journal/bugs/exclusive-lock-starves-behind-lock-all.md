@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/mpi/src/window/target.rs:120 (read). `Lock::Assumed` passes every waiting exclusive lock for as long as any shared holder is left, so overlapping epochs shut the writer out for good.
 - The tester's idea for a fix: let an origin pass a given waiter only once, for the epoch that was open when the waiter came. Its next `MPI_Win_lock_all` then queues behind it.
 - Found by: the mpi tester (a model)
+
+## Why it is open
+
+We think that this is no bug. MPI promises no fairness among locks. `MPI_Win_lock_all` returns before it has asked the targets, so its holder has been told that it has every lock. If a later access queued behind a waiting
+exclusive lock, that lock's other holders could in turn be waiting for this origin, and a correct program would deadlock. Asking all targets at once would be safe, at a message to every rank for each epoch.

@@ -11,3 +11,8 @@
 - The tester's cause: crates/library/datatype/src/arithmetic.rs:16 switches to the standard mode for every predefined operation, so that placement cannot change the bits (read).
 - The tester's idea for a fix: use the mode of one fixed rank of the call, or warn once when a rank's mode is not the standard one.
 - Found by: the known tester (a model)
+
+## Why it is open
+
+Using the combining rank's mode would make the bits depend on placement whenever modes differ, which `tests/collectives/programs/bits.c` forbids. The ranks must learn whether they share a mode before the first combination, and
+that needs a round trip or a flag in each operand. Not tried.

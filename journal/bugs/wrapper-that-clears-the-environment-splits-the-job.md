@@ -1,6 +1,6 @@
 # Behind `env -i` each rank is a job of its own, and `run` exits with 0
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/wrapper-that-clears-the-environment-splits-the-job`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/interpose/src/exec.rs:67 adds the library again only to an environment that still has the ticket (read).
 - The tester's idea for a fix: before `MPI_Init`, add the ticket, the library and `PMI_FD` from the caller's own environment too.
 - Found by: the known tester (a model)
+
+## The fix
+
+The library remembers the ticket that its process began with. Until `MPI_Init` it adds the ticket again to an environment that has lost both that and `LD_PRELOAD`. Dropping the ticket alone still makes a job of one rank, as the manual says.

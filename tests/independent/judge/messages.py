@@ -53,9 +53,9 @@ def ledger(facts: Facts) -> dict[int, Message]:
     for entry in facts.of["unknown"]:
         for tag in UNKNOWN.findall(" ".join(entry.words)):
             messages[int(tag)].is_reported_unknown = True
-    for entry in facts.of["received"] + facts.of["held"]:
-        # A leaver's open receive has taken a message only if all of it is there.
-        if (message := messages.get(entry.values[0])) and (entry.kind != "held" or entry.values[2] == message.digest):
+    # What a leaver's open receive holds, its program has not seen, so that must come back.
+    for entry in facts.of["received"]:
+        if message := messages.get(entry.values[0]):
             message.deliveries.append(entry)
     for entry in facts.of["returned"]:
         if message := messages.get(entry.values[0]):
@@ -157,7 +157,7 @@ def messages_keep_their_order(facts: Facts) -> Iterator[str]:
                 skipped = skipped or (message if message.returns and message.error != TIMED_OUT else None)
                 continue
             delivery = message.deliveries[0]
-            order = delivery.values[2 if delivery.kind == "received" else 1]
+            order = delivery.values[2]
             if order <= last_order:
                 yield f"{delivery} overtook an earlier message"
             # A message comes back also if the receive that it matched was still waiting for its payload.
@@ -233,8 +233,10 @@ def a_receive_fails_only_for_cause(facts: Facts) -> Iterator[str]:
 
 
 def a_synchronous_send_waits_for_its_receive(facts: Facts) -> Iterator[str]:
-    for message in ledger(facts).values():
-        if message.is_synchronous and message.completion and not message.error and message.returns:
+    matched_by_a_leaver = {entry.values[0] for entry in facts.of["held"]}
+    for tag, message in ledger(facts).items():
+        is_complete = message.is_synchronous and message.completion and not message.error
+        if is_complete and message.returns and tag not in matched_by_a_leaver:
             yield f"{message.completion}, but {message.returns}"
 
 

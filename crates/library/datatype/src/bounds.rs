@@ -1,4 +1,7 @@
-//! The standard's rules for the lower and upper bound of a type.
+//! MPICH's rules for the lower and upper bound of a type.
+//!
+//! The standard lets a bound that was set override all others in every type built on it. In MPICH that
+//! holds only for the struct that names `MPI_LB` or `MPI_UB` itself, and programs are tested against MPICH.
 
 /// An interval of offsets. These are wider than addresses, so that overflow is checked once, when
 /// a type is complete.
@@ -6,11 +9,11 @@ pub(crate) type Interval = Option<(i128, i128)>;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Bounds {
-    /// What the elements cover, with the padding of the structs that they are in.
+    /// What the elements cover, with the padding and the set bounds of the types that they are in.
     pub padded: Interval,
     /// What the data alone covers.
     pub data: Interval,
-    /// Bounds that a program set. They override `padded` in every type built on this one.
+    /// Where `MPI_LB` and `MPI_UB` are, in a type that is being built.
     pub lower_marker: Option<i128>,
     pub upper_marker: Option<i128>,
     pub alignment: i128,
@@ -59,14 +62,20 @@ impl Bounds {
         }
     }
 
-    /// Rounds the extent up as a C compiler does for a struct, unless the program set a bound.
+    /// Rounds the extent up as a C compiler does for a struct. A marker then overrides its side.
     pub fn aligned(mut self) -> Bounds {
-        if let (Some((low, high)), None, None) =
-            (&mut self.padded, self.lower_marker, self.upper_marker)
-        {
-            *high = high.saturating_add(low.saturating_sub(*high).rem_euclid(self.alignment));
+        if let Some((low, high)) = &mut self.padded {
+            *high =
+                high.saturating_add(low.saturating_sub(*high).rem_euclid(self.alignment.max(1)));
         }
         self
+    }
+
+    /// Makes the markers ordinary bounds.
+    pub fn settled(self) -> Bounds {
+        let is_marked = self.lower_marker.or(self.upper_marker).is_some();
+        let padded = if is_marked { Some((self.lower(), self.upper())) } else { self.padded };
+        Bounds { padded, lower_marker: None, upper_marker: None, ..self }
     }
 
     /// Whether every bound and extent is an address.

@@ -121,18 +121,20 @@ impl Datatype {
         Datatype::of_blocks(blocks, |bounds| bounds)
     }
 
-    /// As [`Datatype::indexed`], with the extent padded to the strictest member's alignment.
+    /// As [`Datatype::indexed`], with the extent padded to the strictest member's alignment. MPICH
+    /// pads no struct whose members all have one type.
     pub fn structure(blocks: &[Block]) -> Result<Datatype, DatatypeError> {
-        Datatype::of_blocks(blocks, Bounds::aligned)
+        let types = blocks.iter().map(|block| block.datatype.description());
+        let mut types =
+            types.filter(|it| it.bounds.lower_marker.or(it.bounds.upper_marker).is_none());
+        let is_mixed = types.next().is_some_and(|first| types.any(|it| !std::ptr::eq(first, it)));
+        Datatype::of_blocks(blocks, if is_mixed { Bounds::aligned } else { |bounds| bounds })
     }
 
     pub fn resized(&self, lower_bound: i64, extent: i64) -> Result<Datatype, DatatypeError> {
         let old = self.description();
-        let bounds = Bounds {
-            lower_marker: Some(lower_bound.into()),
-            upper_marker: Some(i128::from(lower_bound) + i128::from(extent)),
-            ..old.bounds
-        };
+        let padded = Some((lower_bound.into(), i128::from(lower_bound) + i128::from(extent)));
+        let bounds = Bounds { padded, ..old.bounds.settled() };
         Datatype::assemble([(1, self)].into_iter(), bounds, || old.layout.clone())
     }
 
@@ -192,7 +194,7 @@ impl Datatype {
         };
         Ok(Datatype(Shared::Counted(Arc::new(Description {
             layout: layout(),
-            bounds,
+            bounds: bounds.settled(),
             extent: (bounds.upper() - bounds.lower()) as i64,
             signature,
             elements,

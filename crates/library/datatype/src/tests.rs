@@ -107,6 +107,14 @@ fn a_struct_is_padded_unless_a_bound_was_set() {
     let tight = padded.resized(0, 9).unwrap();
     assert_eq!(Datatype::structure(&[block(0, &tight)]).unwrap().extent(), 9);
     assert_eq!(named("MPI_LONG_DOUBLE_INT").extent(), 32);
+
+    // These are the extents on MPICH 4.0.2.
+    let extent = |blocks: &[Block]| Datatype::structure(blocks).unwrap().extent();
+    let (point, lower) = (padded.resized(0, 16).unwrap(), named("MPI_LB"));
+    assert_eq!(extent(&[block(0, &point), block(16, &double)]), 24);
+    assert_eq!(extent(&[block(0, &double), block(9, &tight)]), 24);
+    assert_eq!(extent(&[block(0, &double), block(9, &double)]), 17);
+    assert_eq!(extent(&[block(0, &double), block(8, &char), block(-3, &lower)]), 19);
 }
 
 #[test]

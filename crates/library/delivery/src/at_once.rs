@@ -24,7 +24,11 @@ impl<B: Buffer> Pair<B> {
         if common.is_congested() || !self.spend_on_whole(bytes.len(), common) {
             return false;
         }
-        self.expect_receipt(Envelope { peer: self.peer, label, length: bytes.len() }, mode, common);
+        self.expect_receipt(
+            Envelope { peer: self.peer, label, length: bytes.len(), number: 0 },
+            mode,
+            common,
+        );
         let (length, haste) = (whole_bytes(label, bytes.len()), self.choose_haste(false, common));
         let write = |body: &mut [u8]| write_whole(body, label, haste).copy_from_slice(bytes);
         let next = self.records.channel.caught_up(common.limits.window_records);
@@ -66,6 +70,6 @@ impl<B: Buffer> Pair<B> {
         self.note_received(message, common);
         self.free(cost(payload.len()), common);
         self.confirm_if_due(Haste::of(bytes), common);
-        Some(Envelope { peer: self.peer, label, length: payload.len() })
+        Some(Envelope { peer: self.peer, label, length: payload.len(), number: 0 })
     }
 }

@@ -67,7 +67,8 @@ impl<B: Buffer> Pair<B> {
         if let Some(held) = self.take_outbound(message, common) {
             self.payloads.returned.insert(message, held);
         } else if let Some(length) = length {
-            let envelope = Envelope { peer: self.peer, label, length: length as usize };
+            let envelope =
+                Envelope { peer: self.peer, label, length: length as usize, number: message };
             self.payloads.returning = Some((message, envelope, Vec::new()));
             self.on_return_part(&[]);
         }
@@ -104,7 +105,8 @@ impl<B: Buffer> Pair<B> {
             let unaccepted = match (waiting, self.records.record(number)) {
                 (Some(waiting), _) => Some((waiting.envelope, Source::Open(waiting.send))),
                 (None, Some(Record::Whole { label, payload })) => {
-                    let envelope = Envelope { peer: self.peer, label, length: payload.len() };
+                    let envelope =
+                        Envelope { peer: self.peer, label, length: payload.len(), number };
                     Some((envelope, Source::Copy(payload.to_vec())))
                 }
                 (None, Some(Record::Announce { .. })) => self.take_outbound(number, common),

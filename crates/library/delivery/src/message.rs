@@ -94,6 +94,8 @@ pub struct Envelope {
     pub label: Label,
     /// The bytes that were sent. A shorter receive buffer holds only the first of them.
     pub length: usize,
+    /// Its number in its pair. The calls that need no request leave it zero.
+    pub number: u64,
 }
 
 /// When a send completes.

@@ -72,7 +72,7 @@ impl ReadAhead {
             Ahead::No => {}
             Ahead::Absent(key) => _ = self.absent.take(key as usize),
             Ahead::Fetched(kind) => {
-                let Envelope { peer, label, length } = message.envelope;
+                let Envelope { peer, label, length, .. } = message.envelope;
                 let pattern = kind.pattern(peer, label);
                 let held = self.held_units.get_mut(&pattern).expect("a fetch is counted");
                 *held -= cost(length);
@@ -140,7 +140,7 @@ fn fetch<B: Buffer>(
     common: &mut Common<B>,
 ) -> Option<()> {
     let ahead = &mut common.matcher.read_ahead;
-    let &Absent { envelope: Envelope { peer, label, length }, message } = ahead.absent.get(key);
+    let &Absent { envelope: Envelope { peer, label, length, .. }, message } = ahead.absent.get(key);
     let message = common.matcher.unexpected.get_mut(message);
     // Its sender may have gone, or have got credit for it.
     let pair =

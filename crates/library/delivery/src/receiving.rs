@@ -145,7 +145,7 @@ impl<B: Buffer> Pair<B> {
         let number = self.records_in.accept();
         match record {
             Record::Whole { label, payload } => {
-                let envelope = Envelope { peer: self.peer, label, length: payload.len() };
+                let envelope = Envelope { peer: self.peer, label, length: payload.len(), number };
                 if let Some(posted) = common.matcher.take_posted(self.peer, label) {
                     let receive = Matched { token: posted.token, buffer: posted.buffer, envelope };
                     common.completions.push_back(receive.finish(payload));
@@ -157,7 +157,7 @@ impl<B: Buffer> Pair<B> {
                 }
             }
             Record::Announce { label, length, payload, synchronous } => {
-                let envelope = Envelope { peer: self.peer, label, length: length as usize };
+                let envelope = Envelope { peer: self.peer, label, length: length as usize, number };
                 if payload == Payload::Short
                     && self.grant.grow(cost(envelope.length), common.base_units, &mut common.pool)
                 {

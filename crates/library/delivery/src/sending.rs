@@ -148,7 +148,12 @@ impl<B: Buffer> Pair<B> {
         common: &mut Common<B>,
         network: &impl Network,
     ) -> Option<Completion<B>> {
-        let envelope = Envelope { peer: self.peer, label, length: buffer.length() };
+        let envelope = Envelope {
+            peer: self.peer,
+            label,
+            length: buffer.length(),
+            number: self.records.channel.unconfirmed().end,
+        };
         let buffers = self.buffers(mode, common);
         self.expect_receipt(envelope, mode, common);
         let read = |into: &mut [u8]| buffer.read(0, into);

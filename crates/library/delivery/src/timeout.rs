@@ -9,7 +9,7 @@ use crate::pair::Pair;
 use crate::planted::{Bug, planted};
 use crate::sending::Source;
 
-/// How long a send has been open.
+/// How long a send has been open in a cut.
 #[derive(Clone, Copy)]
 pub enum Clock {
     Off,
@@ -28,10 +28,12 @@ impl Clock {
         }
     }
 
-    fn has_passed(&mut self, now: Duration, timeout: Duration) -> bool {
-        if let Clock::Unread = self {
-            *self = Clock::Since(now);
-        }
+    fn has_passed(&mut self, now: Duration, timeout: Duration, is_cut_off: bool) -> bool {
+        *self = match *self {
+            Clock::Unread if is_cut_off => Clock::Since(now),
+            Clock::Since(_) if !is_cut_off => Clock::Unread,
+            clock => clock,
+        };
         matches!(*self, Clock::Since(since) if now - since >= timeout)
     }
 }
@@ -57,7 +59,7 @@ impl<B: Buffer> Pair<B> {
         }
     }
 
-    /// Fails the sends that have waited too long, if a known cut keeps them from their peer. Silence is no
+    /// Fails the sends that a known cut has kept from their peer for too long. Silence is no
     /// cause: a peer may be starting, stopped for a snapshot, or waiting for its files to reach home.
     /// Returns whether any clock still runs.
     pub fn time_out(&mut self, now: Duration, common: &mut Common<B>) -> bool {
@@ -67,7 +69,7 @@ impl<B: Buffer> Pair<B> {
         let is_cut_off = self.unreachable || planted(Bug::TimeOutWithoutCut);
         let failure = Err(Failure::TimedOut(self.peer));
         for mut waiting in std::mem::take(&mut self.waiting) {
-            if waiting.send.clock.has_passed(now, timeout) && is_cut_off {
+            if waiting.send.clock.has_passed(now, timeout, is_cut_off) {
                 // If the message is on its way, it or the tombstone wins, and the other is a repeat.
                 self.bury(waiting.number, cost(waiting.envelope.length));
                 common.complete(waiting.send.token, waiting.send.buffer, failure);
@@ -80,7 +82,7 @@ impl<B: Buffer> Pair<B> {
         for (&message, outbound) in &mut self.payloads.outbound {
             if let Source::Open(send) = &mut outbound.source {
                 running = true;
-                late.extend((send.clock.has_passed(now, timeout) && is_cut_off).then_some(message));
+                late.extend(send.clock.has_passed(now, timeout, is_cut_off).then_some(message));
             }
         }
         for message in late {

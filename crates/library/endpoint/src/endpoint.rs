@@ -244,6 +244,16 @@ impl<B: Buffer> Endpoint<B> {
         self.transmit();
     }
 
+    /// Whether `leave` would seal at once.
+    pub fn is_due_to_seal(&self) -> bool {
+        self.delivery.is_due_to_seal()
+    }
+
+    /// Puts back a message that a receive has taken and the program has not seen, for the seal to return.
+    pub fn put_back(&mut self, message: Envelope, payload: Vec<u8>) {
+        self.delivery.put_back(message, payload);
+    }
+
     /// The open sends whose payloads have all left.
     pub fn sends_in_transit(&self) -> impl Iterator<Item = Token> {
         self.delivery.sends_in_transit()
@@ -350,10 +360,11 @@ impl<B: Buffer> Endpoint<B> {
                 let tag = pattern.tag.map_or("any tag".to_owned(), |tag| format!("tag {tag}"));
                 format!("a message from {source} with {tag}")
             });
-        let sends = self.delivery.open_sends().map(|(Envelope { peer, label, length }, cut)| {
-            let cut = if cut { ", whose domain is cut off" } else { "" };
-            format!("a send of {length} bytes with tag {} to {peer}{cut}", label.tag)
-        });
+        let sends =
+            self.delivery.open_sends().map(|(Envelope { peer, label, length, .. }, cut)| {
+                let cut = if cut { ", whose domain is cut off" } else { "" };
+                format!("a send of {length} bytes with tag {} to {peer}{cut}", label.tag)
+            });
         let mut all = sends.chain(receives);
         let mut waits: Vec<_> = all.by_ref().take(NAMED_MAX).collect();
         waits.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("{more} more")));

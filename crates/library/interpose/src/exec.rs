@@ -1,12 +1,13 @@
 //! Decides which MPI library the programs get that a rank starts.
 //!
 //! A wrapper that has yet to start the rank's program passes ours on, whatever it has done to the
-//! loader's variables. Another launcher's processes get the library that they were built with.
+//! environment. Another launcher's processes get the library that they were built with.
 
 use std::ffi::{CStr, CString, OsStr, OsString, c_char, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use causeway_wire::environment::{SONAME, has_other_launcher, substitute, withdraw};
 use causeway_wire::local::TICKET_VARIABLE;
@@ -22,6 +23,14 @@ unsafe extern "C" {
 }
 
 static LIBRARY: OnceLock<&'static Path> = OnceLock::new();
+/// The one that this process began with.
+static TICKET: OnceLock<OsString> = OnceLock::new();
+static IS_TICKET_USED: AtomicBool = AtomicBool::new(false);
+
+/// This process is the rank, so no program that it starts may be.
+pub fn note_ticket_used() {
+    IS_TICKET_USED.store(true, Ordering::Relaxed);
+}
 
 /// Does what would take locks in the child of a `fork`.
 pub fn prepare() {
@@ -36,6 +45,7 @@ pub fn prepare() {
     };
     if path.ends_with(SONAME) {
         LIBRARY.get_or_init(|| path);
+        std::env::var_os(TICKET_VARIABLE).map(|ticket| TICKET.set(ticket));
     }
 }
 
@@ -62,11 +72,16 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
     let entries = || unsafe { each(given) };
     let find = |name: &str| entries().find_map(|entry| value_of(entry, name));
     let look_up = |name: &str| find(name).map(|value| OsStr::from_bytes(value).to_owned());
+    // Whoever drops the ticket alone wants a job of one rank. `env -i` drops all, and means no such thing.
+    let is_cleared = [TICKET_VARIABLE, "LD_PRELOAD"].iter().all(|name| find(name).is_none());
+    let lost = TICKET.get().filter(|_| is_cleared && !IS_TICKET_USED.load(Ordering::Relaxed));
     let changes: Vec<(&str, OsString)> = match LIBRARY.get() {
         Some(library) if has_other_launcher(look_up) => withdraw(library, look_up).into(),
-        Some(library) if find(TICKET_VARIABLE).is_some() => {
+        Some(library) if find(TICKET_VARIABLE).is_some() || lost.is_some() => {
+            let ticket = Vec::from_iter(lost.map(|ticket| (TICKET_VARIABLE, ticket.clone())));
             // A wrapper is also where sites set OpenMP's variables.
-            [substitute(library, look_up).into(), causeway_cores::environment(look_up)].concat()
+            [substitute(library, look_up).into(), causeway_cores::environment(look_up), ticket]
+                .concat()
         }
         _ => return start(given),
     };

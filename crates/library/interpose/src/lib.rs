@@ -17,6 +17,8 @@ mod signal_stacks;
 mod system_v;
 mod temporary;
 
+pub use exec::note_ticket_used;
+
 #[used]
 #[unsafe(link_section = ".init_array")]
 static AT_LOAD: extern "C" fn() = at_load;

@@ -22,6 +22,7 @@ pub fn check() -> Result<()> {
 
 /// Makes any MPI program that this rank starts a job of its own, which does not claim this rank's place.
 pub fn release() {
+    causeway_interpose::note_ticket_used();
     if std::env::var_os(TICKET_VARIABLE).is_none() {
         return;
     }

@@ -7,8 +7,6 @@
 // MPI fixes the number of each call's arguments.
 #![allow(clippy::too_many_arguments)]
 
-// The library also exports what this defines.
-extern crate causeway_interpose as _;
 #[macro_use]
 extern crate causeway_mpi;
 #[macro_use]

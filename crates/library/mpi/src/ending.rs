@@ -1,7 +1,8 @@
 //! How a process ends: it finalises, leaves or aborts.
 //!
-//! The first two share one order. The program cleans up while MPI still works, then the rank settles its
-//! messages and waits to be dismissed, and last it reports what the program can no longer learn.
+//! A leaver first settles its messages and waits to be dismissed, since its clean-up may free the buffers
+//! of open requests. Its exit handlers then run with all of MPI that needs no message. Last, it reports
+//! what the program can no longer learn, as a rank that finalises does.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -10,7 +11,7 @@ use std::time::Duration;
 use causeway_endpoint::abort;
 use causeway_history::rank as history;
 
-use crate::runtime::{self, report};
+use crate::runtime::{self, Library, report};
 use crate::{Class, Result, task};
 
 static IS_LEAVER: AtomicBool = AtomicBool::new(false);
@@ -26,11 +27,21 @@ thread_local! {
     static ABORTS: Cell<bool> = const { Cell::new(false) };
 }
 
-/// The world has gone on without this rank, whose call must not return to the program.
-pub(crate) fn begin_leaving() {
+/// The world has gone on without this rank. It hands back what its program never received, and its call
+/// must not return to the program.
+pub(crate) fn leave(library: &mut Library) {
     IS_LEAVER.store(true, SeqCst);
     LEAVES.set(true);
     MUST_EXIT.set(true);
+    library.wait_on_membership(|_, engine| engine.endpoint.is_due_to_seal().then_some(()));
+    let mut engine = library.engine();
+    engine.put_back_unseen();
+    engine.endpoint.leave();
+    await_dismissal(library);
+}
+
+fn await_dismissal(library: &mut Library) {
+    library.wait_on_membership(|_, engine| engine.endpoint.notice().dismissed.then_some(()));
 }
 
 /// Says, once, that this thread's last call has made the rank a leaver.
@@ -48,16 +59,15 @@ pub(crate) fn begin_exiting() {
     IS_EXITING.store(true, SeqCst);
 }
 
-/// Returns once all that this process sent is confirmed or returned, and nobody needs it. A leaver
-/// hands back what it never received.
+/// Returns once all that this process sent is confirmed or returned, and nobody needs it.
 pub(crate) fn finish() -> Result<()> {
     let mut library = runtime::lock()?;
-    if is_leaver() {
-        library.endpoint().leave();
-    } else {
-        library.endpoint().finalize();
+    if !is_leaver() {
+        let engine = library.engine();
+        engine.requests.table.iter_mut().for_each(|(_, request)| request.note_seen());
+        engine.endpoint.finalize();
+        await_dismissal(&mut library);
     }
-    library.wait_on_membership(|_, engine| engine.endpoint.notice().dismissed.then_some(()));
     let engine = library.engine();
     for error in engine.requests.uncollected_failures() {
         report(&format!("member {}: {error}", engine.endpoint.member()));
@@ -69,13 +79,6 @@ pub(crate) fn finish() -> Result<()> {
         runtime::stop();
     }
     Ok(())
-}
-
-/// Keeps a leaver's other threads from acting on the errors that its seal gives them.
-pub(crate) fn hold_if_exiting() {
-    if is_leaver() && IS_EXITING.load(SeqCst) && !LEAVES.get() {
-        park();
-    }
 }
 
 /// An error that has reached the fatal handler. One that a leaver has by leaving is no reason to end the

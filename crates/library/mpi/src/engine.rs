@@ -12,7 +12,7 @@ use causeway_history::{Fingerprint, Operation, SendOutcome};
 use causeway_wire::MemberId;
 
 pub use self::table::{Outcome, RequestId, Requests};
-pub(crate) use self::table::{Traffic, Work};
+pub(crate) use self::table::{Traffic, Unseen, Work};
 use crate::communicator::{Context, Fate};
 use crate::{Buffer, Communicator, Result, Status, UNDEFINED, communicator, returned};
 
@@ -126,7 +126,8 @@ impl Engine<'_> {
 
     #[inline(always)]
     pub(crate) fn remove_done(&mut self, id: RequestId) -> Outcome {
-        let request = self.requests.table.remove(id.0);
+        let mut request = self.requests.table.remove(id.0);
+        request.note_seen();
         match request.traffic {
             Some(Traffic::To(peer)) => self.endpoint.profiler().send_collected(peer, now),
             Some(Traffic::From(peer)) => self.endpoint.profiler().received(peer, now),
@@ -190,6 +191,16 @@ impl Engine<'_> {
                 if pattern.source.is_none()
                     && communicator.senders().iter().any(|it| it.peers().contains(dead)))
         });
+    }
+
+    /// For a leaver, just before its seal: undoes the receives whose ends the program has not seen.
+    pub(crate) fn put_back_unseen(&mut self) {
+        for (_, request) in &mut self.requests.table {
+            let Some(unseen) = request.unseen.take() else { continue };
+            let payload = unseen.buffer.slice(0, unseen.message.length).to_vec();
+            self.endpoint.put_back(unseen.message, payload);
+            request.work = Work::Done(Err(Failure::Sealed.into()).into());
+        }
     }
 
     /// Wakes the tasks if members may have moved, or the set of cut-off domains has changed.
@@ -274,7 +285,12 @@ impl Engine<'_> {
             Work::Receive { communicator, pattern, operation } => {
                 if let Ok(message) = outcome {
                     request.traffic = Some(Traffic::From(message.peer));
-                    record_receipt(*operation, *pattern, message, &buffer);
+                    if self.endpoint.settings().elastic && message.length <= buffer.len() {
+                        let (buffer, recorded) = (buffer.clone(), Some((*operation, *pattern)));
+                        request.unseen = Some(Box::new(Unseen { message, buffer, recorded }));
+                    } else {
+                        record_receipt(*operation, *pattern, message, &buffer);
+                    }
                 }
                 if let Err(Failure::Departed(source)) = outcome {
                     request.departed = Some(source);
@@ -298,7 +314,7 @@ pub(crate) fn recorded(peer: MemberId, label: Label) -> causeway_history::Envelo
 
 #[inline]
 fn record_receipt(operation: Operation, pattern: Pattern, message: Envelope, buffer: &Buffer) {
-    let Envelope { peer, label, length } = message;
+    let Envelope { peer, label, length, .. } = message;
     history::received(operation, recorded(peer, label), pattern.tag.is_none(), || {
         (length <= buffer.len()).then(|| Fingerprint::of(&buffer.slice(0, length).bytes()))
     });

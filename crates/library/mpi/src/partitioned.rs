@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use causeway_endpoint::{Label, Mode, Pattern};
+use causeway_endpoint::{Envelope, Label, Mode, Pattern};
 use causeway_wire::MemberId;
 
 use crate::communicator::{Channel, Context};
@@ -32,6 +32,7 @@ struct Round {
     buffer: Buffer,
     partitions: Arc<Partitions>,
     posted: bool,
+    received: Option<Envelope>,
 }
 
 impl Task for Round {
@@ -58,9 +59,14 @@ impl Task for Round {
                 Truncate,
                 "{sent} bytes were sent, and the partitions hold {room}"
             );
+            self.received = (!self.partitions.sending).then_some(message);
             Ok(Status::new(self.peer.rank, self.peer.tag, sent))
         });
         Some(result.map_err(|error: crate::Error| error.on(self.peer.communicator.scope())))
+    }
+
+    fn received(&self) -> Option<(Envelope, Buffer)> {
+        Some((self.received?, self.buffer.clone()))
     }
 }
 
@@ -80,8 +86,15 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
     if sending {
         carrier::note(&mut runtime::lock()?.engine(), context, communicator, &partitions);
     }
-    let round =
-        Round { peer, member, label, buffer, partitions: partitions.clone(), posted: false };
+    let round = Round {
+        peer,
+        member,
+        label,
+        buffer,
+        partitions: partitions.clone(),
+        posted: false,
+        received: None,
+    };
     let handle = request::persistent(move |engine| {
         *locked(&round.partitions.ready) = Ready { each: vec![false; count], missing: count };
         if round.peer.rank == PROC_NULL {
@@ -150,5 +163,7 @@ pub fn has_arrived(handle: i32, number: i32) -> Result<bool> {
         Other,
         "there is no partition {number}"
     );
-    Ok(round.is_none_or(|round| engine.requests.is_done(round)))
+    let Some(round) = round else { return Ok(true) };
+    engine.requests.table[round.0].note_seen();
+    Ok(engine.requests.is_done(round))
 }

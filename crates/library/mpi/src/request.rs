@@ -191,7 +191,11 @@ impl Library {
                 }
                 return Ok(self.unlocked(|| query(&*callbacks, keep)));
             }
-            _ if keep => return Ok(requests.peek(id)),
+            _ if keep => {
+                let round = requests.round(id);
+                requests.table[round.0].note_seen();
+                return Ok(requests.peek(id));
+            }
             Work::Persistent(_) => request.partner.take().unwrap_or(id),
             Work::Done(_) if request.partner.is_none() => {
                 *handle = NULL;

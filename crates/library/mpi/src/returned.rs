@@ -72,7 +72,7 @@ fn maybe_not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
 }
 
 /// Its payload has gone with its receiver, so it is an error even for a program that collects messages.
-pub(crate) fn keep_lost(Envelope { peer, label, length }: Envelope) {
+pub(crate) fn keep_lost(Envelope { peer, label, length, .. }: Envelope) {
     if let Some(carrier) = carrier::of(label.context) {
         defer(maybe_not_received(peer, length, label.tag).on(carrier.scope));
     }
@@ -97,7 +97,7 @@ pub(crate) fn report_senderless(Returned { from, to, label, payload }: Returned)
     }
 }
 
-pub(crate) fn report_orphan(Envelope { peer: from, label, length }: Envelope, to: MemberId) {
+pub(crate) fn report_orphan(Envelope { peer: from, label, length, .. }: Envelope, to: MemberId) {
     if !Channel::is_internal(label.context) {
         let what = describe(length, label.tag);
         runtime::report(&format!(

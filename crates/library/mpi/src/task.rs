@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use causeway_endpoint::{Completion, Envelope, Failure, Label, Mode, Pattern};
 use causeway_wire::MemberId;
 
-use crate::engine::{Endpoint, Engine, Payload, RequestId, Work};
-use crate::{Buffer, Result, Status, runtime};
+use crate::engine::{Endpoint, Engine, Payload, RequestId, Unseen, Work};
+use crate::{Buffer, Communicator, Result, Status, runtime};
 
 /// A state machine that runs under the library's lock, on any thread.
 pub trait Task: Send {
@@ -21,6 +21,16 @@ pub trait Task: Send {
 
     /// What `causeway status` shows while this is open.
     fn describe(&self) -> Option<String> {
+        None
+    }
+
+    /// The communicator of a collective call.
+    fn collective_on(&self) -> Option<&Communicator> {
+        None
+    }
+
+    /// What it has received for the program, once it has succeeded.
+    fn received(&self) -> Option<(Envelope, Buffer)> {
         None
     }
 }
@@ -173,6 +183,15 @@ impl Engine<'_> {
         }
     }
 
+    /// Whether a collective call is open that any of `members` takes part in.
+    pub(crate) fn is_in_collective_with(&self, members: &[MemberId]) -> bool {
+        self.requests.table.iter().any(|(_, request)| {
+            let Work::Task(running) = &request.work else { return false };
+            let communicator = running.task.collective_on();
+            communicator.is_some_and(|it| members.iter().any(|&member| it.contains(member)))
+        })
+    }
+
     pub(crate) fn wake_all(&mut self) {
         let all: Vec<_> = self.requests.table.iter().map(|(index, _)| RequestId(index)).collect();
         all.into_iter().for_each(|id| self.wake(id));
@@ -203,6 +222,9 @@ impl Engine<'_> {
             }
         }
         if let Some(result) = running.result.take_if(|_| running.transfers.open == 0) {
+            let received = running.task.received().filter(|_| self.endpoint.settings().elastic);
+            let unseen = |(message, buffer)| Box::new(Unseen { message, buffer, recorded: None });
+            self.requests.table[id.0].unseen = received.map(unseen);
             self.requests.finish(id, result.into());
         }
         woken.into_iter().for_each(|other| self.wake(other));

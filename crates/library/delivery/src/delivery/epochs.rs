@@ -131,15 +131,23 @@ impl<B: Buffer> Delivery<B> {
         self.seal_if_due();
     }
 
+    /// Whether `leave` would seal at once.
+    pub fn is_due_to_seal(&self) -> bool {
+        let leavers = &self.placement.leavers;
+        let own = leavers.get(&self.common.member);
+        own.is_some_and(|(left_in, _)| leavers.values().all(|(epoch, _)| epoch >= left_in))
+    }
+
+    /// Puts back a message that a receive has taken and the program has not seen. The seal must follow at once.
+    pub fn put_back(&mut self, message: Envelope, payload: Vec<u8>) {
+        self.common.matcher.add(message, message.number, Content::Whole(payload));
+    }
+
     fn seal_if_due(&mut self) {
-        let Self { pairs, placement, common, leaving } = self;
-        let Some(&(left_in, _)) = placement.leavers.get(&common.member) else { return };
-        if !*leaving
-            || common.sealed
-            || placement.leavers.values().any(|&(epoch, _)| epoch < left_in)
-        {
+        if !self.leaving || self.common.sealed || !self.is_due_to_seal() {
             return;
         }
+        let Self { pairs, common, .. } = self;
         common.sealed = true;
         pairs.values_mut().for_each(|pair| pair.send_receipt(common));
         for message in common.matcher.remove_all() {

@@ -195,7 +195,7 @@ impl Group {
         if !self.ranks[from].delivery.try_send(&mut self.wire, (peer, label), &payload, mode) {
             return self.send(from, to, tag, payload, mode);
         }
-        self.note(from, Envelope { peer, label, length: payload.len() }, payload)
+        self.note(from, Envelope { peer, label, length: payload.len(), number: 0 }, payload)
     }
 
     /// As `receive`, but first takes the sender's frames that are about to arrive, as a rank that spins does.

@@ -144,6 +144,10 @@ struct Deferred {
 }
 
 impl Task for Deferred {
+    fn collective_on(&self) -> Option<&Communicator> {
+        Some(&self.communicator)
+    }
+
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         let Some(map) = self.choice.map() else {
             let waiting = &mut locked(&self.choice.due.as_ref()?.waiting);

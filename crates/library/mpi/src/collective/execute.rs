@@ -220,6 +220,10 @@ impl Task for Execution {
         Some(outcome.map(|()| Status::EMPTY).map_err(scoped))
     }
 
+    fn collective_on(&self) -> Option<&Communicator> {
+        Some(&self.communicator)
+    }
+
     fn describe(&self) -> Option<String> {
         let cut = if self.mode.is_some() { "" } else { ", across a cut or a move" };
         Some(format!("{} on {}{cut}", self.summary.name, self.communicator.describe()))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use causeway_wire::AttemptId;
+use causeway_wire::Change;
 use causeway_wire::local::{CallSite, Offer, Stage};
 
 use super::{FIRST_WORLD, Membership, Stack, make_world, members_of, watch};
@@ -45,7 +45,7 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
         offer.filter(|&(_, site)| watch::suits(site, world))
     });
     match vote(&mut library, |offer| suitable == Some((offer.attempt, offer.site)))? {
-        Some(offer) => gather(library, offer.attempt).map(drop),
+        Some(offer) => gather(library, &offer).map(drop),
         None => Ok(()),
     }
 }
@@ -93,8 +93,17 @@ pub(super) fn vote(
     }
 }
 
-/// Stays until `attempt` is decided, and says whether it changed the world. A leaver must then exit.
-pub(super) fn gather(mut library: Library, attempt: AttemptId) -> Result<bool> {
+/// Stays until the offer is decided, and says whether it changed the world. A leaver must then exit.
+pub(super) fn gather(mut library: Library, offer: &Offer) -> Result<bool> {
+    let attempt = offer.attempt;
+    // The leave would fail an open call here that has succeeded elsewhere. All ranks are in this barrier
+    // and drive it on, so it ends if all have started it.
+    if let Change::Leave(leavers) = &offer.change {
+        library.wait_on_membership(|_, engine| {
+            let is_refused = engine.endpoint.notice().decided >= attempt;
+            (is_refused || !engine.is_in_collective_with(leavers)).then_some(())
+        });
+    }
     let (membership, engine) = library.parts();
     membership.resized = None;
     membership.set_stage(engine.endpoint, Stage::Gathered(attempt));
@@ -118,7 +127,7 @@ fn enter_next_world(mut library: Library) -> Result<bool> {
     if let Some(map) = resized {
         let (member, properties) = (membership.world.member(), membership.world.properties.clone());
         if map.seat(member).is_none() {
-            ending::begin_leaving();
+            ending::leave(&mut library);
             return Ok(true);
         }
         let members = members_of(&map, FIRST_WORLD);

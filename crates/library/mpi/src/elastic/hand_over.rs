@@ -54,5 +54,5 @@ pub fn adopt_pending() -> Result<bool> {
         return await_admission(library, HAND_OVER_SITE).map(|()| true);
     }
     let shown = membership.shown.take().ok_or_else(|| error!(Other, "no change is pending"))?;
-    following_changes(|| gather(library, shown.attempt))
+    following_changes(|| gather(library, &shown))
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use causeway_endpoint::{Pattern, Returned, Token};
+use causeway_endpoint::{Envelope, Pattern, Returned, Token};
 use causeway_history::Operation;
 use causeway_wire::MemberId;
 use slab::Slab;
@@ -74,13 +74,32 @@ pub(crate) struct Request {
     pub traffic: Option<Traffic>,
     /// The message of a send that was returned, in case the program frees the request and does not look.
     pub returned: Option<Box<Returned>>,
+    /// In an elastic job, what a receive has taken, until the program sees it. A leaver gives it back.
+    pub unseen: Option<Box<Unseen>>,
     /// The source of a receive that ended because that member sends no more.
     pub departed: Option<MemberId>,
     /// The count of finished requests when this one ended, or began if it has not.
     stamp: u64,
 }
 
+pub(crate) struct Unseen {
+    pub message: Envelope,
+    pub buffer: Buffer,
+    /// How the history knows its receive, if it does.
+    pub recorded: Option<(Operation, Pattern)>,
+}
+
 impl Request {
+    /// The program has the outcome, or has said that it will not ask.
+    #[inline]
+    pub fn note_seen(&mut self) {
+        if let Some(unseen) = self.unseen.take()
+            && let Some((operation, pattern)) = unseen.recorded
+        {
+            super::record_receipt(operation, pattern, unseen.message, &unseen.buffer);
+        }
+    }
+
     /// Whether it is a receive from a member that has finished, and has not left. MPI lets that stay open
     /// until it is cancelled, so it shows its error only to a wait that could never end.
     #[inline]
@@ -128,6 +147,7 @@ impl Requests {
             buffered_bytes: 0,
             traffic,
             returned: None,
+            unseen: None,
             departed: None,
             stamp,
         };
@@ -155,6 +175,7 @@ impl Requests {
     pub fn detach(&mut self, id: RequestId) {
         let request = &mut self.table[id.0];
         request.detached = true;
+        request.note_seen();
         let partner = request.partner.take();
         match &request.work {
             Work::Done(outcome) => {
