@@ -268,7 +268,10 @@ class Job:
         if self.plan.is_elastic and not self.has_ended():
             self.resize("join", "east:2", expected=DONE)
             self.wait_for_steps()
-            self.resize("leave", "0-1", expected=DONE)
+            reads_input = any(seat["member"] == "m0" for seat in self.seats())
+            if reads_input:
+                self.resize("leave", "0-1", expected=REFUSED)
+            self.resize("leave", "1-2" if reads_input else "0-1", expected=DONE)
         self.settle()
 
     def order(self, order: str) -> None:
