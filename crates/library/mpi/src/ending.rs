@@ -12,7 +12,7 @@ use causeway_endpoint::abort;
 use causeway_history::rank as history;
 
 use crate::runtime::{self, Library, report};
-use crate::{Class, Result, task};
+use crate::{Class, Result, elastic, task};
 
 static IS_LEAVER: AtomicBool = AtomicBool::new(false);
 /// The program's exit handlers have all run.
@@ -35,6 +35,9 @@ pub(crate) fn leave(library: &mut Library) {
     MUST_EXIT.set(true);
     library.wait_on_membership(|_, engine| engine.endpoint.is_due_to_seal().then_some(()));
     let mut engine = library.engine();
+    elastic::witness::pass_on(&mut engine);
+    // Sending may have taken in frames.
+    engine.advance();
     engine.put_back_unseen();
     engine.endpoint.leave();
     await_dismissal(library);

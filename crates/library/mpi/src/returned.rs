@@ -97,6 +97,12 @@ pub(crate) fn report_senderless(Returned { from, to, label, payload }: Returned)
     }
 }
 
+/// Says what `from` would have been told of its completed send, had it not left before `to` died.
+pub(crate) fn report_for_leaver(from: MemberId, to: MemberId, bytes: usize, tag: i32) {
+    let error = maybe_not_received(to, bytes, tag);
+    runtime::report(&format!("for member {from}, which has left: {}", error.message()));
+}
+
 pub(crate) fn report_orphan(Envelope { peer: from, label, length, .. }: Envelope, to: MemberId) {
     if !Channel::is_internal(label.context) {
         let what = describe(length, label.tag);
