@@ -38,6 +38,8 @@ Overwritten bytes are copied once an interval. With the page cache warm that mad
 
 ## Other writers
 
+This section is the first design. [Whose change is it?](whose-change.md) replaced its bounds by outcomes.
+
 A dead node cannot say what it wrote, and the keeper never learns whether a call succeeded. So each writer keeps bounds in a ledger: how far it wrote,
 how much it appended, and when. A file beyond those bounds has another writer, and the rollback stops before it changes anything. The bounds err toward
 missing a clash, since a false one ends a healthy job: another's write that adds no bytes, within 2 s of the job's own, is not seen. On a network's file system

@@ -1,6 +1,6 @@
 # A job keeps its journal in a directory that another user made, who reads private files and chooses what a rollback writes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/journal-goes-into-another-users-directory`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/store.rs:54 `make` takes `AlreadyExists` for success, with no look at owner, mode or type. One name serves all directories, and a detached job shows it before its ranks start, in a listing and as an abstract socket (cli/src/run/daemon.rs:111) (read).
 - The tester's idea for a fix: check the owner, as temporary/src/journal.rs:158 does, or make all the stores before the name is shown. Forged records could name any path that the user can write (read). Whoever owns the directory above can also swap the store later, so hold it open.
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. A store or annex that exists already must be a directory of the user's own, or the snapshot fails with the cause and the job runs on. Whoever owns the directory above can still swap it later, as they can the job's files.

@@ -1,6 +1,6 @@
 # While an old interval is discarded, a home rank sees the journal's link in `st_nlink`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/journal-link-shows-in-a-home-ranks-link-count`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/watch/src/kept.rs:63 (read). `count` lists the store and then looks into each interval by name. If `discard` (state/undo/src/store.rs) renames the interval to `trash` in between, it finds no kept link, `own_links` gives None without another try, and the plain `stat` counts the link in the trash.
 - The tester's idea for a fix: repeat the count on None too while the file has several links, or remove an interval's kept links before it is renamed.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The cause was as read, and had a twin: a merge can move the link to an interval that the count has passed already. An interval's links are now removed before it is renamed, and a count that finds none is repeated like any other. It costs a second listing of the store for a `stat` of a file with several links. The script catches a race in 30 s of asking, so one pass proves little.

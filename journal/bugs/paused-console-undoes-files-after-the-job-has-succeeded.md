@@ -1,6 +1,6 @@
 # A console that was paused while it undid files cuts the results of the finished job when it resumes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/paused-console-undoes-files-after-the-job-has-succeeded`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/restore.rs:109 confirms its tenure and then changes the file, in each of 16 threads; a pause can come between the two (read).
 - The tester's idea for a fix: make the late change harmless: record the files in hand before touching them, and let the successor replace those by fresh inodes, or reach them only through names that it removes.
 - Found by: the known tester (a model)
+
+## The fix
+
+The cause was as read. A console that finds a rollback begun gives each changed file's names to a copy, and a console holds the file open before it checks its tenure. So the old one's writes lead nowhere. It costs one copy of each such file. A pause between the check and a rename or removal of a name can still let that one call through. See [Whose change is it?](../whose-change.md).

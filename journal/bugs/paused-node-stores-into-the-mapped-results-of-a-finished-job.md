@@ -1,6 +1,6 @@
 # A paused home node that returns stores into the mapped result file of a job that has succeeded
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/paused-node-stores-into-the-mapped-results-of-a-finished-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,7 @@
 - The tester's cause: the fence is a check before each system call (crates/state/undo/src/recorder.rs:307), and a store through a mapping makes none (read). So this stays when paused-node-overwrites-the-results-of-a-finished-job is fixed.
 - The tester's idea for a fix: when a lost node's rank had a file mapped for writing, let the rollback give that name a fresh inode, so that the old mapping leads nowhere; or refuse the rollback with the cause.
 - Found by: the known tester (a model)
+
+## The fix
+
+The cause was as read. A ledger now says which files its writer has mapped, and that the writer has ended. A rollback gives all the names of any other mapped file to a copy. It costs a copy of the file, and its inode number. See [Whose change is it?](../whose-change.md).

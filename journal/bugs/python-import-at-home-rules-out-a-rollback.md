@@ -1,6 +1,6 @@
 # A write that was refused outside the job's directories, such as Python's `__pycache__`, rules out the rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/python-import-at-home-rules-out-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/watch/src/decode.rs:134 reports each `mkdir` before it runs, and crates/state/undo/src/recorder.rs:189 calls a change on a node's own disk irreversible without asking whether it can succeed. Root, as whom the tests run, is never refused (read; the message agrees).
 - The tester's idea for a fix: let a call pass unrecorded if the user may not write to that directory or file, as `refuse_change` does for clouds. The same omission inside the job's directories is refused-call-on-a-colleagues-file-makes-the-rollback-fail.
 - Found by: the plain tester (a model)
+
+## The fix
+
+The cause was as read. A call on a name in a directory that the user may not write, or a cut of such a file, is not recorded, and a creation under a name that is taken rules out nothing. See [Whose change is it?](../whose-change.md).

@@ -1,6 +1,6 @@
 # A directory that the job made read-only makes the rollback fail half-way
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/read-only-directory-makes-a-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/restore.rs:87 and `fill` at :284 (read). Names are cleared and filled without first making their directories writable, and a directory gets its old mode before its files come back. Files do get this care, at :170. The tests run as root.
 - The tester's idea for a fix: add u+rwx to every recorded directory first, and set the old modes last, deepest first, as checkpoint's `finish_directory` does. state/temporary/src/journal.rs `remove` has the same gap.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The cause was as read. The rollback first opens each of the user's own directories that it must change, and sets the modes last, the deepest first.

@@ -1,6 +1,6 @@
 # A call that was refused, and changed nothing, makes the next rollback fail
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/refused-call-on-a-colleagues-file-makes-the-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: the old state is saved before the call, and the record stays if the call fails (crates/state/undo/src/recorder.rs:216, :231, :261). Another user's file cannot be linked, so a copy is kept (disk.rs:81). The rollback finds that the name holds another inode than that copy, and tries to move the untouched file away (restore.rs:255), or to write its bytes back (:224) (read; the messages agree).
 - The tester's idea for a fix: record nothing for a call that `faccessat` says will be refused, and in a rollback leave alone a file whose inode, size and times are as recorded. The refused call also copies the whole file into the journal, however large (read).
 - Found by: the plain tester (a model)
+
+## The fix
+
+The cause was as read. A call that `access` or a sticky directory says will be refused is not recorded, any other that fails claims no name, and no copy stands in for a file that cannot be linked. See [Whose change is it?](../whose-change.md).

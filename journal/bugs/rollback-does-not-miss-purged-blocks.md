@@ -1,6 +1,6 @@
 # After a sweep of the run directory, a rollback does not miss its saved bytes, and the job ends with 0 and a wrong result
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-does-not-miss-purged-blocks`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/past.rs:89 (read). Saved bytes are whichever `whole-*` and block files are listed. The file's shape record is still there, but nothing says that bytes were saved, so it counts as not overwritten.
 - The tester's idea for a fix: note in a record of its own what was saved, and stop the rollback if that is missing. This is the other half of rollback-undoes-nothing-after-broken-links-are-tidied: here the links stay and the regular files go, ledgers included.
 - Found by: the leads tester (a model)
+
+## The fix
+
+The cause was as read. Each ledger lists the records that it relies on, and each interval has a plain file and a broken link as canaries. If one is missing, the rollback stops with the cause. See [Whose change is it?](../whose-change.md).

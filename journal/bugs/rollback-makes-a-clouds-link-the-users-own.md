@@ -1,6 +1,6 @@
 # A rollback brings a cloud's link back without its mark, and the link then opens a private file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-makes-a-clouds-link-the-users-own`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/disk.rs:93 `link_or_copy`: where a hard link fails, a symbolic link is made anew from its text, and its time, which is the mark, is dropped (read; the control, on one file system, keeps the time).
 - The tester's idea for a fix: give the copy the original's times before it gets its name, as the branch for regular files does. Any other failure of `link` leads there too, such as `EMLINK`, which a rank can bring about on one file system. `merge` and `Aside::take` use the same function.
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. The link is kept by a hard link in an annex on its own disk, so it comes back with its mark. Nothing is ever put back as a copy of a link, and one that is set aside across disks keeps its times. See [Whose change is it?](../whose-change.md).

@@ -1,6 +1,6 @@
 # A rollback does not undo writes through a shared mapping that `mremap` has widened
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-misses-writes-through-a-grown-mapping`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/watch/src/filter.rs:144 shows `mmap` and marked `mprotect` but never `mremap`, and crates/library/interpose/src/mapping.rs does not stand in for it. recorder.rs `Page::edit` saves only the blocks of the first mapping (read; the control agrees).
 - The tester's idea for a fix: record a writable shared mapping as reaching from its offset to the file's end, or show `mremap` as `mprotect` is shown. `remap_file_pages` has the same gap.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The cause was as read. A writable shared mapping now counts as reaching to the file's end, and `remap_file_pages` as mapping the whole file. It costs one copy of those bytes in each interval. Showing `mremap` would have been exact, but `realloc` calls it, and would then wait behind any file call that the keeper holds.

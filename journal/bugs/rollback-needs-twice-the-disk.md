@@ -1,6 +1,6 @@
 # After a rollback the replay runs out of disk, in a job whose output fits
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-needs-twice-the-disk`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/restore.rs, `Aside` (read). What is undone is kept on the job's own disk until the job succeeds, and each rollback adds to it.
 - The tester's idea for a fix: drop what was set aside once the job has passed that point, as shared/design.md says, and when the disk is short let it go early or stop with the cause. At least say how much is held.
 - Found by: the leads tester (a model)
+
+## The fix
+
+The cause was as read. If the disk has less room than was set aside, that goes to `/var/tmp` on the console's host, with a link in its place; with no room there, the job ends with the cause. Dropping it early would destroy what `fsync` confirmed. A file that was set aside is also removed once the job has written the same bytes again, which is the only sure sign that it has passed that point. A user's quota does not show in `statfs`, and is not foreseen.

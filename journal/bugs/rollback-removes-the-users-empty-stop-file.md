@@ -1,6 +1,6 @@
 # A rollback silently removes the user's empty flag file, if the job has used that name since the snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-removes-the-users-empty-stop-file`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/clash.rs:64, `is_harmless` (read). Any empty file at a name that the job has used is taken for the job's own, though a flag or lock file means something by being there.
 - The tester's idea for a fix: note the birth of each file that the job makes, and treat another as a clash, or leave it. Directories, links and pipes that another process put at such a name pass `in_bytes` in the same way.
 - Found by: the leads tester (a model)
+
+## The fix
+
+The cause was as read. The ledgers know each file that the job made, by its handle. Another's empty file under a name that was free stays, and the job goes on; anything else there is a clash. See [Whose change is it?](../whose-change.md).

@@ -1,6 +1,6 @@
 # A rollback silently takes back the user's `chmod` on a file that the job writes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-takes-back-the-users-chmod`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/restore.rs:190 (read) sets the recorded mode on every file that has a Shape record, which any write makes. A `chmod` does not move the time of modification, so clash.rs sees nothing.
 - The tester's idea for a fix: put the mode back only if the job changed it (there is a `Key::Attributes` record), or if the rollback itself had to add write permission.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The cause was as read. The mode is now saved with the owner and attributes, by a call that changes those, and only then put back. A file that the rollback must open against its mode has that again at once.

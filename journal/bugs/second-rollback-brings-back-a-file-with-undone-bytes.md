@@ -1,6 +1,6 @@
 # After two rollbacks a removed file comes back with bytes from an abandoned timeline
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/second-rollback-brings-back-a-file-with-undone-bytes`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/past.rs:122 (read). The first rollback reads only the later interval, where the file is "work (deleted)" and so counts as `New`. Its saved blocks are not put back, and are discarded. But the earlier interval keeps that very inode, which the second rollback links back as it is.
 - The tester's idea for a fix: in `locate`, also look for a `Kept` link in the intervals before the rollback's snapshot, and restore the bytes there.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The cause was as read. A file that has no name of its own is looked for in the earlier intervals too, and gets its bytes back there.

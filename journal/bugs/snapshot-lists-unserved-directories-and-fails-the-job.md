@@ -1,6 +1,6 @@
 # A snapshot's own look at an open temporary file lists unserved directories, and so fails the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/snapshot-lists-unserved-directories-and-fails-the-job`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/mod.rs:64 `has_name` calls `kept_names` (library/watch/src/kept.rs:74), which opens and lists every directory above the file in search of stores. In a cloud those above `$TMPDIR` are the view's, and the console takes the listing for the program's (read).
 - The tester's idea for a fix: look only in the job's known stores, and in none on a node that has none. A refused move asks the same question.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The cause was as read. The search for the journal's links now stops where the file's own device ends, since no link can lie beyond.

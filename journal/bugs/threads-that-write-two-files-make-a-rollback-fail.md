@@ -1,6 +1,6 @@
 # Threads that write to two files at once make a rollback end the job, for a writer that does not exist
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/threads-that-write-two-files-make-a-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/watch/src/decode.rs:180, `at_position` (read). Writes that are let through together all see the same offset. The correction remembers one write, so a write to another file in between loses it, and the ledger's end is too low.
 - The tester's idea for a fix: remember the last write for each open file. Over an older file's bytes, the same miss should leave a block unsaved, and so not undone.
 - Found by: the leads tester (a model)
+
+## The fix
+
+The cause was as read. The keeper now remembers each thread's unfinished write, and a write at a shared position reaches as far as all of those on its file together. Remembering the last write for each file would still have fallen short when the later thread finishes first and writes again.

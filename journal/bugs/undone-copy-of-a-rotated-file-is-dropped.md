@@ -1,6 +1,6 @@
 # A rollback destroys synced data if two older files have had one name in turn
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/undone-copy-of-a-rotated-file-is-dropped`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/restore.rs:107 (read). Both copies are set aside under the name that each file had when the job first changed it. `Draft::publish` (disk.rs:74) takes "already exists" for success and drops the second, whose file is then cut back.
 - The tester's idea for a fix: put the file's id into the name of its copy when two share one, so that a repeated rollback still finds its own. The pieces at restore.rs:218 have the same flaw.
 - Found by: the leads tester (a model)
+
+## The fix
+
+The cause was as read. Of files that had one name in turn, each but the first is set aside as `NAME.inode-N`, and so are its pieces.

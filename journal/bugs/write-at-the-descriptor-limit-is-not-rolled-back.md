@@ -1,6 +1,6 @@
 # A cloud rank's write while the console is at its descriptor limit is not journalled, so a rollback applies it twice
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/write-at-the-descriptor-limit-is-not-rolled-back`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/undo/src/recorder.rs:283 `name_of` opens a descriptor to learn the file's name, and gives an empty path on any error. `page` (:174) takes a name that is not absolute for one that needs no record, and the write runs (read).
 - The tester's idea for a fix: return the error, so that it becomes `Irreversible`, or read the link that the caller has already. `save_name` (:222), `before_rename`, and `change` in files/src/home/undoing.rs also take any failure to look as "nothing to record".
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. A file's name is read with no descriptor, and an error that does not also doom the call rules a rollback out, in the recorder, in the keeper's reading of calls and in the file server. `RWF_NOAPPEND`, which passed for an append, was mended too. See [Whose change is it?](../whose-change.md).

@@ -45,6 +45,7 @@ pub fn keep(passes_descriptor: bool) -> io::Result<()> {
     keeper.greet(agent);
     let result = keeper.run();
     child::kill_descendants();
+    keeper.witness.finish();
     result
 }
 

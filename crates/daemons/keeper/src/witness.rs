@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use causeway_files::{GuardPlan, LeaseGuard};
 use causeway_temporary::{Guard, Objection};
-use causeway_undo::{Places, Recorder, Refusal};
-use causeway_watch::{Call, Naming, Watched, Watcher};
+use causeway_undo::{Caller, Places, Recorder, Refusal};
+use causeway_watch::{Call, Intent, Naming, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -101,11 +101,11 @@ impl Witness {
 
     /// For when the rank stands still.
     pub fn pause(&self) {
-        self.shared.recorder.lock().unwrap().iter_mut().for_each(Recorder::pause);
+        self.shared.recorder.lock().unwrap().iter().for_each(Recorder::pause);
         self.shared.effects.lock().unwrap().since_pause.clear();
     }
 
-    /// For when it has ended. This does not wait for a file system that hangs.
+    /// For when it has ended, with all that it started. This does not wait for a call that is being recorded.
     pub fn finish(&self) {
         self.shared.recorder.try_lock().map(|mut recorder| recorder.take()).ok();
     }
@@ -162,7 +162,11 @@ impl causeway_watch::Observer for Observer {
         leased.filter(|_| !self.temporary.has_left_files())
     }
 
-    fn before(&mut self, call: &Call) {
+    fn enter(&mut self, thread: u32) {
+        self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
+    }
+
+    fn before(&mut self, thread: u32, call: &Call) {
         if self.shared.pid.load(Ordering::Relaxed) == 0
             && matches!(call, Call::Execute(_) | Call::Hidden(_))
         {
@@ -172,21 +176,29 @@ impl causeway_watch::Observer for Observer {
             return self.before_naming(naming);
         }
         self.guard.iter_mut().for_each(|guard| guard.before(call));
-        let (channel, text) = match call {
-            Call::Execute(command) => (Channel::Command, command.clone()),
-            _ => match self.record(call) {
-                Ok(()) => return,
-                Err(Refusal::Irreversible(cause)) => (Channel::Irreversible, cause),
-                // Its agent or the keeper's patience ends it.
-                Err(Refusal::Fenced) => hold_caller(),
-            },
-        };
-        self.tell(channel, &text);
+        match call {
+            Call::Execute(command) => self.tell(Channel::Command, command),
+            _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
+        }
     }
 }
 
 impl Observer {
+    fn obey(&self, verdict: Result<(), Refusal>) {
+        match verdict {
+            Ok(()) => {}
+            // If the job has ended, nobody confirms this, and the call never runs.
+            Err(Refusal::Irreversible(cause)) => self.tell(Channel::Irreversible, &cause),
+            // Its agent or the keeper's patience ends it.
+            Err(Refusal::Fenced) => hold_caller(),
+        }
+    }
+
     fn before_naming(&mut self, naming: &Naming) {
+        // Nodes may share their temporary directories too.
+        if !matches!(naming.intent, Intent::Look | Intent::List) {
+            self.obey(self.with_recorder(Recorder::check));
+        }
         match self.temporary.before(naming) {
             Ok(()) => {}
             Err(Objection::Irreversible(cause)) => self.tell(Channel::Irreversible, &cause),
@@ -204,9 +216,9 @@ impl Observer {
         self.shared.note(channel, text).map(|confirmation| confirmation.recv());
     }
 
-    fn record(&self, call: &Call) -> Result<(), Refusal> {
-        let new = || Recorder::new(self.plan.places.clone(), Some(self.plan.timeline));
-        self.shared.recorder.lock().unwrap().get_or_insert_with(new).before(call)
+    fn with_recorder<T>(&self, work: impl FnOnce(&Recorder) -> T) -> T {
+        let new = || Recorder::new(self.plan.places.clone(), self.plan.timeline);
+        work(self.shared.recorder.lock().unwrap().get_or_insert_with(new))
     }
 }
 

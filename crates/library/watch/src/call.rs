@@ -1,9 +1,11 @@
 //! What a system call is about to do to files.
 
 use std::io;
-use std::path::PathBuf;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags};
+use rustix::fs::{Access, AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags};
+use rustix::io::Errno;
 
 use crate::naming::Naming;
 
@@ -16,6 +18,8 @@ pub enum Call {
     Look(PathBuf),
     /// Makes something under a name, unless the name is taken.
     Create(PathBuf),
+    /// Opens the file of this name, and would make one if that were removed meanwhile.
+    Reopen(PathBuf),
     Remove(PathBuf),
     /// Also one half of an exchange.
     Rename {
@@ -45,13 +49,51 @@ pub enum Edit {
     },
     /// Cuts or extends the file to this size.
     Resize(u64),
-    /// Maps bytes in such a way that they may change at any later time, with no call.
+    /// Maps it in such a way that bytes may change at any later time, with no call. `mremap` can take a
+    /// mapping as far as the file's end.
     Map {
         offset: u64,
-        length: u64,
     },
-    /// Changes its mode, times, owner or extended attributes.
+    /// Changes its mode, owner or extended attributes, and perhaps its times.
     Attributes,
+    /// Changes only its times.
+    Times,
+}
+
+/// Whether a call that meets this error in looking up a path has nothing to work on. Any other error, such
+/// as a lack of descriptors, says nothing about the call.
+pub fn is_dead_end(error: &io::Error) -> bool {
+    use libc::{EACCES, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR};
+    matches!(error.raw_os_error(), Some(ENOENT | ENOTDIR | ELOOP | EACCES | ENAMETOOLONG))
+}
+
+/// Whether the user is sure to be refused a write to this file, or a change of the names in this directory.
+pub fn is_unwritable(path: &Path) -> bool {
+    // The older call, which rustix makes with no flags, is the one that knows access lists on every kernel.
+    matches!(
+        rustix::fs::access(path, Access::WRITE_OK),
+        Err(Errno::ACCESS | Errno::ROFS | Errno::PERM)
+    )
+}
+
+/// The file system's own lasting name for an open file, which no later file gets.
+#[allow(unsafe_code)]
+pub fn handle_of(file: BorrowedFd) -> io::Result<Vec<u8>> {
+    #[repr(C)]
+    struct Handle {
+        length: u32,
+        kind: i32,
+        bytes: [u8; 128],
+    }
+    let (mut handle, mut mount) = (Handle { length: 128, kind: 0, bytes: [0; 128] }, 0i32);
+    let (call, flags) = (libc::SYS_name_to_handle_at, libc::AT_EMPTY_PATH);
+    // SAFETY: the kernel writes no more bytes than the handle says that it has room for, and one number.
+    match unsafe {
+        libc::syscall(call, file.as_raw_fd(), c"".as_ptr(), &mut handle, &mut mount, flags)
+    } {
+        0 => Ok(handle.bytes[..handle.length as usize].to_vec()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// The types of ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS and F2FS.
@@ -93,6 +135,22 @@ impl Found {
         Ok(Self { stat: rustix::fs::statx(CWD, &path, flags, wanted)?, path })
     }
 
+    /// Its absolute path, with no link in it.
+    pub fn name(&self) -> io::Result<PathBuf> {
+        let is_descriptor = self.path.starts_with("/proc")
+            && self.path.iter().count() == 5
+            && self.path.parent().is_some_and(|directory| directory.ends_with("fd"));
+        if is_descriptor {
+            return self.path.read_link();
+        }
+        let is_link = self.kind() == FileType::Symlink;
+        name_of(&self.path, if is_link { OFlags::NOFOLLOW } else { OFlags::empty() })
+    }
+
+    pub fn is_own(&self) -> bool {
+        self.stat.stx_uid == rustix::process::geteuid().as_raw()
+    }
+
     pub fn kind(&self) -> FileType {
         FileType::from_raw_mode(self.stat.stx_mode.into())
     }
@@ -100,4 +158,11 @@ impl Found {
     pub fn device(&self) -> u64 {
         rustix::fs::makedev(self.stat.stx_dev_major, self.stat.stx_dev_minor)
     }
+}
+
+pub(crate) fn name_of(path: &Path, flags: OFlags) -> io::Result<PathBuf> {
+    let opened = rustix::fs::open(path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    std::fs::read_link(format!("/proc/self/fd/{}", opened.as_raw_fd()))
+        // The file is there, even if its name is too long to tell.
+        .map_err(io::Error::other)
 }

@@ -1,5 +1,6 @@
 //! Turns a system call's number and arguments into its effects on files.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
@@ -7,12 +8,12 @@ use std::path::PathBuf;
 
 use rustix::fs::{FileType, OFlags};
 
-use crate::call::{Call, Edit, Found};
+use crate::call::{Call, Edit, Found, is_unwritable};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
 use crate::naming::{Intent, Naming};
-use crate::thread::{HERE, Thread, Unread, name, name_to_create};
+use crate::thread::{HERE, Progress, Thread, Unread, name, name_to_create};
 
 /// Linux moves no more in one call.
 const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
@@ -20,27 +21,29 @@ const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
 /// Enough of a command line for its user to recognise it.
 const ARGUMENTS_SHOWN_MAX: u64 = 8;
 
+/// Past this many unfinished writes, those of threads that have ended are looked for.
+const WRITING_MAX: usize = 64;
+
 type Calls = Result<Vec<Call>, Unread>;
 
 pub struct Decoder {
     watched: Watched,
-    last_write: Option<LastWrite>,
+    /// The threads whose last call was a write at a descriptor's position. It may not have moved that yet.
+    writing: HashMap<u32, Write>,
 }
 
-/// The latest write at a descriptor's position. It may not have moved that position yet.
-struct LastWrite {
-    thread: u32,
+struct Write {
     inode: u64,
-    start: u64,
-    end: u64,
+    length: u64,
 }
 
 impl Decoder {
     pub fn new(watched: Watched) -> Self {
-        Self { watched, last_write: None }
+        Self { watched, writing: HashMap::new() }
     }
 
     pub fn decode(&mut self, thread: u32, data: &libc::seccomp_data) -> Vec<Call> {
+        self.writing.remove(&thread);
         if data.arch != ARCHITECTURE || data.nr as u32 >= FOREIGN_CALLS {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
@@ -62,6 +65,9 @@ impl Decoder {
             Err(Unread::Forbidden) => {
                 calls.push(Call::Hidden("it ran a program that its user may not examine".into()))
             }
+            Err(Unread::Failed(error)) => {
+                calls.push(Call::Hidden(format!("one of its calls could not be read: {error}")))
+            }
         }
         calls
     }
@@ -79,52 +85,56 @@ impl Decoder {
             0 => Ok::<_, Unread>(None),
             _ => Ok(Some(thread.words(address, 1)?[0])),
         };
+        let open_file = || Found::at(thread.descriptor(first));
+        let file = |directory, address, flags: u64| {
+            let path = thread.path(directory, address)?;
+            // An empty path stands for a descriptor, which is reached through a link in `/proc`.
+            let follows = flags as i32 & libc::AT_SYMLINK_NOFOLLOW == 0
+                || path == thread.descriptor(directory);
+            Ok::<_, Unread>(if follows { Found::at(path) } else { Found::named(path) }?)
+        };
         match number {
-            libc::SYS_write => self.write(thread, first, None, third),
-            libc::SYS_pwrite64 => self.write(thread, first, Some(fourth), third),
-            libc::SYS_writev => self.write(thread, first, None, total(second, third)?),
-            libc::SYS_pwritev2 if sixth as i32 & libc::RWF_APPEND != 0 => {
-                edit(thread.descriptor(first), Edit::Append { length: total(second, third)? })
-            }
-            libc::SYS_pwritev | libc::SYS_pwritev2 => {
+            libc::SYS_write => self.write(thread, first, None, third, 0),
+            libc::SYS_pwrite64 => self.write(thread, first, Some(fourth), third, 0),
+            libc::SYS_writev => self.write(thread, first, None, total(second, third)?, 0),
+            libc::SYS_pwritev => self.write(thread, first, Some(fourth), total(second, third)?, 0),
+            libc::SYS_pwritev2 => {
                 let offset = Some(fourth).filter(|&offset| offset != u64::MAX);
-                self.write(thread, first, offset, total(second, third)?)
+                self.write(thread, first, offset, total(second, third)?, sixth as i32)
             }
-            libc::SYS_sendfile => self.write(thread, first, None, fourth),
+            libc::SYS_sendfile => self.write(thread, first, None, fourth, 0),
             libc::SYS_splice | libc::SYS_copy_file_range => {
-                self.write(thread, third, pointed(fourth)?, fifth)
+                self.write(thread, third, pointed(fourth)?, fifth, 0)
             }
             libc::SYS_fallocate => {
-                edit(thread.descriptor(first), Edit::of_fallocate(second as u32, third, fourth))
+                edit(open_file()?, Edit::of_fallocate(second as u32, third, fourth))
             }
-            libc::SYS_mmap => {
-                map(thread, fourth, fifth, Edit::Map { offset: sixth, length: second })
+            libc::SYS_mmap => map(thread, fourth, fifth, Edit::Map { offset: sixth }),
+            libc::SYS_mprotect | libc::SYS_remap_file_pages => {
+                protect(thread, first..first.saturating_add(second))
             }
-            libc::SYS_mprotect => protect(thread, first..first.saturating_add(second)),
-            libc::SYS_ioctl => {
-                edit(thread.descriptor(first), Edit::Write { offset: 0, length: u64::MAX })
-            }
-            libc::SYS_truncate => edit(thread.path(HERE, first)?, Edit::Resize(second)),
-            libc::SYS_ftruncate => edit(thread.descriptor(first), Edit::Resize(second)),
+            libc::SYS_ioctl => edit(open_file()?, Edit::Write { offset: 0, length: u64::MAX }),
+            libc::SYS_truncate => Ok(Vec::from_iter(cut(file(HERE, first, 0)?, second))),
+            libc::SYS_ftruncate => edit(open_file()?, Edit::Resize(second)),
             libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr | libc::SYS_fremovexattr => {
-                edit(thread.descriptor(first), Edit::Attributes)
+                edit(open_file()?, Edit::Attributes)
             }
-            libc::SYS_chmod
-            | libc::SYS_chown
-            | libc::SYS_lchown
-            | libc::SYS_setxattr
-            | libc::SYS_lsetxattr
-            | libc::SYS_removexattr
-            | libc::SYS_lremovexattr
-            | libc::SYS_utime
-            | libc::SYS_utimes => edit(thread.path(HERE, first)?, Edit::Attributes),
-            libc::SYS_fchmodat
-            | libc::SYS_fchmodat2
-            | libc::SYS_fchownat
-            | SYS_SETXATTRAT
-            | SYS_REMOVEXATTRAT
-            | libc::SYS_futimesat
-            | libc::SYS_utimensat => edit(thread.path(first, second)?, Edit::Attributes),
+            libc::SYS_chmod | libc::SYS_chown | libc::SYS_setxattr | libc::SYS_removexattr => {
+                edit(file(HERE, first, 0)?, Edit::Attributes)
+            }
+            libc::SYS_lchown | libc::SYS_lsetxattr | libc::SYS_lremovexattr => {
+                edit(file(HERE, first, libc::AT_SYMLINK_NOFOLLOW as u64)?, Edit::Attributes)
+            }
+            libc::SYS_fchmodat => edit(file(first, second, 0)?, Edit::Attributes),
+            libc::SYS_fchmodat2 => edit(file(first, second, fourth)?, Edit::Attributes),
+            libc::SYS_fchownat => edit(file(first, second, fifth)?, Edit::Attributes),
+            SYS_SETXATTRAT | SYS_REMOVEXATTRAT => {
+                edit(file(first, second, third)?, Edit::Attributes)
+            }
+            libc::SYS_utime | libc::SYS_utimes => edit(file(HERE, first, 0)?, Edit::Times),
+            libc::SYS_futimesat => edit(file(first, second, 0)?, Edit::Times),
+            libc::SYS_utimensat => edit(file(first, second, fourth)?, Edit::Times),
+            libc::SYS_bind => bind(thread, second, third),
             libc::SYS_creat => {
                 open(thread.path(HERE, first)?, (libc::O_CREAT | libc::O_TRUNC) as u64)
             }
@@ -135,13 +145,27 @@ impl Decoder {
             libc::SYS_mkdirat | libc::SYS_mknodat => Ok(vec![Call::Create(named(first, second)?)]),
             libc::SYS_symlink => Ok(vec![Call::Create(named(HERE, second)?)]),
             libc::SYS_symlinkat => Ok(vec![Call::Create(named(second, third)?)]),
-            libc::SYS_link => Ok(link(thread.path(HERE, first)?, named(HERE, second)?)),
-            libc::SYS_linkat => Ok(link(thread.path(first, second)?, named(third, fourth)?)),
+            libc::SYS_link => {
+                let file = file(HERE, first, libc::AT_SYMLINK_NOFOLLOW as u64)?;
+                Ok(vec![Call::Link { file, to: named(HERE, second)? }])
+            }
+            libc::SYS_linkat => {
+                let follows = fifth as i32 & libc::AT_SYMLINK_FOLLOW != 0;
+                let flags = if follows { 0 } else { libc::AT_SYMLINK_NOFOLLOW as u64 };
+                Ok(vec![Call::Link {
+                    file: file(first, second, flags)?,
+                    to: named(third, fourth)?,
+                }])
+            }
             libc::SYS_unlink | libc::SYS_rmdir => Ok(vec![Call::Remove(named(HERE, first)?)]),
             libc::SYS_unlinkat => Ok(vec![Call::Remove(named(first, second)?)]),
-            libc::SYS_rename => Ok(rename(named(HERE, first)?, named(HERE, second)?, 0)),
-            libc::SYS_renameat => Ok(rename(named(first, second)?, named(third, fourth)?, 0)),
-            libc::SYS_renameat2 => Ok(rename(named(first, second)?, named(third, fourth)?, fifth)),
+            libc::SYS_rename => Ok(Call::of_rename(named(HERE, first)?, named(HERE, second)?, 0)),
+            libc::SYS_renameat => {
+                Ok(Call::of_rename(named(first, second)?, named(third, fourth)?, 0))
+            }
+            libc::SYS_renameat2 => {
+                Ok(Call::of_rename(named(first, second)?, named(third, fourth)?, fifth as u32))
+            }
             libc::SYS_execve => execute(thread, thread.path(HERE, first)?, second),
             libc::SYS_execveat => execute(thread, thread.path(first, second)?, third),
             libc::SYS_stat
@@ -162,30 +186,45 @@ impl Decoder {
         descriptor: u64,
         offset: Option<u64>,
         length: u64,
+        flags: i32,
     ) -> Calls {
         let file = Found::at(thread.descriptor(descriptor)).map_err(Unread::of_thread)?;
         if file.kind() != FileType::RegularFile {
             return Ok(Vec::new());
         }
+        // Only a position that is read afterwards is sure to be past the writes that have returned.
+        let is_crowded = self.writing.len() > WRITING_MAX;
+        self.writing.retain(|&other, write| {
+            let matters = is_crowded || write.inode == file.stat.stx_ino;
+            !matters || Progress::of(other) != Progress::Returned
+        });
         let (opening, length) = (thread.opening(descriptor)?, length.min(TRANSFER_BYTES_MAX));
+        if !opening.flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
+            return Ok(Vec::new());
+        }
+        let appends = flags & libc::RWF_APPEND != 0
+            || opening.flags.contains(OFlags::APPEND) && flags & libc::RWF_NOAPPEND == 0;
         let edit = match offset {
-            _ if opening.flags.contains(OFlags::APPEND) => Edit::Append { length },
+            _ if appends => Edit::Append { length },
             Some(offset) => Edit::Write { offset, length },
             None => self.at_position(thread, file.stat.stx_ino, opening.position, length),
         };
         Ok(vec![Call::Edit(file, edit)])
     }
 
-    /// Threads that share a position may be let through together. The later one then writes further on.
-    fn at_position(&mut self, thread: Thread, inode: u64, start: u64, length: u64) -> Edit {
-        let overlapping = self.last_write.take().filter(|last| {
-            last.thread != thread.0
-                && last.inode == inode
-                && (last.start..last.end).contains(&start)
-        });
-        let end = overlapping.map_or(start, |last| last.end) + length;
-        self.last_write = Some(LastWrite { thread: thread.0, inode, start, end });
-        Edit::Write { offset: start, length: end - start }
+    /// Threads that share a position may be let through together. The last one then writes after all the others.
+    fn at_position(&mut self, thread: Thread, inode: u64, offset: u64, length: u64) -> Edit {
+        self.writing.insert(thread.0, Write { inode, length });
+        let together = self.writing.values().filter(|write| write.inode == inode);
+        Edit::Write { offset, length: together.map(|write| write.length).sum() }
+    }
+}
+
+impl Call {
+    pub fn of_rename(from: PathBuf, to: PathBuf, flags: u32) -> Vec<Self> {
+        let is_exchange = flags & libc::RENAME_EXCHANGE != 0;
+        let back = is_exchange.then(|| Self::Rename { from: to.clone(), to: from.clone() });
+        [Self::Rename { from, to }].into_iter().chain(back).collect()
     }
 }
 
@@ -202,8 +241,26 @@ impl Edit {
     }
 }
 
-fn edit(path: PathBuf, edit: Edit) -> Calls {
-    Ok(vec![Call::Edit(Found::at(path)?, edit)])
+fn edit(file: Found, edit: Edit) -> Calls {
+    Ok(vec![Call::Edit(file, edit)])
+}
+
+/// A cut by name, unlike one through a descriptor, goes by the file's present mode.
+fn cut(file: Found, size: u64) -> Option<Call> {
+    (!is_unwritable(&file.path)).then_some(Call::Edit(file, Edit::Resize(size)))
+}
+
+/// A socket of the file system's is made by its address.
+fn bind(thread: Thread, address: u64, length: u64) -> Calls {
+    let bytes =
+        thread.read(address, (length as u32 as usize).min(size_of::<libc::sockaddr_un>()))?;
+    let path = bytes.strip_prefix(&(libc::AF_UNIX as u16).to_ne_bytes()).unwrap_or_default();
+    match path.split(|&byte| byte == 0).next().unwrap_or_default() {
+        [] => Ok(Vec::new()),
+        path => {
+            Ok(vec![Call::Create(name(&thread.descriptor(HERE).join(OsStr::from_bytes(path)))?)])
+        }
+    }
 }
 
 /// A mapping that is made only for reading counts if its descriptor could write: a static program's `mprotect` is not shown.
@@ -212,10 +269,10 @@ fn map(thread: Thread, flags: u64, descriptor: u64, mapping: Edit) -> Calls {
     if is_anonymous || !thread.opening(descriptor)?.flags.contains(OFlags::RDWR) {
         return Ok(Vec::new());
     }
-    edit(thread.descriptor(descriptor), mapping)
+    edit(Found::at(thread.descriptor(descriptor))?, mapping)
 }
 
-/// Making a shared mapping writable is as good as mapping it anew.
+/// Making a shared mapping writable, or pointing it at other pages, is as good as mapping the file anew.
 fn protect(thread: Thread, addresses: Range<u64>) -> Calls {
     let maps = std::fs::read(format!("/proc/{}/maps", thread.0)).map_err(Unread::of_thread)?;
     let effect = |line: &[u8]| {
@@ -224,10 +281,10 @@ fn protect(thread: Thread, addresses: Range<u64>) -> Calls {
         let number = |word: &str| u64::from_str_radix(word, 16).ok();
         let (start, end) = (number(words.first()?)?, number(words.get(1)?)?);
         // The access has dashes too, and is the only word that ends in this letter.
-        let offset = number(words.get(words.iter().position(|word| word.ends_with('s'))? + 1)?)?;
+        words.iter().find(|word| word.ends_with('s'))?;
         (start < addresses.end && addresses.start < end).then_some(())?;
         let file = Found::at(OsStr::from_bytes(path).into()).ok()?;
-        Some(Call::Edit(file, Edit::Map { offset, length: end - start }))
+        Some(Call::Edit(file, Edit::Map { offset: 0 }))
     };
     Ok(maps.split(|&byte| byte == b'\n').filter_map(effect).collect())
 }
@@ -240,25 +297,16 @@ fn open(path: PathBuf, flags: u64) -> Calls {
     if !flags.intersects(OFlags::CREATE | OFlags::TRUNC) {
         return Ok(vec![Call::Look(path)]);
     }
-    Ok(vec![match Found::at(path.clone()) {
-        Ok(file) if flags.contains(OFlags::TRUNC) => Call::Edit(file, Edit::Resize(0)),
-        Err(_) if flags.contains(OFlags::CREATE) => Call::Create(name_to_create(&path)?),
-        _ => Call::Look(path),
-    }])
-}
-
-/// `from` may itself be a symbolic link that leads nowhere.
-fn link(from: PathBuf, to: PathBuf) -> Vec<Call> {
-    vec![match Found::at(from) {
-        Ok(file) => Call::Link { file, to },
-        Err(_) => Call::Create(to),
-    }]
-}
-
-fn rename(from: PathBuf, to: PathBuf, flags: u64) -> Vec<Call> {
-    let is_exchange = flags as u32 & libc::RENAME_EXCHANGE != 0;
-    let back = is_exchange.then(|| Call::Rename { from: to.clone(), to: from.clone() });
-    [Call::Rename { from, to }].into_iter().chain(back).collect()
+    let file = match Found::at(path.clone()).map_err(Unread::from) {
+        Err(Unread::Futile) if flags.contains(OFlags::CREATE) => {
+            return Ok(vec![Call::Create(name_to_create(&path)?)]);
+        }
+        found => found?,
+    };
+    let may_create = flags.contains(OFlags::CREATE) && file.kind() == FileType::RegularFile;
+    let reopening = may_create.then(|| name_to_create(&path)).transpose()?.map(Call::Reopen);
+    let emptying = flags.contains(OFlags::TRUNC).then(|| cut(file, 0)).flatten();
+    Ok([emptying.unwrap_or(Call::Look(path))].into_iter().chain(reopening).collect())
 }
 
 fn execute(thread: Thread, program: PathBuf, arguments: u64) -> Calls {

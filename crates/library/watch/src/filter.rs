@@ -37,7 +37,7 @@ pub const COMMANDS: [c_long; 2] = [libc::SYS_execve, libc::SYS_execveat];
 pub const SYS_SETXATTRAT: c_long = 463;
 pub const SYS_REMOVEXATTRAT: c_long = 466;
 
-const BY_DESCRIPTOR: [c_long; 15] = [
+const BY_DESCRIPTOR: [c_long; 17] = [
     libc::SYS_write,
     libc::SYS_writev,
     libc::SYS_pwrite64,
@@ -53,6 +53,8 @@ const BY_DESCRIPTOR: [c_long; 15] = [
     libc::SYS_fsetxattr,
     libc::SYS_fremovexattr,
     libc::SYS_fstat,
+    libc::SYS_bind,
+    libc::SYS_remap_file_pages,
 ];
 
 const BY_NAME: &[c_long] = &[
@@ -110,6 +112,10 @@ const CLONES: [libc::Ioctl; 2] = [libc::FICLONE, libc::FICLONERANGE];
 
 /// Their queues would carry writes past the filter. Libraries fall back to plain calls without them.
 const WITHHELD: [c_long; 2] = [libc::SYS_io_uring_setup, libc::SYS_io_setup];
+
+pub fn may_change_files(call: c_long) -> bool {
+    BY_DESCRIPTOR.contains(&call) || BY_NAME.contains(&call) || call == libc::SYS_ioctl
+}
 
 fn program(watched: Watched) -> Vec<sock_filter> {
     let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };

@@ -7,12 +7,17 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{CWD, FileType, Mode, OFlags, RawDir};
 
 use crate::call::Found;
+use crate::unwatched::lstat_unwatched;
 
 /// How the name of every job's store begins. No remote rank may reach one, since the console acts on its records.
 pub const STORE_PREFIX: &str = ".causeway-job-";
 
 /// How the store's names for the files that it keeps begin.
 pub const KEPT_PREFIX: &str = "kept-";
+
+/// How a store's links to its annexes begin. A hard link cannot leave its mount, so the files of another
+/// are kept in a directory there, which is laid out and named like the store.
+pub const ANNEX_PREFIX: &str = "annex-";
 
 /// What is looked for at each depth: stores, their intervals, and kept files.
 const PREFIXES: [&str; 3] = [STORE_PREFIX, "", KEPT_PREFIX];
@@ -28,11 +33,24 @@ fn identity(file: &Found) -> (u64, u64) {
     (file.device(), file.stat.stx_ino)
 }
 
+fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn is_annex(entry: &Path) -> bool {
+    entry
+        .file_name()
+        .is_some_and(|name| name.as_encoded_bytes().starts_with(ANNEX_PREFIX.as_bytes()))
+}
+
 impl Stores {
-    /// Whether this directory holds one of them, or is to.
+    /// Whether this directory holds one of them or an annex, or is to.
     pub(crate) fn are_in(&self, directory: &Path) -> bool {
         let at = |path: &Path| Found::at(path.into()).ok().as_ref().map(identity);
-        let mut parents = self.0.iter().filter_map(|store| at(store.parent()?));
+        let annexes =
+            self.0.iter().flat_map(|store| entries(store)).filter(|entry| is_annex(entry));
+        let all = self.0.iter().cloned().chain(annexes.flat_map(|link| link.read_link()));
+        let mut parents = all.filter_map(|store| at(store.parent()?));
         at(directory).is_some_and(|directory| parents.any(|parent| parent == directory))
     }
 
@@ -51,20 +69,24 @@ impl Stores {
         if !may_be_kept {
             return None;
         }
-        let mut counted = self.count(file)?;
+        let mut counted = self.count(file);
         for _ in 1..COUNTS_MAX {
-            if std::mem::replace(&mut counted, self.count(file)?) == counted {
+            if std::mem::replace(&mut counted, self.count(file)) == counted {
                 break;
             }
         }
-        Some(counted)
+        counted
     }
 
-    fn count(&self, file: &Found) -> Option<u32> {
-        // A hard link is on the store's own file system, whose number in a record's name is zero.
-        let name = format!("{KEPT_PREFIX}0-{:x}", file.stat.stx_ino);
-        let intervals = self.0.iter().flat_map(|store| store.read_dir()).flatten().flatten();
-        let names = intervals.flat_map(|interval| Found::named(interval.path().join(&name)));
+    /// The same, by one look.
+    pub fn count(&self, file: &Found) -> Option<u32> {
+        let name = format!("{KEPT_PREFIX}{:x}", file.stat.stx_ino);
+        let within = |entry: PathBuf| match is_annex(&entry) {
+            true => entries(&entry).collect(),
+            false => vec![entry],
+        };
+        let intervals = self.0.iter().flat_map(|store| entries(store)).flat_map(within);
+        let names = intervals.flat_map(|interval| Found::named(interval.join(&name)));
         let kept: Vec<_> = names.filter(|kept| identity(kept) == identity(file)).collect();
         Some(kept.last()?.stat.stx_nlink.saturating_sub(kept.len() as u32))
     }
@@ -72,13 +94,20 @@ impl Stores {
 
 /// How many names a file has in the stores above the path that it had. This uses no heap.
 pub fn kept_names(path: &[u8], inode: u64) -> u64 {
-    let ends = path.iter().enumerate().skip(1).filter(|&(_, &byte)| byte == b'/');
-    let in_directory = |(end, _): (usize, _)| {
+    let ends = path.iter().enumerate().rev().filter(|&(_, &byte)| byte == b'/');
+    let (mut device, mut found) = (None, 0);
+    for (end, _) in ends {
         let mut name = [0; libc::PATH_MAX as usize + 1];
-        name.get_mut(..end)?.copy_from_slice(&path[..end]);
-        count(CWD, std::ffi::CStr::from_bytes_until_nul(&name).ok()?, &PREFIXES, inode)
-    };
-    ends.filter_map(in_directory).sum()
+        name.iter_mut().zip(&path[..=end]).for_each(|(ours, theirs)| *ours = *theirs);
+        let Ok(name) = std::ffi::CStr::from_bytes_until_nul(&name) else { continue };
+        let Ok(directory) = lstat_unwatched(name) else { continue };
+        // A directory of another device holds no link to it, and may be one of home's that is not served.
+        if *device.get_or_insert(directory.st_dev) != directory.st_dev {
+            break;
+        }
+        found += count(CWD, name, &PREFIXES, inode).unwrap_or(0);
+    }
+    found
 }
 
 fn count(parent: impl AsFd, name: &std::ffi::CStr, prefixes: &[&str], inode: u64) -> Option<u64> {

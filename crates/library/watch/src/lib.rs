@@ -19,12 +19,13 @@ mod shield;
 mod thread;
 mod unwatched;
 
-pub use call::{Call, Edit, Found, is_local};
+pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable};
 pub use filter::Watched;
 pub use handover::{Watcher, is_watched, submit};
-pub use kept::{KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
+pub use kept::{ANNEX_PREFIX, KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
 pub use listener::Observer;
 pub use naming::{Intent, Naming};
 pub use permit::{PERMIT_LIFETIME, Permit};
 pub use shield::{is_shielded, shield_from_signals};
+pub use thread::Progress;
 pub use unwatched::{lstat_unwatched, protect_watched, read_link_unwatched, unwatched};

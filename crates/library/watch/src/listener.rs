@@ -21,20 +21,17 @@ const ON_CALLERS_CORE: usize = 1;
 /// the call again. No node is given up in less than 3 s.
 const VERDICT_AGE_MAX: Duration = Duration::from_secs(2);
 
-/// What a watcher shows the calls to. Any function of a call will do.
+/// What a watcher shows the calls to.
 pub trait Observer: Send + 'static {
     /// The call runs when this returns.
-    fn before(&mut self, call: &Call);
+    fn before(&mut self, thread: u32, call: &Call);
+
+    /// Comes before the effects of each call of a thread's, whose last one has therefore returned.
+    fn enter(&mut self, thread: u32);
 
     /// The inode numbers of the only files whose `stat` it needs to see for now. Nothing, if it needs every one.
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
         Some(Vec::new())
-    }
-}
-
-impl<F: FnMut(&Call) + Send + 'static> Observer for F {
-    fn before(&mut self, call: &Call) {
-        self(call)
     }
 }
 
@@ -75,13 +72,14 @@ pub fn listen(
             }
             continue;
         }
+        observer.enter(notice.pid);
         let [directory, _, address, ..] = notice.data.args;
         let is_question =
             i64::from(notice.data.nr) == libc::SYS_newfstatat && directory as i32 == QUESTION;
         let calls = if is_question { Vec::new() } else { decoder.decode(notice.pid, &notice.data) };
         loop {
             let began = Instant::now();
-            calls.iter().for_each(|call| observer.before(call));
+            calls.iter().for_each(|call| observer.before(notice.pid, call));
             if began.elapsed() < VERDICT_AGE_MAX {
                 break;
             }

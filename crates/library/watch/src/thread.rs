@@ -2,12 +2,15 @@
 
 use std::ffi::OsString;
 use std::io::{self, Read};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::OFlags;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use crate::call::{is_dead_end, name_of};
+use crate::filter;
 
 /// The descriptor that stands for the working directory.
 pub const HERE: u64 = libc::AT_FDCWD as u64;
@@ -38,18 +41,48 @@ pub enum Unread {
     Futile,
     /// The thread runs a program that its user may not examine.
     Forbidden,
+    /// The watcher has failed, and the call may well succeed.
+    Failed(io::Error),
 }
 
 impl From<io::Error> for Unread {
-    fn from(_: io::Error) -> Self {
-        Self::Futile
+    fn from(error: io::Error) -> Self {
+        let is_callers =
+            matches!(error.raw_os_error(), Some(libc::ESRCH | libc::EFAULT | libc::ESTALE));
+        if is_callers || is_dead_end(&error) { Self::Futile } else { Self::Failed(error) }
     }
 }
 
 impl Unread {
     /// For an error that comes from looking into the thread itself.
     pub fn of_thread(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::PermissionDenied { Self::Forbidden } else { Self::Futile }
+        if error.kind() == io::ErrorKind::PermissionDenied { Self::Forbidden } else { error.into() }
+    }
+}
+
+/// How far a thread is with the last call that it was seen to make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Returned,
+    /// It waits in that call, or in the next.
+    Blocked,
+    /// The kernel does not say whether a thread that runs is in a call.
+    Unknown,
+}
+
+impl Progress {
+    pub fn of(thread: u32) -> Self {
+        let text = match std::fs::read_to_string(format!("/proc/{thread}/syscall")) {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)) => {
+                return Self::Returned;
+            }
+            text => text.unwrap_or_default(),
+        };
+        match text.split(' ').next().and_then(|number| number.parse().ok()) {
+            Some(number) if filter::may_change_files(number) => Self::Blocked,
+            Some(_) => Self::Returned,
+            None => Self::Unknown,
+        }
     }
 }
 
@@ -61,7 +94,7 @@ pub struct Opening {
 
 impl Thread {
     #[allow(unsafe_code)]
-    fn read(self, address: u64, length: usize) -> Result<Vec<u8>, Unread> {
+    pub fn read(self, address: u64, length: usize) -> Result<Vec<u8>, Unread> {
         let mut bytes = vec![0u8; length];
         let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: length };
         let theirs = libc::iovec { iov_base: address as *mut _, iov_len: length };
@@ -120,7 +153,8 @@ impl Thread {
     }
 
     pub fn opening(self, number: u64) -> Result<Opening, Unread> {
-        let mut file = std::fs::File::open(format!("/proc/{}/fdinfo/{}", self.0, number as i32))?;
+        let file = std::fs::File::open(format!("/proc/{}/fdinfo/{}", self.0, number as i32));
+        let mut file = file.map_err(Unread::of_thread)?;
         // The first two lines are the position and the flags.
         let mut start = [0; 64];
         let length = file.read(&mut start)?;
@@ -149,9 +183,7 @@ fn join(base: PathBuf, rest: &Path) -> PathBuf {
 /// Resolves all of a path but its last part.
 pub fn name(path: &Path) -> Result<PathBuf, Unread> {
     let (parent, last) = path.parent().zip(path.file_name()).ok_or(Unread::Futile)?;
-    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let parent = rustix::fs::open(parent, flags, Mode::empty()).map_err(io::Error::from)?;
-    Ok(std::fs::read_link(format!("/proc/self/fd/{}", parent.as_raw_fd()))?.join(last))
+    Ok(name_of(parent, OFlags::DIRECTORY)?.join(last))
 }
 
 /// The name under which opening a path would create a file, which a link that leads nowhere chooses.

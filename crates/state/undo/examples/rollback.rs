@@ -6,18 +6,14 @@
 use std::io::{self, Write};
 use std::time::Instant;
 
-use causeway_undo::{Journal, Places, Recorder, STORE_PREFIX};
+use causeway_undo::{Caller, Journal, Places, Recorder, STORE_PREFIX};
 use causeway_watch::{Call, Edit, Found};
 use causeway_wire::{SnapshotId, Timeline};
 
 fn main() -> io::Result<()> {
     let counts: Vec<usize> = std::env::args().skip(1).flat_map(|word| word.parse()).collect();
     let root = std::env::current_dir()?;
-    let places = Places {
-        store: format!("{STORE_PREFIX}timing"),
-        roots: vec![root.clone().into()],
-        ..Places::default()
-    };
+    let places = Places::new(format!("{STORE_PREFIX}timing"), vec![root.clone().into()]);
     let journal = Journal::new(&places);
     let time = |what: &str, work: &dyn Fn() -> io::Result<()>| {
         let began = Instant::now();
@@ -25,16 +21,16 @@ fn main() -> io::Result<()> {
     };
     let write = |round: u32| -> io::Result<()> {
         for writer in 0..counts[0] {
-            let mut recorder = Recorder::new(places.clone(), None);
+            let (recorder, caller) = (Recorder::new(places.clone(), Timeline(0)), Caller::Own(0));
             let names = (0..counts[1]).map(|file| format!("{round}.{writer}.{file}"));
             for path in names.chain([format!("log.{writer}")]).map(|name| root.join(name)) {
-                assert_eq!(recorder.before(&Call::Create(path.clone())), Ok(()));
+                assert_eq!(recorder.before(caller, &Call::Create(path.clone())), Ok(()));
                 let mut file = std::fs::File::options().append(true).create(true).open(&path)?;
-                assert_eq!(
-                    recorder.before(&Call::Edit(Found::at(path)?, Edit::Append { length: 100 })),
-                    Ok(())
-                );
+                recorder.after(caller);
+                let append = Call::Edit(Found::at(path)?, Edit::Append { length: 100 });
+                assert_eq!(recorder.before(caller, &append), Ok(()));
                 file.write_all(&[0; 100])?;
+                recorder.after(caller);
             }
         }
         Ok(())

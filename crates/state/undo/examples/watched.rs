@@ -4,24 +4,34 @@
 
 use std::os::unix::process::CommandExt;
 
-use causeway_undo::{Journal, Places, Recorder, STORE_PREFIX};
-use causeway_watch::{Call, Watched, Watcher};
+use causeway_undo::{Caller, Journal, Places, Recorder, STORE_PREFIX};
+use causeway_watch::{Call, Observer, Watched, Watcher};
 use causeway_wire::{SnapshotId, Timeline};
+
+struct Recording(Recorder);
+
+impl Observer for Recording {
+    fn before(&mut self, thread: u32, call: &Call) {
+        self.0.before(Caller::Thread(thread), call).expect("a call is recorded");
+    }
+
+    fn enter(&mut self, thread: u32) {
+        self.0.after(Caller::Thread(thread));
+    }
+}
 
 #[allow(unsafe_code)]
 fn main() -> std::io::Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let roots = vec![std::env::current_dir()?.into()];
-    let places = Places { store: format!("{STORE_PREFIX}timing"), roots, ..Places::default() };
+    let places = Places::new(format!("{STORE_PREFIX}timing"), roots);
     let (journal, name) = (Journal::new(&places), rand::random());
     if arguments[0] == "recording" {
         journal.mark(Timeline(0), SnapshotId(1))?;
     }
-    let (watcher, mut recorder) =
-        (Watcher::bind(name)?.hiding(places.stores()), Recorder::new(places, None));
-    std::thread::spawn(move || {
-        watcher.serve(Watched::Lookups, move |call: &Call| drop(recorder.before(call)))
-    });
+    let watcher = Watcher::bind(name)?.hiding(places.stores());
+    let recording = Recording(Recorder::new(places, Timeline(0)));
+    std::thread::spawn(move || watcher.serve(Watched::Lookups, recording));
     let mut command = std::process::Command::new(&arguments[1]);
     // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.
     unsafe { command.pre_exec(move || causeway_watch::submit(name, || {})) };

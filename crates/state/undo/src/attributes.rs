@@ -1,4 +1,4 @@
-//! The owner and extended attributes of a file or directory.
+//! The mode, owner and extended attributes of a file or directory.
 
 use std::collections::BTreeMap;
 use std::fs::Permissions;
@@ -17,6 +17,7 @@ const XATTR_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
+    mode: u32,
     user: u32,
     group: u32,
     /// One that the user may not read has no value, and is left as it is.
@@ -35,10 +36,10 @@ impl Attributes {
             (name.to_vec(), length.map(|length| buffer[..length].to_vec()))
         };
         let names = names.split(|&byte| byte == 0).filter(|name| !name.is_empty());
-        Ok(Self { user: file.uid(), group: file.gid(), extended: names.map(with_value).collect() })
+        let extended = names.map(with_value).collect();
+        Ok(Self { mode: file.mode() & 0o7777, user: file.uid(), group: file.gid(), extended })
     }
 
-    /// This may change the mode, which must be set afterwards.
     pub fn restore(&self, path: &Path) -> io::Result<()> {
         let now = Self::of(path)?;
         if now == *self {
@@ -62,7 +63,8 @@ impl Attributes {
         removals.chain(settings).try_for_each(|outcome| match outcome {
             // A file system lists attributes of its own too, which nobody can set.
             Ok(()) | Err(Errno::PERM | Errno::ACCESS | Errno::NOTSUP | Errno::INVAL) => Ok(()),
-            Err(error) => Err(error.into()),
-        })
+            Err(error) => Err(error),
+        })?;
+        tolerate(denied, std::fs::set_permissions(path, Permissions::from_mode(self.mode)))
     }
 }

@@ -1,85 +1,174 @@
 //! Finding another writer's changes among those that a rollback would undo.
 
-use std::io;
+use std::fmt;
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
 use causeway_watch::Found;
+use rangemap::RangeSet;
 use rustix::fs::FileType;
 
-use crate::disk::{Entry, in_parallel};
-use crate::ledger::Trust;
-use crate::past::{Past, Whereabouts};
-use crate::record::{FileId, Shape, Volumes, Was};
+use crate::disk::{Entry, in_parallel, open_as_owner};
+use crate::identity::FileId;
+use crate::ledger::{Authors, Trust, stamp_of};
+use crate::past::{OldFile, Past};
+use crate::present::{Holder, Present};
+use crate::record::{BLOCK_BYTES, NameId, Shape, Was};
 
 pub struct Clash {
     pub name: PathBuf,
     /// What happened to it, as in "has grown".
-    pub evidence: &'static str,
-    /// False if a lost node's unwritten ledger could explain it.
+    evidence: &'static str,
+    /// False if a lost node's unwritten ledger, or a file server's late stamp, could explain it.
     pub is_certain: bool,
 }
 
-pub fn find(past: &Past, root: &Path) -> io::Result<Vec<Clash>> {
-    let volumes = Mutex::new(Volumes::new(Found::at(root.into())?.device()));
-    let in_files =
-        in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| in_file(past, id, &old.name))?;
+impl fmt::Display for Clash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}, so another process writes there too", self.name.display(), self.evidence)
+    }
+}
+
+/// It `needs` so much trust in the ledgers to be certain.
+fn clash(past: &Past, name: &Path, evidence: &'static str, needs: Trust) -> Option<Clash> {
+    Some(Clash { name: name.into(), evidence, is_certain: past.account.trust >= needs })
+}
+
+/// By names, sizes and stamps.
+pub fn find(past: &Past, present: &Present) -> io::Result<Vec<Clash>> {
+    let in_files = in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| in_file(past, id, old))?;
     let at_names = in_parallel(&Vec::from_iter(&past.names), |&(name, &was)| {
-        at_name(past, name, was, &volumes)
+        at_name(past, name, was, present.0.get(name))
     })?;
     Ok(in_files.into_iter().chain(at_names).flatten().collect())
 }
 
-fn certain(name: &Path, evidence: &'static str) -> Option<Clash> {
-    Some(Clash { name: name.into(), evidence, is_certain: true })
+/// By the bytes that would be put back although the job has not written them.
+pub fn find_in_blocks(past: &Past) -> io::Result<Vec<Clash>> {
+    let none = RangeSet::new();
+    let in_blocks = |&(&id, old): &(&FileId, &OldFile)| {
+        let whereabouts = past.locate(id)?;
+        let Some(path) = whereabouts.path().filter(|_| old.whole.is_none()) else {
+            return Ok(None);
+        };
+        let ours = past.account.overwritten.get(&id).unwrap_or(&none);
+        for (index, saved) in &old.blocks {
+            let start = index * BLOCK_BYTES;
+            let block = start..old.shape.size.clamp(start, start + BLOCK_BYTES);
+            if block.is_empty() || ours.gaps(&block).next().is_none() {
+                continue;
+            }
+            let (before, now) = (read_block(saved, 0)?, read_block(path, start)?);
+            let mut gaps = ours
+                .gaps(&block)
+                .map(|gap| (gap.start - start) as usize..(gap.end - start) as usize);
+            if gaps.any(|gap| before.get(gap.clone()) != now.get(gap)) {
+                return Ok(clash(
+                    past,
+                    &old.name,
+                    "was changed where the job did not write",
+                    Trust::Sealed,
+                ));
+            }
+        }
+        Ok(None)
+    };
+    Ok(in_parallel(&Vec::from_iter(&past.files), in_blocks)?.into_iter().flatten().collect())
 }
 
-fn in_file(past: &Past, id: FileId, name: &Path) -> io::Result<Option<Clash>> {
-    let found = match past.locate(id)? {
-        Whereabouts::Kept(path) => Found::named(path.into())?,
-        Whereabouts::InPlace(entry) => Found::named(entry.path.clone())?,
-        Whereabouts::New => return Ok(None),
-        Whereabouts::Gone => return Ok(certain(name, "has been moved, removed or replaced")),
-    };
-    Ok(in_bytes(past, name, id, &found))
+fn read_block(path: &Path, start: u64) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (open_as_owner(path, File::options().read(true))?, Vec::new());
+    file.seek(SeekFrom::Start(start))?;
+    file.take(BLOCK_BYTES).read_to_end(&mut bytes).map(|_| bytes)
+}
+
+/// Whether this is another process's flag, such as `STOP`, under a name that was free and that the job has
+/// used too. It holds nothing that the replay could destroy, so it can stay.
+pub fn is_others_flag(past: &Past, name: &Path, holder: &Holder) -> bool {
+    let history = past.account.names.get(&NameId::of(name));
+    past.names[name] == Was::Absent
+        && past.account.trust > Trust::Partial
+        && holder.found.kind() == FileType::RegularFile
+        && holder.found.stat.stx_size == 0
+        && history.is_some_and(|history| {
+            history.explains(Was::Absent, None)
+                && !history.explains(Was::Absent, Some(holder.birth))
+        })
+}
+
+fn in_file(past: &Past, id: FileId, old: &OldFile) -> io::Result<Option<Clash>> {
+    let whereabouts = past.locate(id)?;
+    if whereabouts.is_gone() {
+        return Ok(clash(past, &old.name, "has been moved, removed or replaced", Trust::Partial));
+    }
+    let Some(path) = whereabouts.path() else { return Ok(None) };
+    let found = Found::named(path.into())?;
+    let (size, old_size) = (found.stat.stx_size, old.shape.size);
+    let mut lost = size / BLOCK_BYTES..old_size.div_ceil(BLOCK_BYTES);
+    if size < old_size && old.whole.is_none() && lost.any(|index| !old.blocks.contains_key(&index))
+    {
+        return Ok(clash(past, &old.name, "has been cut short", Trust::Partial));
+    }
+    Ok(in_bytes(past, &old.name, id, &found))
 }
 
 fn at_name(
     past: &Past,
     name: &Path,
     was: Was,
-    volumes: &Mutex<Volumes>,
+    holder: Option<&Holder>,
 ) -> io::Result<Option<Clash>> {
-    let Some((entry, found)) = Entry::taken(name)? else { return Ok(None) };
-    if found.kind() == FileType::Directory && !matches!(was, Was::Directory { .. }) {
+    let is_directory = holder.is_some_and(|it| it.found.kind() == FileType::Directory);
+    let was_directory = matches!(was, Was::Directory { .. });
+    if is_directory
+        && !was_directory
+        && let Some(entry) = Entry::at(name)?
+    {
         for inner in entry.path.read_dir()? {
             let inner = name.join(inner?.file_name());
             if !past.names.contains_key(&inner) {
-                return Ok(certain(&inner, "has been put into a directory that the job made"));
+                let evidence = "has been put into a directory that the job made";
+                return Ok(clash(past, &inner, evidence, Trust::Partial));
             }
         }
     }
-    let id = volumes.lock().unwrap().identify(&found, name);
     // An empty file holds nobody's bytes, and the tally under its number may be a removed file's.
-    let is_harmless = past.kept.contains_key(&id) || found.stat.stx_size == 0;
-    Ok(if is_harmless { None } else { in_bytes(past, name, id, &found) })
+    let has_new_bytes =
+        |it: &&Holder| !past.kept.contains_key(&it.id) && it.found.stat.stx_size > 0;
+    if let Some(clash) =
+        holder.filter(has_new_bytes).and_then(|it| in_bytes(past, name, it.id, &it.found))
+    {
+        return Ok(Some(clash));
+    }
+    // A directory that stays takes no harm, whoever has made it.
+    let birth = holder.filter(|_| !(is_directory && was_directory)).map(|it| it.birth);
+    let is_explained = match past.account.names.get(&NameId::of(name)) {
+        Some(history) => history.explains(was, birth),
+        None => birth.is_none_or(|birth| was.inode() == Some(birth.inode)),
+    };
+    let evidence = "has stood for a file that the job did not put there";
+    Ok(clash(past, name, evidence, Trust::Sealed).filter(|_| !is_explained))
 }
 
 fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash> {
-    let (now, trust) = (Shape::of(found), past.account.trust);
-    let tally = past.account.files.get(&id).copied().unwrap_or_default();
-    let old_size = past.files.get(&id).map_or(0, |old| old.shape.size);
-    let is_restamped = past.files.get(&id).is_none_or(|old| old.shape.modified != now.modified);
-    let is_stamped_later =
-        is_restamped && tally.stamp_max > 0 && now.modified.as_millis() > tally.stamp_max.into();
-    let evidence = if found.kind() != FileType::RegularFile {
-        return None;
-    } else if now.size > old_size.max(tally.end).saturating_add(tally.appended) {
-        "holds more than the job wrote"
-    } else if trust == Trust::Local && (is_stamped_later || tally.saw_other) {
-        "was changed when the job was not writing it"
+    let (now, old) = (Shape::of(found), past.files.get(&id).map(|old| old.shape));
+    let (tally, old_size) = (past.account.files.get(&id), old.map_or(0, |old| old.size));
+    let size_max = tally.map_or(old_size, |tally| {
+        old_size.max(tally.end).saturating_add(tally.appended).min(tally.size_max)
+    });
+    let is_restamped = old.is_none_or(|old| old.modified != now.modified);
+    let has_other_stamp = tally.is_some_and(|tally| {
+        is_restamped && stamp_of(found) > tally.stamp_max
+            || tally.saw_other && tally.authors != Authors::Several
+    });
+    if found.kind() != FileType::RegularFile {
+        None
+    } else if now.size > size_max {
+        clash(past, name, "holds more than the job wrote", Trust::Sealed)
+    } else if has_other_stamp {
+        clash(past, name, "was changed when the job was not writing it", Trust::Local)
     } else {
-        return None;
-    };
-    Some(Clash { name: name.into(), evidence, is_certain: trust > Trust::Partial })
+        None
+    }
 }

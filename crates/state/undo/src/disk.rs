@@ -1,9 +1,10 @@
 //! File operations that are atomic, durable, or careful of links.
 
-use std::fs::File;
+use std::fs::{DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use causeway_watch::Found;
@@ -32,10 +33,6 @@ pub fn in_parallel<T: Sync, R: Send>(
     })
 }
 
-pub fn is_local(path: &Path) -> bool {
-    causeway_watch::is_local(path)
-}
-
 /// Takes an error of this kind for success.
 pub fn tolerate(kind: io::ErrorKind, result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == kind { Ok(()) } else { Err(error) })
@@ -45,12 +42,51 @@ pub fn explain(what: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("cannot {what} {}: {error}", path.display()))
 }
 
+/// A directory that was there already must be the user's own: another's could read and forge its records.
+pub fn make_private_directory(path: &Path) -> io::Result<()> {
+    let Err(error) = DirBuilder::new().mode(0o700).create(path) else { return Ok(()) };
+    if error.kind() != io::ErrorKind::AlreadyExists {
+        return Err(error);
+    }
+    let found = Found::named(path.into())?;
+    // A file server may give all of a user's files to another owner, as NFS does with root's.
+    let own_uid = || Some(tempfile::tempfile_in(path).ok()?.metadata().ok()?.uid());
+    let is_own = || found.is_own() || own_uid() == Some(found.stat.stx_uid);
+    match found.kind() == FileType::Directory && is_own() {
+        true => Ok(()),
+        false => Err(io::Error::other("another user has taken that name")),
+    }
+}
+
+pub fn path_of(file: &impl AsRawFd) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+/// A descriptor that leads to this file whatever becomes of its name, which must be no link.
+pub fn pin(path: &Path) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Opens a file even if its owner, who is the user, has barred that by its mode.
+pub fn open_as_owner(path: &Path, options: &OpenOptions) -> io::Result<File> {
+    let refusal = match options.open(path) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => error,
+        opened => return opened,
+    };
+    let permissions = path.metadata()?.permissions();
+    std::fs::set_permissions(path, Permissions::from_mode(permissions.mode() | 0o600))
+        .or(Err(refusal))?;
+    let opened = options.open(path);
+    std::fs::set_permissions(path, permissions).and(opened)
+}
+
 /// A copy that has no name yet, so that nobody can find a part of it.
 pub struct Draft(NamedTempFile);
 
 impl Draft {
     pub fn of(source: &Path, bytes: Range<u64>, directory: &Path) -> io::Result<Self> {
-        let (mut source, mut copy) = (File::open(source)?, NamedTempFile::new_in(directory)?);
+        let mut source = open_as_owner(source, File::options().read(true))?;
+        let mut copy = NamedTempFile::new_in(directory)?;
         // An NFS client that has the file open for writing keeps pages that another host has since changed.
         if rustix::fs::fstatfs(&source)?.f_type == rustix::fs::NFS_SUPER_MAGIC {
             rustix::fs::fcntl_setfl(&source, OFlags::DIRECT)?;
@@ -77,27 +113,6 @@ impl Draft {
     }
 }
 
-/// Gives a file a second name, or where that cannot be, puts a copy there. A name that is taken stays.
-pub fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
-    let Err(refusal) = tolerate(io::ErrorKind::AlreadyExists, std::fs::hard_link(from, to)) else {
-        return Ok(());
-    };
-    match Found::named(from.into())?.kind() {
-        FileType::RegularFile => {
-            let (copy, old) = (Draft::of(from, 0..u64::MAX, parent(to))?, from.metadata()?);
-            copy.file().set_permissions(old.permissions())?;
-            copy.file().set_modified(old.modified()?)?;
-            copy.file().sync_all()?;
-            copy.publish(to)
-        }
-        FileType::Symlink => tolerate(
-            io::ErrorKind::AlreadyExists,
-            std::os::unix::fs::symlink(from.read_link()?, to),
-        ),
-        _ => Err(refusal),
-    }
-}
-
 pub fn parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
@@ -121,8 +136,7 @@ impl Entry {
             ResolveFlags::NO_SYMLINKS,
         ) {
             Ok(directory) => {
-                let path = Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd()))
-                    .join(name.file_name().unwrap_or_default());
+                let path = path_of(&directory).join(name.file_name().unwrap_or_default());
                 Ok(Some(Self { _directory: directory, path }))
             }
             Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),

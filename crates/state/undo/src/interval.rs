@@ -20,6 +20,11 @@ const LINK_BYTES_MAX: usize = 1023;
 /// Says that a rollback has begun to change the files, which therefore no longer match the ledgers.
 const DISTURBED: &str = "disturbed";
 
+/// A file and a broken link that are as old as the interval. A purge or a tidy user that takes its records,
+/// which are such things too, takes one of these.
+const CANARY_FILE: &str = "canary";
+const CANARY_LINK: &str = "canary-link";
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Interval {
     pub snapshot: SnapshotId,
@@ -37,6 +42,31 @@ impl Interval {
         Some(Self::new(store, Timeline(timeline.parse().ok()?), SnapshotId(snapshot.parse().ok()?)))
     }
 
+    pub fn make(&self) -> io::Result<()> {
+        tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&self.directory))?;
+        std::fs::write(self.directory.join(CANARY_FILE), "A rollback needs all that is here.\n")?;
+        let linked = std::os::unix::fs::symlink("nothing", self.directory.join(CANARY_LINK));
+        tolerate(io::ErrorKind::AlreadyExists, linked)
+    }
+
+    pub fn has_canaries(&self) -> io::Result<bool> {
+        let has = |name| disk::look(&self.directory.join(name)).map(|found| found.is_some());
+        Ok(has(CANARY_FILE)? && has(CANARY_LINK)?)
+    }
+
+    pub fn mark_damaged(&self) -> io::Result<()> {
+        tolerate(io::ErrorKind::NotFound, std::fs::remove_file(self.directory.join(CANARY_FILE)))
+    }
+
+    pub fn store(&self) -> Store {
+        Store { directory: disk::parent(&self.directory).into() }
+    }
+
+    /// Its directory in an annex.
+    pub fn within(&self, annex: &Path) -> PathBuf {
+        annex.join(self.directory.file_name().unwrap_or_default())
+    }
+
     pub fn path(&self, key: Key) -> PathBuf {
         self.directory.join(key.to_string())
     }
@@ -48,8 +78,7 @@ impl Interval {
     /// A snapshot that is given up may open the next interval while ranks run, and what writers save
     /// there they then change. So a state is sure to be the old one only if this holds after it was read.
     pub fn confirm_open(&self) -> io::Result<()> {
-        let store = Store { directory: disk::parent(&self.directory).into() };
-        store.confirm(Notice { timeline: self.timeline, snapshot: Some(self.snapshot) })
+        self.store().confirm(Notice { timeline: self.timeline, snapshot: Some(self.snapshot) })
     }
 
     /// In their order.

@@ -5,14 +5,18 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use causeway_watch::is_local;
 use causeway_wire::{SnapshotId, Timeline};
 
-use crate::clash::{self, Clash};
-use crate::disk::{self, explain, tolerate};
+use crate::clash::Clash;
+use crate::disk::{explain, tolerate};
+use crate::interval::Interval;
+use crate::keeping::Annexes;
 use crate::ledger::Trust;
-use crate::past::{self, Past};
-use crate::recorder::Places;
-use crate::restore::{Aside, restore};
+use crate::past;
+use crate::places::Places;
+use crate::rollback::Rollback;
+use crate::room;
 use crate::store::{NOTICE_AGE_MAX, Notice, Store};
 
 /// The file that keeps a rollback's set-aside files past the end of the job.
@@ -21,6 +25,7 @@ const KEEP: &str = "keep";
 /// All that it knows is in the stores, so another process can take its place.
 #[derive(Clone)]
 pub struct Journal {
+    places: Places,
     stores: Vec<Store>,
 }
 
@@ -32,12 +37,10 @@ pub struct Undone {
 }
 
 impl Journal {
-    /// Touches no disk. A directory in which the user may not write gets no store.
+    /// Touches no disk.
     pub fn new(places: &Places) -> Self {
-        let is_writable =
-            |root: &&Path| rustix::fs::access(*root, rustix::fs::Access::WRITE_OK).is_ok();
-        let roots = places.roots.iter().map(Path::new).filter(is_writable);
-        Self { stores: roots.map(|root| Store { directory: root.join(&places.store) }).collect() }
+        let stores = places.stores().0.into_iter().map(|directory| Store { directory });
+        Self { places: places.clone(), stores: stores.collect() }
     }
 
     /// The stores, which exist from the first mark.
@@ -46,7 +49,7 @@ impl Journal {
     }
 
     fn existing(&self) -> impl Iterator<Item = &Store> {
-        self.stores.iter().filter(|store| store.notice_path().exists())
+        self.stores.iter().filter(|store| store.is_marked())
     }
 
     /// Begins the interval after a snapshot. A rollback can go there only if every writer was paused.
@@ -69,13 +72,13 @@ impl Journal {
             let (mut intervals, undone) = store.intervals()?;
             undone.iter().try_for_each(|interval| store.discard(interval))?;
             intervals.retain(|interval| Some(&interval.snapshot) <= needed.last());
-            let mut earlier = None;
+            let (mut earlier, annexes) = (None, Annexes::of(store)?);
             for interval in &intervals {
                 if needed.contains(&interval.snapshot) {
                     earlier = Some(interval);
                     continue;
                 }
-                earlier.map_or(Ok(()), |earlier| past::merge(earlier, interval))?;
+                earlier.map_or(Ok(()), |earlier| past::merge(earlier, interval, &annexes))?;
                 store.discard(interval)?;
             }
         }
@@ -92,46 +95,57 @@ impl Journal {
                 .post(Notice { timeline, snapshot: None })
                 .map_err(explain("write in", &store.directory))?;
         }
-        let (fenced_at, mut undone, mut work) = (Instant::now(), Undone::default(), Vec::new());
+        let (fenced_at, mut doubts, mut rollbacks) = (Instant::now(), BTreeSet::new(), Vec::new());
+        let roots = Vec::from_iter(self.places.roots.iter().map(PathBuf::from));
         for store in due {
-            let (mut intervals, _) = store.intervals()?;
-            intervals.retain(|interval| interval.snapshot >= snapshot);
-            if intervals.first().is_none_or(|first| first.snapshot != snapshot) {
-                let cause = format!("{} has lost its records", store.directory.display());
-                return Err(io::Error::other(cause));
+            let wait = || std::thread::sleep(NOTICE_AGE_MAX.saturating_sub(fenced_at.elapsed()));
+            if !is_local(&store.directory) {
+                wait();
             }
-            let mut past = Past::read(&intervals)?;
-            if !disk::is_local(&store.directory) || past.account.trust < Trust::Local {
-                std::thread::sleep(NOTICE_AGE_MAX.saturating_sub(fenced_at.elapsed()));
-                past = Past::read(&intervals)?;
+            let mut rollback = Rollback::survey(store, snapshot)?;
+            // This host is the file server of some writer.
+            if is_local(&store.directory) && rollback.past.account.trust < Trust::Local {
+                wait();
+                rollback = Rollback::survey(store, snapshot)?;
             }
-            let clashes =
-                if past.is_disturbed { Vec::new() } else { clash::find(&past, store.root())? };
-            if let Some(Clash { name, evidence, .. }) =
-                clashes.iter().find(|clash| clash.is_certain)
-            {
-                let name = name.display();
-                return Err(io::Error::other(format!(
-                    "{name} {evidence}, so another process writes there too"
-                )));
-            }
-            undone.doubts.extend(clashes.into_iter().map(|clash| clash.name));
-            work.push((store, intervals, past));
+            doubts.extend(rollback.check(&self.places.stores(), &roots)?);
+            rollbacks.push(rollback);
         }
-        for (store, intervals, past) in work {
-            let aside = Aside {
-                directory: store.aside(timeline),
-                root: store.root(),
-                parking: &intervals[0].directory,
-            };
-            if !undone.doubts.is_empty() {
-                std::fs::create_dir_all(store.directory.join(KEEP))?;
+        for rollback in rollbacks {
+            if !doubts.is_empty() {
+                std::fs::create_dir_all(rollback.store.directory.join(KEEP))?;
             }
-            intervals.last().map_or(Ok(()), |last| last.mark_disturbed())?;
-            let confirm = || store.confirm(Notice { timeline, snapshot: None });
-            restore(&past, &aside, confirm).and_then(|()| confirm())?;
+            rollback.run(timeline)?;
         }
-        self.mark(timeline, snapshot).map(|()| undone)
+        self.mark(timeline, snapshot)?;
+        self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
+        Ok(Undone { doubts: doubts.into_iter().collect() })
+    }
+
+    /// What would stop a rollback to this snapshot, as far as that shows without a look at any file's bytes.
+    /// A call that is under way can make for a false alarm.
+    pub fn obstacle(&self, snapshot: SnapshotId) -> Option<String> {
+        let in_store = |store| {
+            let clashes = Rollback::survey(store, snapshot).and_then(|it| it.clashes());
+            let certain = |clashes: Vec<Clash>| clashes.into_iter().find(|clash| clash.is_certain);
+            clashes.map_or_else(
+                |error| Some(error.to_string()),
+                |it| certain(it).map(|it| it.to_string()),
+            )
+        };
+        self.stores.iter().find_map(in_store)
+    }
+
+    /// Frees what rollbacks have set aside, as far as the job has written the same bytes again.
+    pub fn drop_replayed(&self) -> io::Result<()> {
+        self.existing().try_for_each(|store| {
+            store.asides()?.iter().try_for_each(|aside| room::drop_replayed(aside, store.root()))
+        })
+    }
+
+    /// The inode numbers of the files whose names a rollback has given to copies.
+    pub fn replaced(&self) -> io::Result<Vec<u64>> {
+        Ok(self.existing().map(Store::replaced).collect::<io::Result<Vec<_>>>()?.concat())
     }
 
     /// Removes the journal of a job that has ended, and returns the directories of set-aside files
@@ -143,14 +157,35 @@ impl Journal {
             // A writer that was given up may still have the notice open.
             store.post(Notice { timeline: Timeline(u32::MAX), snapshot: None })?;
             let (intervals, undone) = store.intervals()?;
+            // A rollback that stopped half-way may have left files with no name but the journal's.
+            if intervals.iter().any(Interval::is_disturbed) {
+                staying.push(store.directory.clone());
+                continue;
+            }
             intervals.iter().chain(&undone).try_for_each(|interval| store.discard(interval))?;
             for aside in store.asides()? {
-                if is_kept { staying.push(aside) } else { std::fs::remove_dir_all(aside)? }
+                if is_kept { staying.push(aside) } else { room::remove(&aside)? }
             }
-            std::fs::remove_file(store.notice_path())?;
+            store.clear()?;
             tolerate(io::ErrorKind::NotFound, std::fs::remove_dir(store.directory.join(KEEP)))?;
             tolerate(io::ErrorKind::DirectoryNotEmpty, std::fs::remove_dir(&store.directory))?;
         }
         Ok(staying)
     }
+}
+
+/// A replay that found the disk full might not even notice.
+fn make_room(store: &Store, timeline: Timeline) -> io::Result<()> {
+    let aside = store.aside(timeline);
+    if room::shortage(&aside)?.is_some() {
+        store.intervals()?.1.iter().try_for_each(|undone| store.discard(undone))?;
+    }
+    let Some(bytes) = room::shortage(&aside)? else { return Ok(()) };
+    room::move_away(&aside, bytes).map_err(|error| {
+        let (root, size) = (store.root().display(), bytes.div_ceil(1 << 20));
+        io::Error::other(format!(
+            "the disk of {root} cannot hold both the {size} MiB that were undone and their replay, \
+             and {error}; free some room, and start the job again"
+        ))
+    })
 }

@@ -1,65 +1,104 @@
-//! What each writer may have done to each file, by which a rollback tells its changes from others'.
+//! What each writer did to each file and name, by which a rollback tells its changes from others'.
 //!
+//! A line is written before a call and allows for any outcome. It is narrowed once the call has returned.
 //! Nothing here is needed to undo a change, so it is written without waiting for a disk. On a network's
 //! file system a ledger therefore counts as complete only once its writer has sealed it.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::time::{Duration, SystemTime};
 
-use causeway_watch::Edit;
+use causeway_watch::Found;
 use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::in_parallel;
+use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
-use crate::record::{FileId, Key};
+use crate::record::{Key, NameId, Shape};
 
-/// Room for the header, or for one file's encoded id and tally.
-const SLOT_BYTES: usize = 64;
+/// Room for the header, or for one line. No slot crosses a page, so each is written whole or not at all.
+const SLOT_BYTES: usize = 128;
 
-/// How long after its call was let through a write may stamp its file, beyond the time that its bytes
-/// take. Too little would blame another writer for a stalled rank's own write, and end the job.
-const STAMP_DELAY_MAX: Duration = Duration::from_secs(2);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub u64);
 
-/// The slowest that a write is taken to go.
-const BYTES_A_SECOND_MIN: u64 = 1 << 20;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Line {
+    /// A slot of zeros.
+    Blank,
+    File(FileId, Tally),
+    /// These bytes of an older file may be the job's.
+    Overwrote(FileId, Range<u64>),
+    Name(NameId, Traffic),
+    /// A change has relied on this record.
+    Saved(Key),
+    /// The writer can change the file with no call, until it has ended.
+    Mapped(FileId, WriterId),
+    Ended(WriterId),
+}
 
-/// Bounds on what the job did to one file. Each call is counted as if it had succeeded.
+/// What a call did to a name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Traffic {
+    /// It may have put something there.
+    Arriving,
+    Arrived(Birth),
+    /// So many calls have failed, or have put something there that another took before it was seen.
+    Unseen(u64),
+    /// It may have taken this away.
+    Leaving(Birth),
+    Left(Birth),
+    /// It has changed the name in some other way.
+    Changed,
+}
+
+/// Bounds on what the job did to one file.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
-    /// The furthest that a write at an offset reached.
+    /// The furthest that a write at an offset may have reached.
     pub end: u64,
     pub appended: u64,
-    /// The latest modification time that the job can have caused, in milliseconds since 1970.
+    /// Its size after the writer's last call.
+    pub size_max: u64,
+    /// Its time of modification then, in nanoseconds since 1970.
     pub stamp_max: u64,
-    /// Between two of this writer's calls, somebody else changed the file.
+    pub authors: Authors,
+    /// Between two of a writer's calls, somebody else changed the file.
     pub saw_other: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Authors {
+    #[default]
+    None,
+    One(WriterId),
+    /// Each of them sees the others.
+    Several,
+}
+
+pub fn stamp_of(file: &Found) -> u64 {
+    Shape::of(file).modified.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
 impl Tally {
-    /// Counts an edit of a file that was last modified at `modified`.
-    pub fn count(&mut self, edit: Edit, modified: Duration) {
-        self.saw_other |= self.stamp_max > 0 && modified.as_millis() > self.stamp_max.into();
-        let (end, appended, bytes) = match edit {
-            Edit::Write { offset, length } => (offset.saturating_add(length), 0, length),
-            Edit::Append { length } => (0, length, length),
-            Edit::Resize(size) => (size, 0, 0),
-            // These can lead to any time stamp.
-            Edit::Map { .. } | Edit::Attributes => (0, 0, u64::MAX),
-        };
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let latest = now + STAMP_DELAY_MAX + Duration::from_secs(bytes / BYTES_A_SECOND_MIN);
-        self.add(Self { end, appended, stamp_max: latest.as_millis() as u64, saw_other: false });
+    /// Vouches for a file as it is.
+    pub fn as_found(file: &Found) -> Self {
+        let size = file.stat.stx_size;
+        Self { end: size, size_max: size, stamp_max: stamp_of(file), ..Self::default() }
     }
 
-    fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         self.end = self.end.max(other.end);
         self.appended = self.appended.saturating_add(other.appended);
+        self.size_max = self.size_max.max(other.size_max);
         self.stamp_max = self.stamp_max.max(other.stamp_max);
         self.saw_other |= other.saw_other;
+        self.authors = match (self.authors, other.authors) {
+            (Authors::None, authors) | (authors, Authors::None) => authors,
+            (ours, theirs) if ours == theirs => ours,
+            _ => Authors::Several,
+        };
     }
 }
 
@@ -68,41 +107,85 @@ impl Tally {
 pub enum Trust {
     /// Its writer may have died with some of it.
     Partial,
-    /// Complete. Time stamps come from a server's clock, whenever it gets the bytes, and prove nothing.
+    /// Complete. Time stamps come from a server, whenever it gets the bytes, and prove nothing.
     Sealed,
-    /// Complete, and on the clock that stamps the files.
+    /// Complete, and files are stamped by the calls that change them.
     Local,
 }
+
+impl Trust {
+    pub fn of_complete(is_local: bool) -> Self {
+        if is_local { Self::Local } else { Self::Sealed }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Slot(u64);
 
 pub struct Ledger {
     file: File,
     slots: u64,
+    erased: Vec<Slot>,
     trust_when_closed: Trust,
+}
+
+fn encode(line: &Line) -> Vec<u8> {
+    let mut bytes = codec::encode(line);
+    assert!(bytes.len() <= SLOT_BYTES, "a line has at most seven numbers");
+    bytes.resize(SLOT_BYTES, 0);
+    bytes
 }
 
 impl Ledger {
     pub fn create(interval: &Interval, is_local: bool) -> io::Result<Self> {
+        Self::with_trust(interval, Trust::of_complete(is_local))
+    }
+
+    fn with_trust(interval: &Interval, trust: Trust) -> io::Result<Self> {
         let file = File::create_new(interval.path(Key::Ledger(rand::random())))?;
-        if is_local {
+        if trust == Trust::Local {
             file.write_all_at(&[Trust::Local as u8], 0)?;
         }
-        Ok(Self {
-            file,
-            slots: 0,
-            trust_when_closed: if is_local { Trust::Local } else { Trust::Sealed },
+        Ok(Self { file, slots: 0, erased: Vec::new(), trust_when_closed: trust })
+    }
+
+    /// Writes a whole ledger.
+    pub fn save(
+        interval: &Interval,
+        trust: Trust,
+        lines: impl Iterator<Item = Line>,
+    ) -> io::Result<()> {
+        let bytes = Vec::from_iter(lines.flat_map(|line| encode(&line)));
+        Self::with_trust(interval, trust)?.file.write_all_at(&bytes, SLOT_BYTES as u64)
+    }
+
+    pub fn parse(bytes: &[u8]) -> (Trust, impl Iterator<Item = Line>) {
+        let is_it = |&trust: &Trust| bytes.first() == Some(&(trust as u8));
+        let trust = [Trust::Sealed, Trust::Local].into_iter().find(is_it);
+        (
+            trust.unwrap_or(Trust::Partial),
+            bytes.chunks_exact(SLOT_BYTES).skip(1).flat_map(codec::decode),
+        )
+    }
+
+    pub fn reserve(&mut self) -> Slot {
+        self.erased.pop().unwrap_or_else(|| {
+            self.slots += 1;
+            Slot(self.slots)
         })
     }
 
-    pub fn new_slot(&mut self) -> u64 {
-        self.slots += 1;
-        self.slots
+    pub fn set(&self, slot: Slot, line: &Line) -> io::Result<()> {
+        self.file.write_all_at(&encode(line), slot.0 * SLOT_BYTES as u64)
     }
 
-    pub fn write(&self, slot: u64, file: FileId, tally: Tally) -> io::Result<()> {
-        let mut bytes = codec::encode(&(file, tally));
-        assert!(bytes.len() <= SLOT_BYTES, "five numbers and a flag fit in a slot");
-        bytes.resize(SLOT_BYTES, 0);
-        self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64)
+    pub fn add(&mut self, line: &Line) -> io::Result<Slot> {
+        let slot = self.reserve();
+        self.set(slot, line).map(|()| slot)
+    }
+
+    pub fn erase(&mut self, slot: Slot) -> io::Result<()> {
+        self.set(slot, &Line::Blank).map(|()| self.erased.push(slot))
     }
 }
 
@@ -112,59 +195,5 @@ impl Drop for Ledger {
             // Without the seal it is only believed less.
             let _ = self.file.write_all_at(&[Trust::Sealed as u8], 0);
         }
-    }
-}
-
-/// The sum of many ledgers.
-pub struct Account {
-    pub files: HashMap<FileId, Tally>,
-    pub trust: Trust,
-}
-
-impl Default for Account {
-    fn default() -> Self {
-        Self { files: HashMap::new(), trust: Trust::Local }
-    }
-}
-
-impl Account {
-    pub fn read(interval: &Interval, keys: &[Key]) -> io::Result<Self> {
-        let mut account = Self::default();
-        let ledgers = Vec::from_iter(keys.iter().filter(|key| matches!(key, Key::Ledger(_))));
-        for bytes in in_parallel(&ledgers, |&&key| std::fs::read(interval.path(key)))? {
-            let trust = [Trust::Sealed, Trust::Local]
-                .into_iter()
-                .find(|&it| bytes.first() == Some(&(it as u8)));
-            account.trust = account.trust.min(trust.unwrap_or(Trust::Partial));
-            let slots = bytes.chunks_exact(SLOT_BYTES).skip(1);
-            for (file, tally) in slots.flat_map(codec::decode::<(FileId, Tally)>) {
-                let known = account.files.entry(file).and_modify(|known| {
-                    known.add(tally);
-                    // Each of two writers sees the other.
-                    known.saw_other = false;
-                });
-                known.or_insert(tally);
-            }
-        }
-        Ok(account)
-    }
-
-    /// Adds the account of another interval.
-    pub fn add(&mut self, other: Self) {
-        self.trust = self.trust.min(other.trust);
-        other
-            .files
-            .into_iter()
-            .for_each(|(file, tally)| self.files.entry(file).or_default().add(tally));
-    }
-
-    /// Writes it as one ledger.
-    pub fn save(&self, interval: &Interval) -> io::Result<()> {
-        let mut ledger = Ledger::create(interval, self.trust == Trust::Local)?;
-        ledger.trust_when_closed = self.trust;
-        self.files.iter().try_for_each(|(&file, &tally)| {
-            let slot = ledger.new_slot();
-            ledger.write(slot, file, tally)
-        })
     }
 }

@@ -4,25 +4,38 @@
 //! still needed. Before the job first changes a name, a size or a block after a snapshot, the writer's
 //! [`Recorder`] puts the old state into that interval. Of several writers the first wins, by the file
 //! system's own atomic `link`, and none changes anything until a record exists. So writers need no locks
-//! and no messages, may die at any instant, and the records of an interval need no order.
+//! and no messages, may die at any instant, and the records of an interval need no order. Each writer's
+//! *ledger* says what came of its calls, by which a rollback knows the job's changes from others'.
 //!
 //! The console's [`Journal`] opens intervals, merges those that no snapshot needs, and rolls back.
 //! See `journal/undoing-files.md`.
 
+mod account;
+mod aside;
 mod attributes;
 mod clash;
 mod disk;
+mod identity;
 mod interval;
 mod journal;
+mod keeping;
 mod ledger;
+mod page;
 mod past;
+mod places;
+mod present;
 mod record;
 mod recorder;
+mod renewal;
 mod restore;
+mod rollback;
+mod room;
 mod store;
+mod touched;
+mod writer;
 
-pub use causeway_watch::STORE_PREFIX;
-pub use disk::is_local;
+pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use journal::{Journal, Undone};
-pub use recorder::{Places, Recorder, Refusal};
+pub use places::Places;
+pub use recorder::{Caller, Recorder, Refusal};
 pub use store::is_store;

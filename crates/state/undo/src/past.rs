@@ -4,19 +4,25 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::account::Account;
 use crate::attributes::Attributes;
-use crate::disk::{self, Entry, in_parallel};
+use crate::disk::{self, Entry, in_parallel, tolerate};
+use crate::identity::FileId;
 use crate::interval::Interval;
-use crate::ledger::Account;
-use crate::record::{FileId, Key, Shape, Was};
+use crate::keeping::Annexes;
+use crate::ledger::Trust;
+use crate::present::Present;
+use crate::record::{Key, NameId, Shape, Was};
 
 /// Of several records about one thing, the earliest holds.
 #[derive(Default)]
 pub struct Past {
-    /// A directory comes before what it holds.
+    /// Those that the job has changed. A directory comes before what it holds.
     pub names: BTreeMap<PathBuf, Was>,
     /// The store's names for the files of `names`.
     pub kept: HashMap<FileId, PathBuf>,
+    /// Those of them that could not be linked. The name in `kept` is the only one that such a file has.
+    pub strays: HashSet<FileId>,
     pub files: BTreeMap<FileId, OldFile>,
     /// The records of attributes, by their keys.
     attributes: HashMap<Key, Attributes>,
@@ -37,6 +43,12 @@ impl OldFile {
     pub fn has_bytes(&self) -> bool {
         self.whole.is_some() || !self.blocks.is_empty()
     }
+
+    /// Whether it was written after its removal, for which NFS and Linux make up names.
+    fn was_removed(&self) -> bool {
+        let last = self.name.file_name().unwrap_or_default().as_encoded_bytes();
+        last.starts_with(b".nfs") || last.ends_with(b" (deleted)")
+    }
 }
 
 /// Where a file whose bytes or shape the job has changed is now.
@@ -49,18 +61,61 @@ pub enum Whereabouts<'a> {
     Gone,
 }
 
+impl Whereabouts<'_> {
+    pub fn path(&self) -> Option<&Path> {
+        match self {
+            Self::Kept(path) => Some(path),
+            Self::InPlace(entry) => Some(&entry.path),
+            Self::New | Self::Gone => None,
+        }
+    }
+
+    pub fn is_gone(&self) -> bool {
+        matches!(self, Self::Gone)
+    }
+}
+
 impl Past {
-    pub fn read(intervals: &[Interval]) -> io::Result<Self> {
-        let mut past = Self::default();
-        for interval in intervals {
-            past.add(interval).map_err(disk::explain("read", &interval.directory))?;
+    /// The `earlier` intervals stay, and are not undone.
+    pub fn read(earlier: &[Interval], undone: &[Interval], annexes: &Annexes) -> io::Result<Self> {
+        let (mut past, mut names) = (Self::default(), BTreeMap::new());
+        for interval in undone {
+            let named = past.add(interval).map_err(disk::explain("read", &interval.directory))?;
+            for (was, name) in named {
+                names.entry(name).or_insert((was, interval));
+            }
+        }
+        // A record is made before its call, which may have failed.
+        let is_changed = |name: &PathBuf| {
+            let history = past.account.names.get(&NameId::of(name));
+            past.account.trust == Trust::Partial || history.is_some_and(|it| it.is_changed)
+        };
+        names.retain(|name, _| is_changed(name));
+        let keeping = names.values().filter_map(|&(was, interval)| match was {
+            Was::File(id) => Some((id, interval)),
+            _ => None,
+        });
+        let find = |&(id, interval): &_| Ok(annexes.find(interval, id)?.map(|kept| (id, kept)));
+        past.kept.extend(in_parallel(&Vec::from_iter(keeping), find)?.into_iter().flatten());
+        past.names.extend(names.into_iter().map(|(name, (was, _))| (name, was)));
+        // A file that has no name of its own any more may come back in a rollback to an earlier snapshot.
+        let is_nameless = |old: &OldFile| old.was_removed() || old.shape.has_exempt_name;
+        for (&id, _) in past.files.iter().filter(|(_, old)| is_nameless(old)) {
+            for interval in earlier {
+                if let Some(kept) = annexes.find(interval, id)? {
+                    past.kept.entry(id).or_insert(kept);
+                }
+            }
         }
         Ok(past)
     }
 
-    fn add(&mut self, interval: &Interval) -> io::Result<()> {
+    /// Returns the records of names.
+    fn add(&mut self, interval: &Interval) -> io::Result<Vec<(Was, PathBuf)>> {
         let keys = interval.keys()?;
-        self.account.add(Account::read(interval, &keys)?);
+        if !self.account.read(interval, &keys)? {
+            return Err(io::Error::other("another process has deleted some of its records"));
+        }
         self.is_disturbed |= interval.is_disturbed();
         let shaped = keys.iter().filter_map(|key| match key {
             Key::Shape(id) if !self.files.contains_key(id) => Some(*id),
@@ -78,15 +133,8 @@ impl Past {
         };
         let wanted = Vec::from_iter(keys.iter().filter(is_wanted));
         self.attributes.extend(in_parallel(&wanted, |&&key| Ok((key, interval.read(key)?.0)))?);
-        let named = Vec::from_iter(keys.iter().copied().filter(|key| matches!(key, Key::Name(_))));
-        for (was, name) in in_parallel(&named, |&key| interval.read(key))? {
-            if let (false, Was::File(id)) = (self.names.contains_key(&name), was) {
-                self.kept.entry(id).or_insert_with(|| interval.path(Key::Kept(id)));
-            }
-            self.names.entry(name).or_insert(was);
-        }
         // Blocks sort before the whole file, so only an earlier interval's whole file hides them.
-        for key in keys {
+        for &key in &keys {
             let (Key::Block(id, _) | Key::Whole(id)) = key else { continue };
             let Some(file) = self.files.get_mut(&id).filter(|file| file.whole.is_none()) else {
                 continue;
@@ -98,7 +146,30 @@ impl Past {
                 _ => file.whole = Some(interval.path(key)),
             }
         }
+        let named = Vec::from_iter(keys.into_iter().filter(|key| matches!(key, Key::Name(_))));
+        in_parallel(&named, |&key| interval.read(key))
+    }
+
+    /// Finds the files that no link keeps, under the names that the job gave them, or else `in_transit`.
+    pub fn find_strays(
+        &mut self,
+        present: &Present,
+        in_transit: impl Fn(FileId) -> Option<PathBuf>,
+    ) -> io::Result<()> {
+        let names = present.names();
+        for (name, was) in &self.names {
+            let (Was::File(id), false) = (*was, self.is_kept(*was)) else { continue };
+            let found = names.get(&id).map(|names| names[0].into()).or_else(|| in_transit(id));
+            let cause =
+                || format!("another process has taken the file that was {}", name.display());
+            self.kept.insert(id, found.ok_or_else(|| io::Error::other(cause()))?);
+            self.strays.insert(id);
+        }
         Ok(())
+    }
+
+    fn is_kept(&self, was: Was) -> bool {
+        matches!(was, Was::File(id) if self.kept.contains_key(&id))
     }
 
     /// Gives `file` the attributes that were saved under a key, if any were.
@@ -110,16 +181,13 @@ impl Past {
         if let Some(kept) = self.kept.get(&id) {
             return Ok(Whereabouts::Kept(kept));
         }
-        let name = &self.files[&id].name;
-        if self.names.contains_key(name) {
+        let old = &self.files[&id];
+        if self.names.contains_key(&old.name) {
             return Ok(Whereabouts::New);
         }
-        let last = name.file_name().unwrap_or_default().as_encoded_bytes();
-        Ok(match Entry::taken(name)? {
+        Ok(match Entry::taken(&old.name)? {
             Some((entry, found)) if found.stat.stx_ino == id.inode => Whereabouts::InPlace(entry),
-            _ if self.files[&id].shape.has_exempt_name => Whereabouts::New,
-            // It was written after its removal, for which NFS and Linux make up these names.
-            _ if last.starts_with(b".nfs") || last.ends_with(b" (deleted)") => Whereabouts::New,
+            _ if old.shape.has_exempt_name || old.was_removed() => Whereabouts::New,
             _ => Whereabouts::Gone,
         })
     }
@@ -127,30 +195,33 @@ impl Past {
 
 /// Moves into an interval what only the next one knows. Until that is discarded, both together still
 /// say the same at every step.
-pub fn merge(earlier: &Interval, later: &Interval) -> io::Result<()> {
+pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Result<()> {
     let (ours, theirs) = (earlier.keys()?, later.keys()?);
-    let known: HashSet<_> = ours.iter().collect();
-    let mut account = Account::read(earlier, &ours)?;
-    account.add(Account::read(later, &theirs)?);
-    let take = |key| match known.contains(&key) {
-        true => Ok(()),
-        false => disk::link_or_copy(&later.path(key), &earlier.path(key)),
-    };
-    for &key in theirs.iter().filter(|key| !known.contains(key)) {
+    let knows = |key: &Key| ours.binary_search(key).is_ok();
+    let ledgers = Vec::from_iter(ours.iter().filter(|key| matches!(key, Key::Ledger(_))));
+    let mut account = Account::default();
+    let is_whole = account.read(earlier, &ours)?;
+    // Of several ledgers, some might outlast the others that made up for their lines.
+    if ledgers.len() == 1 {
+        account.compact(earlier);
+    }
+    if !(account.read(later, &theirs)? && is_whole) {
+        return earlier.mark_damaged();
+    }
+    for &key in theirs.iter().filter(|key| !knows(key)) {
         match key {
-            Key::Block(id, _) if known.contains(&Key::Whole(id)) => {}
-            Key::Block(..) | Key::Whole(_) | Key::Shape(_) => take(key)?,
-            Key::Attributes(_) | Key::DirectoryAttributes(_) => take(key)?,
+            Key::Ledger(_) => continue,
+            Key::Block(id, _) if knows(&Key::Whole(id)) => continue,
             Key::Name(_) => {
                 if let (Was::File(id), _) = later.read(key)? {
-                    take(Key::Kept(id))?;
+                    annexes.hand_over(later, earlier, id)?;
                 }
-                take(key)?;
             }
-            Key::Kept(_) | Key::Ledger(_) => {}
+            _ => {}
         }
+        let linked = std::fs::hard_link(later.path(key), earlier.path(key));
+        tolerate(io::ErrorKind::AlreadyExists, linked)?;
     }
-    account.save(earlier)?;
-    let mut ledgers = ours.iter().filter(|key| matches!(key, Key::Ledger(_)));
-    ledgers.try_for_each(|&key| std::fs::remove_file(earlier.path(key)))
+    account.save(earlier, &earlier.keys()?)?;
+    ledgers.iter().try_for_each(|&&key| std::fs::remove_file(earlier.path(key)))
 }

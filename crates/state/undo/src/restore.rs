@@ -1,19 +1,22 @@
 //! Making the files what a [`Past`] says. Every step may be repeated, or stop at any instant.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use causeway_watch::Found;
-use rustix::fs::{CWD, FileType, RenameFlags, renameat_with};
+use rustix::fs::FileType;
 
-use crate::disk::{self, Draft, Entry, explain, in_parallel, tolerate};
+use crate::aside::{Aside, PIECE_INFIX, Pending};
+use crate::disk::{self, Entry, explain, in_parallel, open_as_owner, tolerate};
+use crate::identity::FileId;
 use crate::past::{OldFile, Past, Whereabouts};
-use crate::record::{BLOCK_BYTES, FileId, Key, Shape, Was};
+use crate::present::Present;
+use crate::record::{BLOCK_BYTES, Key, NameId, Shape, Was};
 
 /// A file is set aside whole if that takes at most this many times the bytes that are undone in it.
 /// Otherwise a rollback would take time for all that the job has ever written.
@@ -22,206 +25,254 @@ const WHOLE_COPY_RATIO_MAX: u64 = 4;
 /// Files whose copies go to the disk together, and so share one commit of its journal. Each holds a descriptor.
 const FILES_AT_ONCE: usize = 256;
 
-struct Pending {
-    draft: Draft,
-    place: PathBuf,
-}
-
-/// Where a rollback puts what it takes away: each file under its own name.
-pub struct Aside<'a> {
-    pub directory: PathBuf,
-    pub root: &'a Path,
+pub struct Restorer<'a> {
+    pub past: &'a Past,
+    pub present: &'a Present,
+    /// The copy that takes the place of each file that is renewed.
+    pub successors: &'a HashMap<FileId, PathBuf>,
+    pub aside: &'a Aside<'a>,
     /// Where an emptied directory waits to get its old name back.
     pub parking: &'a Path,
+    /// Comes before each change. It fails once another console has finished this rollback.
+    pub confirm: &'a (dyn Fn() -> io::Result<()> + Sync),
 }
 
-impl Aside<'_> {
+/// Where a file that has no link waits to get its old name back. What is set aside outlasts a failure.
+pub fn in_transit(aside: &Path, id: FileId) -> PathBuf {
+    aside.join(format!("in-transit-{id}"))
+}
+
+impl Restorer<'_> {
+    pub fn run(&self) -> io::Result<()> {
+        self.restore_files()?;
+        let opened = self.open_directories()?;
+        self.clear_names()?;
+        self.fill_names()?;
+        let recorded = self.past.names.iter().filter_map(|(name, was)| match *was {
+            Was::Directory { mode, .. } => Some((name.as_path(), mode)),
+            _ => None,
+        });
+        // The deepest first, since a mode may bar the way.
+        for (name, mode) in BTreeSet::from_iter(recorded.chain(opened)).into_iter().rev() {
+            (self.confirm)()?;
+            self.close_directory(name, mode).map_err(explain("restore", name))?;
+        }
+        (self.confirm)()
+    }
+
+    fn restore_files(&self) -> io::Result<()> {
+        let past = self.past;
+        let mut files = Vec::from_iter(&past.files);
+        files.retain(|(id, old)| past.kept.contains_key(id) || !past.names.contains_key(&old.name));
+        // Several files may have had one name in turn.
+        let first =
+            HashMap::<_, _>::from_iter(files.iter().rev().map(|&(id, old)| (&old.name, id)));
+        for files in files.chunks(FILES_AT_ONCE) {
+            let copies = in_parallel(files, |&(id, old)| {
+                (self.confirm)()?;
+                let suffix = (first[&old.name] != id).then(|| format!(".inode-{}", id.inode));
+                self.copy_undone_bytes(*id, old, &suffix.unwrap_or_default())
+                    .map_err(explain("set aside", &old.name))
+            })?;
+            let copies = Vec::from_iter(copies.into_iter().flatten());
+            in_parallel(&copies, |copy| copy.draft.file().sync_data())?;
+            copies.into_iter().try_for_each(|copy| copy.draft.publish(&copy.place))?;
+            in_parallel(files, |&(&id, old)| {
+                self.restore_file(id, old).map_err(explain("restore", &old.name))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn copy_undone_bytes(
+        &self,
+        id: FileId,
+        old: &OldFile,
+        suffix: &str,
+    ) -> io::Result<Option<Pending>> {
+        let whereabouts = self.past.locate(id)?;
+        let Some((path, size)) = regular(whereabouts.path())? else { return Ok(None) };
+        if !old.has_bytes() && size == old.shape.size {
+            return Ok(None);
+        }
+        let blocks = old.blocks.keys().map(|index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES);
+        let mut pieces: Vec<Range<u64>> = Vec::new();
+        for piece in blocks.chain(std::iter::once(old.shape.size..size)) {
+            match pieces.last_mut() {
+                _ if piece.start >= size => {}
+                Some(last) if last.end >= piece.start => last.end = last.end.max(piece.end),
+                _ => pieces.push(piece),
+            }
+        }
+        let undone: u64 = pieces.iter().map(|piece| piece.end - piece.start).sum();
+        if old.whole.is_some() || size <= BLOCK_BYTES.max(undone * WHOLE_COPY_RATIO_MAX) {
+            return self.aside.copy(path, 0..size, &old.name, suffix).map(Some);
+        }
+        // A file may have more pieces than this process has descriptors.
+        for piece in pieces {
+            let suffix = format!("{suffix}{PIECE_INFIX}{}", piece.start);
+            let Pending { draft, place } = self.aside.copy(path, piece, &old.name, &suffix)?;
+            draft.file().sync_data()?;
+            draft.publish(&place)?;
+        }
+        Ok(None)
+    }
+
+    fn restore_file(&self, id: FileId, old: &OldFile) -> io::Result<()> {
+        let whereabouts = self.past.locate(id)?;
+        let path = self.successors.get(&id).map(PathBuf::as_path).or(whereabouts.path());
+        let Some((path, size)) = regular(path)? else { return Ok(()) };
+        // Once another console has given the name to a copy, this one must not find that.
+        let file = disk::pin(path)?;
+        (self.confirm)()?;
+        let path = &disk::path_of(&file);
+        if old.has_bytes() || size != old.shape.size {
+            put_bytes_back(path, old)?;
+        }
+        // Only a file's owner can set its time.
+        let modified = SystemTime::UNIX_EPOCH + old.shape.modified;
+        let _ = open_as_owner(path, File::options().read(true))
+            .and_then(|it| it.set_modified(modified));
+        self.past.restore_attributes(Key::Attributes(id), path)
+    }
+
+    /// Lets the user change the names in each directory that has recorded ones, or may have to move.
+    /// Returns the modes to put back that no record has.
+    fn open_directories(&self) -> io::Result<Vec<(&Path, u32)>> {
+        let names = self.past.names.keys().flat_map(|name| [disk::parent(name), name]);
+        let mut opened = Vec::new();
+        for name in BTreeSet::from_iter(names) {
+            let Some((entry, found)) = Entry::taken(name)? else { continue };
+            let mode = Shape::of(&found).mode;
+            if found.kind() == FileType::Directory && found.is_own() && mode & 0o700 != 0o700 {
+                (self.confirm)()?;
+                std::fs::set_permissions(&entry.path, Permissions::from_mode(mode | 0o700))
+                    .map_err(explain("open", name))?;
+                opened.extend((!self.past.names.contains_key(name)).then_some((name, mode)));
+            }
+        }
+        Ok(opened)
+    }
+
+    fn close_directory(&self, name: &Path, mode: u32) -> io::Result<()> {
+        let entry = entry_at(name)?;
+        self.past.restore_attributes(Key::DirectoryAttributes(NameId::of(name)), &entry.path)?;
+        let mode = std::fs::set_permissions(&entry.path, Permissions::from_mode(mode));
+        tolerate(io::ErrorKind::PermissionDenied, mode)
+    }
+
+    fn clear_names(&self) -> io::Result<()> {
+        let names = Vec::from_iter(&self.past.names);
+        let uncleared = in_parallel(&names, |&(name, &was)| {
+            self.clear_file(name, was).map_err(explain("set aside", name))
+        })?;
+        let wanted = HashSet::from_iter(self.past.names.values().filter_map(|was| match was {
+            Was::Directory { id, .. } => Some(id.inode),
+            _ => None,
+        }));
+        for (&(name, _), _) in names.iter().zip(uncleared).rev().filter(|&(_, is_left)| is_left) {
+            (self.confirm)()?;
+            self.clear_directory(name, &wanted).map_err(explain("remove", name))?;
+        }
+        Ok(())
+    }
+
+    /// Frees a name that stands for another file than it did. Says whether a directory must leave it instead.
+    fn clear_file(&self, name: &Path, was: Was) -> io::Result<bool> {
+        let (past, Some((entry, found))) = (self.past, Entry::taken(name)?) else {
+            return Ok(false);
+        };
+        let identity = |file: &Found| (file.device(), file.stat.stx_ino);
+        let is_it = |path: &Path| {
+            Found::named(path.into()).is_ok_and(|it| identity(&it) == identity(&found))
+        };
+        let id = self.present.0.get(name).map(|holder| holder.id);
+        let is_older = |id| {
+            past.kept.get(&id).is_some_and(|kept| is_it(kept))
+                || past.files.contains_key(&id)
+                    && matches!(past.locate(id), Ok(Whereabouts::InPlace(old)) if is_it(&old.path))
+        };
+        match (found.kind(), was) {
+            (FileType::Directory, _) => return Ok(!matches!(was, Was::Directory { .. })),
+            (_, Was::File(id)) if is_it(self.source(id)) => return Ok(false),
+            _ => (self.confirm)()?,
+        }
+        if let Some(id) = id.filter(|id| past.strays.contains(id)) {
+            std::fs::create_dir_all(&self.aside.directory)?;
+            std::fs::rename(&entry.path, in_transit(&self.aside.directory, id))?;
+        } else if id.is_some_and(is_older) {
+            // It stays or comes back under its old name, and must not gain a link.
+            std::fs::remove_file(&entry.path)?;
+        } else {
+            self.aside.take(&entry, name)?;
+        }
+        Ok(false)
+    }
+
+    /// The file that comes back under the names of this one.
+    fn source(&self, id: FileId) -> &Path {
+        self.successors.get(&id).unwrap_or(&self.past.kept[&id])
+    }
+
     fn parked(&self, inode: u64) -> PathBuf {
         self.parking.join(format!("parked-{inode}"))
     }
 
-    fn place(&self, name: &Path, suffix: &str) -> io::Result<PathBuf> {
-        let inner = name.strip_prefix(self.root).unwrap_or(name).components();
-        let mut place = self.directory.clone();
-        let mut parts = inner.filter(|part| matches!(part, Component::Normal(_))).peekable();
-        while let Some(part) = parts.next() {
-            if !place.exists() {
-                tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&place))?;
-            }
-            place.push(part);
-            // A name may have been a file's and a directory's in turn, and no link may be followed.
-            let wants_directory = parts.peek().is_some();
-            let is_unfit = |found: Found| (found.kind() == FileType::Directory) != wants_directory;
-            while disk::look(&place)?.is_some_and(is_unfit) {
-                place.as_mut_os_string().push("~");
-            }
-        }
-        place.as_mut_os_string().push(suffix);
-        Ok(place)
+    /// `wanted` has the inode numbers of the directories that are to come back.
+    fn clear_directory(&self, name: &Path, wanted: &HashSet<u64>) -> io::Result<()> {
+        let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
+        let inode = found.stat.stx_ino;
+        let is_movable = wanted.contains(&inode) && entry.path.read_dir()?.next().is_none();
+        let is_parked = is_movable && std::fs::rename(&entry.path, self.parked(inode)).is_ok();
+        if is_parked { Ok(()) } else { std::fs::remove_dir(&entry.path) }
     }
 
-    /// Begins to write a copy. It gets its name once that is on the disk.
-    fn copy(
-        &self,
-        file: &Path,
-        bytes: Range<u64>,
-        name: &Path,
-        suffix: &str,
-    ) -> io::Result<Pending> {
-        let place = self.place(name, suffix)?;
-        let draft = Draft::of(file, bytes, disk::parent(&place))?;
-        draft.start_writing();
-        Ok(Pending { draft, place })
+    fn fill_names(&self) -> io::Result<()> {
+        let fill = |&(name, &was): &(&PathBuf, &Was)| {
+            (self.confirm)()?;
+            self.fill(name, was).map_err(explain("restore", name))
+        };
+        let taken = self.past.names.iter().filter(|(_, was)| **was != Was::Absent);
+        let (directories, others): (Vec<_>, Vec<_>) =
+            taken.partition(|(_, was)| matches!(was, Was::Directory { .. }));
+        directories.iter().try_for_each(fill)?;
+        in_parallel(&others, fill).map(drop)
     }
 
-    /// Takes a file from its name.
-    fn take(&self, entry: &Entry, name: &Path) -> io::Result<()> {
-        let mut place = self.place(name, "")?;
-        if renameat_with(CWD, &entry.path, CWD, &place, RenameFlags::NOREPLACE).is_ok() {
+    fn fill(&self, name: &Path, was: Was) -> io::Result<()> {
+        let entry = entry_at(name)?;
+        if disk::look(&entry.path)?.is_some() {
             return Ok(());
         }
-        // The place is taken or on another file system, or that cannot rename without replacing.
-        while disk::look(&place)?.is_some() {
-            place.as_mut_os_string().push("~");
+        match was {
+            Was::Absent => Ok(()),
+            Was::File(id) if self.past.strays.contains(&id) => {
+                let waiting = in_transit(&self.aside.directory, id);
+                let source =
+                    if disk::look(&waiting)?.is_some() { &waiting } else { self.source(id) };
+                std::fs::rename(source, &entry.path)
+            }
+            Was::File(id) => std::fs::hard_link(self.source(id), &entry.path),
+            // A directory that was only renamed comes back as itself, with its group, lists and striping.
+            Was::Directory { id, .. } => std::fs::rename(self.parked(id.inode), &entry.path)
+                .or_else(|_| std::fs::create_dir(&entry.path)),
         }
-        disk::link_or_copy(&entry.path, &place)?;
-        std::fs::remove_file(&entry.path)
     }
 }
 
-/// `confirm` comes before each change. It fails once another console has finished this rollback.
-pub fn restore(
-    past: &Past,
-    aside: &Aside,
-    confirm: impl Fn() -> io::Result<()> + Sync,
-) -> io::Result<()> {
-    let mut files = Vec::from_iter(&past.files);
-    files.retain(|(id, old)| past.kept.contains_key(id) || !past.names.contains_key(&old.name));
-    for files in files.chunks(FILES_AT_ONCE) {
-        let copies = in_parallel(files, |&(&id, old)| {
-            confirm()?;
-            copy_undone_bytes(past, id, old, aside).map_err(explain("set aside", &old.name))
-        })?;
-        let copies = Vec::from_iter(copies.into_iter().flatten());
-        in_parallel(&copies, |copy| copy.draft.file().sync_data())?;
-        copies.into_iter().try_for_each(|copy| copy.draft.publish(&copy.place))?;
-        in_parallel(files, |&(&id, old)| {
-            confirm()?;
-            restore_file(past, id, old).map_err(explain("restore", &old.name))
-        })?;
-    }
-    let names = Vec::from_iter(&past.names);
-    let uncleared = in_parallel(&names, |&(name, &was)| {
-        confirm()?;
-        clear_file(past, name, was, aside).map_err(explain("set aside", name))
-    })?;
-    let wanted = HashSet::from_iter(past.names.values().filter_map(|was| match was {
-        Was::Directory { id, .. } => Some(id.inode),
-        _ => None,
-    }));
-    for (&(name, _), _) in names.iter().zip(uncleared).rev().filter(|&(_, is_left)| is_left) {
-        confirm()?;
-        clear_directory(name, aside, &wanted).map_err(explain("remove", name))?;
-    }
-    let fill = |&(name, &was): &(&PathBuf, &Was)| {
-        confirm()?;
-        fill(past, name, was, aside).map_err(explain("restore", name))
-    };
-    let (directories, others): (Vec<_>, Vec<_>) = names
-        .into_iter()
-        .filter(|(_, was)| **was != Was::Absent)
-        .partition(|(_, was)| matches!(was, Was::Directory { .. }));
-    directories.iter().try_for_each(fill)?;
-    in_parallel(&others, fill).map(drop)
+fn entry_at(name: &Path) -> io::Result<Entry> {
+    Entry::at(name)?.ok_or_else(|| io::Error::other("another process has removed its directory"))
 }
 
-/// Does `work` on an older regular file, if it is still there, with its path and present shape.
-fn with_old_file<T: Default>(
-    past: &Past,
-    id: FileId,
-    work: impl FnOnce(&Path, Shape) -> io::Result<T>,
-) -> io::Result<T> {
-    let whereabouts = past.locate(id)?;
-    let path = match &whereabouts {
-        Whereabouts::Kept(path) => *path,
-        Whereabouts::InPlace(entry) => &entry.path,
-        Whereabouts::New | Whereabouts::Gone => return Ok(T::default()),
-    };
+/// The path and size of a regular file.
+fn regular(path: Option<&Path>) -> io::Result<Option<(&Path, u64)>> {
+    let Some(path) = path else { return Ok(None) };
     let found = Found::named(path.into())?;
-    if found.kind() == FileType::RegularFile {
-        work(path, Shape::of(&found))
-    } else {
-        Ok(T::default())
-    }
-}
-
-fn copy_undone_bytes(
-    past: &Past,
-    id: FileId,
-    old: &OldFile,
-    aside: &Aside,
-) -> io::Result<Option<Pending>> {
-    with_old_file(past, id, |path, now| {
-        if !old.has_bytes() && now.size == old.shape.size {
-            return Ok(None);
-        }
-        if now.mode & 0o600 != 0o600 {
-            // This fails for another user's file, which the job can have written only if it needs none.
-            let _ = std::fs::set_permissions(path, Permissions::from_mode(now.mode | 0o600));
-        }
-        set_bytes_aside(path, now.size, old, aside)
-    })
-}
-
-fn restore_file(past: &Past, id: FileId, old: &OldFile) -> io::Result<()> {
-    with_old_file(past, id, |path, now| {
-        if old.has_bytes() || now.size != old.shape.size {
-            put_bytes_back(path, old)?;
-        }
-        restore_attributes(past, id, old, path)
-    })
-}
-
-fn restore_attributes(past: &Past, id: FileId, old: &OldFile, path: &Path) -> io::Result<()> {
-    past.restore_attributes(Key::Attributes(id), path)?;
-    // Only a file's owner can set these, and only its owner can have changed its mode.
-    let modified = SystemTime::UNIX_EPOCH + old.shape.modified;
-    let _ = File::open(path).and_then(|file| file.set_modified(modified));
-    let mode = std::fs::set_permissions(path, Permissions::from_mode(old.shape.mode));
-    tolerate(io::ErrorKind::PermissionDenied, mode)
-}
-
-fn set_bytes_aside(
-    path: &Path,
-    size: u64,
-    old: &OldFile,
-    aside: &Aside,
-) -> io::Result<Option<Pending>> {
-    let blocks = old.blocks.keys().map(|index| index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES);
-    let mut pieces: Vec<Range<u64>> = Vec::new();
-    for piece in blocks.chain(std::iter::once(old.shape.size..size)) {
-        match pieces.last_mut() {
-            _ if piece.start >= size => {}
-            Some(last) if last.end >= piece.start => last.end = last.end.max(piece.end),
-            _ => pieces.push(piece),
-        }
-    }
-    let undone: u64 = pieces.iter().map(|piece| piece.end - piece.start).sum();
-    if old.whole.is_some() || size <= BLOCK_BYTES.max(undone * WHOLE_COPY_RATIO_MAX) {
-        return aside.copy(path, 0..size, &old.name, "").map(Some);
-    }
-    // A file may have more pieces than this process has descriptors.
-    for piece in pieces {
-        let suffix = format!(".from-byte-{}", piece.start);
-        let Pending { draft, place } = aside.copy(path, piece, &old.name, &suffix)?;
-        draft.file().sync_data()?;
-        draft.publish(&place)?;
-    }
-    Ok(None)
+    Ok((found.kind() == FileType::RegularFile).then_some((path, found.stat.stx_size)))
 }
 
 fn put_bytes_back(path: &Path, old: &OldFile) -> io::Result<()> {
-    let mut file = File::options().write(true).open(path)?;
+    let mut file = open_as_owner(path, File::options().write(true))?;
     let blocks = old.blocks.iter().map(|(index, saved)| (index * BLOCK_BYTES, saved));
     for (offset, saved) in old.whole.iter().map(|saved| (0, saved)).chain(blocks) {
         file.seek(SeekFrom::Start(offset))?;
@@ -230,59 +281,4 @@ fn put_bytes_back(path: &Path, old: &OldFile) -> io::Result<()> {
     file.set_len(old.shape.size)?;
     // The saved bytes are about to be discarded, and `fsync` may once have confirmed them.
     if old.has_bytes() { file.sync_data() } else { Ok(()) }
-}
-
-/// Frees a name that stands for another file than it did. Says whether a directory must leave it instead.
-fn clear_file(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<bool> {
-    let Some((entry, found)) = Entry::taken(name)? else { return Ok(false) };
-    let identity = |file: &Found| (file.device(), file.stat.stx_ino);
-    let is_it = |kept: &PathBuf| {
-        Found::named(kept.clone()).is_ok_and(|kept| identity(&kept) == identity(&found))
-    };
-    // Only a file on the store's own file system, which is volume zero, would be set aside by a link.
-    let id = FileId { volume: 0, inode: found.stat.stx_ino };
-    let is_in_place = || {
-        past.files.contains_key(&id)
-            && matches!(past.locate(id), Ok(Whereabouts::InPlace(old)) if is_it(&old.path))
-    };
-    match (found.kind(), was) {
-        (FileType::Directory, _) => Ok(!matches!(was, Was::Directory { .. })),
-        (_, Was::File(id)) if is_it(&past.kept[&id]) => Ok(false),
-        // An older file stays or comes back under its old name, and must not gain a link.
-        _ if past.kept.get(&id).is_some_and(is_it) || is_in_place() => {
-            std::fs::remove_file(&entry.path).map(|()| false)
-        }
-        _ => aside.take(&entry, name).map(|()| false),
-    }
-}
-
-/// `wanted` has the inode numbers of the directories that are to come back.
-fn clear_directory(name: &Path, aside: &Aside, wanted: &HashSet<u64>) -> io::Result<()> {
-    let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
-    let inode = found.stat.stx_ino;
-    let is_movable = wanted.contains(&inode) && entry.path.read_dir()?.next().is_none();
-    let is_parked = is_movable && std::fs::rename(&entry.path, aside.parked(inode)).is_ok();
-    if is_parked { Ok(()) } else { std::fs::remove_dir(&entry.path) }
-}
-
-fn fill(past: &Past, name: &Path, was: Was, aside: &Aside) -> io::Result<()> {
-    let entry = || {
-        Entry::at(name)?
-            .ok_or_else(|| io::Error::other("another process has removed its directory"))
-    };
-    match was {
-        Was::Absent => Ok(()),
-        Was::File(id) => disk::link_or_copy(&past.kept[&id], &entry()?.path),
-        Was::Directory { mode, id } => {
-            let entry = entry()?;
-            if disk::look(&entry.path)?.is_none() {
-                // A directory that was only renamed comes back as itself, with its group, lists and striping.
-                let _ = std::fs::rename(aside.parked(id.inode), &entry.path);
-            }
-            tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&entry.path))?;
-            past.restore_attributes(Key::of_directory_attributes(name), &entry.path)?;
-            let mode = std::fs::set_permissions(&entry.path, Permissions::from_mode(mode));
-            tolerate(io::ErrorKind::PermissionDenied, mode)
-        }
-    }
 }

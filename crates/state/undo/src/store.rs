@@ -1,17 +1,18 @@
 //! A job's hidden directory: its intervals, and the file that tells writers which one is open.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use causeway_watch::STORE_PREFIX;
+use causeway_watch::{ANNEX_PREFIX, STORE_PREFIX};
 use causeway_wire::{SnapshotId, Timeline};
 
-use crate::disk::tolerate;
+use crate::disk::{make_private_directory, tolerate};
 use crate::interval::Interval;
+use crate::keeping::Annexes;
 
 pub fn is_store(name: &OsStr) -> bool {
     name.as_encoded_bytes().starts_with(STORE_PREFIX.as_bytes())
@@ -23,6 +24,7 @@ pub const NOTICE_AGE_MAX: Duration = Duration::from_millis(100);
 
 const NOTICE: &str = "notice";
 const ASIDE_PREFIX: &str = "undone-";
+const REPLACED_PREFIX: &str = "replaced-";
 
 /// What the console tells writers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,10 +54,13 @@ pub struct Store {
 
 impl Store {
     pub fn make(&self) -> io::Result<()> {
-        tolerate(
-            io::ErrorKind::AlreadyExists,
-            DirBuilder::new().mode(0o700).create(&self.directory),
-        )
+        make_private_directory(&self.directory)
+    }
+
+    /// Whether it has had a mark. A detached job makes it earlier, and another user may have made it.
+    pub fn is_marked(&self) -> bool {
+        let has_intervals = || self.intervals().is_ok_and(|(counted, _)| !counted.is_empty());
+        (self.notice_path().exists() || has_intervals()) && self.make().is_ok()
     }
 
     pub fn root(&self) -> &Path {
@@ -85,8 +90,7 @@ impl Store {
 
     /// Opens an interval. For a rollback this is the commit: it ends those that were undone.
     pub fn begin(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
-        let made = std::fs::create_dir(self.interval(timeline, snapshot).directory);
-        tolerate(io::ErrorKind::AlreadyExists, made)?;
+        self.interval(timeline, snapshot).make()?;
         self.post(Notice { timeline, snapshot: Some(snapshot) })
     }
 
@@ -102,8 +106,9 @@ impl Store {
         Ok(all.iter().cloned().partition(counts))
     }
 
-    /// Removes an interval, at once as far as any reader can tell.
+    /// Removes an interval that no rollback needs. Its records go at once, as far as any reader can tell.
     pub fn discard(&self, interval: &Interval) -> io::Result<()> {
+        Annexes::of(self)?.release(interval)?;
         let trash = self.directory.join("trash");
         tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(&trash))?;
         std::fs::rename(&interval.directory, &trash)?;
@@ -122,7 +127,33 @@ impl Store {
         Ok(names.iter().map(|name| self.directory.join(name)).collect())
     }
 
-    fn names(&self) -> io::Result<Vec<OsString>> {
+    /// Notes that a copy stands in for the file with this inode number.
+    pub fn note_replaced(&self, inode: u64) -> io::Result<()> {
+        std::fs::write(self.directory.join(format!("{REPLACED_PREFIX}{inode}")), "")
+    }
+
+    pub fn replaced(&self) -> io::Result<Vec<u64>> {
+        let inode = |name: &OsString| name.to_str()?.strip_prefix(REPLACED_PREFIX)?.parse().ok();
+        Ok(self.names()?.iter().filter_map(inode).collect())
+    }
+
+    /// Removes its annexes, and the notes and links that are left once it has no intervals.
+    pub fn clear(&self) -> io::Result<()> {
+        for annex in Annexes::of(self)?.all() {
+            tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(annex))?;
+        }
+        let is_note = |name: &&OsString| {
+            let prefixes = [ANNEX_PREFIX, REPLACED_PREFIX, NOTICE].map(str::as_bytes);
+            prefixes.iter().any(|prefix| name.as_encoded_bytes().starts_with(prefix))
+        };
+        let names = self.names()?;
+        names
+            .iter()
+            .filter(is_note)
+            .try_for_each(|name| std::fs::remove_file(self.directory.join(name)))
+    }
+
+    pub fn names(&self) -> io::Result<Vec<OsString>> {
         self.directory.read_dir()?.map(|entry| Ok(entry?.file_name())).collect()
     }
 }

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 
-use causeway_undo::{Journal, Places, Recorder, Refusal, STORE_PREFIX};
-use causeway_watch::{Call, Watched, Watcher};
+use causeway_undo::{Caller, Journal, Places, Recorder, Refusal, STORE_PREFIX};
+use causeway_watch::{Call, Observer, Watched, Watcher};
 use causeway_wire::{SnapshotId, Timeline};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -22,18 +22,36 @@ struct Job {
     timeline: Timeline,
 }
 
+/// One writer of the job, and what its recorder has refused.
+#[derive(Clone)]
+struct Writer(Arc<Mutex<(Option<Recorder>, Vec<Refusal>)>>);
+
+impl Observer for Writer {
+    fn before(&mut self, thread: u32, call: &Call) {
+        let (recorder, refusals) = &mut *self.0.lock().unwrap();
+        refusals
+            .extend(recorder.iter().flat_map(|it| it.before(Caller::Thread(thread), call).err()));
+    }
+
+    fn enter(&mut self, thread: u32) {
+        self.0.lock().unwrap().0.iter().for_each(|it| it.after(Caller::Thread(thread)));
+    }
+}
+
+impl Writer {
+    fn end(self) -> Vec<Refusal> {
+        std::mem::take(&mut *self.0.lock().unwrap()).1
+    }
+}
+
 /// Each name's mode, and its bytes or link.
 type Tree = BTreeMap<PathBuf, (u32, blake3::Hash)>;
 
 impl Job {
     fn new(setup: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let places = Places {
-            store: format!("{STORE_PREFIX}test"),
-            roots: vec![directory.path().into()],
-            exempt: vec!["/tmp".into(), "/dev".into()],
-            boot_id: Places::own_boot_id(),
-        };
+        let mut places = Places::new(format!("{STORE_PREFIX}test"), vec![directory.path().into()]);
+        places.exempt = vec!["/tmp".into(), "/dev".into()];
         let job = Self { journal: Journal::new(&places), directory, places, timeline: Timeline(0) };
         job.outside(setup);
         job.mark(1);
@@ -51,17 +69,17 @@ impl Job {
     }
 
     /// Runs a script as one writer of the job, and returns what its recorder refused.
-    #[allow(unsafe_code)]
     fn run(&self, script: &str) -> Vec<Refusal> {
-        let (name, refusals) = (rand::random(), Arc::new(Mutex::new(Vec::new())));
-        let mut recorder = Recorder::new(self.places.clone(), Some(self.timeline));
-        let (watcher, noted) =
-            (Watcher::bind(name).unwrap().hiding(self.places.stores()), refusals.clone());
-        std::thread::spawn(move || {
-            watcher.serve(Watched::Lookups, move |call: &Call| {
-                noted.lock().unwrap().extend(recorder.before(call).err())
-            })
-        });
+        self.run_unended(script).end()
+    }
+
+    #[allow(unsafe_code)]
+    fn run_unended(&self, script: &str) -> Writer {
+        let (name, recorder) = (rand::random(), Recorder::new(self.places.clone(), self.timeline));
+        let writer = Writer(Arc::new(Mutex::new((Some(recorder), Vec::new()))));
+        let (watcher, observer) =
+            (Watcher::bind(name).unwrap().hiding(self.places.stores()), writer.clone());
+        std::thread::spawn(move || watcher.serve(Watched::Lookups, observer));
         let mut shell = self.shell(script);
         // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.
         unsafe {
@@ -73,7 +91,7 @@ impl Job {
             })
         };
         shell.status().unwrap();
-        std::mem::take(&mut refusals.lock().unwrap())
+        writer
     }
 
     fn mark(&self, snapshot: u32) {
@@ -239,6 +257,16 @@ fn a_clash_stops_the_rollback_before_it_changes_anything() {
         ("rm b", "echo theirs > b", "/b holds more"),
         ("mkdir out", "touch out/theirs", "/out/theirs has been put"),
         ("echo ours >> b", "touch -d '1 minute' b", "/b was changed"),
+        ("cp a copy", "echo theirs >> copy", "/copy holds more"),
+        ("echo ours >> b", "truncate -s 9 b", "/b has been cut short"),
+        (
+            "echo x 1<> b",
+            "touch -r b time; printf y | dd of=b bs=1 seek=5 conv=notrunc; touch -r time b",
+            "/b was changed where",
+        ),
+        ("mkdir n; rmdir n", "mkdir n", "/n has stood for"),
+        ("echo ours >> b", "find . -xtype l -delete", "deleted some of its records"),
+        ("echo x 1<> b", "find . -name 'block-*' -delete", "deleted some of its records"),
     ];
     for (ours, theirs, cause) in clashes {
         let mut job = Job::new(SETUP);
@@ -343,4 +371,135 @@ fn an_empty_file_is_not_blamed_for_the_one_whose_number_it_got() {
     job.run("for n in {1..20}; do echo $n > old-$n; done; sleep 2.2; rm old-*; for n in {1..20}; do : > flag-$n; done");
     job.roll_back(1).unwrap();
     assert_eq!(job.tree(), before);
+}
+
+#[test]
+fn a_name_that_another_process_refills_stops_the_rollback_even_after_a_merge() {
+    for is_merged in [false, true] {
+        let mut job = Job::new("echo 1 > order");
+        job.run("rm order");
+        job.mark(2);
+        job.outside("echo 2 > order");
+        job.run("rm order");
+        if is_merged {
+            job.mark(3);
+            job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
+        }
+        assert!(job.roll_back(1).unwrap_err().contains("/order has stood for"));
+    }
+}
+
+#[test]
+fn calls_that_failed_claim_no_name_and_a_flag_stays_under_a_name_that_the_job_has_used() {
+    let mut job = Job::new(&format!("{SETUP}; mkdir archive"));
+    job.run("touch STOP; rm STOP; mv d archive; mv -n a b; rmdir archive; echo ours >> a");
+    job.outside("touch STOP; echo theirs > archive/a; echo new > n; mv n b; chmod 600 a");
+    job.roll_back(1).unwrap();
+    let read = |name| fs::read_to_string(job.at(name)).unwrap();
+    assert_eq!(["STOP", "archive/a", "b", "d/a"].map(read), ["", "theirs\n", "new\n", "two\n"]);
+    assert_eq!(job.at("a").metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn writers_that_contend_for_names_are_not_taken_for_strangers() {
+    let mut job = Job::new("echo old > latest");
+    let before = job.tree();
+    let script = "for turn in {1..60}; do mkdir lock && rmdir lock; (set -C; : > flag); rm -f flag; \
+        : >> kept; rm -f kept; echo $$ > new.$$; mv new.$$ latest; mv latest mine.$$; mv mine.$$ latest; done";
+    for snapshot in 2..5 {
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert_eq!(job.run(script), []));
+            }
+        });
+        job.mark(snapshot);
+        job.journal.keep_only(&[SnapshotId(1), SnapshotId(snapshot)].into()).unwrap();
+    }
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+}
+
+#[test]
+fn an_archived_file_stays_whole_through_two_rollbacks() {
+    for archiving in ["mv year archived", "ln year archived"] {
+        let mut job = Job::new("echo 1 > draft");
+        job.run("echo 2 >> draft");
+        job.mark(2);
+        let inode = job.at("draft").metadata().unwrap().ino();
+        job.run("echo 3 >> draft; mv draft year");
+        job.outside(archiving);
+        for (snapshot, text) in [(2, "1\n2\n"), (1, "1\n")] {
+            job.roll_back(snapshot).unwrap();
+            let read = |name| fs::read_to_string(job.at(name)).unwrap();
+            assert_eq!(["draft", "archived"].map(read), [text, "1\n2\n3\n"]);
+            job.run("echo replayed >> draft");
+        }
+        assert_eq!(job.journal.replaced().unwrap(), [inode]);
+    }
+}
+
+#[test]
+fn a_file_that_a_writer_may_still_have_mapped_gives_all_its_names_to_a_copy() {
+    let script =
+        "python3 -c \"import mmap; f = open('a', 'r+b'); mmap.mmap(f.fileno(), 0)[:3] = b'new'\"";
+    for has_ended in [true, false] {
+        let mut job = Job::new(SETUP);
+        let (before, old) = (job.tree(), fs::File::open(job.at("a")).unwrap());
+        let writer = job.run_unended(script);
+        if has_ended {
+            writer.end();
+        }
+        assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+        let [first, second] = ["a", "c"].map(|name| job.at(name).metadata().unwrap().ino());
+        assert_eq!((first, first == old.metadata().unwrap().ino()), (second, has_ended));
+    }
+}
+
+#[test]
+fn a_file_on_another_disk_comes_back_as_itself_and_its_annex_goes_with_the_job() {
+    let (mut job, other) = (Job::new("true"), tempfile::tempdir_in("/dev/shm").unwrap());
+    job.places.store += &std::process::id().to_string();
+    job.places.exempt = vec!["/dev/null".into()];
+    job.journal = Journal::new(&job.places);
+    job.outside(&format!("ln -s {} out; echo old > out/restart", other.path().display()));
+    job.mark(1);
+    let inode = |job: &Job| job.at("out/restart").metadata().unwrap().ino();
+    let before = inode(&job);
+    assert_eq!(
+        job.run("mv out/restart out/last; stat -c %h out/last > links; cp links out/restart"),
+        []
+    );
+    assert_eq!(fs::read_to_string(job.at("links")).unwrap(), "1\n");
+    job.mark(2);
+    job.run("rm out/last");
+    job.mark(3);
+    job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
+    job.roll_back(1).unwrap();
+    assert_eq!(inode(&job), before);
+    job.journal.close(true).unwrap();
+    assert_eq!(job.at("out/restart").metadata().unwrap().nlink(), 1);
+    assert!(!Path::new(&format!("/dev/shm/{}-annex", job.places.store)).exists());
+}
+
+#[test]
+fn what_the_replay_has_written_again_is_not_kept_twice() {
+    let mut job = Job::new(SETUP);
+    let script = "echo same > new; echo tail >> b; echo $$ > differs; echo 1 > late";
+    job.run(&format!("{script}; echo 2 >> late"));
+    job.roll_back(1).unwrap();
+    job.run(script);
+    job.journal.drop_replayed().unwrap();
+    let aside = job.journal.close(false).unwrap().remove(0);
+    let names = BTreeSet::from_iter(aside.read_dir().unwrap().map(|it| it.unwrap().file_name()));
+    assert_eq!(Vec::from_iter(names), ["differs", "late"]);
+}
+
+#[test]
+fn what_would_stop_a_rollback_shows_beforehand() {
+    let job = Job::new(SETUP);
+    job.run("echo last >> b");
+    assert_eq!(job.journal.obstacle(SnapshotId(1)), None);
+    job.outside("gzip b");
+    assert!(job.journal.obstacle(SnapshotId(1)).unwrap().contains("/b has been moved"));
+    job.mark(2);
+    assert_eq!(job.journal.obstacle(SnapshotId(2)), None);
 }

@@ -13,7 +13,10 @@ use crate::job::process::Tag;
 use crate::job::setting::Setting;
 
 /// What ranks write there is their own node's, and travels in their images if it matters.
-const NODES_OWN: [&str; 6] = ["/dev", "/proc", "/sys", "/run", "/tmp", "/var/tmp"];
+const NODES_OWN: [&str; 6] = ["/dev/shm", "/dev/hugepages", "/proc", "/sys", "/tmp", "/var/tmp"];
+
+/// Each node has these too, but no image holds their files.
+const NODES_PRIVATE: [&str; 2] = ["/dev", "/run"];
 
 /// Any user can list the names of sockets, so this must not give the ticket's secret away.
 fn watcher_name(secret: u64) -> u64 {
@@ -29,7 +32,11 @@ impl LocalJob {
         let own = [self.node.state.directory(), &self.node.library_directory].map(OsString::from);
         let scratch = setting.context.scratch.iter().flat_map(std::fs::canonicalize);
         places.exempt.extend(own.into_iter().chain(NODES_OWN.map(OsString::from)));
+        // Some systems have these links lead into `/run`.
+        let targets = NODES_OWN.into_iter().flat_map(std::fs::canonicalize);
+        places.exempt.extend(targets.map(OsString::from));
         places.exempt.extend(setting.served.iter().cloned().chain(scratch).map(OsString::from));
+        places.private.extend(NODES_PRIVATE.map(OsString::from));
         // Elsewhere, all that a rank can change is temporary or goes through the console.
         let writes_directly =
             self.node.follower.node().domain() == DomainId::HOME || !places.roots.is_empty();

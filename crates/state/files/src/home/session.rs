@@ -77,7 +77,7 @@ impl Session {
             return Ok(answer);
         }
         let Self { files, locks, .. } = self;
-        admission.before(home, &request, |target| files.find(home, target).ok())?;
+        let _recording = admission.before(home, &request, |target| files.find(home, target))?;
         match request {
             Request::Stat(target) => {
                 return calls::stat(&*files.find(home, &target)?).map(Answer::Stat);

@@ -6,8 +6,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
-use causeway_undo::{Places, Recorder, Refusal};
-use causeway_watch::{Call, Edit, Found, Stores};
+use causeway_undo::{Caller, Places, Recorder, Refusal};
+use causeway_watch::{Call, Edit, Found, Stores, is_unwritable};
 use causeway_wire::Timeline;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -48,7 +48,7 @@ pub struct Undo {
 struct Recorders {
     /// No other's calls run. A rollback that is in progress has none.
     timeline: Option<Timeline>,
-    each: Vec<Mutex<Recorder>>,
+    each: Vec<Recorder>,
 }
 
 impl Default for Recorders {
@@ -99,7 +99,7 @@ impl Server {
         known.0.sort();
         known.0.dedup();
         drop(known);
-        let recorder = |_| Mutex::new(Recorder::new(places.clone(), Some(timeline)));
+        let recorder = |_| Recorder::new(places.clone(), timeline);
         let each = (0..RECORDERS).map(recorder).collect();
         *self.home.undo.recorders.write().unwrap() = Recorders { timeline: Some(timeline), each };
         self.home.undo.opened.send_replace(timeline);
@@ -124,7 +124,21 @@ impl Server {
     /// For when a snapshot has opened a new interval.
     pub fn pause_recording(&self) {
         let recorders = self.home.undo.recorders.read().unwrap();
-        recorders.each.iter().for_each(|recorder| recorder.lock().unwrap().pause());
+        recorders.each.iter().for_each(Recorder::pause);
+    }
+}
+
+/// Notes what has come of a request, when it is dropped.
+pub struct Recording<'a> {
+    recorder: &'a Recorder,
+    caller: Caller,
+    /// The request's calls name their file through this.
+    _file: Option<Arc<File>>,
+}
+
+impl Drop for Recording<'_> {
+    fn drop(&mut self) {
+        self.recorder.after(self.caller);
     }
 }
 
@@ -135,60 +149,76 @@ impl Admission<'_> {
         &self,
         home: &Home,
         request: &Request,
-        find: impl FnMut(&Target) -> Option<Arc<File>>,
-    ) -> io::Result<()> {
+        mut find: impl FnMut(&Target) -> io::Result<Arc<File>>,
+    ) -> io::Result<Option<Recording<'_>>> {
         let Some(recorder) = self.recorders.each.get(self.session as usize % RECORDERS) else {
-            return Ok(());
+            return Ok(None);
         };
-        let Some((call, _file)) = change(home, request, find) else { return Ok(()) };
-        match recorder.lock().unwrap().before(&call) {
-            Ok(()) => {}
-            Err(Refusal::Irreversible(cause)) => (home.report)(Trouble::Irreversible(cause)),
-            Err(Refusal::Fenced) => return Err(Errno::STALE.into()),
+        let mut file = None;
+        let found = |target: &Target| Found::at(path_of(&**file.insert(find(target)?)));
+        let calls = match changes(home, request, found) {
+            Ok(calls) if calls.is_empty() => return Ok(None),
+            Ok(calls) => calls,
+            // This may be over by the time that the request runs.
+            Err(error) if is_shortage(&error) => {
+                vec![Call::Hidden(format!("a change of a file could not be recorded: {error}"))]
+            }
+            // The request will fail for the same reason.
+            Err(_) => return Ok(None),
+        };
+        let recording = Recording { recorder, caller: Caller::Own(self.session), _file: file };
+        for call in calls {
+            match recorder.before(recording.caller, &call) {
+                Ok(()) => {}
+                Err(Refusal::Irreversible(cause)) => (home.report)(Trouble::Irreversible(cause)),
+                Err(Refusal::Fenced) => return Err(Errno::STALE.into()),
+            }
         }
-        Ok(())
+        Ok(Some(recording))
     }
 }
 
-/// Also gives the descriptor through which the call names its file.
-fn change(
+fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::EIO))
+}
+
+fn changes(
     home: &Home,
     request: &Request,
-    mut find: impl FnMut(&Target) -> Option<Arc<File>>,
-) -> Option<(Call, Option<Arc<File>>)> {
+    mut find: impl FnMut(&Target) -> io::Result<Found>,
+) -> io::Result<Vec<Call>> {
     let name = |path: &OsStr| {
-        home.tree.parent(path).ok().map(|_| Path::new(path).components().collect::<PathBuf>())
+        home.tree.parent(path).map(|_| Path::new(path).components().collect::<PathBuf>())
     };
     let truncates = |flags: &u32| OFlags::from_bits_retain(*flags).contains(OFlags::TRUNC);
-    let by_name = |call| Some((call, None));
-    let (target, edit) = match request {
+    let emptying =
+        |file: Found| (!is_unwritable(&file.path)).then_some(Call::Edit(file, Edit::Resize(0)));
+    Ok(match request {
         Request::Create { path, flags, .. } => match find(&Target::Path(path.clone())) {
-            None => return by_name(Call::Create(name(path)?)),
-            Some(_) => (Target::Path(path.clone()), truncates(flags).then_some(Edit::Resize(0))?),
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(_) => vec![Call::Create(name(path)?)],
+            Ok(file) => {
+                let emptying = truncates(flags).then(|| emptying(file)).flatten();
+                emptying.into_iter().chain(name(path).map(Call::Reopen)).collect()
+            }
         },
         Request::MakeDirectory { path, .. }
         | Request::MakeNode { path, .. }
-        | Request::Symlink { path, .. } => {
-            return by_name(Call::Create(name(path)?));
-        }
-        Request::Remove { path, .. } => return by_name(Call::Remove(name(path)?)),
-        Request::Rename { from, to, .. } => {
-            return by_name(Call::Rename { from: name(from)?, to: name(to)? });
-        }
+        | Request::Symlink { path, .. } => vec![Call::Create(name(path)?)],
+        Request::Remove { path, .. } => vec![Call::Remove(name(path)?)],
+        Request::Rename { from, to, flags, .. } => Call::of_rename(name(from)?, name(to)?, *flags),
         Request::Link { from: Target::Path(from), to } => {
-            return by_name(Call::Link { file: Found::named(name(from)?).ok()?, to: name(to)? });
+            vec![Call::Link { file: Found::named(name(from)?)?, to: name(to)? }]
         }
-        Request::Link { from, to } => {
-            let found = find(from)?;
-            let file = Found::at(path_of(&*found)).ok()?;
-            return Some((Call::Link { file, to: name(to)? }, Some(found)));
-        }
-        Request::SetAttribute { target, .. } => (target.clone(), Edit::Attributes),
+        Request::Link { from, to } => vec![Call::Link { file: find(from)?, to: name(to)? }],
+        Request::SetAttribute { target, .. } => vec![Call::Edit(find(target)?, Edit::Attributes)],
         Request::Open { target, flags, .. } if truncates(flags) => {
-            (target.clone(), Edit::Resize(0))
+            Vec::from_iter(emptying(find(target)?))
         }
-        Request::Alter { target, size, .. } => {
-            (target.clone(), size.map_or(Edit::Attributes, Edit::Resize))
+        Request::Alter { target, mode, size, .. } => {
+            let (file, other) = (find(target)?, mode.map_or(Edit::Times, |_| Edit::Attributes));
+            let edits = size.map(Edit::Resize).into_iter().chain([other]);
+            edits.map(|edit| Call::Edit(file.clone(), edit)).collect()
         }
         Request::Write { handle, place, bytes, .. } => {
             let length = bytes.len() as u64;
@@ -196,14 +226,15 @@ fn change(
                 Place::At(offset) | Place::Runs(offset, _) => Edit::Write { offset, length },
                 Place::End => Edit::Append { length },
             };
-            (Target::Open(*handle), edit)
+            vec![Call::Edit(find(&Target::Open(*handle))?, edit)]
         }
         &Request::Allocate { handle, offset, length, flags } => {
-            (Target::Open(handle), Edit::of_fallocate(flags, offset, length))
+            vec![Call::Edit(
+                find(&Target::Open(handle))?,
+                Edit::of_fallocate(flags, offset, length),
+            )]
         }
         // A new request that changes files must be added above.
-        _ => return None,
-    };
-    let file = find(&target)?;
-    Some((Call::Edit(Found::at(path_of(&*file)).ok()?, edit), Some(file)))
+        _ => Vec::new(),
+    })
 }

@@ -180,12 +180,7 @@ async fn run(
         Trouble::Irreversible(text) => book.enter(Entry::Irreversible(text)),
         Trouble::Warning(text) => book.say(text),
     })?;
-    let places = Places {
-        store: tenure.store.clone(),
-        roots: files.roots().map(Into::into).collect(),
-        exempt: Vec::new(),
-        boot_id: Places::own_boot_id(),
-    };
+    let places = Places::new(tenure.store.clone(), files.roots().map(Into::into).collect());
     let protector = Protector::new(tenure, files.clone(), places.clone());
     let offer = |(program, part): (_, &Part)| {
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())

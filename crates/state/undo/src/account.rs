@@ -1,0 +1,169 @@
+//! The sum of many ledgers.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+
+use rangemap::RangeSet;
+
+use crate::disk::in_parallel;
+use crate::identity::{Birth, FileId};
+use crate::interval::Interval;
+use crate::ledger::{Ledger, Line, Tally, Traffic, Trust, WriterId};
+use crate::record::{Key, NameId, Was};
+
+pub struct Account {
+    pub files: HashMap<FileId, Tally>,
+    pub overwritten: HashMap<FileId, RangeSet<u64>>,
+    pub names: HashMap<NameId, History>,
+    saved: HashSet<Key>,
+    mapped: HashSet<(FileId, WriterId)>,
+    ended: HashSet<WriterId>,
+    pub trust: Trust,
+}
+
+/// What the job did to one name, in no order.
+#[derive(Default)]
+pub struct History {
+    /// False if every call has failed.
+    pub is_changed: bool,
+    /// How often each file was put there.
+    arrived: HashMap<Birth, u32>,
+    /// How many more files may have been.
+    unseen: u64,
+    /// The files that were taken away, and whether that is sure.
+    left: HashMap<Birth, bool>,
+}
+
+impl Default for Account {
+    fn default() -> Self {
+        Self {
+            files: HashMap::new(),
+            overwritten: HashMap::new(),
+            names: HashMap::new(),
+            saved: HashSet::new(),
+            mapped: HashSet::new(),
+            ended: HashSet::new(),
+            trust: Trust::Local,
+        }
+    }
+}
+
+impl Account {
+    /// Adds an interval's ledgers. Says whether it still has every record that they rely on.
+    pub fn read(&mut self, interval: &Interval, keys: &[Key]) -> io::Result<bool> {
+        let ledgers = Vec::from_iter(keys.iter().filter(|key| matches!(key, Key::Ledger(_))));
+        let mut is_whole = interval.has_canaries()?;
+        // A few at a time, so that memory goes with the sum.
+        for ledgers in ledgers.chunks(64) {
+            for bytes in in_parallel(ledgers, |&&key| std::fs::read(interval.path(key)))? {
+                let (trust, lines) = Ledger::parse(&bytes);
+                self.trust = self.trust.min(trust);
+                for line in lines {
+                    if let Line::Saved(key) = line {
+                        is_whole &= keys.binary_search(&key).is_ok() || interval.has(key)?;
+                    }
+                    self.add(line);
+                }
+            }
+        }
+        Ok(is_whole)
+    }
+
+    fn add(&mut self, line: Line) {
+        match line {
+            Line::Blank => {}
+            Line::File(id, tally) => self.files.entry(id).or_default().add(tally),
+            Line::Overwrote(id, range) => self.overwritten.entry(id).or_default().insert(range),
+            Line::Name(name, traffic) => self.names.entry(name).or_default().add(traffic),
+            Line::Saved(key) => _ = self.saved.insert(key),
+            Line::Mapped(id, writer) => _ = self.mapped.insert((id, writer)),
+            Line::Ended(writer) => _ = self.ended.insert(writer),
+        }
+    }
+
+    /// The files that a writer has mapped which is not known to have ended.
+    pub fn still_mapped(&self) -> HashSet<FileId> {
+        let mapped = self.mapped.iter().filter(|(_, writer)| !self.ended.contains(writer));
+        mapped.map(|&(id, _)| id).collect()
+    }
+
+    /// Forgets the files that have only passed through a name.
+    pub fn compact(&mut self, interval: &Interval) {
+        for (&name, history) in &mut self.names {
+            // One without a handle may be several.
+            let has_passed = |(file, times): (&Birth, &u32)| {
+                let is_gone = *times == 1 && history.left.get(file) == Some(&true);
+                (is_gone && file.handle.is_some()).then_some(*file)
+            };
+            let passed = Vec::from_iter(history.arrived.iter().filter_map(has_passed));
+            let first = (!passed.is_empty()).then(|| interval.read::<Was>(Key::Name(name)));
+            let Some(Ok((was, _))) = first else { continue };
+            // The name's first holder left before it arrived.
+            for file in passed.iter().filter(|file| was.inode() != Some(file.inode)) {
+                history.arrived.remove(file);
+                history.left.remove(file);
+            }
+        }
+    }
+
+    /// Writes it as one ledger of an interval that has these records.
+    pub fn save(&self, interval: &Interval, keys: &[Key]) -> io::Result<()> {
+        let files = self.files.iter().map(|(&id, &tally)| Line::File(id, tally));
+        let ranges = self.overwritten.iter().flat_map(|(&id, ranges)| {
+            ranges.iter().map(move |range| Line::Overwrote(id, range.clone()))
+        });
+        let names = self.names.iter().flat_map(|(&name, history)| {
+            history.traffic().map(move |traffic| Line::Name(name, traffic))
+        });
+        let saved = keys.iter().filter(|key| self.saved.contains(key)).map(|&key| Line::Saved(key));
+        let mapped = self.mapped.iter().map(|&(id, writer)| Line::Mapped(id, writer));
+        let ended = self.ended.iter().map(|&writer| Line::Ended(writer));
+        let lines = files.chain(ranges).chain(names).chain(saved).chain(mapped).chain(ended);
+        Ledger::save(interval, self.trust, lines)
+    }
+}
+
+impl History {
+    fn add(&mut self, traffic: Traffic) {
+        self.is_changed |= !matches!(traffic, Traffic::Unseen(_));
+        match traffic {
+            Traffic::Arriving => self.unseen += 1,
+            Traffic::Arrived(file) => *self.arrived.entry(file).or_default() += 1,
+            Traffic::Unseen(count) => self.unseen += count,
+            Traffic::Leaving(file) => _ = self.left.entry(file).or_insert(false),
+            Traffic::Left(file) => _ = self.left.insert(file, true),
+            Traffic::Changed => {}
+        }
+    }
+
+    /// The lines that would make it again.
+    fn traffic(&self) -> impl Iterator<Item = Traffic> {
+        let arrived = self.arrived.iter().flat_map(|(&file, &times)| {
+            std::iter::repeat_n(Traffic::Arrived(file), times.min(2) as usize)
+        });
+        let left = self.left.iter().map(|(&file, &is_sure)| match is_sure {
+            true => Traffic::Left(file),
+            false => Traffic::Leaving(file),
+        });
+        let is_bare = self.is_changed && self.arrived.is_empty() && self.left.is_empty();
+        let more = self.arrived.values().map(|&times| u64::from(times.saturating_sub(2)));
+        let unseen =
+            Some(self.unseen + more.sum::<u64>()).filter(|&count| count > 0).map(Traffic::Unseen);
+        arrived.chain(left).chain(unseen).chain(is_bare.then_some(Traffic::Changed))
+    }
+
+    /// Whether the job, and what the name first stood for, account for each file that the job has taken from
+    /// the name, and for its `holder`.
+    pub fn explains(&self, was: Was, holder: Option<Birth>) -> bool {
+        let seen = || self.left.keys().chain(&holder);
+        let kinds: HashSet<_> = seen().chain(self.arrived.keys()).map(Birth::kind).collect();
+        let comparable =
+            |file: &Birth| Birth { handle: file.handle.filter(|_| kinds.len() == 1), ..*file };
+        let arrived: HashSet<_> = self.arrived.keys().map(comparable).collect();
+        let is_strange = |file: &Birth| was.inode() != Some(file.inode) && !arrived.contains(file);
+        let strangers: HashSet<_> = seen().map(comparable).filter(is_strange).collect();
+        // A writer that saw another's file there, and not its own, has named one file twice.
+        let hidden = self.arrived.values().map(|&times| u64::from(times) - 1).sum::<u64>();
+        strangers.len() as u64 <= self.unseen + hidden
+    }
+}

@@ -1,0 +1,101 @@
+//! Where a rollback puts what it takes away: each file under its own name.
+
+use std::io;
+use std::ops::Range;
+use std::path::{Component, Path, PathBuf};
+
+use causeway_watch::Found;
+use rustix::fs::{
+    AtFlags, CWD, FileType, RenameFlags, StatxTimestamp, Timespec, Timestamps, renameat_with,
+};
+
+use crate::disk::{self, Draft, Entry, tolerate};
+
+/// Comes between a file's name and the offset of a piece of it.
+pub const PIECE_INFIX: &str = ".from-byte-";
+
+pub struct Aside<'a> {
+    pub directory: PathBuf,
+    pub root: &'a Path,
+}
+
+/// A copy that gets its name once it is on the disk.
+pub struct Pending {
+    pub draft: Draft,
+    pub place: PathBuf,
+}
+
+impl Aside<'_> {
+    fn place(&self, name: &Path, suffix: &str) -> io::Result<PathBuf> {
+        let inner = name.strip_prefix(self.root).unwrap_or(name).components();
+        let mut place = self.directory.clone();
+        let mut parts = inner.filter(|part| matches!(part, Component::Normal(_))).peekable();
+        while let Some(part) = parts.next() {
+            if !place.exists() {
+                tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&place))?;
+            }
+            place.push(part);
+            // A name may have been a file's and a directory's in turn, and no link may be followed.
+            let wants_directory = parts.peek().is_some();
+            let is_unfit = |found: Found| (found.kind() == FileType::Directory) != wants_directory;
+            while disk::look(&place)?.is_some_and(is_unfit) {
+                place.as_mut_os_string().push("~");
+            }
+        }
+        place.as_mut_os_string().push(suffix);
+        Ok(place)
+    }
+
+    /// Begins to write a copy.
+    pub fn copy(
+        &self,
+        file: &Path,
+        bytes: Range<u64>,
+        name: &Path,
+        suffix: &str,
+    ) -> io::Result<Pending> {
+        let place = self.place(name, suffix)?;
+        let draft = Draft::of(file, bytes, disk::parent(&place))?;
+        draft.start_writing();
+        Ok(Pending { draft, place })
+    }
+
+    /// Takes a file from its name.
+    pub fn take(&self, entry: &Entry, name: &Path) -> io::Result<()> {
+        let mut place = self.place(name, "")?;
+        if renameat_with(CWD, &entry.path, CWD, &place, RenameFlags::NOREPLACE).is_ok() {
+            return Ok(());
+        }
+        // The place is taken or on another file system, or that cannot rename without replacing.
+        while disk::look(&place)?.is_some() {
+            place.as_mut_os_string().push("~");
+        }
+        match std::fs::rename(&entry.path, &place) {
+            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+                copy_across(&entry.path, &place)?;
+                std::fs::remove_file(&entry.path)
+            }
+            moved => moved,
+        }
+    }
+}
+
+/// A pipe or a socket holds nothing to copy.
+pub fn copy_across(from: &Path, to: &Path) -> io::Result<()> {
+    let found = Found::named(from.into())?;
+    match found.kind() {
+        FileType::RegularFile => {
+            let copy = Draft::of(from, 0..u64::MAX, disk::parent(to))?;
+            copy.file().set_permissions(from.metadata()?.permissions())?;
+            copy.file().sync_all()?;
+            copy.publish(to)?;
+        }
+        FileType::Symlink => std::os::unix::fs::symlink(from.read_link()?, to)?,
+        _ => return Ok(()),
+    }
+    // A link's time says whether a cloud has made it.
+    let time = |it: StatxTimestamp| Timespec { tv_sec: it.tv_sec, tv_nsec: it.tv_nsec.into() };
+    let (last_access, last_modification) = (time(found.stat.stx_atime), time(found.stat.stx_mtime));
+    let times = Timestamps { last_access, last_modification };
+    Ok(rustix::fs::utimensat(CWD, to, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+}

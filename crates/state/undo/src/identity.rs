@@ -1,0 +1,102 @@
+//! How every host knows a file.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::io::{
+    self,
+    ErrorKind::{NotADirectory, NotFound},
+};
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use causeway_watch::{Found, handle_of, is_local};
+use rustix::fs::{AtFlags, StatxFlags};
+use serde::{Deserialize, Serialize};
+
+use crate::disk;
+
+/// It stands for one file for as long as that has a name, be it the journal's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId {
+    pub volume: u64,
+    pub inode: u64,
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}-{:x}", self.volume, self.inode)
+    }
+}
+
+/// Tells apart the files that have had one name, even if they have had one inode number too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Birth {
+    pub inode: u64,
+    /// The hash of its handle. A file server and its clients have handles of different kinds.
+    pub handle: Option<(HandleKind, u64)>,
+}
+
+/// Those of other file systems, such as FUSE, may change while a file lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum HandleKind {
+    Local,
+    Nfs,
+}
+
+impl Birth {
+    pub fn kind(&self) -> Option<HandleKind> {
+        self.handle.map(|(kind, _)| kind)
+    }
+}
+
+pub fn hash(bytes: &[u8]) -> u128 {
+    let hash = blake3::hash(bytes);
+    u128::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+}
+
+/// Device numbers and mounts differ between hosts. So the store's own file system is number zero, and
+/// any other goes by the path at which it is mounted.
+pub struct Volumes {
+    numbers: HashMap<u64, u64>,
+    kinds: HashMap<(u32, u32), Option<HandleKind>>,
+}
+
+impl Volumes {
+    pub fn new(device_of_store: u64) -> Self {
+        Self { numbers: HashMap::from([(device_of_store, 0)]), kinds: HashMap::new() }
+    }
+
+    pub fn identify(&mut self, file: &Found, name: &Path) -> FileId {
+        let volume = *self.numbers.entry(file.device()).or_insert_with(|| {
+            let top = ancestors_on(file.device(), name).last().unwrap_or(name);
+            hash(top.as_os_str().as_bytes()) as u64
+        });
+        FileId { volume, inode: file.stat.stx_ino }
+    }
+
+    /// Of what has this name, if anything.
+    pub fn birth(&mut self, name: &Path) -> io::Result<Option<Birth>> {
+        let file = match disk::pin(name) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(None),
+            opened => opened?,
+        };
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let stat = rustix::fs::statx(&file, c"", flags, StatxFlags::INO)?;
+        let kind =
+            *self.kinds.entry((stat.stx_dev_major, stat.stx_dev_minor)).or_insert_with(|| {
+                let is_nfs = rustix::fs::fstatfs(&file).ok()?.f_type == rustix::fs::NFS_SUPER_MAGIC;
+                let is_local = || is_local(disk::path_of(&file)).then_some(HandleKind::Local);
+                is_nfs.then_some(HandleKind::Nfs).or_else(is_local)
+            });
+        let handle =
+            kind.and_then(|kind| Some((kind, hash(&handle_of(file.as_fd()).ok()?) as u64)));
+        Ok(Some(Birth { inode: stat.stx_ino, handle }))
+    }
+}
+
+/// The directories above a name, nearest first, as far as they exist and are on this device.
+pub fn ancestors_on(device: u64, name: &Path) -> impl Iterator<Item = &Path> {
+    let is_on_it = move |path: &&Path| Found::at(path.into()).is_ok_and(|it| it.device() == device);
+    name.ancestors().skip(1).skip_while(|path| !path.exists()).take_while(is_on_it)
+}

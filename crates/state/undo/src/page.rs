@@ -1,0 +1,400 @@
+//! One writer's part in one interval: the records that it offers, and its calls whose outcome is open.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use causeway_watch::{Edit, Found, Progress, Stores};
+use rustix::fs::FileType;
+
+use crate::disk::{self, Entry};
+use crate::identity::{Birth, Volumes};
+use crate::interval::Interval;
+use crate::keeping;
+use crate::ledger::{Ledger, Line, Slot, Tally, Traffic, WriterId};
+use crate::record::{Key, NameId, Shape, Was};
+use crate::recorder::{Caller, TICK};
+use crate::touched::{FileKey, STAMP_DELAY_MAX, Touched};
+
+/// Past this many names and files a writer forgets what it has saved, and asks the store again.
+const REMEMBERED_MAX: usize = 1 << 16;
+
+/// A thread that has run for so many ticks is taken to be past its call. A pause of the node adds none.
+const TICKS_MAX: u32 = (STAMP_DELAY_MAX.as_millis() / TICK.as_millis()) as u32;
+
+pub struct Page {
+    interval: Interval,
+    writer: WriterId,
+    is_local: bool,
+    ledger: Ledger,
+    volumes: Volumes,
+    names: HashMap<PathBuf, Was>,
+    /// The inode of the file that this writer has last made under each name.
+    made: HashMap<PathBuf, u64>,
+    files: HashMap<FileKey, Touched>,
+    /// Files that were written, and whose server has yet to be asked for their stamp.
+    unstamped: HashSet<FileKey>,
+    calls: HashMap<Caller, OpenCall>,
+}
+
+/// What a call is to put under a name.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    New,
+    Link,
+    Moved(&'a Found),
+    /// What gets a name that is free, if anything does before the call runs.
+    Awaited,
+}
+
+#[derive(Default)]
+struct OpenCall {
+    effects: Vec<Effect>,
+    ticks: u32,
+}
+
+enum Effect {
+    Arrival(Arrival),
+    Removal { name: PathBuf, slot: Slot, file: Birth },
+    Edit(FileKey, PathBuf),
+}
+
+struct Arrival {
+    name: PathBuf,
+    /// What had the name before the call.
+    holder: Option<Birth>,
+    /// A call that is all but sure to find the name taken has none.
+    slot: Option<Slot>,
+    /// If the name has not changed, the call has failed. Otherwise another may have taken what it put there.
+    is_failure_plain: bool,
+    is_new: bool,
+}
+
+impl Page {
+    pub fn open(
+        interval: Interval,
+        writer: WriterId,
+        device: u64,
+        is_local: bool,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            ledger: Ledger::create(&interval, is_local)?,
+            interval,
+            writer,
+            is_local,
+            volumes: Volumes::new(device),
+            names: HashMap::new(),
+            made: HashMap::new(),
+            files: HashMap::new(),
+            unstamped: HashSet::new(),
+            calls: HashMap::new(),
+        })
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.names.len() + self.files.len() > REMEMBERED_MAX
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        !self.calls.is_empty() || !self.unstamped.is_empty()
+    }
+
+    pub fn knows(&self, file: &Found) -> bool {
+        self.files.contains_key(&FileKey::of(file))
+    }
+
+    fn expect(&mut self, caller: Caller, effect: Effect) {
+        self.calls.entry(caller).or_default().effects.push(effect);
+    }
+
+    fn note(&mut self, name: &Path, traffic: Traffic) -> io::Result<Slot> {
+        self.ledger.add(&Line::Name(NameId::of(name), traffic))
+    }
+
+    /// Saves what a name stands for, unless somebody has. Returns what it first stood for.
+    fn save_name(&mut self, name: &Path, was: Was) -> io::Result<Was> {
+        if let Some(&known) = self.names.get(name) {
+            return Ok(known);
+        }
+        let key = Key::Name(NameId::of(name));
+        self.interval.confirm_open()?;
+        let first = self.interval.offer(key, was, name)?;
+        self.ledger.add(&Line::Saved(key))?;
+        self.names.insert(name.into(), first);
+        Ok(first)
+    }
+
+    /// As [`Self::save_name`], for a name that is taken. If the file `stays_in_sight`, under another
+    /// name that is recorded, a rollback can fetch it from there.
+    fn save_holder(
+        &mut self,
+        name: &Path,
+        entry: &Entry,
+        found: &Found,
+        stays_in_sight: bool,
+    ) -> io::Result<()> {
+        let (id, key) = (self.volumes.identify(found, name), Key::Name(NameId::of(name)));
+        let known = self.names.get(name).copied();
+        let is_first = known.is_none() && !self.interval.has(key)?;
+        if found.kind() == FileType::Directory {
+            let attributes = Key::DirectoryAttributes(NameId::of(name));
+            // Another writer may have saved the name and removed the directory meanwhile.
+            if is_first
+                && let Err(error) = self.interval.save_attributes(attributes, &entry.path)
+                && !self.interval.has(key)?
+            {
+                return Err(error);
+            }
+            return self
+                .save_name(name, Was::Directory { mode: Shape::of(found).mode, id })
+                .map(drop);
+        }
+        // What has come since the first record is the job's own, or was kept as it left another name. But
+        // another user's file may have done that with no link.
+        if is_first || !found.is_own() {
+            match keeping::keep(&self.interval, &entry.path, name, id) {
+                Ok(true) => {}
+                Ok(false) if stays_in_sight && found.stat.stx_nlink == 1 => {}
+                Ok(false) => return Err(io::Error::other("the user may not make a link to it")),
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotFound && self.interval.has(key)? => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.save_name(name, Was::File(id)).map(drop)
+    }
+
+    pub fn before_removal(
+        &mut self,
+        caller: Caller,
+        name: &Path,
+        entry: &Entry,
+        found: &Found,
+        stays_in_sight: bool,
+    ) -> io::Result<()> {
+        self.save_holder(name, entry, found, stays_in_sight)?;
+        let Some(file) = self.volumes.birth(&entry.path)? else { return Ok(()) };
+        let slot = self.note(name, Traffic::Leaving(file))?;
+        self.expect(caller, Effect::Removal { name: name.into(), slot, file });
+        Ok(())
+    }
+
+    pub fn before_replacement(
+        &mut self,
+        caller: Caller,
+        name: &Path,
+        source: Source,
+    ) -> io::Result<()> {
+        if let Some((entry, found)) = Entry::taken(name)? {
+            self.before_removal(caller, name, &entry, &found, false)?;
+        }
+        self.before_arrival(caller, name, source)
+    }
+
+    /// The name is free, or its holder is saved.
+    pub fn before_arrival(
+        &mut self,
+        caller: Caller,
+        name: &Path,
+        source: Source,
+    ) -> io::Result<()> {
+        self.save_name(name, Was::Absent)?;
+        let slot = self.note(name, Traffic::Arriving)?;
+        if let Source::Moved(file) = source
+            && let Some(touched) = self.files.get_mut(&FileKey::of(file))
+        {
+            touched.name = name.into();
+        }
+        let is_new = matches!(source, Source::New);
+        let holder = if is_new { None } else { self.volumes.birth(name)? };
+        let is_failure_plain = holder.is_some() || matches!(source, Source::Awaited);
+        let arrival =
+            Arrival { name: name.into(), holder, slot: Some(slot), is_failure_plain, is_new };
+        self.expect(caller, Effect::Arrival(arrival));
+        Ok(())
+    }
+
+    /// For a call that would make something under a name that is taken.
+    pub fn before_contest(&mut self, caller: Caller, name: &Path) -> io::Result<()> {
+        let holder = self.volumes.birth(name)?;
+        let arrival = Arrival {
+            name: name.into(),
+            holder,
+            slot: None,
+            is_failure_plain: true,
+            is_new: false,
+        };
+        self.expect(caller, Effect::Arrival(arrival));
+        Ok(())
+    }
+
+    /// For a change of a directory's attributes.
+    pub fn before_alteration(&mut self, name: &Path) -> io::Result<()> {
+        let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
+        self.save_holder(name, &entry, &found, false)?;
+        self.note(name, Traffic::Changed).map(drop)
+    }
+
+    /// Notes that the job itself brings this file, as it is, from where no record knows it.
+    pub fn adopt(&mut self, file: &Found, name: &Path) -> io::Result<()> {
+        if self.knows(file) || file.kind() != FileType::RegularFile {
+            return Ok(());
+        }
+        let (id, tally) = (self.volumes.identify(file, name), Tally::as_found(file));
+        // Writes that this host has yet to send would move its stamp.
+        let tally = if self.is_local { tally } else { Tally { stamp_max: u64::MAX, ..tally } };
+        self.ledger.add(&Line::File(id, tally)).map(drop)
+    }
+
+    pub fn touch(
+        &mut self,
+        file: &Found,
+        name: &Path,
+        has_exempt_name: bool,
+        stores: &Stores,
+    ) -> io::Result<()> {
+        let id = self.volumes.identify(file, name);
+        let is_new = file.stat.stx_nlink == 1 && self.made.get(name) == Some(&id.inode);
+        let old_size = if is_new {
+            0
+        } else {
+            let now = file.afresh()?;
+            let links = stores.own_links(&now).unwrap_or(now.stat.stx_nlink);
+            let shape = Shape { has_exempt_name, links, ..Shape::of(&now) };
+            self.interval.confirm_open()?;
+            let size = self.interval.offer(Key::Shape(id), shape, name)?.size;
+            self.ledger.add(&Line::Saved(Key::Shape(id)))?;
+            size
+        };
+        let touched = Touched::new(id, name, old_size, self.writer, self.ledger.reserve());
+        self.files.insert(FileKey::of(file), touched);
+        Ok(())
+    }
+
+    /// An error comes with the file's name.
+    pub fn before_edit(
+        &mut self,
+        caller: Caller,
+        file: &Found,
+        edit: Edit,
+    ) -> Result<(), (PathBuf, io::Error)> {
+        let key = FileKey::of(file);
+        let touched = self.files.get_mut(&key).expect("a file is touched before it is edited");
+        touched
+            .before(&self.interval, &mut self.ledger, file, edit, self.is_local)
+            .map_err(|error| (touched.name.clone(), error))?;
+        self.unstamped.remove(&key);
+        self.expect(caller, Effect::Edit(key, file.path.clone()));
+        Ok(())
+    }
+
+    /// None of this writer's mappings is left.
+    pub fn end_mappings(&mut self) -> io::Result<()> {
+        self.ledger.add(&Line::Ended(self.writer)).map(drop)
+    }
+
+    /// Notes what has come of a call that has returned.
+    pub fn settle(&mut self, caller: Caller) {
+        self.close_call(caller, true);
+    }
+
+    /// An outcome that cannot be learnt or written stays open in the ledger, which allows for either.
+    fn close_call(&mut self, caller: Caller, has_returned: bool) {
+        for effect in self.calls.remove(&caller).unwrap_or_default().effects {
+            let _ = self.settle_effect(effect, has_returned);
+        }
+    }
+
+    /// Only a call that `has_returned` can be known to have failed.
+    fn settle_effect(&mut self, effect: Effect, has_returned: bool) -> io::Result<()> {
+        match effect {
+            Effect::Edit(key, path) => {
+                let touched = self.files.get_mut(&key).expect("a page forgets no file");
+                match (touched.end_call(), self.is_local) {
+                    (true, true) => touched.stamp(&self.ledger, key, Some(&path))?,
+                    (true, false) => _ = self.unstamped.insert(key),
+                    (false, _) => {}
+                }
+                Ok(())
+            }
+            Effect::Arrival(arrival) => self.settle_arrival(arrival, has_returned),
+            Effect::Removal { name, slot, file } => match self.volumes.birth(&name)? {
+                now if now != Some(file) => {
+                    self.ledger.set(slot, &Line::Name(NameId::of(&name), Traffic::Left(file)))
+                }
+                _ if has_returned => self.ledger.erase(slot),
+                _ => Ok(()),
+            },
+        }
+    }
+
+    fn settle_arrival(&mut self, arrival: Arrival, has_returned: bool) -> io::Result<()> {
+        let Arrival { name, holder, slot, is_failure_plain, is_new } = arrival;
+        let now = self.volumes.birth(&name)?;
+        let has_failed = now == holder && is_failure_plain;
+        let traffic = match now.filter(|_| now != holder) {
+            Some(file) => Traffic::Arrived(file),
+            None if !has_returned => return Ok(()),
+            None if has_failed => return slot.map_or(Ok(()), |slot| self.ledger.erase(slot)),
+            None => Traffic::Unseen(1),
+        };
+        if let Some(file) = now.filter(|_| is_new) {
+            self.note_new_file(&name, file)?;
+        }
+        let slot = slot.unwrap_or_else(|| self.ledger.reserve());
+        self.ledger.set(slot, &Line::Name(NameId::of(&name), traffic))
+    }
+
+    fn note_new_file(&mut self, name: &Path, file: Birth) -> io::Result<()> {
+        self.made.insert(name.into(), file.inode);
+        // A file that had its number before may have had its time of birth too.
+        let key = disk::look(name)?.map(|found| FileKey::of(&found));
+        key.and_then(|key| self.files.get_mut(&key)).into_iter().for_each(Touched::forget_stamp);
+        Ok(())
+    }
+
+    /// A command's last call has no next one, and must not be judged by what another command has done since.
+    pub fn settle_ended_namings(&mut self, but: Caller) {
+        let is_naming = |effect: &Effect| !matches!(effect, Effect::Edit(..));
+        let has_returned = |(&caller, call): (&Caller, &OpenCall)| {
+            let Caller::Thread(thread) = caller else { return None };
+            let matters = caller != but && call.effects.iter().any(is_naming);
+            (matters && Progress::of(thread) == Progress::Returned).then_some(caller)
+        };
+        for caller in Vec::from_iter(self.calls.iter().filter_map(has_returned)) {
+            self.settle(caller);
+        }
+    }
+
+    pub fn tick(&mut self) {
+        let progress = |(&caller, call): (&Caller, &mut OpenCall)| {
+            let Caller::Thread(thread) = caller else { return None };
+            let progress = Progress::of(thread);
+            call.ticks += u32::from(progress == Progress::Unknown);
+            let has_returned = progress == Progress::Returned;
+            (has_returned || call.ticks > TICKS_MAX).then_some((caller, has_returned))
+        };
+        for (caller, has_returned) in Vec::from_iter(self.calls.iter_mut().filter_map(progress)) {
+            self.close_call(caller, has_returned);
+        }
+        self.stamp_files(Touched::has_rested);
+    }
+
+    fn stamp_files(&mut self, mut is_due: impl FnMut(&mut Touched) -> bool) {
+        self.unstamped.retain(|key| {
+            let touched = self.files.get_mut(key).expect("a page forgets no file");
+            let is_due = is_due(touched);
+            if is_due {
+                let _ = touched.stamp(&self.ledger, *key, None);
+            }
+            !is_due
+        });
+    }
+}
+
+impl Drop for Page {
+    fn drop(&mut self) {
+        self.tick();
+        self.stamp_files(|_| true);
+    }
+}

@@ -1,0 +1,126 @@
+//! One store's part in a rollback: first what it would do, and then doing it.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
+
+use causeway_watch::{Found, Stores, is_local};
+use causeway_wire::{SnapshotId, Timeline};
+
+use crate::aside::Aside;
+use crate::clash::{self, Clash};
+use crate::disk::in_parallel;
+use crate::identity::FileId;
+use crate::interval::Interval;
+use crate::keeping::Annexes;
+use crate::ledger::{Ledger, Line, Tally, Traffic, Trust};
+use crate::past::{self, Past};
+use crate::present::Present;
+use crate::record::{NameId, Was};
+use crate::renewal::{self, Renewal};
+use crate::restore::{Restorer, in_transit};
+use crate::store::{Notice, Store};
+
+pub struct Rollback<'a> {
+    pub store: &'a Store,
+    earlier: Vec<Interval>,
+    undone: Vec<Interval>,
+    pub past: Past,
+    present: Present,
+    renewals: Vec<Renewal>,
+}
+
+impl<'a> Rollback<'a> {
+    /// Changes nothing.
+    pub fn survey(store: &'a Store, snapshot: SnapshotId) -> io::Result<Self> {
+        let (mut earlier, _) = store.intervals()?;
+        let undone = earlier.split_off(earlier.partition_point(|it| it.snapshot < snapshot));
+        if undone.first().is_none_or(|first| first.snapshot != snapshot) {
+            let cause = format!("{} has lost its records", store.directory.display());
+            return Err(io::Error::other(cause));
+        }
+        let mut past = Past::read(&earlier, &undone, &Annexes::of(store)?)?;
+        let mut present = Present::of(past.names.keys(), store.root())?;
+        let flags = present.0.extract_if(|name, holder| clash::is_others_flag(&past, name, holder));
+        for (name, _) in Vec::from_iter(flags) {
+            past.names.remove(&name);
+        }
+        let asides = store.asides()?;
+        past.find_strays(&present, |id| {
+            asides
+                .iter()
+                .map(|aside| in_transit(aside, id))
+                .find(|path| path.symlink_metadata().is_ok())
+        })?;
+        Ok(Self { store, earlier, undone, past, present, renewals: Vec::new() })
+    }
+
+    /// Those that show without a look at any file's bytes.
+    pub fn clashes(&self) -> io::Result<Vec<Clash>> {
+        clash::find(&self.past, &self.present)
+    }
+
+    /// Changes nothing. Returns the files that may have held another writer's bytes too.
+    pub fn check(&mut self, stores: &Stores, roots: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        let mut clashes = Vec::new();
+        // After a rollback that stopped half-way, the files no longer match the ledgers.
+        if !self.past.is_disturbed {
+            clashes = self.clashes()?;
+            clashes.extend(clash::find_in_blocks(&self.past)?);
+        }
+        if let Some(clash) = clashes.iter().find(|clash| clash.is_certain) {
+            return Err(io::Error::other(clash.to_string()));
+        }
+        self.renewals = renewal::plan(&self.past, &self.present, stores, roots)?;
+        Ok(clashes.into_iter().map(|clash| clash.name).collect())
+    }
+
+    pub fn run(mut self, timeline: Timeline) -> io::Result<()> {
+        let last = self.undone.last().expect("the snapshot has an interval");
+        let confirm = || self.store.confirm(Notice { timeline, snapshot: None });
+        confirm()?;
+        last.mark_disturbed()?;
+        let successors = &renewal::prepare(&self.renewals, &mut self.past, last)?;
+        self.present.0.extend(
+            Present::of(self.renewals.iter().flat_map(|it| &it.names), self.store.root())?.0,
+        );
+        let aside = &Aside { directory: self.store.aside(timeline), root: self.store.root() };
+        let (past, parking) = (&self.past, &self.undone[0].directory);
+        Restorer { past, present: &self.present, successors, aside, parking, confirm: &confirm }
+            .run()?;
+        self.earlier.last().map_or(Ok(()), |earlier| self.account_to(earlier, successors))
+    }
+
+    /// To a rollback that goes further back, what this one has done is the job's doing.
+    fn account_to(
+        &self,
+        earlier: &Interval,
+        successors: &HashMap<FileId, PathBuf>,
+    ) -> io::Result<()> {
+        // A file that was renewed is as the ranks left it, and the earlier records are about that one.
+        if !successors.is_empty() {
+            let annexes = Annexes::of(self.store)?;
+            self.undone.iter().try_for_each(|later| past::merge(earlier, later, &annexes))?;
+        }
+        let filled = self.past.names.iter().filter(|(_, was)| **was != Was::Absent);
+        let present = Present::of(filled.map(|(name, _)| name), self.store.root())?;
+        let arrivals = present
+            .0
+            .iter()
+            .map(|(name, holder)| Line::Name(NameId::of(name), Traffic::Arrived(holder.birth)));
+        let tally = |&&id: &&FileId| {
+            let whereabouts = self.past.locate(id)?;
+            let path = successors.get(&id).map(PathBuf::as_path).or(whereabouts.path());
+            let Some(found) = path.and_then(|path| Found::named(path.into()).ok()) else {
+                return Ok(None);
+            };
+            Ok(Some(Line::File(
+                FileId { inode: found.stat.stx_ino, ..id },
+                Tally::as_found(&found),
+            )))
+        };
+        let tallies = in_parallel(&Vec::from_iter(self.past.files.keys()), tally)?;
+        let trust = Trust::of_complete(is_local(&self.store.directory));
+        Ledger::save(earlier, trust, arrivals.chain(tallies.into_iter().flatten()))
+    }
+}

@@ -1,0 +1,237 @@
+//! A file that a writer has changed in the open interval: its old bytes, and what the writer knows of the new.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use causeway_watch::{Edit, Found};
+
+use crate::disk::Draft;
+use crate::identity::FileId;
+use crate::interval::Interval;
+use crate::ledger::{Authors, Ledger, Line, Slot, Tally, WriterId, stamp_of};
+use crate::record::{BLOCK_BYTES, Key};
+use crate::recorder::TICK;
+
+/// How long after its call was let through a write may stamp its file, beyond the time that its bytes
+/// take. This counts only for a call that is not seen to return.
+pub const STAMP_DELAY_MAX: Duration = Duration::from_secs(2);
+
+/// The slowest that a write is taken to go.
+const BYTES_A_SECOND_MIN: u64 = 1 << 20;
+
+/// A file server stamps a file when it gets the bytes, and asking for the stamp sends them. So that waits
+/// until the writer has left the file alone for a second.
+const RESTING_TICKS: u32 = (1000 / TICK.as_millis()) as u32;
+
+/// Past this many separate ranges in one file, whole blocks count as the job's.
+const RANGES_MAX: usize = 1024;
+
+/// A file's device, inode and time of birth. The last tells it from a deleted file that had its number.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct FileKey(u64, u64, i64, u32);
+
+impl FileKey {
+    pub fn of(file: &Found) -> Self {
+        Self(
+            file.device(),
+            file.stat.stx_ino,
+            file.stat.stx_btime.tv_sec,
+            file.stat.stx_btime.tv_nsec,
+        )
+    }
+}
+
+pub struct Touched {
+    id: FileId,
+    /// The last that this writer knows.
+    pub name: PathBuf,
+    writer: WriterId,
+    /// Its size when the interval began. Only bytes below that need saving.
+    old_size: u64,
+    saved_blocks: BTreeSet<u64>,
+    /// The old bytes that this writer has overwritten: each range's start, and its end and line.
+    overwritten: BTreeMap<u64, (u64, Slot)>,
+    slot: Slot,
+    tally: Tally,
+    /// Whether the tally's stamp says anything of this file.
+    has_stamp: bool,
+    is_mapped: bool,
+    open_calls: u32,
+    idle_ticks: u32,
+}
+
+impl Touched {
+    pub fn new(id: FileId, name: &Path, old_size: u64, writer: WriterId, slot: Slot) -> Self {
+        Self {
+            id,
+            name: name.into(),
+            writer,
+            old_size,
+            saved_blocks: BTreeSet::new(),
+            overwritten: BTreeMap::new(),
+            slot,
+            tally: Tally { authors: Authors::One(writer), ..Tally::default() },
+            has_stamp: false,
+            is_mapped: false,
+            open_calls: 0,
+            idle_ticks: 0,
+        }
+    }
+
+    pub fn before(
+        &mut self,
+        interval: &Interval,
+        ledger: &mut Ledger,
+        file: &Found,
+        edit: Edit,
+        is_local: bool,
+    ) -> io::Result<()> {
+        let lost = match edit {
+            Edit::Write { offset, length } => offset..offset.saturating_add(length),
+            Edit::Resize(offset) | Edit::Map { offset } => offset..u64::MAX,
+            // It lands below the old size only after a cut, which has saved those bytes.
+            Edit::Append { .. } | Edit::Attributes | Edit::Times => 0..0,
+        };
+        let lost = lost.start..lost.end.min(self.old_size);
+        if !lost.is_empty() {
+            self.note_range(ledger, lost.clone())?;
+            self.save(interval, ledger, &file.path, lost, is_local)?;
+        }
+        if edit == Edit::Attributes {
+            interval.save_attributes(Key::Attributes(self.id), &file.path)?;
+        }
+        if matches!(edit, Edit::Map { .. }) && !self.is_mapped {
+            ledger.add(&Line::Mapped(self.id, self.writer))?;
+            self.is_mapped = true;
+        }
+        self.count(edit, stamp_of(file), is_local);
+        ledger.set(self.slot, &Line::File(self.id, self.tally))?;
+        (self.open_calls, self.idle_ticks) = (self.open_calls + 1, 0);
+        Ok(())
+    }
+
+    /// Allows for all that a call may do to a file which has this stamp.
+    fn count(&mut self, edit: Edit, stamp: u64, is_local: bool) {
+        let tally = &mut self.tally;
+        tally.saw_other |= self.has_stamp && stamp > tally.stamp_max;
+        let (end, appended, bytes) = match edit {
+            Edit::Write { offset, length } => (offset.saturating_add(length), 0, Some(length)),
+            Edit::Append { length } => (0, length, Some(length)),
+            Edit::Resize(size) => (size, 0, Some(0)),
+            // These can lead to any stamp.
+            Edit::Map { .. } | Edit::Attributes | Edit::Times => (0, 0, None),
+        };
+        let latest = bytes.filter(|_| is_local).and_then(|bytes| {
+            let delay = STAMP_DELAY_MAX + Duration::from_secs(bytes / BYTES_A_SECOND_MIN);
+            (SystemTime::UNIX_EPOCH.elapsed().ok()? + delay).as_nanos().try_into().ok()
+        });
+        tally.end = tally.end.max(end);
+        tally.appended = tally.appended.saturating_add(appended);
+        tally.size_max = u64::MAX;
+        tally.stamp_max = tally.stamp_max.max(latest.unwrap_or(u64::MAX));
+        self.has_stamp = true;
+    }
+
+    pub fn forget_stamp(&mut self) {
+        self.has_stamp = false;
+    }
+
+    /// Says whether that was the last one.
+    pub fn end_call(&mut self) -> bool {
+        self.open_calls -= 1;
+        self.open_calls == 0
+    }
+
+    pub fn has_rested(&mut self) -> bool {
+        self.idle_ticks += 1;
+        self.idle_ticks > RESTING_TICKS
+    }
+
+    /// Notes the size and the stamp that this writer's calls have left. The `path` of the last may be of a
+    /// descriptor that has since been closed.
+    pub fn stamp(&mut self, ledger: &Ledger, key: FileKey, path: Option<&Path>) -> io::Result<()> {
+        let find = |path: &Path| Found::at(path.into()).ok().filter(|it| FileKey::of(it) == key);
+        let Some(found) = path.and_then(find).or_else(|| find(&self.name)) else { return Ok(()) };
+        let found = if path.is_some() { found } else { found.afresh()? };
+        self.tally.size_max = found.stat.stx_size;
+        if !self.is_mapped {
+            self.tally.stamp_max = stamp_of(&found);
+        }
+        ledger.set(self.slot, &Line::File(self.id, self.tally))
+    }
+
+    fn note_range(&mut self, ledger: &mut Ledger, mut range: Range<u64>) -> io::Result<()> {
+        if self.overwritten.len() > RANGES_MAX {
+            range =
+                range.start - range.start % BLOCK_BYTES..range.end.next_multiple_of(BLOCK_BYTES);
+        }
+        let (start, slot) = match self.overwritten.range(..=range.start).next_back() {
+            Some((_, &(end, _))) if end >= range.end => return Ok(()),
+            Some((&start, &(end, slot))) if end >= range.start => (start, slot),
+            _ => (range.start, ledger.reserve()),
+        };
+        ledger.set(slot, &Line::Overwrote(self.id, start..range.end))?;
+        self.overwritten.insert(start, (range.end, slot));
+        Ok(())
+    }
+
+    /// Saves the old bytes in a range, as far as nobody has.
+    fn save(
+        &mut self,
+        interval: &Interval,
+        ledger: &mut Ledger,
+        file: &Path,
+        lost: Range<u64>,
+        is_local: bool,
+    ) -> io::Result<()> {
+        let (id, old_size) = (self.id, self.old_size);
+        // A node that dies may take its copy with it, although its write has reached the server.
+        let copy = |bytes| {
+            let draft = Draft::of(file, bytes, &interval.directory)?;
+            if !is_local {
+                draft.file().sync_data()?;
+            }
+            interval.confirm_open().map(|()| draft)
+        };
+        if lost == (0..old_size) && self.saved_blocks.is_empty() {
+            if !interval.has(Key::Whole(id))? {
+                copy(lost)?.publish(&interval.path(Key::Whole(id)))?;
+            }
+            return self.rely_on_whole(ledger);
+        }
+        for index in lost.start / BLOCK_BYTES..lost.end.div_ceil(BLOCK_BYTES) {
+            let key = Key::Block(id, index);
+            if self.saved_blocks.contains(&index) {
+                continue;
+            }
+            if !interval.has(key)? {
+                let draft = copy(index * BLOCK_BYTES..old_size.min((index + 1) * BLOCK_BYTES))?;
+                // Whoever saved the whole file may have changed it before that copy was made.
+                if is_wholly_saved(interval, id, is_local)? {
+                    return self.rely_on_whole(ledger);
+                }
+                draft.publish(&interval.path(key))?;
+            }
+            ledger.add(&Line::Saved(key))?;
+            self.saved_blocks.insert(index);
+        }
+        Ok(())
+    }
+
+    fn rely_on_whole(&mut self, ledger: &mut Ledger) -> io::Result<()> {
+        ledger.add(&Line::Saved(Key::Whole(self.id)))?;
+        self.old_size = 0;
+        Ok(())
+    }
+}
+
+/// A host may remember that a name was absent, until it sees that the directory has changed.
+fn is_wholly_saved(interval: &Interval, id: FileId, is_local: bool) -> io::Result<bool> {
+    if !is_local {
+        Found::named(interval.directory.clone())?;
+    }
+    interval.has(Key::Whole(id))
+}

@@ -1,0 +1,369 @@
+//! Finds the store and the interval in which each of a writer's calls is recorded.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use causeway_watch::{Call, Edit, Found, is_dead_end, is_local, is_unwritable};
+use causeway_wire::Timeline;
+use rustix::fs::FileType;
+
+use crate::disk::{self, Entry};
+use crate::ledger::WriterId;
+use crate::page::{Page, Source};
+use crate::places::Places;
+use crate::recorder::{Caller, Refusal};
+use crate::store::{NOTICE_AGE_MAX, Notice, Store, is_store};
+
+pub struct Writer {
+    id: WriterId,
+    places: Places,
+    timeline: Timeline,
+    shelves: Vec<Shelf>,
+}
+
+/// One store, and what this writer has done in its open interval.
+struct Shelf {
+    store: Store,
+    device: u64,
+    is_local: bool,
+    notice_file: Option<File>,
+    notice: Option<Notice>,
+    read_at: Option<Instant>,
+    page: Option<Page>,
+    has_mappings: bool,
+}
+
+fn irreversible(name: &Path) -> impl FnOnce(io::Error) -> Refusal {
+    move |error| {
+        Refusal::Irreversible(format!(
+            "the old state of {} could not be saved: {error}",
+            name.display()
+        ))
+    }
+}
+
+/// What a name stands for.
+enum Holding {
+    Nothing,
+    Something(Entry, Box<Found>),
+    /// A call that would change the name is sure to fail.
+    Barred,
+}
+
+impl Holding {
+    fn of(name: &Path) -> Result<Self, Refusal> {
+        let look = || {
+            let Some(entry) = Entry::at(name)? else { return Ok(Self::Barred) };
+            if is_unwritable(disk::parent(&entry.path)) {
+                return Ok(Self::Barred);
+            }
+            io::Result::Ok(match Found::named(entry.path.clone()) {
+                Ok(found) if is_sticky(disk::parent(&entry.path), &found)? => Self::Barred,
+                Ok(found) => Self::Something(entry, found.into()),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Self::Nothing,
+                Err(error) if is_dead_end(&error) => Self::Barred,
+                Err(error) => return Err(error),
+            })
+        };
+        match look() {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Self::Barred),
+            holding => holding.map_err(irreversible(name)),
+        }
+    }
+}
+
+/// Whether this directory lets only their owners remove its files, and the user is not that.
+fn is_sticky(directory: &Path, file: &Found) -> io::Result<bool> {
+    if file.is_own() || rustix::process::geteuid().is_root() {
+        return Ok(false);
+    }
+    let directory = Found::at(directory.into())?;
+    Ok(directory.stat.stx_mode & 0o1000 != 0 && !directory.is_own())
+}
+
+impl Writer {
+    pub fn new(places: Places, timeline: Timeline) -> Self {
+        let shelf = |directory: PathBuf| Shelf {
+            device: Found::at(disk::parent(&directory).into()).map_or(0, |root| root.device()),
+            is_local: is_local(disk::parent(&directory)),
+            store: Store { directory },
+            notice_file: None,
+            // A rollback has begun this timeline, and has left a notice.
+            notice: (timeline.0 > 0).then_some(Notice { timeline, snapshot: None }),
+            read_at: None,
+            page: None,
+            has_mappings: false,
+        };
+        let shelves = places.stores().0.into_iter().map(shelf).collect();
+        Self { id: WriterId(rand::random()), shelves, places, timeline }
+    }
+
+    pub fn pages(&mut self) -> impl Iterator<Item = &mut Page> {
+        self.shelves.iter_mut().filter_map(|shelf| shelf.page.as_mut())
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.shelves.iter().filter_map(|shelf| shelf.page.as_ref()).any(Page::is_unsettled)
+    }
+
+    pub fn pause(&mut self) {
+        self.shelves
+            .iter_mut()
+            .for_each(|shelf| (shelf.page, shelf.read_at, shelf.notice_file) = (None, None, None));
+    }
+
+    /// Whatever fails here, a rollback only takes more care.
+    pub fn finish(&mut self) {
+        for shelf in self.shelves.iter_mut().filter(|shelf| shelf.has_mappings) {
+            let is_current = shelf.read_notice().is_ok()
+                && shelf.notice.is_some_and(|notice| notice.timeline == self.timeline);
+            if is_current && let Ok(Some(page)) = shelf.page(self.id) {
+                let _ = page.end_mappings();
+            }
+        }
+        self.pause();
+    }
+
+    pub fn before(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
+        if !matches!(call, Call::Name(_) | Call::Look(_)) {
+            self.pages().for_each(|page| page.settle_ended_namings(caller));
+        }
+        loop {
+            let Err(refusal) = self.record(caller, call) else { return Ok(()) };
+            let notices =
+                |this: &Self| this.shelves.iter().map(|shelf| shelf.notice).collect::<Vec<_>>();
+            let earlier = notices(self);
+            self.shelves.iter_mut().for_each(|shelf| shelf.read_at = None);
+            self.read_notices()?;
+            if notices(self) == earlier {
+                return Err(refusal);
+            }
+        }
+    }
+
+    fn record(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
+        match call {
+            Call::Name(_) | Call::Look(_) | Call::Execute(_) => Ok(()),
+            Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
+            Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),
+            Call::Remove(name) => match Holding::of(name)? {
+                Holding::Something(entry, found) => self.with_page(name, |page| {
+                    page.before_removal(caller, name, &entry, &found, false)
+                }),
+                Holding::Nothing | Holding::Barred => Ok(()),
+            },
+            Call::Rename { from, to } => self.before_rename(caller, from, to),
+            Call::Link { file, to } => self.before_making(caller, to, Some(file)),
+            Call::Edit(file, edit) => self.before_edit(caller, file, *edit),
+        }
+    }
+
+    /// The shelf for a change at `name`, unless the change need not be recorded.
+    fn shelf(&mut self, name: &Path, has_other_names: bool) -> Result<Option<usize>, Refusal> {
+        // Pipes, sockets and the like have names such as `pipe:[7]`.
+        if name.iter().any(is_store) || !name.is_absolute() {
+            return Ok(None);
+        }
+        let nearest = || name.ancestors().skip(1).find_map(|path| Found::at(path.into()).ok());
+        let is_exempt = self.places.exempts(name);
+        // A file that was moved to a temporary directory may have to come back as it was.
+        let Some(directory) = (!is_exempt || has_other_names).then(nearest).flatten() else {
+            return Ok(None);
+        };
+        self.read_notices()?;
+        let with_store = || (0..self.shelves.len()).filter(|&at| self.shelves[at].notice.is_some());
+        let beside = with_store().find(|&at| self.shelves[at].device == directory.device());
+        if is_exempt && beside.is_none() {
+            return Ok(None);
+        }
+        let is_in_root = self.places.is_in_root(name);
+        let is_out_of_reach = self.places.is_private(name)
+            || !is_in_root
+                && beside.is_none()
+                && is_local(&directory.path)
+                && !self.places.shares_consoles_kernel();
+        let cause = match beside.or_else(|| with_store().next()) {
+            Some(at) if !is_out_of_reach => return Ok(Some(at)),
+            // No snapshot has been taken.
+            None if is_in_root && !self.shelves.is_empty() => return Ok(None),
+            None if is_in_root => {
+                "and the user may not write in the job's directory, where its old state would go; \
+                 name a directory that the user may write with --files"
+            }
+            _ => "which is outside the job's directories; name its directory with --files",
+        };
+        Err(Refusal::Irreversible(format!("it changed {}, {cause}", name.display())))
+    }
+
+    fn page(&mut self, name: &Path, has_other_names: bool) -> Result<Option<&mut Page>, Refusal> {
+        let Some(at) = self.shelf(name, has_other_names)? else { return Ok(None) };
+        self.shelves[at].page(self.id).map_err(irreversible(name))
+    }
+
+    fn with_page(
+        &mut self,
+        name: &Path,
+        work: impl FnOnce(&mut Page) -> io::Result<()>,
+    ) -> Result<(), Refusal> {
+        self.page(name, false)?.map_or(Ok(()), work).map_err(irreversible(name))
+    }
+
+    pub fn read_notices(&mut self) -> Result<(), Refusal> {
+        for shelf in &mut self.shelves {
+            shelf.read_notice().map_err(|error| {
+                let store = shelf.store.directory.display();
+                Refusal::Irreversible(format!("its undo journal {store} cannot be read: {error}"))
+            })?;
+            if shelf.notice.is_some_and(|notice| self.timeline < notice.timeline) {
+                return Err(Refusal::Fenced);
+            }
+        }
+        Ok(())
+    }
+
+    /// For a call that makes something under a name, or gives that name to `linked`.
+    fn before_making(
+        &mut self,
+        caller: Caller,
+        name: &Path,
+        linked: Option<&Found>,
+    ) -> Result<(), Refusal> {
+        match (Holding::of(name)?, linked) {
+            (Holding::Barred, _) => Ok(()),
+            // It fails, or opens what is there, unless another of the job's calls frees the name first.
+            (Holding::Something(..), _) => {
+                let _ = self.with_page(name, |page| page.before_contest(caller, name));
+                Ok(())
+            }
+            (Holding::Nothing, None) => {
+                self.with_page(name, |page| page.before_arrival(caller, name, Source::New))
+            }
+            (Holding::Nothing, Some(file)) => {
+                // The record of its shape says where the file was before it had this name.
+                if file.kind() == FileType::RegularFile {
+                    self.before_edit(caller, file, Edit::Times)?;
+                }
+                self.with_page(name, |page| {
+                    page.adopt(file, name)?;
+                    page.before_arrival(caller, name, Source::Link)
+                })
+            }
+        }
+    }
+
+    fn before_rename(&mut self, caller: Caller, from: &Path, to: &Path) -> Result<(), Refusal> {
+        let is_barred = |name| Holding::of(name).map(|it| matches!(it, Holding::Barred));
+        if is_barred(from)? || is_barred(to)? || self.before_move(caller, from, to)? {
+            return Ok(());
+        }
+        // It fails, unless another of the job's calls makes the source first.
+        let _ = self.with_page(to, |page| page.before_replacement(caller, to, Source::Awaited));
+        Ok(())
+    }
+
+    /// Records go by path, so a directory takes all that it holds from one path to another. Says whether
+    /// there is anything to move.
+    fn before_move(&mut self, caller: Caller, from: &Path, to: &Path) -> Result<bool, Refusal> {
+        let Some((entry, moved)) = Entry::taken(from).map_err(irreversible(from))? else {
+            return Ok(false);
+        };
+        let (source, target) = (self.shelf(from, false)?, self.shelf(to, false)?);
+        self.with_page(from, |page| {
+            page.before_removal(caller, from, &entry, &moved, source == target)
+        })?;
+        self.with_page(to, |page| {
+            if source != target {
+                page.adopt(&moved, to)?;
+            }
+            page.before_replacement(caller, to, Source::Moved(&moved))
+        })?;
+        let is_recorded = source.or(target).is_some_and(|at| self.shelves[at].page.is_some());
+        if moved.kind() == FileType::Directory && is_recorded && !to.starts_with(from) {
+            drop(entry);
+            for inner in from.read_dir().map_err(irreversible(from))? {
+                let last = inner.map_err(irreversible(from))?.file_name();
+                self.before_move(caller, &from.join(&last), &to.join(&last))?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn before_edit(&mut self, caller: Caller, file: &Found, edit: Edit) -> Result<(), Refusal> {
+        let is_about_attributes = matches!(edit, Edit::Attributes | Edit::Times);
+        // A file without a name is in its rank's image.
+        if file.stat.stx_nlink == 0 || is_about_attributes && !may_alter(file) {
+            return Ok(());
+        }
+        let name = || file.name().map_err(irreversible(&file.path));
+        if file.kind() == FileType::Directory && is_about_attributes {
+            let name = name()?;
+            return self.with_page(&name, |page| page.before_alteration(&name));
+        } else if file.kind() != FileType::RegularFile {
+            return Ok(());
+        }
+        self.read_notices()?;
+        let knows = |shelf: &Shelf| shelf.page.as_ref().is_some_and(|page| page.knows(file));
+        let at = match self.shelves.iter().position(knows) {
+            Some(at) => at,
+            None => {
+                let name = name()?;
+                let Some(at) = self.shelf(&name, file.stat.stx_nlink > 1)? else { return Ok(()) };
+                let (is_exempt, stores) = (self.places.exempts(&name), self.places.stores());
+                let touch = |page: &mut Page| page.touch(file, &name, is_exempt, &stores);
+                let page = self.shelves[at].page(self.id);
+                page.and_then(|page| page.map_or(Ok(()), touch)).map_err(irreversible(&name))?;
+                at
+            }
+        };
+        let shelf = &mut self.shelves[at];
+        let Some(page) = &mut shelf.page else { return Ok(()) };
+        shelf.has_mappings |= matches!(edit, Edit::Map { .. });
+        page.before_edit(caller, file, edit).map_err(|(name, error)| irreversible(&name)(error))
+    }
+}
+
+/// Whether the user may be allowed to change any of a file's attributes or times.
+fn may_alter(file: &Found) -> bool {
+    file.is_own() || rustix::process::geteuid().is_root() || !is_unwritable(&file.path)
+}
+
+impl Shelf {
+    fn read_notice(&mut self) -> io::Result<()> {
+        if !self.is_local {
+            if self.read_at.is_some_and(|at| at.elapsed() < NOTICE_AGE_MAX) {
+                return Ok(());
+            }
+            self.notice_file = None;
+            if self.notice.is_none() {
+                // This makes the host forget that it did not find the store before.
+                let _ = [self.store.root(), &self.store.directory]
+                    .map(|path| Found::named(path.into()));
+            }
+        }
+        let began = Instant::now();
+        if self.notice_file.is_none() {
+            self.notice_file = match File::open(self.store.notice_path()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && self.notice.is_none() => {
+                    None
+                }
+                opened => Some(opened?),
+            };
+        }
+        let notice = self.notice_file.as_ref().map_or(Ok(None), Notice::read)?;
+        self.page.take_if(|page| notice != self.notice || page.is_crowded());
+        (self.notice, self.read_at) = (notice, Some(began));
+        Ok(())
+    }
+
+    fn page(&mut self, writer: WriterId) -> io::Result<Option<&mut Page>> {
+        if let (None, Some(Notice { timeline, snapshot: Some(snapshot) })) =
+            (&self.page, self.notice)
+        {
+            let interval = self.store.interval(timeline, snapshot);
+            self.page = Some(Page::open(interval, writer, self.device, self.is_local)?);
+        }
+        Ok(self.page.as_mut())
+    }
+}
