@@ -1,6 +1,6 @@
 # In a cloud, an append with `RWF_APPEND` overwrites the records of other ranks
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/append-by-pwritev2-in-a-cloud-overwrites-other-ranks-records`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/remote/writing.rs:39 (read). Only the descriptor's flags make a write an append. The node's kernel turns this call into a write at the size that it last knew.
 - The tester's idea for a fix: the request does not carry the call's flag, so have the library stand in for `pwritev2`, and append through a descriptor with `O_APPEND` or refuse with `EOPNOTSUPP`. `write-with-rwf-noappend-appends-in-a-cloud` is the mirror case.
 - Found by: the clients tester (a model)
+
+## The fix
+
+The keeper makes the write through a descriptor of its own, with `O_APPEND`. See [calls that the kernel settles](../calls-the-kernel-settles.md).

@@ -1,6 +1,6 @@
 # `cp -p` in a cloud silently drops a file's access list, and opens the copy to a user who was shut out
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/copy-made-in-a-cloud-silently-loses-its-access-list`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/remote/filesystem.rs:47 does not ask for FUSE_POSIX_ACL (read), which is probably why the kernel refuses those attributes in a user namespace.
 - The tester's idea for a fix: carry access lists through the mount, or name the file and fail the job when a rank asks for a list that home has.
 - Found by: the known tester (a model)
+
+## The fix
+
+The keeper reads and sets access lists under another attribute's name, which the mount turns back. Their bytes are home's, so `getfacl` and `cp -p` work as there. See [calls that the kernel settles](../calls-the-kernel-settles.md).

@@ -1,6 +1,6 @@
 # Ranks that race to rename one file to one name are each told that they won
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/racing-renames-of-one-file-all-succeed`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/remote/lookup.rs:53 and remote/entries.rs:61 (read, and fits the control). The kernel looks up the two names one after the other, a round trip apart or the first from the cache. If another node's rename falls between, both lead to one inode, and the kernel returns 0 for that without calling the mount.
 - The tester's idea for a fix: when a lookup finds a file whose link count is 1 under a second name while the first is still believed, answer ESTALE so that the kernel walks both again; or give each name its own node id.
 - Found by: the files tester (a model)
+
+## The fix
+
+The keeper makes the rename, asks the mount whether it heard of it, and makes it again if not. See [calls that the kernel settles](../calls-the-kernel-settles.md).

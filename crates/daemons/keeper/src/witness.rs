@@ -1,5 +1,6 @@
 //! Sees the rank's file calls and commands, and makes sure that a rollback can deal with each.
 
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -8,6 +9,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use causeway_files::{GuardPlan, LeaseGuard};
 use causeway_temporary::{Guard, Objection};
 use causeway_undo::{Caller, Places, Recorder, Refusal};
+use causeway_watch::mounted::Mounts;
 use causeway_watch::{Call, Intent, Naming, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
@@ -27,6 +29,8 @@ pub struct WatchPlan {
     pub name: u64,
     pub watched: Watched,
     pub places: Places,
+    /// Where the rank has home's files mounted: the job's directories, and then the view.
+    pub mounts: Vec<OsString>,
     /// Present if the rank reaches files on which another node may have a lease.
     pub leases: Option<GuardPlan>,
     pub temporary: causeway_temporary::Plan,
@@ -71,7 +75,10 @@ impl Witness {
     pub fn start(&self, plan: WatchPlan) -> io::Result<()> {
         let mut hidden = plan.places.stores();
         hidden.0.extend(plan.temporary.directories.stores());
-        let (watcher, watched) = (Watcher::bind(plan.name)?.hiding(hidden), plan.watched);
+        let (watcher, watched) = (
+            Watcher::bind(plan.name)?.correcting(Mounts::new(&plan.mounts)).hiding(hidden),
+            plan.watched,
+        );
         let guard = plan.leases.clone().map(LeaseGuard::new);
         let temporary = Guard::new(plan.temporary.clone());
         let observer = Observer { shared: self.shared.clone(), plan, guard, temporary };
@@ -231,6 +238,7 @@ mod tests {
             name: 0,
             watched: Watched::Names,
             places: Places::default(),
+            mounts: Vec::new(),
             leases: None,
             temporary: causeway_temporary::Plan { is_restored, ..Default::default() },
             timeline: Timeline(0),

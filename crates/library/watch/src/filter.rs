@@ -9,6 +9,7 @@ use libc::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::mounted::{ATTRIBUTE_CALLS, PIECES_SAFE};
 use crate::unwatched::{PASS, PASSING, SHOW};
 
 /// The calls to show.
@@ -117,7 +118,16 @@ pub fn may_change_files(call: c_long) -> bool {
     BY_DESCRIPTOR.contains(&call) || BY_NAME.contains(&call) || call == libc::SYS_ioctl
 }
 
-fn program(watched: Watched) -> Vec<sock_filter> {
+/// What a rank with [mounts](crate::mounted) shows besides.
+const ON_MOUNTS: [c_long; 5] = [
+    libc::SYS_lseek,
+    libc::SYS_sendfile,
+    libc::SYS_splice,
+    libc::SYS_copy_file_range,
+    libc::SYS_pwritev2,
+];
+
+fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
     let load = |offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
     let answer = |action| step(BPF_RET, action, 0, 0);
@@ -140,6 +150,14 @@ fn program(watched: Watched) -> Vec<sock_filter> {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]
     };
+    if has_mounts {
+        program.extend(each(&ON_MOUNTS, show));
+        program.extend(each(&ATTRIBUTE_CALLS, show));
+        for call in [libc::SYS_writev, libc::SYS_pwritev] {
+            program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 2)]);
+            program.extend([unless(BPF_JGE, PIECES_SAFE + 1, 1), show, load(NUMBER_AT)]);
+        }
+    }
     let on_descriptor = if watched == Watched::Lookups { show } else { allow };
     for (call, place) in BY_EITHER {
         program.extend(by_flag(call, place, libc::AT_EMPTY_PATH, [on_descriptor, show]));
@@ -173,9 +191,9 @@ pub fn can_hold_callers() -> bool {
 
 /// Puts the filter on every thread of this process, for good, and returns its listener.
 #[allow(unsafe_code)]
-pub fn install(watched: Watched) -> io::Result<OwnedFd> {
+pub fn install(watched: Watched, has_mounts: bool) -> io::Result<OwnedFd> {
     rustix::thread::set_no_new_privs(true)?;
-    let mut steps = program(watched);
+    let mut steps = program(watched, has_mounts);
     let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     // Without SPEC_ALLOW, older kernels would slow the program's arithmetic against speculation.
     let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER

@@ -17,6 +17,10 @@ use rustix::net::{
 use crate::filter::{self, Watched};
 use crate::kept::Stores;
 use crate::listener::{self, Observer};
+use crate::mounted::Mounts;
+
+/// Added to the byte, by a watcher whose rank has mounts of home's files.
+const HAS_MOUNTS: u8 = 0x80;
 
 fn address(name: u64) -> io::Result<SocketAddr> {
     SocketAddr::from_abstract_name(format!("causeway-watcher-{name:016x}"))
@@ -29,8 +33,8 @@ pub fn submit(name: u64, installed: impl FnOnce()) -> io::Result<()> {
     let mut wish = [0];
     watcher.read_exact(&mut wish)?;
     let levels = [Watched::Names, Watched::Lookups];
-    if let Some(watched) = levels.into_iter().find(|&level| wish == [level as u8]) {
-        let listener = filter::install(watched).map_err(|error| {
+    if let Some(watched) = levels.into_iter().find(|&level| wish[0] & !HAS_MOUNTS == level as u8) {
+        let listener = filter::install(watched, wish[0] & HAS_MOUNTS != 0).map_err(|error| {
             io::Error::other(format!(
                 "the kernel refuses a seccomp filter with a listener: {error}"
             ))
@@ -56,11 +60,16 @@ pub fn submit(name: u64, installed: impl FnOnce()) -> io::Result<()> {
 pub struct Watcher {
     socket: UnixListener,
     hidden: Stores,
+    mounts: Mounts,
 }
 
 impl Watcher {
     pub fn bind(name: u64) -> io::Result<Self> {
-        Ok(Self { socket: UnixListener::bind_addr(&address(name)?)?, hidden: Stores::default() })
+        Ok(Self {
+            socket: UnixListener::bind_addr(&address(name)?)?,
+            hidden: Stores::default(),
+            mounts: Mounts::default(),
+        })
     }
 
     /// Keeps these stores out of listings and link counts.
@@ -68,9 +77,15 @@ impl Watcher {
         Self { hidden, ..self }
     }
 
+    /// Corrects the calls on these mounts that the kernel would get wrong.
+    pub fn correcting(self, mounts: Mounts) -> Self {
+        Self { mounts, ..self }
+    }
+
     /// Never returns. `observer` runs on a thread of its own, and each call waits for it.
     pub fn serve(self, watched: Watched, observer: impl Observer) {
         let mut observer = Some(observer);
+        let wish = watched as u8 | if self.mounts.is_empty() { 0 } else { HAS_MOUNTS };
         for mut caller in self.socket.incoming().flatten() {
             let mut answer = || {
                 let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
@@ -80,17 +95,18 @@ impl Watcher {
                     false => Some(io::ErrorKind::PermissionDenied.into()),
                 };
                 let is_wanted = observer.is_some() && refusal.is_none();
-                caller.write_all(&[if is_wanted { watched as u8 } else { 0 }])?;
+                caller.write_all(&[if is_wanted { wish } else { 0 }])?;
                 if let Some(refusal) = refusal {
                     return write!(caller, "its keeper may not read its memory: {refusal}");
                 }
                 if is_wanted {
                     let (listener, observer) =
                         (receive(&caller)?, observer.take().expect("wanted"));
-                    let hidden = self.hidden.clone();
+                    let (hidden, mounts) = (self.hidden.clone(), self.mounts.clone());
                     // If this fails, the listener closes and the calls fail, so none goes unseen.
-                    std::thread::Builder::new()
-                        .spawn(move || listener::listen(&listener, watched, &hidden, observer))?;
+                    std::thread::Builder::new().spawn(move || {
+                        listener::listen(&listener, watched, &hidden, &mounts, observer)
+                    })?;
                 }
                 unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))
             };

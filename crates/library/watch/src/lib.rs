@@ -13,6 +13,7 @@ mod filter;
 mod handover;
 mod kept;
 mod listener;
+pub mod mounted;
 mod naming;
 mod permit;
 mod shield;

@@ -11,6 +11,7 @@ use crate::conceal::{self, Answer};
 use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::kept::Stores;
+use crate::mounted::{self, Mounts};
 use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION};
 use crate::thread::Thread;
 
@@ -48,6 +49,7 @@ pub fn listen(
     listener: &OwnedFd,
     watched: Watched,
     stores: &Stores,
+    mounts: &Mounts,
     mut observer: impl Observer,
 ) -> io::Result<()> {
     let (number, mut decoder) = (listener.as_raw_fd(), Decoder::new(watched));
@@ -96,6 +98,11 @@ pub fn listen(
             (true, false) if may_differ => conceal::answer(stores, thread, &notice.data),
             _ => None,
         };
+        let own = own.or_else(|| match mounts.prepare(thread, &notice.data) {
+            Ok(()) => (may_answer && !mounts.is_empty() && is_waiting())
+                .then(|| mounts.perform(thread, &notice.data))?,
+            Err(error) => Some(mounted::failure(error)),
+        });
         let (val, error, flags) = match own {
             None => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
             Some(own) if is_waiting() && thread.write(own.address, &own.bytes) => {

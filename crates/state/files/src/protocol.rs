@@ -446,6 +446,8 @@ pub enum Answer {
     Opened(Opened),
     /// Only a write that is not deferred can be short. `room` is as in [`Opened`].
     Written {
+        /// Where the last append through this handle ended.
+        appended_to: u64,
         bytes: u32,
         room: u64,
     },

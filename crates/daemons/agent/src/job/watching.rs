@@ -40,10 +40,12 @@ impl LocalJob {
         // Elsewhere, all that a rank can change is temporary or goes through the console.
         let writes_directly =
             self.node.follower.node().domain() == DomainId::HOME || !places.roots.is_empty();
+        let view = setting.view.as_ref().map(|_| "/".into());
         Some(WatchPlan {
             name: watcher_name(tag.secret),
             watched: if writes_directly { Watched::Lookups } else { Watched::Names },
             places,
+            mounts: setting.served.iter().map(OsString::from).chain(view).collect(),
             leases: writes_directly.then(|| self.guard_plan()),
             temporary: causeway_temporary::Plan {
                 directories: self.temporary_directories(setting),
@@ -55,6 +57,7 @@ impl LocalJob {
             },
             timeline: job.timeline(),
             at_once: tag.restored
+                || setting.mounted_by.is_some()
                 || writes_directly && self.has_leases()
                 || job.takes_snapshots()
                 || !job.snapshots().is_empty(),

@@ -28,6 +28,7 @@ pub struct OpenFile {
     device: u64,
     /// It has deferred writes that are not flushed.
     owes: bool,
+    appended_to: u64,
     nfs: Option<NfsCache>,
 }
 
@@ -51,6 +52,7 @@ impl OpenFile {
             inode: stat.inode,
             device: stat.device,
             owes: false,
+            appended_to: 0,
             nfs,
         })
     }
@@ -131,6 +133,7 @@ impl OpenFile {
 
     pub fn written(&self, home: &Home, bytes: usize) -> Answer {
         Answer::Written {
+            appended_to: self.appended_to,
             bytes: bytes as u32,
             room: home.rooms.share(&self.file, self.device, bytes),
         }
@@ -151,7 +154,13 @@ impl OpenFile {
                 (Place::At(offset), Some(nfs)) => {
                     nfs.write(file, rest, offset + *written as u64)?
                 }
-                _ => rustix::io::pwritev2(file, &[IoSlice::new(rest)], 0, ReadWriteFlags::APPEND)?,
+                _ => {
+                    // With this offset, the call moves the descriptor's position.
+                    let rest = &[IoSlice::new(rest)];
+                    let step = rustix::io::pwritev2(file, rest, u64::MAX, ReadWriteFlags::APPEND)?;
+                    self.appended_to = rustix::fs::tell(file)?;
+                    step
+                }
             };
             *written += Some(step).filter(|&step| step > 0).ok_or(Errno::IO)?;
         }

@@ -4,9 +4,11 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use causeway_watch::mounted::HAS_RENAMED;
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::following::Reach;
+use super::forwarded::name_at_home;
 use super::holds::Confirmation;
 use super::numbers::NUMBERS_ATTRIBUTE;
 use super::volume::Volume;
@@ -82,12 +84,16 @@ impl Volume {
             let waits = self.describe_waits(thread).ok_or(libc::ENODATA);
             return then(waits.map(|text| Answer::Bytes(text.into())));
         }
+        if text == HAS_RENAMED {
+            let has_renamed = self.session.forwarded.lock().unwrap().have_renamed.remove(&thread);
+            return then(has_renamed.then(|| Answer::Bytes(Bytes::new())).ok_or(libc::ENODATA));
+        }
         // The kernel itself asks before it cuts or writes a file. No program has capabilities on this mount.
         if text == "security.capability" {
             return then(Err(libc::ENODATA));
         }
         let Some(name) = name else { return self.list_attributes(thread, number, then) };
-        let name = name.to_owned();
+        let name = name_at_home(name);
         let request = move |target| Request::GetAttribute { target, name: Some(name.clone()) };
         self.call_about(number, request, then);
     }
@@ -130,7 +136,7 @@ impl Volume {
         flags: u32,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let (name, value) = (name.to_owned(), value.map(Bytes::copy_from_slice));
+        let (name, value) = (name_at_home(name), value.map(Bytes::copy_from_slice));
         let request = move |target| Request::SetAttribute {
             target,
             name: name.clone(),

@@ -7,6 +7,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use causeway_watch::mounted::TRUE_POSITION;
 use fuser::{
     AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags,
     IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
@@ -16,6 +17,7 @@ use fuser::{
 };
 
 use super::following::Reach;
+use super::forwarded::is_forwarded;
 use super::numbers::NUMBER_AT_HOME;
 use super::replies::{
     attr, conflict, created, data, done, errno, extended, opened, space, written,
@@ -108,6 +110,13 @@ impl fuser::Filesystem for Filesystem {
         _: bool,
         reply: ReplyEmpty,
     ) {
+        if is_forwarded(name) {
+            self.0.session.fence.share(self.0.horizon(caller.pid()));
+            let (thread, name, value) = (caller.pid(), name.to_owned(), value.to_owned());
+            return self.change_name(caller, (reply, done), move |volume, then| {
+                volume.take_forwarded((thread, ino), (&name, &value), then)
+            });
+        }
         let flags = flags.bits() as u32;
         self.0.set_attribute(ino, (name, Some(value)), flags, self.reply(caller, reply, done));
     }
@@ -221,6 +230,7 @@ impl fuser::Filesystem for Filesystem {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
+        self.0.session.forwarded.lock().unwrap().have_renamed.insert(caller.pid());
         if flags.bits() & !libc::RENAME_NOREPLACE != 0 {
             return reply.error(Errno::EINVAL);
         }
@@ -474,16 +484,19 @@ impl fuser::Filesystem for Filesystem {
 
     fn ioctl(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         _: IoctlFlags,
         command: u32,
-        _: &[u8],
+        input: &[u8],
         room: u32,
         reply: ReplyIoctl,
     ) {
         match command {
+            TRUE_POSITION => {
+                self.0.tell_true_position((caller.pid(), ino, Handle(handle.0)), input, reply)
+            }
             NUMBER_AT_HOME => self.0.tell_number_at_home(ino, Handle(handle.0), reply),
             _ => self.0.describe_locks(Handle(handle.0), command, room, reply),
         }

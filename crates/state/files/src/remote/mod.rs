@@ -8,6 +8,7 @@ mod extents;
 mod families;
 mod filesystem;
 mod following;
+mod forwarded;
 mod holds;
 mod inodes;
 mod knowledge;

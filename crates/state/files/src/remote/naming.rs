@@ -73,7 +73,7 @@ impl Volume {
     }
 
     /// Home recalls no lease for its holder's own change, and a removed file must not linger there.
-    fn let_go_of_name(&self, state: &mut State, (parent, name): Name) {
+    pub fn let_go_of_name(&self, state: &mut State, (parent, name): Name) {
         if let Some(number) = state.inodes.get(parent).names.last_known(name) {
             self.let_go(state, number);
             self.drop_hold(state, number);

@@ -14,6 +14,7 @@ use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
 use super::agent::{Agent, RETRY_DELAY};
+use super::forwarded::Forwarded;
 use super::knowledge::Asked;
 use crate::protocol::{
     Call, Delivery, Handle, MountRequest, Outcome, POSTPONED, Reply, Request, now_since_1970,
@@ -38,6 +39,7 @@ pub struct Session {
     called: Notify,
     pub fence: Arc<Fence>,
     pub deferred: Notify,
+    pub forwarded: Mutex<Forwarded>,
     /// How many volumes have mappings that a message must refresh.
     mapping_volumes: Mutex<isize>,
     /// The node's horizon before the last refresh that a file call has waited for.
@@ -74,6 +76,7 @@ impl Session {
             called: Notify::new(),
             fence,
             deferred: Notify::new(),
+            forwarded: Mutex::default(),
             mapping_volumes: Mutex::new(0),
             refreshed: Mutex::default(),
             leases: Mutex::default(),

@@ -9,6 +9,7 @@ use std::task::{Context, Waker};
 use causeway_fence::Mark;
 use fuser::{INodeNo, Notifier};
 
+use super::forwarded::Append;
 use super::holds::Holds;
 use super::inodes::Inodes;
 use super::knowledge::Asked;
@@ -72,6 +73,9 @@ pub struct OpenFile {
     pub flushed_writes: u64,
     /// Whether a lock was ever asked for through it.
     pub has_locked: bool,
+    pub last_append: Option<Append>,
+    /// The thread of a keeper that has a copy of the descriptor for a moment. Its `close` is not the rank's.
+    pub borrower: Option<u32>,
     pub read_ahead: ReadAhead,
     /// What its last read from home brought.
     pub fetched: Range<u64>,

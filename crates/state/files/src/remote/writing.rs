@@ -7,6 +7,7 @@ use fuser::INodeNo;
 
 use super::caller;
 use super::following::Reach;
+use super::forwarded::Append;
 use super::volume::Volume;
 use crate::protocol::{Answer, Handle, LeaseKind, Outcome, Place, Request, Stat, Target};
 
@@ -50,6 +51,10 @@ impl Volume {
             _ if has(libc::O_APPEND) => Place::End,
             _ => Place::At(offset),
         };
+        if let (Place::End, Some(file)) = (&place, self.state().files.get_mut(&handle)) {
+            file.last_append =
+                Some(Append { believed_end: offset + bytes.len() as u64, end: None });
+        }
         let write = (place, Bytes::copy_from_slice(bytes));
         if !has(libc::O_DSYNC) {
             let wait = if flags.is_none() { Wait::Never } else { Wait::IfUnsure };
@@ -85,14 +90,19 @@ impl Volume {
         let known = inode.knowledge.as_mut().filter(|known| {
             deferred && (!matches!(place, Place::End) || has_end(known.asked.stamp))
         });
-        match known.is_some_and(|known| known.write(&place, &bytes)) {
-            true => inode.changed = fence.stamp(),
-            false => inode.change_blindly(fence),
+        let size = known.and_then(|known| known.write(&place, &bytes).then_some(known.stat.size));
+        match size {
+            Some(_) => inode.changed = fence.stamp(),
+            None => inode.change_blindly(fence),
+        }
+        let append = state.files.get_mut(&handle).and_then(|file| file.last_append.as_mut());
+        if let (Place::End, Some(append)) = (&place, append) {
+            append.end = size;
         }
         state.inodes.count_kept(number);
         let volume = self.clone();
         let note = move |outcome| match outcome {
-            Ok(Answer::Written { bytes, room }) => {
+            Ok(Answer::Written { bytes, room, .. }) => {
                 volume.state().rooms.insert(device, room);
                 Ok(bytes)
             }
@@ -147,6 +157,9 @@ impl Volume {
         let mut state = self.state();
         let unlocks = state.inodes.get(number).has_record_locks;
         let Some(file) = state.files.get_mut(&handle) else { return then() };
+        if file.borrower.take_if(|thread| *thread == closer.thread).is_some() {
+            return then();
+        }
         // On NFS only this makes the writes visible before a name that the rank makes next.
         let has_written = std::mem::replace(&mut file.flushed_writes, file.writes) < file.writes;
         let (volume, owner) = (self.clone(), closer.lock_owner);

@@ -1,0 +1,139 @@
+//! The calls on a mount of home's files that the node's kernel would settle by itself, and wrongly.
+//!
+//! | Call | The kernel alone | The watcher |
+//! |---|---|---|
+//! | `rename` | Succeeds if another node has just made the same one | Makes it, and again if the mount was not asked |
+//! | `rename`, `link` between two mounts | `EXDEV` | Has home make it |
+//! | `lseek` after an append | Counts from the end that it last saw | Asks where the append ended |
+//! | `sendfile`, `splice`, `copy_file_range` | Copies old pages, up to an old size | Renews both first |
+//! | `writev` of many pieces, to append | Splits it | Joins the pieces |
+//! | `pwritev2` with `RWF_APPEND` or `RWF_NOAPPEND` | Hides the flag | Writes through a descriptor that has it |
+//! | Access lists | `EOPNOTSUPP`, in a user namespace | Asks under another name |
+//!
+//! The watcher speaks to the mount by the extended attributes and the `ioctl` that are named here.
+
+mod appends;
+mod attributes;
+mod names;
+
+use std::ffi::OsString;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, AtFlags, CWD, StatxFlags};
+
+pub(crate) use self::attributes::ATTRIBUTE_CALLS;
+use crate::conceal::Answer;
+use crate::filter::ARCHITECTURE;
+use crate::thread::{HERE, Thread};
+
+/// Setting this on a directory, to a name, says where the thread's next [`RENAME`] or [`LINK`] leads.
+pub const DESTINATION: &str = "system.causeway.destination";
+/// Set on a directory, to four bytes of flags and a name.
+pub const RENAME: &str = "system.causeway.rename";
+/// Set on a file.
+pub const LINK: &str = "system.causeway.link";
+/// It exists if the mount has been asked for a rename by this thread, since the thread last read it.
+pub const HAS_RENAMED: &str = "system.causeway.has-renamed";
+/// Before the name of an access list's attribute.
+pub const ALIAS_PREFIX: &str = "system.causeway.alias.";
+/// `_IOWR('C', 3, uint64_t)`. It turns the position of a descriptor into the true one, and forgets the last append.
+pub const TRUE_POSITION: u32 = 0xc008_4303;
+
+/// A `writev` of no more pieces than this is split only if it is nearly too long for one request anyway.
+pub(crate) const PIECES_SAFE: u32 = 8;
+
+/// The mounts of home's files that a rank sees.
+#[derive(Clone, Default)]
+pub struct Mounts {
+    /// The first is one of the job's directories, if any is mounted.
+    points: Vec<PathBuf>,
+    devices: Vec<Device>,
+}
+
+type Device = (u32, u32);
+
+/// This asks nobody, since the kernel knows.
+fn device_of(path: &Path, flags: AtFlags) -> Option<Device> {
+    let flags = flags | AtFlags::STATX_DONT_SYNC;
+    let found = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
+    Some((found.stx_dev_major, found.stx_dev_minor))
+}
+
+fn outcome(result: io::Result<usize>) -> Answer {
+    let failure = |error: io::Error| -i64::from(error.raw_os_error().unwrap_or(libc::EIO));
+    Answer { bytes: Vec::new(), address: 0, result: result.map_or_else(failure, |it| it as i64) }
+}
+
+impl Mounts {
+    pub fn new(points: &[OsString]) -> Self {
+        let points = Vec::from_iter(points.iter().map(PathBuf::from));
+        let devices = points.iter().filter_map(|it| device_of(it, AtFlags::empty())).collect();
+        Self { points, devices }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.devices.is_empty()
+    }
+
+    fn device(&self, path: &Path, flags: AtFlags) -> Option<Device> {
+        device_of(path, flags).filter(|device| self.devices.contains(device))
+    }
+
+    fn has_descriptor(&self, thread: Thread, descriptor: u64) -> bool {
+        self.device(&thread.descriptor(descriptor), AtFlags::empty()).is_some()
+    }
+
+    /// Does what must come before a call that the kernel then makes.
+    pub(crate) fn prepare(&self, thread: Thread, data: &libc::seccomp_data) -> io::Result<()> {
+        let [first, second, third, ..] = data.args;
+        match data.nr.into() {
+            _ if self.is_empty() || data.arch != ARCHITECTURE => Ok(()),
+            libc::SYS_sendfile => self.renew_source(thread, second),
+            libc::SYS_splice | libc::SYS_copy_file_range => self.renew_source(thread, first),
+            libc::SYS_lseek => self.before_seek(thread, first, third as i32),
+            _ => Ok(()),
+        }
+    }
+
+    fn renew_source(&self, thread: Thread, descriptor: u64) -> io::Result<()> {
+        if self.has_descriptor(thread, descriptor) {
+            let file = thread.duplicate(descriptor)?;
+            rustix::fs::fstat(&file)?;
+            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
+    }
+
+    /// Makes a call in the kernel's place, if it is one of these.
+    pub(crate) fn perform(&self, thread: Thread, data: &libc::seccomp_data) -> Option<Answer> {
+        if data.arch != ARCHITECTURE {
+            return None;
+        }
+        let [first, second, third, fourth, fifth, sixth] = data.args;
+        let path = |directory, address| thread.path(directory, address).ok();
+        let result = match data.nr.into() {
+            libc::SYS_rename => self.rename(&path(HERE, first)?, &path(HERE, second)?, 0),
+            libc::SYS_renameat => self.rename(&path(first, second)?, &path(third, fourth)?, 0),
+            libc::SYS_renameat2 => {
+                self.rename(&path(first, second)?, &path(third, fourth)?, fifth as u32)
+            }
+            libc::SYS_link => self.link(&path(HERE, first)?, &path(HERE, second)?, 0),
+            libc::SYS_linkat => {
+                self.link(&path(first, second)?, &path(third, fourth)?, fifth as i32)
+            }
+            libc::SYS_writev => self.write_pieces(thread, first, (second, third), None, 0),
+            libc::SYS_pwritev | libc::SYS_pwritev2 => {
+                let offset = Some(fourth).filter(|&offset| offset != u64::MAX);
+                let flags = if data.nr == libc::SYS_pwritev2 as i32 { sixth as i32 } else { 0 };
+                self.write_pieces(thread, first, (second, third), offset, flags)
+            }
+            number => return self.access_list(thread, number, data.args),
+        };
+        result.map(outcome)
+    }
+}
+
+pub(crate) fn failure(error: io::Error) -> Answer {
+    outcome(Err(error))
+}

@@ -1,0 +1,71 @@
+//! Renames and links.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, XattrFlags};
+use rustix::io::Errno;
+
+use super::{DESTINATION, Device, HAS_RENAMED, LINK, Mounts, RENAME};
+
+/// The directory and the last part of a path that ends in a plain name.
+fn split(path: &Path) -> Option<(&Path, &[u8])> {
+    let (directory, name) = path.parent().zip(path.file_name())?;
+    let mut parts = path.as_os_str().as_bytes().rsplit(|&byte| byte == b'/');
+    (parts.find(|part| !part.is_empty())? == name.as_bytes())
+        .then_some((directory, name.as_bytes()))
+}
+
+/// The mount has the directory in mind for as long as the descriptor lasts.
+fn aim_at((directory, name): (&Path, &[u8])) -> io::Result<OwnedFd> {
+    let directory = rustix::fs::open(directory, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let path = format!("/proc/self/fd/{}", directory.as_raw_fd());
+    rustix::fs::setxattr(path, DESTINATION, name, XattrFlags::empty())?;
+    Ok(directory)
+}
+
+impl Mounts {
+    fn directory_device(&self, path: &Path) -> Option<Device> {
+        self.device(split(path)?.0, AtFlags::empty())
+    }
+
+    pub(super) fn rename(&self, from: &Path, to: &Path, flags: u32) -> Option<io::Result<usize>> {
+        let renamed = if self.directory_device(from)? == self.directory_device(to)? {
+            self.rename_inside(from, to, RenameFlags::from_bits_retain(flags))
+        } else {
+            let (directory, name) = split(from)?;
+            let value = [&flags.to_ne_bytes(), name].concat();
+            aim_at(split(to)?).and_then(|_destination| {
+                Ok(rustix::fs::setxattr(directory, RENAME, &value, XattrFlags::empty())?)
+            })
+        };
+        Some(renamed.map(|()| 0))
+    }
+
+    /// The kernel looks the two names up in turn, and has nothing to do if they lead to one file. That is
+    /// also what it finds if another node's rename falls between the two.
+    fn rename_inside(&self, from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
+        let renamed = rustix::fs::renameat_with(CWD, from, CWD, to, flags);
+        match rustix::fs::getxattr(&self.points[0], HAS_RENAMED, &mut [0; 1]) {
+            Err(Errno::NODATA) if renamed.is_ok() => {
+                let again = rustix::fs::renameat_with(CWD, from, CWD, to, flags);
+                let _ = rustix::fs::getxattr(&self.points[0], HAS_RENAMED, &mut [0; 1]);
+                Ok(again?)
+            }
+            _ => Ok(renamed?),
+        }
+    }
+
+    pub(super) fn link(&self, from: &Path, to: &Path, flags: i32) -> Option<io::Result<usize>> {
+        let follows = flags & (libc::AT_SYMLINK_FOLLOW | libc::AT_EMPTY_PATH) != 0;
+        let look = if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
+        if self.device(from, look)? == self.directory_device(to)? {
+            return None;
+        }
+        let set = if follows { rustix::fs::setxattr } else { rustix::fs::lsetxattr };
+        let linked = |_destination| Ok(set(from, LINK, &[], XattrFlags::empty()).map(|()| 0)?);
+        Some(aim_at(split(to)?).and_then(linked))
+    }
+}
