@@ -1,6 +1,6 @@
 # After a rollback a rank works in the wrong directory, and overwrites another run's file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-puts-a-rank-in-another-directory-after-a-rename`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/procfs.rs:79 (read). The snapshot saves the text of /proc/self/cwd, which on a mount is the old name until a call notices the rename.
 - The tester's idea for a fix: look at "." before the name is saved, and compare the directory's number when the snapshot is taken.
 - Found by: the clients tester (a model)
+
+The same cause and fix as [a move's](moved-rank-works-in-another-directory-after-a-rename.md): the stopped rank looks at `.` first, so that its mount follows the rename, and the snapshot fails if the path then leads elsewhere.

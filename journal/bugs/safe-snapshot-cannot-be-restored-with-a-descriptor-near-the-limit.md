@@ -1,6 +1,6 @@
 # A snapshot that was called safe cannot be restored if the rank has a descriptor near its soft limit
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/safe-snapshot-cannot-be-restored-with-a-descriptor-near-the-limit`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/saved.rs, `set_aside` (read). It needs a batch of numbers above the program's highest, under the program's own soft limit. Saving does not check for that room. `flush_and_check_names` takes `EMFILE` for a replaced file.
 - The tester's idea for a fix: raise the soft limit to the hard one while saving and restoring, or use free numbers below. Refuse the snapshot if there is no room.
 - Found by: the clients tester (a model)
+
+As read. A new copy now keeps its own descriptors in any numbers that the program does not use, and saving and restoring raise the soft limit to the hard one while they work. If even that leaves fewer than 72 free, the stop is refused with the cause. A lack of descriptors is no longer taken for a replaced file.

@@ -1,6 +1,6 @@
 # On Debian 13's glibc, a snapshot or move makes plain `usleep` and `poll` fail with EINTR, or never return
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/sleeps-fail-or-hang-in-a-snapshot-on-debian-13`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, hang
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/checkpoint/src/interrupted.rs:65 (read). In glibc 2.41 all cancellable calls of a threaded process share one `syscall` instruction, and the number comes in a register. So a stale hint matches any later call, and with no hint `decode` finds no constant and EINTR gets through. `clock_nanosleep`'s arguments make a `poll` of nothing with a huge time-out, which may be the hang.
 - The tester's idea for a fix: learn the interrupted call from the stopped thread and not from an earlier look. In `__syscall_cancel_arch` the number is lost from the registers, so this needs another source, such as stand-ins for the waits that retry after the library's own signal.
 - Found by: the clients tester (a model)
+
+The hint and the decoding are gone. A tracer reads the call's number from the kernel, whatever the C library's code is like. See [Stopping a thread](../stopping-a-thread.md).

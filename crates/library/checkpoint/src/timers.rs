@@ -3,6 +3,8 @@
 use crate::list::List;
 use crate::shared::sys::{Attempt, Errno, SignalInfo, each_line, syscall};
 use crate::shared::text::{Failure, failure, number, words};
+use crate::time_limit;
+use crate::usage::Account;
 
 /// The interval and the time left, as `itimerval` and `itimerspec` both lay them out.
 type Setting = [i64; 4];
@@ -13,12 +15,18 @@ const PROCESS_CPU_CLOCK: i32 = -6;
 /// The kernel's `sigevent`.
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
-struct Event {
+pub struct Event {
     value: u64,
     signal: i32,
     notify: i32,
     thread: i32,
     padding: [i32; 11],
+}
+
+impl Event {
+    pub fn sending(signal: i32) -> Event {
+        Event { signal, notify: libc::SIGEV_SIGNAL, ..Event::default() }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -32,11 +40,13 @@ struct Timer {
 pub struct Timers {
     intervals: [Setting; 3],
     posix: List<Timer>,
+    spent_nanoseconds: i64,
 }
 
 impl Timers {
     pub fn save() -> Result<Timers, Failure> {
-        let mut timers = Timers { intervals: [[0; 4]; 3], posix: List::new() };
+        let spent_nanoseconds = Account::Process.total().clock_nanoseconds();
+        let mut timers = Timers { intervals: [[0; 4]; 3], posix: List::new(), spent_nanoseconds };
         for (which, setting) in (0..).zip(&mut timers.intervals) {
             *setting = read(libc::SYS_getitimer, which).or_cannot("read a timer")?;
         }
@@ -120,7 +130,7 @@ impl Timers {
                     .or_cannot("set a timer")?;
             }
         }
-        Ok(())
+        time_limit::resume(self.spent_nanoseconds).or_cannot("keep its limit on processor time")
     }
 }
 

@@ -1,9 +1,9 @@
-//! CPU-time clocks, and the raw monotonic one, that go on after a move.
+//! CPU-time clocks and limits, and the raw monotonic clock, that go on after a move.
 
 use std::ffi::c_int;
 
 use causeway_checkpoint::Account;
-use libc::{clock_t, clockid_t, rusage, timespec, tms};
+use libc::{clock_t, clockid_t, pid_t, rlimit, rusage, timespec, tms};
 
 use crate::next;
 
@@ -82,3 +82,26 @@ extern "C" fn times(usage: Option<&mut tms>) -> clock_t {
     }
     causeway_checkpoint::now().as_micros() as i64 / TICK_MICROSECONDS
 }
+
+/// Defines `setrlimit` and `prlimit`, under one of their two pairs of names.
+macro_rules! limit_setters {
+    ($($own:ident $any:ident),*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $any(pid: pid_t, resource: c_int, new: *const rlimit, old: *mut rlimit) -> c_int {
+            // SAFETY: these are the caller's arguments.
+            let result = unsafe { libc::syscall(libc::SYS_prlimit64, pid, resource, new, old) };
+            if result == 0 && resource == libc::RLIMIT_CPU as c_int && !new.is_null() {
+                causeway_checkpoint::follow_time_limit();
+            }
+            result as c_int
+        }
+
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $own(resource: c_int, new: *const rlimit) -> c_int {
+            // SAFETY: these are the caller's arguments.
+            unsafe { $any(0, resource, new, std::ptr::null_mut()) }
+        }
+    )*};
+}
+
+limit_setters!(setrlimit prlimit, setrlimit64 prlimit64);

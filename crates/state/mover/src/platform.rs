@@ -27,8 +27,7 @@ impl Platform {
                 .map_err(|error| io::Error::other(format!("{CPU_VARIABLE}: {error}")));
             cpu = cpu.common(limit?.or_any_maker());
         }
-        let probe = Command::new(restorer).arg(carrier::PROBE_ARGUMENT).output();
-        let keeps_ids = probe.is_ok_and(|end| end.status.success());
+        let keeps_ids = allows_namespaces(restorer);
         if !keeps_ids {
             tracing::warn!("ranks cannot move here: this node {}", forbids_namespaces());
         }
@@ -59,6 +58,11 @@ impl Platform {
         }
     }
 
+    /// The node as it is now. A mount or a setting may have changed since its agent started.
+    pub(crate) fn probe_again(self, restorer: &Path) -> Platform {
+        Platform { keeps_ids: allows_namespaces(restorer), ..self }
+    }
+
     /// A burst that could not end is refused before it begins.
     pub(crate) fn admit_return(self, needs: Needs) -> Result<(), Refusal> {
         if needs.same_ids && !self.keeps_ids {
@@ -67,6 +71,11 @@ impl Platform {
         }
         Ok(())
     }
+}
+
+fn allows_namespaces(restorer: &Path) -> bool {
+    let probe = Command::new(restorer).arg(carrier::PROBE_ARGUMENT).output();
+    probe.is_ok_and(|end| end.status.success())
 }
 
 fn forbids_namespaces() -> String {

@@ -61,7 +61,11 @@ impl Mover {
     ) -> Result<Room, Refusal> {
         // The store remembers the hashes, which the capture would otherwise wait for.
         let (_, survey) = self.describe(source, self.survey(source).await?, true).await?;
+        let is_at_home = source.is_at_home();
         self.blocking(move |shared| {
+            if is_at_home {
+                shared.platform.probe_again(&shared.restorer).admit_return(survey.needs)?;
+            }
             let file = shared.archive.incoming(survey.bytes).map_err(Refusal::new)?;
             // Half of the spare memory is left for ranks that grow.
             let memory_bytes_max = memory::available_bytes() / 2 / ranks as u64;

@@ -3,6 +3,7 @@
 mod locks;
 mod probing;
 mod reopening;
+mod room;
 mod saved;
 
 use std::os::fd::{BorrowedFd, RawFd};

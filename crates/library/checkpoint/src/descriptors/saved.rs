@@ -13,13 +13,14 @@ use super::probing::{are_duplicates, examine_event, is_open_elsewhere, lists_mor
 use super::reopening::{
     Metadata, has_content, new_pipe, open_as_owner, peek, read_at, reopen, write_all,
 };
+use super::room::Room;
 use super::{Descriptor, Kind, borrow};
 use crate::birth::{self, Inode};
 use crate::freeze::Purpose;
 use crate::inventory::Inventory;
 use crate::list::List;
 use crate::shared::async_syscall::AsyncSyscall;
-use crate::shared::image::OPENINGS_MAX;
+use crate::shared::image::{OPENINGS_MAX, STREAM_DESCRIPTOR};
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, failure};
 use crate::temporary::TemporaryFiles;
@@ -110,7 +111,9 @@ impl Descriptors {
     ) -> Result<Descriptors, Failure> {
         let (locks, mut spared_bytes) = (Locks::new(purpose), 0);
         let mut this = Descriptors { saved: List::new(), bytes: List::new(), locks };
+        let room = Room::widen()?;
         let all = super::list(&[stream])?;
+        room.require(all.len())?;
         let classify = |descriptor: &Descriptor| {
             let number = descriptor.number;
             let path =
@@ -214,6 +217,9 @@ impl Descriptors {
         for ((saved, found), closed) in batch.iter().zip(found).zip(closed) {
             let Some((path, found)) = found else { continue };
             closed.or_cannot(format_args!("write {}", Lossy(path)))?;
+            if let Err(error @ Errno(libc::EMFILE | libc::ENFILE | libc::EIO)) = found {
+                return Err(error).or_cannot(format_args!("look {} up", Lossy(path)));
+            }
             let inode = found.ok().and_then(|file| birth::identify(file.as_fd()));
             if inode.is_none_or(|(inode, _)| inode != saved.inode) {
                 return Err(replaced(path));
@@ -305,10 +311,22 @@ impl Descriptors {
         Some(self.path(path))
     }
 
-    /// Moves a descriptor above all the numbers that the program uses.
+    /// Moves a descriptor to a number that the program does not use.
     pub fn set_aside(&self, number: RawFd) -> Result<OwnedFd, Failure> {
-        let free = self.saved.last().map_or(0, |last| last.number).max(3) + 1;
-        let copy = io::fcntl_dupfd_cloexec(borrow(number), free).or_cannot("copy a descriptor")?;
+        // The numbers below are the standard streams' and the image's, which are set aside in their turn.
+        let (mut used, mut lowest) =
+            (self.saved.iter().map(|saved| saved.number).peekable(), STREAM_DESCRIPTOR + 1);
+        let copy = loop {
+            while let Some(next) = used.next_if(|&next| next <= lowest) {
+                lowest += RawFd::from(next == lowest);
+            }
+            let copy =
+                io::fcntl_dupfd_cloexec(borrow(number), lowest).or_cannot("copy a descriptor")?;
+            lowest = copy.as_raw_fd();
+            if self.saved.binary_search_by_key(&lowest, |saved| saved.number).is_err() {
+                break copy;
+            }
+        };
         drop(sys::File(number));
         Ok(copy)
     }
@@ -320,6 +338,7 @@ impl Descriptors {
         is_rollback: bool,
     ) -> Result<(), Failure> {
         birth::note_launcher();
+        let _room = Room::widen()?;
         let streams = [self.set_aside(0)?, self.set_aside(1)?, self.set_aside(2)?];
         for batch in self.saved.chunks(OPENINGS_MAX) {
             let early = std::mem::replace(&mut opened, [-1; OPENINGS_MAX]);
