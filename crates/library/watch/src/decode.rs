@@ -102,9 +102,11 @@ impl Decoder {
                 let offset = Some(fourth).filter(|&offset| offset != u64::MAX);
                 self.write(thread, first, offset, total(second, third)?, sixth as i32)
             }
-            libc::SYS_sendfile => self.write(thread, first, None, fourth, 0),
+            libc::SYS_sendfile => {
+                self.write(thread, first, None, fourth.min(supply(thread, second)), 0)
+            }
             libc::SYS_splice | libc::SYS_copy_file_range => {
-                self.write(thread, third, pointed(fourth)?, fifth, 0)
+                self.write(thread, third, pointed(fourth)?, fifth.min(supply(thread, first)), 0)
             }
             libc::SYS_fallocate => {
                 edit(open_file()?, Edit::of_fallocate(second as u32, third, fourth))
@@ -243,6 +245,14 @@ impl Edit {
 
 fn edit(file: Found, edit: Edit) -> Calls {
     Ok(vec![Call::Edit(file, edit)])
+}
+
+/// The most that a copy can take from a descriptor. `cp` asks for all that there could be.
+fn supply(thread: Thread, source: u64) -> u64 {
+    let file = Found::at(thread.descriptor(source)).ok();
+    // Files such as those of `/proc` say that they are empty, and any may grow before the call runs.
+    let file = file.filter(|file| file.kind() == FileType::RegularFile);
+    file.map_or(u64::MAX, |file| file.stat.stx_size.saturating_add(1 << 20))
 }
 
 /// A cut by name, unlike one through a descriptor, goes by the file's present mode.

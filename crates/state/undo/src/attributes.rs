@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
+use causeway_watch::Found;
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,17 @@ impl Attributes {
         let names = names.split(|&byte| byte == 0).filter(|name| !name.is_empty());
         let extended = names.map(with_value).collect();
         Ok(Self { mode: file.mode() & 0o7777, user: file.uid(), group: file.gid(), extended })
+    }
+
+    /// A symbolic link has only an owner, and must not be followed.
+    pub fn of_link(link: &Found) -> Self {
+        let (user, group) = (link.stat.stx_uid, link.stat.stx_gid);
+        Self { mode: 0, user, group, extended: BTreeMap::new() }
+    }
+
+    pub fn restore_link(&self, path: &Path) -> io::Result<()> {
+        let owned = std::os::unix::fs::lchown(path, Some(self.user), Some(self.group));
+        tolerate(io::ErrorKind::PermissionDenied, owned)
     }
 
     pub fn restore(&self, path: &Path) -> io::Result<()> {

@@ -107,13 +107,20 @@ impl Annexes {
         link(&kept, &directory, id)
     }
 
-    /// Removes an interval's links. Whoever counts them can follow that, unlike a move of their directory.
+    /// All of an interval's links.
+    pub fn links(&self, interval: &Interval) -> Vec<PathBuf> {
+        let directories =
+            self.all().map(|annex| interval.within(annex)).chain([interval.directory.clone()]);
+        let entries = directories.flat_map(|directory| directory.read_dir()).flatten().flatten();
+        let links =
+            entries.filter(|it| it.file_name().as_bytes().starts_with(KEPT_PREFIX.as_bytes()));
+        links.map(|entry| entry.path()).collect()
+    }
+
+    /// Removes them. Whoever counts them can follow that, unlike a move of their directory.
     pub fn release(&self, interval: &Interval) -> io::Result<()> {
-        for entry in interval.directory.read_dir()? {
-            let entry = entry?;
-            if entry.file_name().as_bytes().starts_with(KEPT_PREFIX.as_bytes()) {
-                std::fs::remove_file(entry.path())?;
-            }
+        for link in self.links(interval) {
+            tolerate(io::ErrorKind::NotFound, std::fs::remove_file(link))?;
         }
         self.all().try_for_each(|annex| {
             tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(interval.within(annex)))

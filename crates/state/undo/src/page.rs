@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use causeway_watch::{Edit, Found, Progress, Stores};
 use rustix::fs::FileType;
 
+use crate::attributes::Attributes;
 use crate::disk::{self, Entry};
 use crate::identity::{Birth, Volumes};
 use crate::interval::Interval;
@@ -228,10 +229,16 @@ impl Page {
         Ok(())
     }
 
-    /// For a change of a directory's attributes.
+    /// For a change of the attributes of anything but a regular file.
     pub fn before_alteration(&mut self, name: &Path) -> io::Result<()> {
         let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
         self.save_holder(name, &entry, &found, false)?;
+        let key = Key::Attributes(self.volumes.identify(&found, name));
+        match found.kind() {
+            FileType::Directory => {}
+            FileType::Symlink => _ = self.interval.offer(key, Attributes::of_link(&found), name)?,
+            _ => self.interval.save_attributes(key, &entry.path)?,
+        }
         self.note(name, Traffic::Changed).map(drop)
     }
 

@@ -177,6 +177,19 @@ impl Past {
         self.attributes.get(&key).map_or(Ok(()), |attributes| attributes.restore(file))
     }
 
+    /// Gives kept links, pipes and sockets their old attributes.
+    pub fn restore_special_files(&self) -> io::Result<()> {
+        for (&id, kept) in &self.kept {
+            let Some(attributes) = self.attributes.get(&Key::Attributes(id)) else { continue };
+            match kept.symlink_metadata()?.file_type() {
+                kind if kind.is_symlink() => attributes.restore_link(kept)?,
+                kind if !kind.is_file() => attributes.restore(kept)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     pub fn locate(&self, id: FileId) -> io::Result<Whereabouts<'_>> {
         if let Some(kept) = self.kept.get(&id) {
             return Ok(Whereabouts::Kept(kept));

@@ -44,6 +44,10 @@ pub enum Key {
 }
 
 impl Key {
+    pub fn has_bytes(&self) -> bool {
+        matches!(self, Self::Block(..) | Self::Whole(_))
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let (kind, numbers) = text.split_once('-')?;
         let numbers = numbers.split('-').map(|number| u128::from_str_radix(number, 16).ok());

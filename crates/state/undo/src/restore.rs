@@ -45,6 +45,7 @@ pub fn in_transit(aside: &Path, id: FileId) -> PathBuf {
 impl Restorer<'_> {
     pub fn run(&self) -> io::Result<()> {
         self.restore_files()?;
+        self.past.restore_special_files()?;
         let opened = self.open_directories()?;
         self.clear_names()?;
         self.fill_names()?;

@@ -1,17 +1,102 @@
-//! Keeps what rollbacks have set aside from taking the room that the job needs.
+//! Keeps the journal, and what rollbacks have set aside, from taking the room that the job needs.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use causeway_watch::{Edit, Found, Stores};
 
 use crate::aside::{PIECE_INFIX, copy_across};
 use crate::disk::{self, Entry, tolerate};
-use crate::record::BLOCK_BYTES;
+use crate::interval::Interval;
+use crate::keeping::Annexes;
+use crate::record::{BLOCK_BYTES, Key};
+use crate::store::Store;
 
 /// Unlike `/tmp`, it outlasts a reboot.
 const SPARE_DIRECTORY: &str = "/var/tmp";
+
+/// Room for the writes that others make between two of one writer's looks. A small disk has a sixteenth.
+const RESERVE_BYTES_MAX: u64 = 256 << 20;
+
+/// A writer looks at a disk again after this time, or when it has used this part of the room that it saw.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
+const SHARES: u64 = 8192;
+
+/// One writer's knowledge of the room on one disk. Asking a file server takes a round trip.
+#[derive(Default)]
+pub struct Gauge {
+    allowance: u64,
+    looked_at: Option<Instant>,
+    weighed_at: Option<Instant>,
+}
+
+fn is_recent(time: Option<Instant>) -> bool {
+    time.is_some_and(|time| time.elapsed() < LOOK_PERIOD)
+}
+
+impl Gauge {
+    /// Whether the disk is about to be too full for this edit, although the stores hold room on it.
+    pub fn is_short(&mut self, file: &Found, edit: Edit, stores: impl Fn() -> Stores) -> bool {
+        let bytes = match edit {
+            // `fallocate` is seen as a write of nothing at its end, and a clone has no length and takes no room.
+            Edit::Write { offset, length: 0 } => offset.saturating_sub(file.stat.stx_size),
+            Edit::Write { length: u64::MAX, .. } => return false,
+            Edit::Write { length, .. } | Edit::Append { length } => length,
+            _ => return false,
+        };
+        if bytes < self.allowance && is_recent(self.looked_at) {
+            self.allowance -= bytes;
+            return false;
+        }
+        let Ok((size, free)) = disk_bytes(&file.path) else { return false };
+        let spare = free.saturating_sub(bytes).saturating_sub(RESERVE_BYTES_MAX.min(size / 16));
+        (self.allowance, self.looked_at) = (spare / SHARES, Some(Instant::now()));
+        if spare > 0 || bytes < free && is_recent(self.weighed_at) {
+            return false;
+        }
+        self.weighed_at = Some(Instant::now());
+        // A few blocks are not worth the job's snapshots, unless this very write needs them.
+        let held = held_bytes(&stores(), file.device());
+        held > 0 && held >= if bytes < free { BLOCK_BYTES } else { BLOCK_BYTES.min(bytes - free) }
+    }
+}
+
+/// The room on a device that only these stores take.
+fn held_bytes(stores: &Stores, device: u64) -> u64 {
+    let in_store = |directory: &PathBuf| {
+        let store = Store { directory: directory.clone() };
+        let ((counted, undone), annexes) = (store.intervals()?, Annexes::of(&store)?);
+        let mut bytes = 0;
+        for interval in counted.iter().chain(&undone) {
+            let copies =
+                interval.keys()?.into_iter().filter(Key::has_bytes).map(|key| interval.path(key));
+            let is_only_here = |file: &Found| stores.count(file).is_none_or(|links| links == 0);
+            let files = copies.chain(annexes.links(interval)).flat_map(Found::named);
+            let files = files.filter(|file| file.device() == device && is_only_here(file));
+            bytes += files.map(|file| file.stat.stx_blocks * 512).sum::<u64>();
+        }
+        io::Result::Ok(bytes)
+    };
+    stores.0.iter().flat_map(in_store).sum()
+}
+
+/// Frees all the old files and bytes that a store holds. No rollback to an earlier time is then possible.
+pub fn give_up(store: &Store) -> io::Result<()> {
+    let ((counted, undone), annexes) = (store.intervals()?, Annexes::of(store)?);
+    let free = |interval: &Interval| {
+        interval.mark_damaged()?;
+        let copies =
+            interval.keys()?.into_iter().filter(Key::has_bytes).map(|key| interval.path(key));
+        let remove = |path| tolerate(io::ErrorKind::NotFound, std::fs::remove_file(path));
+        copies.chain(annexes.links(interval)).try_for_each(remove)
+    };
+    // The console may be discarding one.
+    counted.iter().chain(&undone).try_for_each(|it| tolerate(io::ErrorKind::NotFound, free(it)))
+}
 
 /// All but the directories in a tree, relative to its top, and the bytes that each takes.
 fn files(top: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
@@ -28,10 +113,12 @@ fn files(top: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     Ok(files)
 }
 
-fn free_bytes(path: &Path) -> io::Result<u64> {
+/// A disk's size, and the room that the user has on it.
+fn disk_bytes(path: &Path) -> io::Result<(u64, u64)> {
     let disk = rustix::fs::statvfs(path)?;
     // Some file systems in user space say nothing.
-    Ok(if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail.saturating_mul(disk.f_frsize) })
+    let free = if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail };
+    Ok((disk.f_blocks.saturating_mul(disk.f_frsize), free.saturating_mul(disk.f_frsize.max(1))))
 }
 
 /// The replay will write as much as is in `aside`. Says how much that is, if its disk has less room.
@@ -40,14 +127,14 @@ pub fn shortage(aside: &Path) -> io::Result<Option<u64>> {
         return Ok(None);
     }
     let bytes = files(aside)?.iter().map(|(_, bytes)| bytes).sum();
-    Ok((free_bytes(aside)? < bytes).then_some(bytes))
+    Ok((disk_bytes(aside)?.1 < bytes).then_some(bytes))
 }
 
 /// Moves so many bytes to this host's own disk, and leaves a link to them.
 pub fn move_away(aside: &Path, bytes: u64) -> io::Result<()> {
     let spare = Path::new(SPARE_DIRECTORY);
     // Half of that disk's room is left to others.
-    if spare.metadata()?.dev() == aside.metadata()?.dev() || free_bytes(spare)? / 2 < bytes {
+    if spare.metadata()?.dev() == aside.metadata()?.dev() || disk_bytes(spare)?.1 / 2 < bytes {
         return Err(io::Error::other(format!("{SPARE_DIRECTORY} has no room for it")));
     }
     let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);

@@ -1,5 +1,6 @@
 //! Finds the store and the interval in which each of a writer's calls is recorded.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use crate::ledger::WriterId;
 use crate::page::{Page, Source};
 use crate::places::Places;
 use crate::recorder::{Caller, Refusal};
+use crate::room::{self, Gauge};
 use crate::store::{NOTICE_AGE_MAX, Notice, Store, is_store};
 
 pub struct Writer {
@@ -21,6 +23,8 @@ pub struct Writer {
     places: Places,
     timeline: Timeline,
     shelves: Vec<Shelf>,
+    /// By device.
+    gauges: HashMap<u64, Gauge>,
 }
 
 /// One store, and what this writer has done in its open interval.
@@ -97,7 +101,7 @@ impl Writer {
             has_mappings: false,
         };
         let shelves = places.stores().0.into_iter().map(shelf).collect();
-        Self { id: WriterId(rand::random()), shelves, places, timeline }
+        Self { id: WriterId(rand::random()), shelves, gauges: HashMap::new(), places, timeline }
     }
 
     pub fn pages(&mut self) -> impl Iterator<Item = &mut Page> {
@@ -297,7 +301,12 @@ impl Writer {
             return Ok(());
         }
         let name = || file.name().map_err(irreversible(&file.path));
-        if file.kind() == FileType::Directory && is_about_attributes {
+        let goes_by_name = match file.kind() {
+            FileType::Directory => is_about_attributes,
+            FileType::Symlink | FileType::Fifo | FileType::Socket => edit == Edit::Attributes,
+            _ => false,
+        };
+        if goes_by_name {
             let name = name()?;
             return self.with_page(&name, |page| page.before_alteration(&name));
         } else if file.kind() != FileType::RegularFile {
@@ -317,10 +326,28 @@ impl Writer {
                 at
             }
         };
+        self.make_room(file, edit)?;
         let shelf = &mut self.shelves[at];
         let Some(page) = &mut shelf.page else { return Ok(()) };
         shelf.has_mappings |= matches!(edit, Edit::Map { .. });
         page.before_edit(caller, file, edit).map_err(|(name, error)| irreversible(&name)(error))
+    }
+
+    /// The job's writes come before its snapshots: without a journal this one would have fitted.
+    fn make_room(&mut self, file: &Found, edit: Edit) -> Result<(), Refusal> {
+        let gauge = self.gauges.entry(file.device()).or_default();
+        if !gauge.is_short(file, edit, || self.places.stores()) {
+            return Ok(());
+        }
+        let name = file.name().unwrap_or_default();
+        self.shelves
+            .iter()
+            .try_for_each(|shelf| room::give_up(&shelf.store))
+            .map_err(irreversible(&name))?;
+        Err(Refusal::Irreversible(format!(
+            "it needed room for {}, which the old states of its files had to make",
+            name.display()
+        )))
     }
 }
 

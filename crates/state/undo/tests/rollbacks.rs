@@ -503,3 +503,14 @@ fn what_would_stop_a_rollback_shows_beforehand() {
     job.mark(2);
     assert_eq!(job.journal.obstacle(SnapshotId(2)), None);
 }
+
+#[test]
+fn the_owner_of_a_link_and_the_mode_of_a_pipe_go_back() {
+    let mut job = Job::new(&format!("{SETUP}; mkfifo -m 644 pipe"));
+    let describe = |job: &Job| job.shell("stat -c '%u %g %a' b l pipe").output().unwrap().stdout;
+    let before = describe(&job);
+    job.run("chown -h 12:34 l; chmod 600 pipe");
+    assert_ne!(describe(&job), before);
+    job.roll_back(1).unwrap();
+    assert_eq!(describe(&job), before);
+}
