@@ -1,6 +1,6 @@
 # A detached job whose disk is full for a moment is ended, and all that anyone is told is "it was cancelled"
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-detached-job-on-a-full-disk-is-only-said-to-be-cancelled`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: `Book::write` (crates/tools/cli/src/run/book.rs:78) drops the chunk and marks the book broken, and run/supervise.rs:49 sends a plain cancel. The cause goes to the console's standard error, which is the same transcript (run/daemon.rs:232) (read). A partly written entry would also hide all later ones from the reader.
 - The tester's idea for a fix: do not confirm a chunk that was not stored, and retry it, so that ranks block as they do when nobody reads. If the console gives up, put its cause into the log's record of the end.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: a failed write of the transcript became a plain cancel, and its cause went to the same transcript.
+- Fix: the write waits 30 s for room, and the ranks' output with it. Then the job ends, and the log has the cause. A failed entry is cut off again, so that it hides no later one.

@@ -1,6 +1,6 @@
 # A detached job's output cannot be read once 256 later jobs have ended
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-detached-jobs-output-cannot-be-read-after-256-later-jobs`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,8 @@
 - The tester's cause: crates/tools/cli/src/run/detach.rs:153 finds the transcript only through the registrars' record of the job (read).
 - The tester's idea for a fix: store the job's name and id in the spool, and let `attach` fall back to the newest finished spool of that name in the working directory, or take a spool's path. The transcript already ends with the status.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: only the registrars knew where the output was.
+- Fix: the job's hidden directory holds its name. For a job that the registrars do not know, `attach` takes the latest ended one of that name in the working directory, or that directory's path.

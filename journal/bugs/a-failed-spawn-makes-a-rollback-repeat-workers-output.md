@@ -1,6 +1,6 @@
 # After a spawn that failed, a rollback gives the replayed workers other member numbers, and their output is repeated
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-failed-spawn-makes-a-rollback-repeat-workers-output`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,10 @@
 - The tester's cause: read. A spawn uses up its member numbers when it begins, also if it is then refused (crates/control/membership/src/event.rs:183). The rollback sets `next_member` back only to the first joiner that was committed since the snapshot (rewinding.rs:58-66), which lies past the refused ones. In the replay the failed spawn uses up that number, so each worker gets the next worker's, and the console skips lines by member number.
 - The tester's idea for a fix: keep `next_member` in the snapshot and go back to that. A spawn that failed only the first time would then shift the numbers the other way, so it is better that a refused spawn uses up no numbers, or that output is keyed by world and rank.
 - Found by: the history tester (a model)
+
+## The fix
+
+- Cause: the console skipped lines by member number and count, and a replay gave the workers other numbers.
+- Fix: it skips a line only for an equal one, which another member may have printed. See [Matching replayed output](../matching-replayed-output.md). A spawned member's label is left out of the comparison.
+- Not taken: keeping the next member's number in the snapshot. That changes what a logged rollback does, so older logs would replay differently, and it fails when a spawn is refused only once.
+- Other tests: the unit tests of `run/output.rs`.

@@ -1,6 +1,6 @@
 # A job ends without waiting for a failed joiner's output, and the rest is silently lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-job-ends-without-waiting-for-a-failed-joiners-output`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,9 @@
 - The tester's cause: a refused joiner's node is not one of the job's, so the job closes and `run` exits without it (inferred; see that bug's README).
 - The tester's idea for a fix: keep the node in the job until its output is taken, or have the console finish the output streams that are open before it exits.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: the job closes without the failed joiner's node, and the console then exited.
+- Fix: before it exits, the console waits for the open output streams of nodes that have no seat, while those answer.
+- Not taken: keeping the node in the job, which would make a refused join wait for a node that may be the cause of the refusal.

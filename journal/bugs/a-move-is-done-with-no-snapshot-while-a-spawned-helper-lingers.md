@@ -1,6 +1,6 @@
 # While a finalised spawned process still runs, a move to a cloud is "done" with no snapshot and no warning, and one lost node ends the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-move-is-done-with-no-snapshot-while-a-spawned-helper-lingers`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,9 @@
 - The tester's cause: crates/control/membership/src/coordinator/decide.rs:133-134 (read). If `freeze` cannot begin a snapshot at that instant, `freeze.map_or(step, ...)` lets the resize prepare and settle without one, as if it had been tried. `can_freeze` is false while any leaver lives (protection.rs:236). Nothing failed, so no trouble is recorded and `run` has nothing to say. docs/recovery.md says that a snapshot waits for such ranks, and that the resize waits for the snapshot.
 - The tester's idea for a fix: hold the step until a snapshot has really been tried, or record why none can begin, so that `move` and `run` report it. By the code the same happens whenever `freeze` is not ready (coordinator/snapshots.rs:224): a rank that has not called `MPI_Init`, and a `shrink`, which then strikes the last snapshot's holders with no new one.
 - Found by: the history tester (a model)
+
+## The fix
+
+- Cause: `after_snapshot` took "no snapshot can begin now" for "one was tried".
+- Fix: the resize's step waits for up to 5 s, or a third of its deadline, for one to become possible. Then `Protect::Forgo` logs why there is none, `run` and `status` say so, and the snapshot is taken when it can be.
+- Not taken: holding the resize to its deadline and refusing it. A helper that works on for an hour would keep a cloud from being released, and a drained node from being emptied.

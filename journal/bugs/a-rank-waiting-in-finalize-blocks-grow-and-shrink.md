@@ -1,6 +1,6 @@
 # A spare rank that waits in `MPI_Finalize` makes `grow --spread` refuse, and pins its cloud node for the whole run
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-rank-waiting-in-finalize-blocks-grow-and-shrink`
 - Rank: 1 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: crates/control/membership/src/participant.rs:276 (read). The agent refuses a finalising mover, but the planner (crates/tools/cli/src/resize/plan.rs:194) is not told of that obstacle.
 - The tester's idea for a fix: let a rank move while it only waits in `MPI_Finalize`: a snapshot already copies it there, and a rollback restarted it on another node (seen). Failing that, report it as an obstacle, so that `grow` plans around it and the refusal says why.
 - Found by: the user tester (a model)
+
+## The fix
+
+- Cause: the agent's review refused any mover that was finalising, though it still runs, and snapshots copy it there.
+- Fix: only a mover that has exited is refused. If all ranks finish meanwhile, the job's end aborts the move.

@@ -1,6 +1,6 @@
 # A spawn in the seconds after a detached job's console is lost fails, and ends the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-spawn-during-a-consoles-takeover-ends-the-detached-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -11,3 +11,8 @@
 - The tester's cause: read. The children's agents wait for the dead console, and ask the new one as soon as the log names it (crates/daemons/agent/src/job/terminal.rs:42-50). But a standby listens only after it has won and has built its files and context (crates/tools/cli/src/run/mod.rs:210, console.rs:70-75), and until then its mesh refuses the stream (crates/net/mesh/src/stream/table.rs:165-167). `with_console` takes that refusal as final, so the child "could not start" (job/launch.rs:35-37, 66-67) and the spawn is aborted.
 - The tester's idea for a fix: have a standby listen before it claims the job, or let `with_console` try again while the console refuses or resets. Every user of `with_console` has the same gap, so joins, moves and restores that meet a takeover should fail likewise.
 - Found by: the history tester (a model)
+
+## The fix
+
+- Cause: a standby listens only some time after the log names it, and the agent took its refusal as final.
+- Fix: `with_console` repeats a call that is refused, for all its users. That also covers a full backlog. A console that never serves is replaced, or ends the job.

@@ -1,6 +1,6 @@
 # `attach JOB >FILE` exits with 0 though most of the output was not saved
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/attach-exits-with-zero-though-the-output-was-not-saved`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,8 @@
 - The tester's cause: crates/tools/cli/src/run/detach.rs:168 turns every error but a broken pipe into a warning, and goes on to return the job's status (read). `print` there also prefixes write errors with the spool's path.
 - The tester's idea for a fix: exit with 1 if output could not be read or written, unless the job's own status is non-zero, and name the stream that failed.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: every error but a broken pipe was a warning.
+- Fix: `attach` exits with 1 at once, and says whether it could not read the stored output or write its own.

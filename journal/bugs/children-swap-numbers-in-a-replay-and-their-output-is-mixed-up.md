@@ -1,6 +1,6 @@
 # Children that are spawned in another order in a replay swap numbers, so one's output is doubled and the other's is missing
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/children-swap-numbers-in-a-replay-and-their-output-is-mixed-up`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,8 @@
 - The tester's cause: crates/control/membership/src/coordinator/spawn.rs:76 numbers children in order of arrival, from a counter that rewinding.rs:66 turns back (read; the control agrees).
 - The tester's idea for a fix: key a child's lines by its parent, that parent's count of spawns and its own rank, and not by its member number.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: lines were skipped by member number and count.
+- Fix: they are matched by their text, across members. See [Matching replayed output](../matching-replayed-output.md). Children may still swap numbers, which shows only in `--label`.

@@ -1,6 +1,6 @@
 # Losing a detached job's console after MPI_Finalize ends the job, though a snapshot is safe
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/lost-console-ends-a-detached-job-after-finalize`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,8 @@
 - The tester's cause: crates/control/membership/src/coordinator/consoles.rs:53 gives up unless the job's life is `Running`, although `roll_back` in protection.rs handles a finishing job ("A rank may have had work left after MPI_Finalize") (read).
 - The tester's idea for a fix: plan a rollback there too while the job still has its snapshots, or go on without one if no rank that uses a mount is left. `shrink --abandon` (protecting.rs `for_outcome`) is refused in the same state.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+- Cause: the leader refused this rollback, and `shrink --abandon`, unless the job was running.
+- Fix: both are planned for any job that is not being killed.

@@ -1,6 +1,6 @@
 # After a rollback, standard output has one result twice and lacks another
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/rollback-prints-one-result-twice-and-another-never`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/tools/cli/src/run/output/text.rs:79 skips lines by count, whatever their text (read).
 - The tester's idea for a fix: when the output is a file or a detached job's spool, cut it back with the job. Otherwise match replayed lines by hash, and print those that are new.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: lines were skipped by count, whatever their text.
+- Fix: only a line that has been printed is skipped. See [Matching replayed output](../matching-replayed-output.md).
+- Cost: a line that differs the second time, as one with a time does, is on its stream in both versions. A note at the end counts them.

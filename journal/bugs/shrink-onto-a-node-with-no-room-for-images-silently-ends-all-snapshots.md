@@ -1,6 +1,6 @@
 # `shrink` onto a node with no room for images says done, and the job never gets another snapshot, with no warning
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/shrink-onto-a-node-with-no-room-for-images-silently-ends-all-snapshots`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,10 @@
 - The tester's cause: the plan does not ask a target for room for images (crates/tools/cli/src/resize/ranks.rs:41 asks only for memory). The resize counts as done because home's old copy needs no released node, and `announce` (crates/tools/cli/src/run/protection.rs:163) warns only when there is no snapshot at all (read).
 - The tester's idea for a fix: pass over targets and holders without room. Warn, and again at intervals, while snapshots keep failing, and give the age of the last safe one.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: `run` warned only if the job had no snapshot at all.
+- Fix: it also warns if one fails after a move, or four in a row, with the cause and the snapshot that a rollback would go to.
+- Wrong guess: that counting failures was enough. They come 15 s apart.
+- Not done: the plan does not ask a target for room for images. The job keeps its older snapshot.

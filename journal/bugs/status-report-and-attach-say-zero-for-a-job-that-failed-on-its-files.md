@@ -1,6 +1,6 @@
 # `status`, `report` and `attach` say 0 for a job that failed on its files
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/status-report-and-attach-say-zero-for-a-job-that-failed-on-its-files`
 - Rank: 1 (model-labelled)
 - Kind: false success
@@ -11,3 +11,10 @@
 - The tester's cause: the verdict is only in the console's transcript. crates/tools/cli/src/run/mod.rs:176 enters `FilesFailed`, and run/supervise.rs:68 adds it to `run`'s own status after the job has closed. The log never hears of it (read). A detached job's `status` and `report` use the same log, and `attach` falls back to it whenever it cannot read the transcript's end (run/detach.rs:163).
 - The tester's idea for a fix: log the failure and its cause in the job before it may close, and have every command take the status from there. The same goes for a console that cannot write the job's output.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: only the console's transcript had the failure.
+- Fix: the console logs it (`Event::Fail`), and holds the failing file call until the log has it, so the job cannot close first. A console that cannot write the output ends the job with that cause, and confirms no dropped output before that is logged.
+- Not taken: making every job's end wait for the console's word, which costs all jobs a step for the sake of those that fail.
+- Limit: the call is held for at most 20 s. If the registrars have no leader for longer, the failure races with the job's end. `run`'s own status is right in any case.

@@ -105,7 +105,7 @@ impl Job {
             Some(Ending::Cancelled) => 128 | SIGTERM as u8,
             Some(Ending::ConsoleLost) => 1,
             _ if self.recovery_failure().is_some() => 1,
-            _ => code.unwrap_or(0),
+            _ => code.unwrap_or(self.fault.is_some().into()),
         }
     }
 
@@ -124,6 +124,7 @@ impl Job {
             let bound = if self.deaths.is_whole() { "" } else { "at least " };
             parts.push(format!("and {bound}{} more", fatal.len() - DEATHS_NAMED_MAX));
         }
+        parts.extend(self.fault.clone());
         (!parts.is_empty()).then(|| parts.join("; "))
     }
 

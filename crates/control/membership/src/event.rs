@@ -70,6 +70,8 @@ pub enum Event {
     Standbys(Vec<NodeId>),
     /// Nothing is left of the job on the hosts whose last ranks have died, so it lets them go.
     PruneHosts,
+    /// Whatever its ranks exit with, the job has failed, for this reason.
+    Fail(String),
 }
 
 /// Why an event cannot follow a job's log.
@@ -147,6 +149,7 @@ impl Job {
             (Event::Console(id, site), _) => self.console = Some(Arc::new((*id, site.clone()))),
             (Event::Standbys(nodes), _) => self.standbys.clone_from(nodes),
             (Event::PruneHosts, None) => self.prune_hosts(),
+            (Event::Fail(reason), _) => self.fault = Some(reason.clone()),
             (Event::SetSends(mode), _) => Arc::make_mut(&mut self.spec).settings.sends = *mode,
             (Event::Protect(event), _) => self.protect(event)?,
             (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),

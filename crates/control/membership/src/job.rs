@@ -82,6 +82,9 @@ pub struct Job {
     pub(crate) console: Option<Arc<(HostId, ConsoleSite)>>,
     #[serde(deserialize_with = "stored::since_6")]
     pub(crate) standbys: Vec<NodeId>,
+    /// Why the console has failed the job.
+    #[serde(deserialize_with = "stored::since_6")]
+    pub(crate) fault: Option<String>,
 }
 
 impl Job {
@@ -138,6 +141,7 @@ impl Job {
             protection: Protection::default(),
             console: None,
             standbys: Vec::new(),
+            fault: None,
         };
         job.arm();
         Ok(job)

@@ -210,6 +210,10 @@ pub enum ConsoleRequest {
     Standbys(Vec<NodeId>),
     /// The pids of the job's ranks. The reply has those of all other jobs.
     Pids(Vec<u32>),
+    /// The job runs on, but must not succeed, for this reason.
+    Fail(String),
+    /// The job must end, for this reason.
+    GiveUp(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

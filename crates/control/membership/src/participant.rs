@@ -284,8 +284,7 @@ impl Reviewer<'_> {
             let process = self.unclaimed.get(&mover.copy).copied();
             let state = process.and_then(|process| process.state);
             can_stage &= state.is_some() && process.is_some_and(|at| at.stopped_for.is_none());
-            let finalizing = state.is_some_and(|state| state.stage == Stage::Finalizing);
-            if finalizing || process.is_some_and(|process| process.exit.is_some()) {
+            if process.is_some_and(|process| process.exit.is_some()) {
                 self.refuse(format_args!("{} has finished", mover.copy.member));
             }
         }

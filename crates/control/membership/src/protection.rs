@@ -128,6 +128,8 @@ pub enum Protect {
     Resume,
     /// Ends the job, which cannot be saved for this reason.
     GiveUp(String),
+    /// A resize goes on without its snapshot, which cannot begin for this reason.
+    Forgo(String),
 }
 
 impl Job {
@@ -266,6 +268,10 @@ impl Job {
             (&Protect::Saved { is_tied }, Some(Copying), ..) => self.save(is_tied),
             (Protect::Spoil(reason), Some(_), ..) => {
                 self.spoil(reason);
+                self.protection.trouble = Some(reason.clone());
+            }
+            (Protect::Forgo(reason), None, ..) => {
+                self.protection.tried_in = Some(self.epoch());
                 self.protection.trouble = Some(reason.clone());
             }
             (Protect::SendHome { holders, spares }, _, None, None) => {

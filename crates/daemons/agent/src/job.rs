@@ -10,6 +10,7 @@ mod process;
 mod rank;
 mod recovery;
 mod setting;
+mod signals;
 mod surroundings;
 mod temporary;
 mod terminal;
@@ -165,10 +166,15 @@ impl LocalJob {
             tokio::task::yield_now().await;
         }
         // What a joiner printed before it failed may be the only clue to why.
-        let last_words = self.until(|| {
-            self.processes.borrow().values().all(|process| process.finished).then_some(())
-        });
-        let _ = tokio::time::timeout(CONSOLE_SILENCE_MAX, last_words).await;
+        let last_words = || {
+            let has_finished = self.processes.borrow().values().all(|process| process.finished);
+            has_finished.then_some(())
+        };
+        while tokio::time::timeout(CONSOLE_SILENCE_MAX, self.until(last_words)).await.is_err()
+            && !self.abandoned.get()
+            && self.terminal.borrow().is_some()
+            && !self.is_console_silent()
+        {}
         self.processes
             .take()
             .iter()
@@ -204,12 +210,12 @@ impl LocalJob {
     }
 
     fn console_is_gone(&self, job: &Job) -> bool {
-        let silent = self
-            .terminal
-            .borrow()
-            .as_ref()
-            .is_some_and(|terminal| terminal.silence() > CONSOLE_SILENCE_MAX);
-        silent || job.ending() == Some(Ending::ConsoleLost)
+        self.is_console_silent() || job.ending() == Some(Ending::ConsoleLost)
+    }
+
+    fn is_console_silent(&self) -> bool {
+        let terminal = self.terminal.borrow();
+        terminal.as_ref().is_some_and(|terminal| terminal.silence() > CONSOLE_SILENCE_MAX)
     }
 
     /// Does what the log asks for and reports. Says whether to come back even if nothing changes.
@@ -252,7 +258,7 @@ impl LocalJob {
         for action in review.actions {
             repeat |= self.act(job, action);
         }
-        self.pass_signals(job);
+        repeat |= self.pass_signals(job);
         self.inform_ranks(job);
         repeat
     }
@@ -282,19 +288,6 @@ impl LocalJob {
         }
         self.touch();
         false
-    }
-
-    /// A stopped copy gets its signals when it runs again, and only the copy that lives ever does.
-    fn pass_signals(&self, job: &Job) {
-        let count = job.signals().len();
-        for process in self.processes.borrow_mut().values_mut() {
-            let tag = process.tag();
-            if tag.signals < count && tag.stopped_for.is_none() && process.pid.is_some() {
-                let message = if tag.restored { ToKeeper::Signal } else { ToKeeper::SignalGroup };
-                job.signals().skip(tag.signals).for_each(|signal| process.send(message(signal)));
-                process.retag(|tag| tag.signals = count);
-            }
-        }
     }
 
     fn dismiss_keeper(&self, copy: CopyId, process: &Process) {

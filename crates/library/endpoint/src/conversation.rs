@@ -77,17 +77,15 @@ impl Conversation {
         endpoint.paths.fenced = Fenced::find(&ticket)?;
         endpoint.delivery.distrust_map(now(), AttemptId(0));
         attach(&mut endpoint, welcome, &mut connection)?;
+        let mut requests = VecDeque::new();
         while !joiner && endpoint.map().is_none() {
-            obey(&mut endpoint, wait(&mut connection)?, &mut connection)?;
+            requests.extend(obey(&mut endpoint, wait(&mut connection)?, &mut connection)?);
         }
         endpoint.membership.epochs.clear();
         let (team, review_at) = (Team::new(), now() + Team::REVIEW_PERIOD);
         endpoint.membership.tell(&ToAgent::Cores(team.demand()));
         let (connection, reconnect_at) = (Some(connection), Duration::ZERO);
-        Ok((
-            Self { ticket, connection, reconnect_at, team, review_at, requests: VecDeque::new() },
-            endpoint,
-        ))
+        Ok((Self { ticket, connection, reconnect_at, team, review_at, requests }, endpoint))
     }
 
     /// Listens on the calling thread until the rank is up to date, or there is a request. The background

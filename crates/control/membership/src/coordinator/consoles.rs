@@ -40,6 +40,11 @@ impl Coordinator {
                 let is_due = job.timeline() <= *timeline && !job.is_doomed();
                 if is_due { Some(self.leave_timeline(job, cause)?) } else { None }
             }
+            ConsoleRequest::Fail(reason) => {
+                (job.fault.is_none() && !job.is_closed()).then(|| Event::Fail(clip(reason)))
+            }
+            ConsoleRequest::GiveUp(reason) => (held.command == job.console() && !job.is_doomed())
+                .then(|| Event::Protect(Protect::GiveUp(clip(reason)))),
             ConsoleRequest::Pids(pids) => return Some(self.exchange_pids(job.id(), pids)),
         };
         let Some(event) = event else { return Some(Reply::Logged) };
@@ -94,12 +99,7 @@ impl Coordinator {
 
     /// Nothing, while the rollback waits for a node.
     fn leave_timeline(&self, job: &Job, cause: &str) -> Option<Event> {
-        let plan = match job.life() {
-            Life::Running => {
-                self.plan_rollback(job, Loss { cause: clip(cause), ..Loss::default() })?
-            }
-            _ => Err(format!("{}, while its ranks were finishing", clip(cause))),
-        };
+        let plan = self.plan_rollback(job, Loss { cause: clip(cause), ..Loss::default() })?;
         Some(Event::Protect(plan.map_or_else(Protect::GiveUp, Protect::RollBack)))
     }
 }

@@ -9,7 +9,7 @@ use super::Coordinator;
 use super::ballot::Ballot;
 use super::domains::Cut;
 use super::rollbacks::{self, next_of_rollback};
-use super::snapshots::{Schedule, is_needed_by_resize};
+use super::snapshots::{Schedule, is_needed_by_resize, why_not_frozen};
 use crate::planted::{Bug, planted};
 use crate::timing::{BEAT, SHUTDOWN_TIME_MAX};
 use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase, Protect};
@@ -18,6 +18,8 @@ use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase, Prot
 const REASON_LENGTH_MAX: usize = 1000;
 /// A cloud that has only just heard of another says that it cannot reach it, until it has dialled.
 const DIALLING_TIME: Duration = Duration::from_secs(3);
+/// How long a resize waits for its snapshot to become possible, if that is under a third of its deadline.
+const SNAPSHOT_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// What the leader times for one job.
 #[derive(Debug)]
@@ -35,6 +37,8 @@ pub(super) struct Timers {
 pub(super) struct AttemptTimers {
     id: AttemptId,
     pub since: Duration,
+    /// Since when its next step has waited for a snapshot that cannot begin.
+    held_since: Option<Duration>,
     /// When each domain said that its ranks stood still, and that they ran again. Both words take
     /// the same path, so its delay cancels.
     stalls: BTreeMap<DomainId, (Duration, Option<Duration>)>,
@@ -54,7 +58,8 @@ impl Timers {
     fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
         self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id));
         let Some(attempt) = attempt else { return };
-        let fresh = AttemptTimers { id: attempt.id, since: now, stalls: BTreeMap::new() };
+        let fresh =
+            AttemptTimers { id: attempt.id, since: now, held_since: None, stalls: BTreeMap::new() };
         let stalls = &mut self.attempt.get_or_insert(fresh).stalls;
         for (domain, _) in ballot.findings().filter(|(_, finding)| **finding == Finding::Stalled) {
             stalls.entry(domain).or_insert((now, None));
@@ -105,7 +110,7 @@ impl Coordinator {
             if job.stands_still() {
                 return snapshot;
             }
-            let step = job.attempt().and_then(|at| self.step(job, at, &ballot, &timers, cut));
+            let step = job.attempt().and_then(|at| self.step(job, at, &ballot, &mut timers, cut));
             step.or(snapshot).or_else(|| next_of_life(job, &ballot)).or_else(|| {
                 // Spawns wait for this, or a loop of refused ones might never leave it a gap.
                 if job.is_cluttered() {
@@ -122,16 +127,29 @@ impl Coordinator {
     }
 
     /// Holds a resize's next step back for the snapshot that it needs, and begins that. One try is
-    /// enough: a job that cannot be protected runs on.
-    fn after_snapshot(&self, job: &Job, ballot: &Ballot, step: Event) -> Option<Event> {
+    /// enough: a job that cannot be protected runs on, and the log says why.
+    fn after_snapshot(
+        &self,
+        job: &Job,
+        ballot: &Ballot,
+        timers: &mut AttemptTimers,
+        step: Event,
+    ) -> Option<Event> {
         let settles = matches!(step, Event::Settle { .. } | Event::SettleAndForget { .. });
+        let held_since = timers.held_since.take().unwrap_or(self.vigil.now());
         if !(settles || matches!(step, Event::Prepare(_))) || !is_needed_by_resize(job) {
             return Some(step);
         } else if job.unsafe_snapshot().is_some() {
             return (!settles).then_some(step);
+        } else if job.has_tried_snapshot() || !job.can_have_snapshots() {
+            return Some(step);
+        } else if let Some(freeze) = self.freeze(job, ballot, None) {
+            return Some(Event::Protect(freeze));
         }
-        let freeze = (!job.has_tried_snapshot()).then(|| self.freeze(job, ballot, None)).flatten();
-        Some(freeze.map_or(step, Event::Protect))
+        timers.held_since = Some(held_since);
+        let patience = SNAPSHOT_WAIT_MAX.min(job.attempt()?.resize.deadline / 3);
+        let forgo = || Event::Protect(Protect::Forgo(why_not_frozen(job).into()));
+        (self.vigil.watched(held_since) > patience).then(forgo)
     }
 
     pub(super) fn ballot(&self, job: &Job, domains: &BTreeSet<DomainId>) -> Ballot<'_> {
@@ -181,7 +199,7 @@ impl Coordinator {
         job: &Job,
         attempt: &Attempt,
         ballot: &Ballot,
-        timers: &Timers,
+        timers: &mut Timers,
         cut: Option<Cut>,
     ) -> Option<Event> {
         let deadline = attempt.resize.deadline;
@@ -193,12 +211,13 @@ impl Coordinator {
         }
         let is_late = age > deadline;
         let step = next_of_attempt(job, ballot, timers.stall());
-        step.and_then(|step| self.after_snapshot(job, ballot, step)).or_else(|| {
-            (is_late && !attempt.is_decided()).then(|| {
-                let (seconds, waits) = (deadline.as_secs_f64(), self.waits(job).join("; "));
-                Event::Abort(format!("its deadline of {seconds:.1} s passed: {waits}"))
+        step.and_then(|step| self.after_snapshot(job, ballot, timers.attempt.as_mut()?, step))
+            .or_else(|| {
+                (is_late && !attempt.is_decided()).then(|| {
+                    let (seconds, waits) = (deadline.as_secs_f64(), self.waits(job).join("; "));
+                    Event::Abort(format!("its deadline of {seconds:.1} s passed: {waits}"))
+                })
             })
-        })
     }
 }
 

@@ -8,6 +8,7 @@ use super::Coordinator;
 use super::decide::clip;
 use super::requests::Held;
 use super::rollbacks::{Loss, needs_rollback};
+use super::snapshots::why_not_frozen;
 use crate::messages::{ProtectionRequest, Reply};
 use crate::timing::FREEZE_TIME_MAX;
 use crate::{Event, Job, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep};
@@ -80,10 +81,12 @@ impl Coordinator {
         } else if self.appending.contains(&job.id()) {
             return None;
         }
-        let begun = match job.life() {
-            _ if job.spec().settings.elastic => Err(ELASTIC.into()),
-            Life::Running => begin(self, held, job),
-            _ => Err(Misfit::Ending.to_string()),
+        let begun = if job.spec().settings.elastic {
+            Err(ELASTIC.into())
+        } else if job.is_doomed() {
+            Err(Misfit::Ending.to_string())
+        } else {
+            begin(self, held, job)
         };
         match begun {
             Ok(event) => self.append(job, event?),
@@ -93,6 +96,9 @@ impl Coordinator {
     }
 
     fn snapshot_now(&self, held: &Held, job: &Job) -> Result<Option<Event>, String> {
+        if job.life() != Life::Running {
+            return Err(Misfit::Ending.to_string());
+        }
         self.overflow().map_or(Ok(()), Err)?;
         let domains = job.domains();
         if let Some(freeze) = self.freeze(job, &self.ballot(job, &domains), Some(held.token)) {
@@ -102,8 +108,7 @@ impl Coordinator {
             Some(cut) if self.is_overdue(held) => Err(self.describe_cut(cut)),
             // A resize, snapshot or rollback that is in its way ends by itself.
             None if job.can_freeze() && self.vigil.watched(held.since) > FREEZE_TIME_MAX => {
-                Err("a node does not answer, or a rank has not called MPI_Init or has exited"
-                    .into())
+                Err(why_not_frozen(job).into())
             }
             _ => Ok(None),
         }

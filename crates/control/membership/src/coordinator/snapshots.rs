@@ -166,6 +166,14 @@ pub(super) fn is_needed_by_resize(job: &Job) -> bool {
     }
 }
 
+/// Why no snapshot begins, though there is no cut, and no other change is in its way.
+pub(super) fn why_not_frozen(job: &Job) -> &'static str {
+    match job.leavers().next() {
+        Some(_) => "a spawned process has finalised, and a snapshot must wait until it has exited",
+        None => "a node does not answer, or a rank has not called MPI_Init or has exited",
+    }
+}
+
 impl Coordinator {
     pub(super) fn step_snapshots(
         &self,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
 use causeway_membership::{Bookmark, CopyId, Exit};
@@ -79,6 +79,8 @@ pub struct Process {
     pub spawns: Vec<SpawnRequest>,
     pub questions: Vec<(Question, oneshot::Sender<Vec<u8>>)>,
     pub unasked: Vec<Question>,
+    /// The last signal that it was sent and when, if more were due then.
+    pub last_of_backlog: Option<(i32, Instant)>,
     flushes: VecDeque<oneshot::Sender<u64>>,
 }
 

@@ -117,6 +117,15 @@ impl Process {
         receiver
     }
 
+    /// Questions and answers are lost with a connection.
+    fn ask_again(&mut self) {
+        for (question, waiter) in &self.questions {
+            if !waiter.is_closed() && !self.unasked.contains(question) {
+                self.unasked.push(*question);
+            }
+        }
+    }
+
     fn hear(&mut self, message: ToAgent) {
         match message {
             ToAgent::Hello { state, .. } | ToAgent::State(state) => {
@@ -266,6 +275,7 @@ impl LocalJob {
         self.with_process(copy, |process| {
             process.retag(|tag| tag.state = Some(state));
             process.link = Some(link);
+            process.ask_again();
         });
         Ok(())
     }

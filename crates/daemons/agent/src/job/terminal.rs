@@ -37,13 +37,37 @@ impl Terminal {
     }
 }
 
+pub trait Failure {
+    /// Whether the peer does not listen, or has no room for another stream.
+    fn is_refusal(&self) -> bool;
+}
+
+impl Failure for io::Error {
+    fn is_refusal(&self) -> bool {
+        self.kind() == io::ErrorKind::ConnectionRefused
+    }
+}
+
+impl Failure for anyhow::Error {
+    fn is_refusal(&self) -> bool {
+        self.downcast_ref().is_some_and(io::Error::is_refusal)
+    }
+}
+
 impl LocalJob {
-    /// Does something that needs the console, and begins it again if the console is replaced meanwhile.
-    pub async fn with_console<T>(&self, work: impl AsyncFn(HostId) -> T) -> T {
+    /// Does something that needs the console, and begins it again if the console is replaced meanwhile,
+    /// or turns the call away, as a standby does until it serves.
+    pub async fn with_console<T, E: Failure>(
+        &self,
+        work: impl AsyncFn(HostId) -> Result<T, E>,
+    ) -> Result<T, E> {
         loop {
             let console = self.replica().await.console();
             tokio::select! {
-                done = work(console) => return done,
+                done = work(console) => match done {
+                    Err(error) if error.is_refusal() => tokio::time::sleep(RECONNECT_DELAY).await,
+                    done => return done,
+                },
                 _ = self.replica_when(|job| job.console() != console) => {}
             }
         }

@@ -1,14 +1,22 @@
 //! The console's transcript, as its threads share it.
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
 
 use causeway_keeper::Chunk;
+use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::{CopyId, Job};
+use causeway_membership_driver::Client;
+use causeway_wire::JobId;
 use tokio::sync::watch;
 
 use super::spool::Writer;
 use super::transcript::{Entry, Transcript};
+
+/// How long a failed file call is held up for the log, which may have no leader.
+const LOGGING_TIME_MAX: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Most of its methods block for as long as nobody reads the job's output.
 pub struct Book {
@@ -18,11 +26,19 @@ pub struct Book {
     spool: Option<Writer>,
     /// A failure of a standard stream, which ends the job.
     pub broken: watch::Sender<Option<io::Error>>,
+    /// Why the file server has first failed a rank.
+    files_failure: watch::Sender<Option<String>>,
+    is_files_failure_logged: (Mutex<bool>, Condvar),
+    is_break_logged: watch::Sender<bool>,
 }
 
 impl Book {
     pub fn new(transcript: Transcript, spool: Option<Writer>) -> Self {
+        let earlier = transcript.have_files_failed.then(|| "a rank's use of a file failed".into());
         Self {
+            files_failure: watch::Sender::new(earlier),
+            is_files_failure_logged: Default::default(),
+            is_break_logged: watch::Sender::default(),
             transcript: Mutex::new(transcript),
             fence: Mutex::default(),
             spool,
@@ -90,4 +106,51 @@ impl Book {
     pub fn fail(&self, error: io::Error) {
         self.broken.send_if_modified(|broken| broken.is_none() && broken.replace(error).is_none());
     }
+
+    /// Returns once the log has the failure, so that the rank cannot end the job as a success first.
+    pub fn fail_files(&self, cause: String) {
+        self.enter(Entry::FilesFailed);
+        self.say(cause.clone());
+        self.files_failure.send_if_modified(|it| it.is_none() && it.replace(cause).is_none());
+        let (is_logged, changed) = &self.is_files_failure_logged;
+        tokio::task::block_in_place(|| {
+            drop(changed.wait_timeout_while(is_logged.lock().unwrap(), LOGGING_TIME_MAX, |it| !*it))
+        });
+    }
+
+    /// For the same reason, output that was dropped is confirmed only after this.
+    pub async fn until_any_break_is_logged(&self) {
+        if self.broken.borrow().is_some() {
+            self.is_break_logged.subscribe().wait_for(|&is_logged| is_logged).await.ok();
+        }
+    }
+
+    /// Tells the log of this console's failures, so that every command gives the same status.
+    pub async fn log_failures(self: Arc<Self>, client: Client, job: JobId) {
+        let log = async |request: ConsoleRequest| {
+            while client.console(job, request.clone()).await.is_err() {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        };
+        let files = async {
+            let mut failure = self.files_failure.subscribe();
+            let cause = failure.wait_for(Option::is_some).await.ok()?.clone()?;
+            log(ConsoleRequest::Fail(cause)).await;
+            *self.is_files_failure_logged.0.lock().unwrap() = true;
+            self.is_files_failure_logged.1.notify_all();
+            Some(())
+        };
+        let streams = async {
+            let mut broken = self.broken.subscribe();
+            let cause =
+                broken.wait_for(Option::is_some).await.ok()?.as_ref().map(describe_break)?;
+            log(ConsoleRequest::GiveUp(cause)).await;
+            Some(self.is_break_logged.send_replace(true))
+        };
+        tokio::join!(files, streams);
+    }
+}
+
+pub fn describe_break(error: &io::Error) -> String {
+    format!("cannot read the job's input or write its output: {error}")
 }

@@ -1,9 +1,8 @@
 //! The services that a console offers its job's nodes: context, pids, standard streams and files.
 
-use std::collections::BTreeSet;
-
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Duration;
 
 use causeway_agent::console::{
@@ -27,7 +26,13 @@ use super::transcript::Entry;
 /// How far the console's view of the job may lag a node's.
 const LOG_DELAY_MAX: Duration = Duration::from_secs(60);
 
+/// A healthy node is never silent for this long.
+const NODE_SILENCE_MAX: Duration = Duration::from_secs(5);
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+
 pub struct Console {
+    client: Client,
+    log_failures: Once,
     context: Context,
     files: Server,
     marker: Mutex<Weak<Marker>>,
@@ -37,6 +42,8 @@ pub struct Console {
     /// Ranks have asked to be put on one node.
     pub parted: Arc<Notify>,
     nodes: watch::Sender<Nodes>,
+    /// The latest stream on which each node sends output, while that is open.
+    terminals: Mutex<BTreeMap<NodeId, Weak<Stream>>>,
 }
 
 #[derive(Default)]
@@ -57,6 +64,9 @@ impl Console {
             let _ = spawn_blocking(move || (book.confirm_tenure(), book.fail(loss))).await;
         });
         let console = Arc::new(Self {
+            client: client.clone(),
+            log_failures: Once::new(),
+            terminals: Mutex::default(),
             context,
             files: files.clone(),
             marker: Mutex::default(),
@@ -78,12 +88,26 @@ impl Console {
 
     /// Takes note of a new version of the job.
     pub fn follow(&self, job: &Job) {
+        self.log_failures.call_once(|| {
+            tokio::spawn(self.book.clone().log_failures(self.client.clone(), job.id()));
+        });
         self.pids.follow(job);
         self.nodes.send_modify(|nodes| {
             nodes.hosts = job.hosts().clone();
             nodes.ever.extend(job.hosts());
         });
         self.files.follow_hosts(job.hosts(), job.spec().settings.elastic);
+    }
+
+    /// A job closes without the node of a joiner that has failed, whose output may say why.
+    pub async fn take_last_words(&self, job: &Job) {
+        let mut terminals = self.terminals.lock().unwrap().clone();
+        job.map().seats().iter().for_each(|seat| drop(terminals.remove(&seat.node)));
+        let is_open =
+            |it: &Weak<Stream>| it.upgrade().is_some_and(|it| it.silence() < NODE_SILENCE_MAX);
+        while terminals.values().any(is_open) {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
     }
 
     fn offer<F: Future<Output = io::Result<()>> + Send>(
@@ -153,6 +177,8 @@ impl Console {
     }
 
     async fn serve_terminal(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let open = Arc::new(stream.clone());
+        self.terminals.lock().unwrap().insert(NodeId(stream.peer()), Arc::downgrade(&open));
         let (mut reader, mut writer) = stream.messages();
         let (fed, mut inputs) = mpsc::unbounded_channel();
         let mut feeding = tokio::task::JoinSet::new();
@@ -163,6 +189,7 @@ impl Console {
                 message = reader.expect() => match message? {
                     ToConsole::Output(copy, chunk) => {
                         let next = spawn_blocking(move || console.book.print(copy, chunk)).await?;
+                        self.book.until_any_break_is_logged().await;
                         writer.send(&FromConsole::Taken(copy, next)).await?;
                     }
                     ToConsole::InputWanted(copy, _) | ToConsole::Pid(copy, _) if !self.book.hears(copy) => {}

@@ -185,6 +185,7 @@ impl Daemon {
     ) -> anyhow::Result<()> {
         if self.duty.job.is_none() {
             client.console(job.id(), self.claim()).await?;
+            spool::name(self.spool(), &job.spec().name)?;
             self.recruit(client, job).await;
             report_ready(job.id())?;
             self.keep_own_words(book)?;

@@ -1,27 +1,25 @@
-//! `run --detach` and `attach`: leaving a job to a console on one of home's nodes, and coming back.
+//! `run --detach`: leaving a job to a console on one of home's nodes.
 
 use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File};
 use std::io::{self, IsTerminal};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use causeway_keeper::Limits;
 use causeway_membership::{Cause, Exit, Job};
-use causeway_membership_driver::{Client, JOB_FORGOTTEN};
+use causeway_membership_driver::Client;
 use causeway_wire::local::Question;
 use causeway_wire::{JobId, NodeId, Program, codec};
 use futures::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::daemon::{Duty, home_nodes};
-use super::supervise::Signals;
-use super::{spool, supervise, tenure};
+use super::{spool, tenure};
 
 /// If this many nodes do not see the job's directory, home has no shared storage for it.
 const NODES_TRIED_MAX: usize = 3;
@@ -32,14 +30,10 @@ const CONSOLE_START_TIME_MAX: Duration = Duration::from_secs(120);
 /// A program that has neither failed to start nor reached `MPI_Init` by then is taken to run.
 const RANK_START_TIME_MAX: Duration = Duration::from_secs(5);
 
-/// A pipe that gives nothing for this long is taken for one that was only inherited, as under `ssh`.
+/// After this long with no input, the user is told what `run` waits for.
 const INPUT_WAIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
-/// How often `attach` looks for new output. No shared file system tells of it.
 const POLL_PERIOD: Duration = Duration::from_millis(50);
-
-/// By then a standby has finished the transcript of a closed job, if there is one left.
-const FINISH_TIME_MAX: Duration = Duration::from_secs(15);
 
 /// Returns the exit status of `run`.
 pub async fn start(
@@ -113,14 +107,17 @@ async fn start_console(
 /// The job outlives whatever feeds this process, so it gets all of its input now.
 fn save_input(path: &Path) -> io::Result<()> {
     let (mut copy, input) = (File::create_new(path)?, io::stdin());
-    let has_input = !input.is_terminal()
-        && poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&INPUT_WAIT))? > 0;
-    if has_input {
-        io::copy(&mut input.lock(), &mut copy)?;
-    } else if !input.is_terminal() {
-        eprintln!(
-            "causeway: note: standard input gave nothing for a second, so the job's is empty"
-        );
+    if !input.is_terminal() {
+        if poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&INPUT_WAIT))? == 0 {
+            eprintln!(
+                "causeway: waiting for the end of standard input; for none, add `</dev/null`"
+            );
+        }
+        match io::copy(&mut tenure::own(input)?, &mut copy) {
+            // `nohup` leaves standard input open for writing only.
+            Err(error) if error.raw_os_error() != Some(libc::EBADF) => return Err(error),
+            _ => {}
+        }
     }
     copy.sync_all()
 }
@@ -134,60 +131,4 @@ async fn until_ranks_answer(client: &Client, job: &Job) {
         }
     };
     join_all(nodes.iter().map(answers)).await;
-}
-
-/// Prints a job's output from its start, and returns its exit status.
-pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<u8> {
-    let mut versions = client.watch(client.job(name).await?);
-    let is_known = |job: &Arc<Job>| job.console_site().is_some() || job.is_closed();
-    let job = versions.wait_for(is_known).await.ok().context(JOB_FORGOTTEN)?.clone();
-    // A machine that shuts down sends the others, and the job is to outlive this one.
-    let signals = Signals::catch(&[libc::SIGINT, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2])?;
-    let follow = async {
-        if let Some(spool) = job.console_site().and_then(|site| site.spool.clone()) {
-            let (versions, spool) = (versions.clone(), PathBuf::from(spool));
-            match tokio::task::spawn_blocking(move || print(&spool, label, &versions)).await? {
-                Ok(Some(status)) => return Ok(status),
-                Ok(None) => {}
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-                    return Ok(128 | libc::SIGPIPE as u8);
-                }
-                Err(error) => eprintln!("causeway: warning: cannot show the job's output: {error}"),
-            }
-        } else {
-            eprintln!(
-                "causeway: note: job {name} was not detached, so its output goes to its `run` command"
-            );
-        }
-        let job = versions.wait_for(|job| job.is_closed()).await.ok().context(JOB_FORGOTTEN)?;
-        Ok(supervise::conclude(&job))
-    };
-    tokio::select! {
-        status = follow => status,
-        status = supervise::pass_signals(client, job.id(), signals) => Ok(status),
-    }
-}
-
-/// Returns the status at the transcript's end, unless no console has lived to write it.
-fn print(
-    spool: &Path,
-    label: bool,
-    versions: &watch::Receiver<Arc<Job>>,
-) -> io::Result<Option<u8>> {
-    let (mut transcript, mut reader) =
-        (tenure::printing_transcript(label)?, spool::Reader::new(spool));
-    let mut closed_since = None;
-    loop {
-        let read = reader.read(|entry| transcript.apply(&entry));
-        read.map_err(|error| {
-            io::Error::new(error.kind(), format!("{}: {error}", spool.display()))
-        })?;
-        let is_over = versions.borrow().is_closed() || versions.has_changed().is_err();
-        let is_abandoned =
-            is_over && closed_since.get_or_insert_with(Instant::now).elapsed() > FINISH_TIME_MAX;
-        if transcript.exit_status.is_some() || is_abandoned {
-            return transcript.printer.release().map(|()| transcript.exit_status);
-        }
-        std::thread::sleep(POLL_PERIOD);
-    }
 }

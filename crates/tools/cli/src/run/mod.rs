@@ -1,5 +1,6 @@
 //! `causeway run`: starts a job, and stays as its console until it has ended or leaves it to a daemon.
 
+mod attach;
 mod attendant;
 mod book;
 mod console;
@@ -69,7 +70,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         Command::Run(options) => start(&options, globals, None),
         Command::Attach { job, label } => {
             let cluster = Cluster::load(globals.cluster_file()?)?;
-            with_client(&cluster, async |client| detach::attach(client, &job, label).await)
+            with_client(&cluster, async |client| attach::attach(client, &job, label).await)
         }
         Command::Console => {
             rustix::process::setsid()?;
@@ -173,10 +174,7 @@ async fn run(
     };
     let book = tenure.book.clone();
     let files = Server::new(scope, move |trouble| match trouble {
-        Trouble::FailedWrite(text) | Trouble::Refused(text) => {
-            book.enter(Entry::FilesFailed);
-            book.say(text);
-        }
+        Trouble::FailedWrite(text) | Trouble::Refused(text) => book.fail_files(text),
         Trouble::Irreversible(text) => book.enter(Entry::Irreversible(text)),
         Trouble::Warning(text) => book.say(text),
     })?;

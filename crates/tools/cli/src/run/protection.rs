@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use causeway_files::Server;
 use causeway_keeper::Channel;
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
-use causeway_membership::{Job, RollbackStep, Snapshot, SnapshotStep};
+use causeway_membership::{Job, Outcome, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
 use causeway_undo::{Journal, Places};
-use causeway_wire::{SnapshotId, Timeline};
+use causeway_wire::{Change, SnapshotId, Timeline};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -21,6 +21,13 @@ use super::tenure::Tenure;
 use super::transcript::Entry;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// If the job has an older snapshot, and has not moved since, this many may fail in a row without a warning.
+const FAILURES_UNTOLD_MAX: u32 = 3;
+
+/// Snapshots that follow what cannot be undone take at most one part in this many of the job's time.
+const PERIOD_PER_EXTRA_SNAPSHOT: u32 = 20;
+const EXTRA_SNAPSHOT_DELAY_MAX: Duration = Duration::from_secs(300);
 
 pub struct Protector {
     book: Arc<Book>,
@@ -44,6 +51,11 @@ struct Progress {
     rolling_back_since: Option<Instant>,
     last_safe: Option<SnapshotId>,
     has_told_trouble: bool,
+    /// The last snapshot that was begun, and how many have been since one was safe.
+    last_begun: Option<SnapshotId>,
+    tries: u32,
+    /// The safe snapshot that the user knows to have no successor.
+    told_of: Option<SnapshotId>,
 }
 
 impl Protector {
@@ -83,6 +95,7 @@ impl Protector {
     /// Does what each version of the job asks of the console.
     pub async fn follow(self: Arc<Self>, client: Client, mut versions: watch::Receiver<Arc<Job>>) {
         tokio::spawn(self.clone().tidy(versions.clone()));
+        tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
         let mut progress = Progress { announced: self.first_timeline, ..Progress::default() };
         loop {
             let (this, job) = (self.clone(), versions.borrow_and_update().clone());
@@ -156,6 +169,7 @@ impl Protector {
             progress.has_told_trouble = true;
             self.book.say(format!("warning: the job would not survive the loss of a node, since it has no snapshot: {trouble}"));
         }
+        self.announce_failures(job, progress);
         // Holders that are lost later are made up for by the next snapshot.
         let is_new =
             |snapshot: &&Snapshot| progress.last_safe.replace(snapshot.id) < Some(snapshot.id);
@@ -167,6 +181,49 @@ impl Protector {
             progress.has_told_trouble = true;
             let name = job.node_name(node);
             self.book.say(format!("warning: the job would not survive the loss of {name}, since it may use no other node for a copy of its snapshot"));
+        }
+    }
+
+    fn announce_failures(&self, job: &Job, progress: &mut Progress) {
+        let (Some(trouble), Some(safe)) = (job.snapshot_trouble(), job.safe_snapshot()) else {
+            return progress.tries = 0;
+        };
+        let begun = job.unsafe_snapshot().map(|snapshot| snapshot.id);
+        progress.tries += u32::from(begun > progress.last_begun);
+        progress.last_begun = progress.last_begun.max(begun);
+        let has_moved = || job.changes_since(safe.epoch).any(|it| matches!(it, Change::Move(_)));
+        if begun.is_none()
+            && (progress.tries >= FAILURES_UNTOLD_MAX || has_moved())
+            && progress.told_of.replace(safe.id) != Some(safe.id)
+        {
+            self.book.say(format!(
+                "warning: the job gets no new snapshot, so a rollback would go back to snapshot {}: {trouble}",
+                safe.id.0
+            ));
+        }
+    }
+
+    /// No rollback may pass over what cannot be undone, so a snapshot follows that. It fails for as long
+    /// as a command runs, and a program that does such things all the time is tried ever less often.
+    async fn renew_snapshot(self: Arc<Self>, client: Client, versions: watch::Receiver<Arc<Job>>) {
+        let mut delay = RETRY_DELAY;
+        loop {
+            sleep(delay).await;
+            let (job, book) = (versions.borrow().clone(), self.book.clone());
+            let may_begin = job.takes_snapshots() && job.unsafe_snapshot().is_none();
+            let Some(safe) = job.safe_snapshot().filter(|_| may_begin).map(|it| it.id) else {
+                continue;
+            };
+            let is_barred =
+                move || book.open().effects_since(safe, Channel::Irreversible).count() > 0;
+            if job.rollback().is_some() || !spawn_blocking(is_barred).await.unwrap_or(false) {
+                delay = RETRY_DELAY;
+                continue;
+            }
+            let began = Instant::now();
+            let is_taken = matches!(client.snapshot(job.id()).await, Outcome::Done { .. });
+            let cost = began.elapsed() * if is_taken { PERIOD_PER_EXTRA_SNAPSHOT } else { 1 };
+            delay = (delay * 3 / 2).min(EXTRA_SNAPSHOT_DELAY_MAX).max(cost);
         }
     }
 

@@ -7,6 +7,8 @@ use std::fs::File;
 use std::io::{self, BufReader, Seek, SeekFrom, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use causeway_wire::codec;
 
@@ -14,6 +16,29 @@ use super::transcript::Entry;
 
 /// Begins the name of an empty file, which ends with the version of the job that named a console.
 const CLAIM_PREFIX: &str = "console-";
+
+/// A file that holds the job's name.
+const NAME: &str = "name";
+
+/// How long a write waits for room on a full disk, and the ranks' output with it, before the job is ended.
+const FULL_TIME_MAX: Duration = Duration::from_secs(30);
+const FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub fn name(directory: &Path, job: &str) -> io::Result<()> {
+    std::fs::write(directory.join(NAME), job)
+}
+
+/// The spool of an ended job: the one at this path, or the working directory's latest of this name.
+pub fn find_finished(job: &str) -> Option<PathBuf> {
+    let is_whole = |directory: &PathBuf| is_begun(directory) && is_finished(directory);
+    let spools = std::fs::read_dir(".").ok()?.flatten().filter(|entry| {
+        entry.file_name().to_string_lossy().starts_with(causeway_undo::STORE_PREFIX)
+            && std::fs::read(entry.path().join(NAME)).is_ok_and(|name| name == job.as_bytes())
+    });
+    let began = |directory: &PathBuf| directory.join(NAME).metadata().ok()?.modified().ok();
+    let latest = spools.map(|entry| entry.path()).filter(is_whole).max_by_key(began);
+    Some(job.into()).filter(is_whole).or(latest)
+}
 
 pub fn input_path(directory: &Path) -> PathBuf {
     directory.join("input")
@@ -52,6 +77,8 @@ pub struct Writer {
     generation: u32,
     file: File,
     is_local: bool,
+    /// Set once a wait for room has been in vain.
+    is_full: OnceLock<()>,
 }
 
 impl Writer {
@@ -74,7 +101,8 @@ impl Writer {
                 file => file?,
             };
             let is_local = causeway_undo::is_local(directory);
-            return Ok(Some(Self { directory: directory.into(), generation, file, is_local }));
+            let (directory, is_full) = (directory.into(), OnceLock::new());
+            return Ok(Some(Self { directory, generation, file, is_local, is_full }));
         }
     }
 
@@ -82,8 +110,24 @@ impl Writer {
         self.generation == 0
     }
 
+    /// An entry that fails leaves no part of itself, which would hide the later ones.
     pub fn append(&self, entry: &Entry) -> io::Result<()> {
-        (&self.file).write_all(&codec::frame(entry))
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        let (bytes, began, mut file) = (codec::frame(entry), Instant::now(), &self.file);
+        let start = file.stream_position()?;
+        while let Err(error) = file.write_all(&bytes) {
+            file.set_len(start)?;
+            file.seek(SeekFrom::Start(start))?;
+            if began.elapsed() > FULL_TIME_MAX {
+                self.is_full.set(()).ok();
+            }
+            if self.is_full.get().is_some() || !matches!(error.kind(), StorageFull | QuotaExceeded)
+            {
+                return Err(error);
+            }
+            std::thread::sleep(FULL_RETRY_DELAY);
+        }
+        Ok(())
     }
 
     /// Makes sure that the next writer will read all entries so far. Says no if there is one already.

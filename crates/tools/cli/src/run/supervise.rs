@@ -11,6 +11,7 @@ use causeway_membership::Job;
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_wire::JobId;
 
+use super::book::describe_break;
 use super::console::Console;
 use super::protection::Protector;
 use super::transcript::Entry;
@@ -18,6 +19,9 @@ pub use signals::Signals;
 
 /// After this long, a job that is ending is said to be held up.
 const ENDING_TIME_USUAL: Duration = Duration::from_secs(10);
+
+/// The exit status when the reader of the output has left.
+pub const BROKEN_PIPE: u8 = 128 | libc::SIGPIPE as u8;
 
 /// Returns the job's exit status.
 pub async fn until_closed(
@@ -27,7 +31,7 @@ pub async fn until_closed(
     protector: &Arc<Protector>,
 ) -> anyhow::Result<u8> {
     let (mut deaths_told, mut delay_told) = (job.death_count(), false);
-    let (mut versions, mut broken) = (client.watch(job), console.book.broken.subscribe());
+    let mut versions = client.watch(job);
     tokio::spawn(protector.clone().follow(client.clone(), versions.clone()));
     let job = loop {
         let job = versions.borrow_and_update().clone();
@@ -45,7 +49,6 @@ pub async fn until_closed(
         }
         tokio::select! {
             changed = versions.changed() => changed.ok().context(JOB_FORGOTTEN)?,
-            Ok(()) = broken.changed() => order(client, job.id(), None),
             () = tokio::time::sleep(ENDING_TIME_USUAL), if job.is_doomed() && !delay_told => {
                 delay_told = true;
                 let cause = job.failure().unwrap_or_default();
@@ -53,15 +56,13 @@ pub async fn until_closed(
             }
         }
     };
-    let culprits = job.deaths().filter(|death| !death.forgiven).map(|death| death.member).collect();
-    console.book.enter(Entry::Closed(culprits));
+    console.take_last_words(&job).await;
+    console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
     protector.close(job.failure().is_none() && !have_files_failed);
-    match broken.borrow().as_ref() {
-        Some(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-            return Ok(128 | libc::SIGPIPE as u8);
-        }
-        Some(error) => anyhow::bail!("cannot read the job's input or write its output: {error}"),
+    match console.book.broken.borrow().as_ref() {
+        Some(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(BROKEN_PIPE),
+        Some(error) => anyhow::bail!(describe_break(error)),
         None => {}
     }
     Ok(conclude(&job).max(have_files_failed.into()))

@@ -33,7 +33,7 @@ pub fn new_store_name() -> String {
     format!("{}{:012x}", causeway_undo::STORE_PREFIX, rand::random::<u64>() >> 16)
 }
 
-fn own(stream: impl AsFd) -> io::Result<Patient> {
+pub fn own(stream: impl AsFd) -> io::Result<Patient> {
     stream.as_fd().try_clone_to_owned().map(Patient::new)
 }
 
@@ -69,6 +69,9 @@ impl Tenure {
 
     /// Tells the log where the console is.
     pub async fn take_office(&self, client: &Client, job: &Arc<Job>) -> anyhow::Result<()> {
+        if self.inherited.is_none() {
+            tokio::task::block_in_place(|| self.book.enter(Entry::Founded(job.next_member())));
+        }
         if let Some(daemon) = &self.daemon {
             return daemon.take_office(client, job, &self.book).await;
         }

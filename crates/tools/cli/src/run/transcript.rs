@@ -33,10 +33,12 @@ pub enum Entry {
     Serving(NodeId),
     /// The file server has failed a rank, so the job must not succeed.
     FilesFailed,
-    /// The job has ended. These members were its cause, if it failed.
+    /// The job has ended. Only older releases list any members.
     Closed(Vec<MemberId>),
     /// The last entry.
     Exit(u8),
+    /// The job began with the members below this one.
+    Founded(MemberId),
 }
 
 pub type Sink = Box<dyn Write + Send>;
@@ -101,7 +103,7 @@ impl Transcript {
                 self.latest_mark = Some(snapshot);
             }
             Entry::Keep(needed) => {
-                self.printer.retain_marks(|snapshot| needed.contains(&snapshot));
+                self.printer.retain_marks(needed);
                 self.effects
                     .retain(|effect| needed.iter().any(|&snapshot| snapshot <= effect.after));
             }
@@ -113,11 +115,11 @@ impl Transcript {
             }
             &Entry::Serving(node) => _ = self.served.insert(node),
             Entry::FilesFailed => self.have_files_failed = true,
-            Entry::Closed(culprits) => {
+            Entry::Closed(_) => {
                 self.is_closed = true;
-                self.printer.release()?;
-                self.printer.show_skipped(culprits)?;
+                self.printer.finish()?;
             }
+            &Entry::Founded(first_spawned) => self.printer.set_first_spawned(first_spawned),
             &Entry::Exit(status) => self.exit_status = Some(status),
         }
         Ok(())

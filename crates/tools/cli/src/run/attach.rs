@@ -1,0 +1,93 @@
+//! `causeway attach`: a detached job's output from its start, and its exit status.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use causeway_membership::Job;
+use causeway_membership_driver::{Client, JOB_FORGOTTEN, NoLeader};
+use tokio::task::spawn_blocking;
+
+use super::supervise::Signals;
+use super::{spool, supervise, tenure};
+
+/// How often to look for new output. No shared file system tells of it.
+const POLL_PERIOD: Duration = Duration::from_millis(50);
+
+/// By then a standby has finished the transcript of a closed job, if there is one left.
+const FINISH_TIME_MAX: Duration = Duration::from_secs(15);
+
+pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<u8> {
+    let mut versions = match client.job(name).await {
+        Ok(job) => client.watch(job),
+        // The registrars forget old jobs, whose output stays.
+        Err(error) => {
+            let spool =
+                spool::find_finished(name).filter(|_| !error.is::<NoLeader>()).ok_or(error)?;
+            let status = spawn_blocking(move || print(&spool, label, || true)).await??;
+            return status.context("the job's output is cut short, and its status is not known");
+        }
+    };
+    let is_known = |job: &Arc<Job>| job.console_site().is_some() || job.is_closed();
+    let job = versions.wait_for(is_known).await.ok().context(JOB_FORGOTTEN)?.clone();
+    // A machine that shuts down sends the others, and the job is to outlive this one.
+    let signals = Signals::catch(&[libc::SIGINT, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2])?;
+    let follow = async {
+        if let Some(spool) = job.console_site().and_then(|site| site.spool.clone()) {
+            let (versions, spool) = (versions.clone(), PathBuf::from(spool));
+            let mut closed_since = None;
+            let is_abandoned = move || {
+                (versions.borrow().is_closed() || versions.has_changed().is_err())
+                    && closed_since.get_or_insert_with(Instant::now).elapsed() > FINISH_TIME_MAX
+            };
+            if let Some(status) =
+                spawn_blocking(move || print(&spool, label, is_abandoned)).await??
+            {
+                return Ok(status);
+            }
+        } else {
+            eprintln!(
+                "causeway: note: job {name} was not detached, so its output goes to its `run` command"
+            );
+        }
+        let job = versions.wait_for(|job| job.is_closed()).await.ok().context(JOB_FORGOTTEN)?;
+        Ok(supervise::conclude(&job))
+    };
+    tokio::select! {
+        status = follow => status,
+        status = supervise::pass_signals(client, job.id(), signals) => Ok(status),
+    }
+}
+
+/// Returns the status at the transcript's end, unless no console has lived to write it.
+fn print(
+    spool: &Path,
+    label: bool,
+    mut is_abandoned: impl FnMut() -> bool,
+) -> anyhow::Result<Option<u8>> {
+    let (mut transcript, mut reader) =
+        (tenure::printing_transcript(label)?, spool::Reader::new(spool));
+    let printed = loop {
+        let (is_last, mut printed) = (is_abandoned(), Ok(()));
+        let read = reader.read(|entry| {
+            printed = transcript.apply(&entry);
+            printed.as_ref().copied().map_err(|error| error.kind().into())
+        });
+        if printed.is_err() {
+            break printed;
+        }
+        read.with_context(|| format!("cannot read the job's output in {}", spool.display()))?;
+        if transcript.exit_status.is_some() || is_last {
+            break transcript.printer.finish();
+        }
+        std::thread::sleep(POLL_PERIOD);
+    };
+    match printed {
+        Ok(()) => Ok(transcript.exit_status),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(Some(supervise::BROKEN_PIPE)),
+        Err(error) => Err(error)
+            .context(format!("cannot write the job's output, which stays in {}", spool.display())),
+    }
+}
