@@ -56,3 +56,39 @@ A link that a job script made, and that the rank has only read, still follows as
 
 A move deletes nothing, and a census learnt who wrote what only from the ledgers of ranks that were still there. So a mover's old version counted as staged, followed its former neighbour, and came back to a rank
 that had deleted it. The independent check found that too. A mover's ledger is now kept beside the records. In the agent's memory it would have been lost to a restart or a rollback.
+
+## Whose file is it
+
+A restore took a name, a size and a time for proof that a file was the rank's, and a rollback took the name alone. Testers destroyed other people's files both ways.
+
+| Proof | Why not |
+|---|---|
+| The site beside each version | A site holds the boot's id, so a restarted node would lose its files. On one site it still takes a stranger's file for the rank's |
+| The journal alone | It begins with the watch, and a mover's keeper gets no call after the stop in which to complete it |
+| **The file's inode number and time of birth, in the ledger** | Chosen. No copy has them. For a file that is older than the rank the site is added, since nodes made from one disk image agree in both |
+
+A move also wants a version that the rank has had, so that an outside edit is not lost. The journal adds one case: what a copy placed that never ran.
+
+## Partings and meetings
+
+Ties and the census describe one instant. What a rank would find undisturbed is simple to state: the directory of the node where it began, as job scripts and the ranks that began there
+(its kin) have changed it since. After a move that directory is spread over several nodes.
+
+| Way | Why not |
+|---|---|
+| Tie all neighbours | No rank that has a scratch file could leave by itself, which ruins the burst |
+| Tell those who stay which names left | Says nothing of names that are made later, and stops a rank whose copy is still right |
+| Count again every second | A barrier is faster than any period, and 512 nodes would send lists for ever |
+| Refuse a move if both ranks have ever had a name | A file that was shared once at the start would tie ranks for good. A clash with a name not yet used still needs the guard |
+| **Ask at the use** | Chosen |
+
+A keeper asks, through its agent, only about a name that the rank has not written, and not when the call replaces the file or wants a free name. So `mkstemp` and a rank's own files cost nothing. A probe
+for an absent name costs a round trip, and so does each opening of an input. The answer is not kept, since a message may announce a change at any time. Directories that exist only on the other
+node are made, or `if (!exists(d)) mkdir(d)` would stop jobs. Removals are not asked about, or a final `rm -rf $TMPDIR/*` would.
+
+The first node may no longer know the job. So it seals the list of temporary directories with a key of its own, and the rank carries that ticket. The answer holds hashes and follows no link. A node
+that the job does not hold, in a domain that can be reached, is taken to be switched off after 10 s of silence, until it answers.
+
+A meeting needs no question. Each record holds a number for the directory in which its writer began, so nodes that share a scratch disk count as one.
+
+Not covered: ranks that began on different nodes with one shared scratch disk are not kin. If one of them leaves, the others do not learn what it writes.

@@ -1,6 +1,6 @@
 # A move that is broken off leaves a half-placed temporary file, which bars the rank from that node for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/broken-off-move-bars-the-rank-from-that-node`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/placing.rs:107 gives the file its name, and :109 its time of change only afterwards. A copy that is killed between them leaves a stamp that no ledger lists, and :96 takes the file for a stranger's (read).
 - The tester's idea for a fix: set mode and times on the unnamed file before linking it, or accept a file that the keeper's journal records as `Placed`. Links and named pipes have the same gap.
 - Found by: the moves tester (a model)
+
+## The fix
+
+- Cause: As the tester read it: a file got its name before its time.
+- Fix: The keeper's record of a placed file says whether the rank ever ran there. A file of a copy that never did may be replaced by the same member, in whatever state. Naming the file last would not have covered links, pipes or NFS.
+- Cost: None.

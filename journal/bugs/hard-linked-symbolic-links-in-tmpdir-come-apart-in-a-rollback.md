@@ -1,6 +1,6 @@
 # Two names of one symbolic link in a temporary directory come back from a rollback as two links
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/hard-linked-symbolic-links-in-tmpdir-come-apart-in-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:242 (read). `find_hard_links` pairs only regular files, so each name of a symbolic link or named pipe is made by itself. Moves use the same code.
 - The tester's idea for a fix: pair all but directories.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+- Cause: As the tester read it.
+- Fix: All but directories are paired.
+- Cost: None.

@@ -1,6 +1,6 @@
 # After a move, a link to another user's temporary file that stayed behind looks merely absent
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/link-to-a-temporary-file-that-stayed-looks-absent`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/temporary/src/guard.rs:161 follows a link in the last part of a path only if `has_users_files` (left_behind.rs:36) (read; the two owners agree).
 - The tester's idea for a fix: let the mount check a link's target against what stayed when it serves `readlink`, which costs no round trip.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: As the tester read it.
+- Fix: Links are followed also if another user's file has stayed in a directory that the job names. In a common directory such as `/tmp` only the user's own files count, since every node has others' there and each look may cost a round trip.
+- Cost: One `readlink` for each path call of such a rank.

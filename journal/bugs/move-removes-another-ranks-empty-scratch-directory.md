@@ -1,6 +1,6 @@
 # A rank that arrives on a node removes another rank's empty scratch directory
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/move-removes-another-ranks-empty-scratch-directory`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: all directories have one stamp (crates/library/checkpoint/src/temporary/placing.rs:27), and saved/restoring.rs:29 removes every listed version that the rank no longer has, on whatever node it reaches, even one where it has never been (read).
 - The tester's idea for a fix: record the site with each version, and remove it only there, and only if the inode number and time of birth agree.
 - Found by: the moves tester (a model)
+
+## The fix
+
+- Cause: As the tester read it: all directories have one stamp.
+- Fix: Only the very directory that the rank had is removed. See [the design](../temporary-files.md#whose-file-is-it).
+- Cost: None.

@@ -1,6 +1,6 @@
 # A rank that stays reads the outdated copy of a temporary file that its moved neighbour has since rewritten
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/neighbour-reads-stale-temporary-file-of-moved-rank`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/daemons/agent/src/job/copying/ties.rs:101-108 ties ranks only if both have used the file already. The old version stays under its name (V15), and only a rank that has moved gets a list of names that stop it (crates/state/temporary/src/guard.rs:196) (read).
 - The tester's idea for a fix: tell the keepers of the ranks that stay which written files have left with a member, and stop one that then uses such a name.
 - Found by: the moves tester (a model)
+
+## The fix
+
+- Cause: As the tester read it: only a rank that had moved was guarded.
+- Fix: The ranks that stay are watched from the move on. One that uses a file whose writer has gone asks the writer's node, and is stopped by name unless that has the same version. See [the design](../temporary-files.md#partings-and-meetings).
+- Cost: A round trip for each such use.

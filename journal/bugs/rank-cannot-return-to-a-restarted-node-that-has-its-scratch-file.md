@@ -1,6 +1,6 @@
 # After a rollback, a rank cannot move to the restarted node that still has its own scratch file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/rank-cannot-return-to-a-restarted-node-that-has-its-scratch-file`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved/restoring.rs, `is_ours` (read). Only the rollback's own restore may replace any version. A later move accepts just the stamps in the ledger, and the abandoned timeline left another.
 - The tester's idea for a fix: when a node clears an abandoned timeline, also remove the files that its journal shows as placed or changed by the job, or let a move replace them.
 - Found by: the clients tester (a model)
+
+## The fix
+
+- Cause: As the tester read it: the abandoned timeline left a version that no ledger lists.
+- Fix: A rank that a rollback restores away from its written files notes their identities as abandoned. It may later replace or remove those files in any version.
+- Cost: An outside edit of such a file is lost if the rank comes back.

@@ -1,6 +1,6 @@
 # Ranks that a shrink puts on one node overwrite each other's scratch files, and read each other's data
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/ranks-brought-together-overwrite-each-others-scratch-file`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:157 drops the ledger's names that do not exist at the instant of the move, and placing.rs:96 is the only check for a clash. Afterwards the keeper (crates/state/temporary/src/guard.rs, `before_change`) lets a rank change a file that another member made, though the two began on different nodes (read).
 - The tester's idea for a fix: stop the job by name when a rank opens a temporary file that a member from another first node has made; or compare all names that both ledgers ever held, and refuse the move.
 - Found by: the moves tester (a model)
+
+## The fix
+
+- Cause: As the tester read it: a clash was looked for only at the instant of the move.
+- Fix: Each record names the directory in which its writer began. A rank that uses a file whose writer began in another is stopped by name, before the call runs. See [the design](../temporary-files.md#partings-and-meetings).
+- Cost: The job stops where a refusal would have been kinder. Two ranks that take turns with a name, and remove it each time, are not stopped.

@@ -1,6 +1,6 @@
 # A move parts two ranks that talk through a named pipe in $TMPDIR, and the job hangs
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/ranks-that-share-a-named-pipe-are-parted-and-hang`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:214 (`files`) gives the survey only regular files, so crates/daemons/agent/src/job/copying/ties.rs:101 sees no tie, though both ledgers list the pipe (read).
 - The tester's idea for a fix: list named pipes too. A directory that both ranks make and remove files in, and a link that one of them changes, make no tie either.
 - Found by: the moves tester (a model)
+
+## The fix
+
+- Cause: As the tester read it.
+- Fix: Named pipes and links tie ranks as regular files do.
+- Cost: None.

@@ -1,6 +1,6 @@
 # A read-only directory that a rank made in /tmp makes the rollback fail
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/read-only-directory-in-tmp-makes-a-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/state/temporary/src/journal.rs, `remove`, does not make the parent writable first (as the other bug's README says).
 - The tester's idea for a fix: add u+rwx to the job's own directories before emptying them.
 - Found by: the clients tester (a model)
+
+## The fix
+
+- Cause: As the tester read it.
+- Fix: A read-only directory of the user's is made writable for the moment of each removal, and of each placing.
+- Cost: None.

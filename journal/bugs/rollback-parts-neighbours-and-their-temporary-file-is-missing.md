@@ -1,6 +1,6 @@
 # A rollback parts a lost node's ranks, and the temporary files by which they talk silently go missing
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/rollback-parts-neighbours-and-their-temporary-file-is-missing`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/control/membership/src/coordinator/rollbacks.rs:156 keeps a node's ranks together only if `is_tied`, which comes from the files that exist at the freeze (checkpoint/src/temporary/saved.rs `add` drops a name that is gone) (read).
 - The tester's idea for a fix: keep a lost node's ranks together whenever any of them has used a temporary directory, or at least tie ranks by every name in their ledgers, present or not.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+- Cause: As the tester read it: ties came from the files that existed at the freeze.
+- Fix: A snapshot is tied if any node has several ranks, one of which has ever written a temporary file. Tying only by names that two ledgers share would have stopped the job at a first exchange after the rollback.
+- Cost: A lost node's ranks then restart on one node, which is slower until `grow`.

@@ -1,6 +1,6 @@
 # A sparse scratch file is restored without its holes, so a safe snapshot cannot be restored and `shrink` is refused
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/sparse-scratch-file-blocks-shrink-and-makes-the-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs, `read_contents` (read), reads `st_size` bytes, and all are written again. descriptors/saved.rs does the same for deleted files.
 - The tester's idea for a fix: save only the extents that `SEEK_DATA` gives, and leave the holes.
 - Found by: the clients tester (a model)
+
+## The fix
+
+- Cause: As the tester read it.
+- Fix: Only a file's extents are read, and each page of zeros of a file that had holes becomes a hole. The image still reserves address space for the whole length.
+- Cost: None.

@@ -1,6 +1,6 @@
 # A temporary file that a rank made with its last free descriptor does not follow it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/temporary-file-made-with-the-last-descriptor-stays-behind`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/ledger.rs, `note`, opens the ledger anew for each record, which fails with EMFILE, and drops the error (read; the control agrees).
 - The tester's idea for a fix: append through the descriptor that is already open, or keep a failed record for later and refuse a move until it is written.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: As the tester read it.
+- Fix: With no descriptor left, the record is appended through the ledger's own, and a name is spelt out instead of being resolved.
+- Cost: None.

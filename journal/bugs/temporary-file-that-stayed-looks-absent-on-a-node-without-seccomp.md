@@ -1,6 +1,6 @@
 # On a node without seccomp, a temporary file that stayed behind looks merely absent
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/temporary-file-that-stayed-looks-absent-on-a-node-without-seccomp`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,9 @@
 - The tester's cause: crates/daemons/keeper/src/witness.rs:85-94 finds that it cannot watch only once the rank has arrived, and only warns (read).
 - The tester's idea for a fix: let the target say at staging that it cannot watch, and refuse a rank that would leave files behind.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: As the tester read it.
+- Fix: A rank that is being restored asks for its keeper's answer through the watch itself, and refuses to go on without one.
+- Cost: A node that forbids seccomp takes no moved or restored rank.

@@ -43,11 +43,13 @@ async fn serve(agent: &Rc<Agent>) -> anyhow::Result<()> {
     let node = &agent.node;
     let ranks = Listener::bind(&node.state.rank_socket())?;
     let mounts = Listener::bind(&node.state.mount_socket())?;
+    let keepers = Listener::bind(&node.state.temporary_socket())?;
     causeway_membership_driver::drain::listen(node.follower.clone(), node.mesh.name().into())?;
     let mut moves = node.mesh.listen(causeway_mover::SERVICE);
     let mut keys = node.mesh.listen(job::keys::SERVICE);
     let mut images = node.mesh.listen(images::SERVICE);
     let mut turns = node.mesh.listen(job::TURN_SERVICE);
+    let mut names = node.mesh.listen(services::temporary::SERVICE);
     let mut inquiries = node.mesh.listen(causeway_wire::inquiry::SERVICE);
     let mut questions = node.mesh.listen(causeway_wire::inquiry::NODE_SERVICE);
     let mut consoles = node.mesh.listen(consoles::SERVICE);
@@ -66,6 +68,8 @@ async fn serve(agent: &Rc<Agent>) -> anyhow::Result<()> {
             stream = images.accept() => attend(images::serve(node.clone(), stream)),
             stream = consoles.accept() => attend(consoles::serve(stream)),
             stream = turns.accept() => attend(services::turn(agent.clone(), stream)),
+            stream = keepers.accept() => attend(services::temporary::keeper(agent.clone(), stream)),
+            stream = names.accept() => attend(services::temporary::node(agent.clone(), stream)),
             stream = inquiries.accept() => attend(inquiry::serve(agent.clone(), stream)),
             stream = questions.accept() => attend(inquiry::serve_node(agent.clone(), stream)),
         }

@@ -1,6 +1,7 @@
 //! Reads enough of each connection to find its job, and passes it on.
 
 pub mod arrival;
+pub mod temporary;
 
 use std::rc::Rc;
 

@@ -71,6 +71,20 @@ impl State {
         self.directory.join("mounts")
     }
 
+    pub fn temporary_socket(&self) -> PathBuf {
+        self.directory.join("temporary")
+    }
+
+    /// Seals the tickets by which other nodes ask about this one's temporary directories.
+    pub fn ticket_key(&self) -> io::Result<[u8; 32]> {
+        let path = self.directory.join("ticket-key");
+        if let Some(key) = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()) {
+            return Ok(key);
+        }
+        let key: [u8; 32] = rand::random();
+        fs::write(path, key).map(|()| key)
+    }
+
     pub fn fence(&self, job: JobId) -> PathBuf {
         causeway_fence::Fence::path(&self.directory, job)
     }

@@ -92,13 +92,6 @@ impl Witness {
         if plan.at_once && !causeway_watch::is_watched(pid) {
             let cause = "its node cannot watch its file calls, for want of seccomp or of the right to trace";
             self.shared.note(Channel::Irreversible, cause);
-            if plan.temporary.is_restored {
-                let warning = format!(
-                    "causeway: warning: a temporary file that stayed behind will look absent to a \
-                     moved rank, since {cause}\n"
-                );
-                self.shared.note(Channel::Error, &warning);
-            }
         }
     }
 
@@ -166,7 +159,7 @@ struct Observer {
 impl causeway_watch::Observer for Observer {
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
         let leased = self.guard.as_mut().map_or(Some(Vec::new()), LeaseGuard::barred_looks);
-        leased.filter(|_| !self.temporary.has_left_files())
+        leased.filter(|_| !self.temporary.is_disturbed())
     }
 
     fn enter(&mut self, thread: u32) {
@@ -226,33 +219,5 @@ impl Observer {
     fn with_recorder<T>(&self, work: impl FnOnce(&Recorder) -> T) -> T {
         let new = || Recorder::new(self.plan.places.clone(), self.plan.timeline);
         work(self.shared.recorder.lock().unwrap().get_or_insert_with(new))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn warnings_for_an_unwatched_rank(is_restored: bool) -> Vec<String> {
-        let plan = WatchPlan {
-            name: 0,
-            watched: Watched::Names,
-            places: Places::default(),
-            mounts: Vec::new(),
-            leases: None,
-            temporary: causeway_temporary::Plan { is_restored, ..Default::default() },
-            timeline: Timeline(0),
-            at_once: true,
-        };
-        let witness = Witness::new().unwrap();
-        witness.check_launch(&plan, std::process::id());
-        let untold = std::mem::take(&mut witness.shared.effects.lock().unwrap().untold);
-        untold.into_iter().filter(|it| it.0 == Channel::Error).map(|it| it.1).collect()
-    }
-
-    #[test]
-    fn the_user_hears_of_a_moved_rank_that_cannot_be_watched() {
-        assert!(warnings_for_an_unwatched_rank(true).concat().contains("temporary file"));
-        assert!(warnings_for_an_unwatched_rank(false).is_empty());
     }
 }

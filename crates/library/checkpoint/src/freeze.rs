@@ -127,6 +127,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         return Err(failure!("a thread holds data in AMX or APX registers"));
     }
     let directory = Directory::save()?;
+    crate::temporary::await_neighbours()?;
     let mut temporary = TemporaryFiles::list()?;
     temporary.note_versions()?;
     let mut inventory = Inventory::begin(directory.path.bytes(), &[], &temporary)?;

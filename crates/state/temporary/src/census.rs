@@ -8,10 +8,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use causeway_checkpoint::temporary::{Deed, Entry, LEDGER_NAME, Site};
+use causeway_checkpoint::temporary::{Deed, Entry, Gate, INPUT_BYTES_MAX, LEDGER_NAME, Site};
 
 use crate::counted::{Counted, Kind, PathHash, version};
-use crate::{Directories, Journal};
+use crate::{Journal, Origin};
 
 /// Each name costs a look, and 70 bytes in every image. No directory is opened once so many are counted in one
 /// that the job names, or in a common one, where most are other jobs'.
@@ -35,6 +35,11 @@ impl Ledger {
         let is_ledger = |it: &fs::DirEntry| fs::read_link(it.path()).is_ok_and(|to| *to == *name);
         let path = descriptors.find(is_ledger)?.path();
         File::options().read(true).write(true).open(path).ok().map(Self)
+    }
+
+    /// Has the rank wait at its next stop, before it reads its temporary files.
+    pub fn close_gate(self) -> io::Result<Gate> {
+        Gate::close(self.0.into())
     }
 
     /// The lock lasts until this is dropped.
@@ -68,6 +73,10 @@ struct Name {
 pub struct Census {
     sites: Vec<Site>,
     names: Vec<Name>,
+    /// The inputs that ranks have read, and that may not leave this node.
+    withheld: HashSet<PathBuf>,
+    /// Whether any rank has written here, also what has gone since.
+    pub has_been_written: bool,
 }
 
 /// Who has written what, as far as ledgers and the journal tell.
@@ -75,17 +84,20 @@ pub struct Census {
 struct Writers {
     of_names: HashMap<PathBuf, Vec<u32>>,
     of_trees: HashMap<PathBuf, Vec<u32>>,
+    /// What the members here have read.
+    inputs: HashSet<PathBuf>,
 }
 
 impl Writers {
-    fn gather(directories: &Directories, ledgers: Vec<(u32, Ledger)>) -> io::Result<Self> {
-        let (mut this, journal) = (Self::default(), Journal::new(directories.clone()));
+    fn gather(journal: &Journal, ledgers: Vec<(u32, Ledger)>) -> io::Result<Self> {
+        let mut this = Self::default();
         let mut texts = journal.kept_ledgers();
         for (member, mut ledger) in ledgers {
             texts.push((member, ledger.lock_and_read()?));
         }
         for (member, text) in texts {
             for record in records(&text) {
+                this.inputs.extend(Entry::Read.of(record).map(|path| path_of(path).into()));
                 let written = Entry::Written.of(record).map(|path| (&mut this.of_names, path));
                 let tree = Entry::Tree.of(record).map(|path| (&mut this.of_trees, path));
                 if let Some((writers, path)) = written.or(tree) {
@@ -108,33 +120,39 @@ impl Writers {
 }
 
 impl Census {
-    /// `ledgers` are those of the job's members on this node. A directory that was made for the job is found
-    /// under `ranks_root`.
+    /// `ledgers` are those of the job's members on this node. A file that `is_secret` follows no rank, unless that
+    /// has written it. It is asked with the file's path, and with where this process finds that.
     pub fn take(
-        directories: &Directories,
+        journal: &Journal,
         ledgers: Vec<(u32, Ledger)>,
-        ranks_root: &Path,
+        is_secret: impl Fn(&Path, &Path) -> bool,
     ) -> io::Result<Self> {
-        let (mut this, writers) = (Self::default(), Writers::gather(directories, ledgers)?);
-        // With `--scratch /` the user has said that each node's own files will do.
-        for root in directories.roots().filter(|root| root.parent().is_some()) {
-            let base = if root.is_dir() { Path::new("/") } else { ranks_root };
-            let reach = |path: &Path| base.join(path.strip_prefix("/").unwrap_or(path));
-            if let Some(site) = Site::of(reach(root).as_os_str().as_bytes()) {
-                this.sites.push(site);
-                this.walk(directories, (root, site), &writers, reach);
+        let (mut this, writers) = (Self::default(), Writers::gather(journal, ledgers)?);
+        for (root, site) in journal.sites() {
+            this.sites.push(site);
+            this.walk(journal, (root.as_ref(), site), &writers);
+        }
+        let is_secret = |path: &Path| is_secret(path, &journal.reach(path));
+        // A rank is offered the first that fit, so no others need be searched.
+        let (mut bytes_left, mut names_left) = (OFFERED_BYTES_MAX, OFFERED_NAMES_MAX);
+        for name in &mut this.names {
+            let left = name.offered_bytes.and_then(|bytes| bytes_left.checked_sub(bytes));
+            match left.filter(|_| names_left > 0 && !is_secret(&name.path)) {
+                Some(left) => (bytes_left, names_left) = (left, names_left - 1),
+                None => name.offered_bytes = None,
             }
         }
+        let may_follow = |path: &Path| {
+            journal.reach(path).symlink_metadata().is_ok_and(|it| it.len() <= INPUT_BYTES_MAX)
+        };
+        this.has_been_written = !writers.of_names.is_empty() || !writers.of_trees.is_empty();
+        this.withheld = writers.inputs;
+        this.withheld.retain(|path| may_follow(path) && is_secret(path));
         Ok(this)
     }
 
-    fn walk(
-        &mut self,
-        directories: &Directories,
-        (root, site): (&Path, Site),
-        writers: &Writers,
-        reach: impl Fn(&Path) -> PathBuf,
-    ) {
+    fn walk(&mut self, journal: &Journal, (root, site): (&Path, Site), writers: &Writers) {
+        let (directories, reach) = (&journal.directories, |path: &Path| journal.reach(path));
         let Ok(status) = reach(root).metadata() else { return };
         let is_named = directories.named.iter().any(|named| named == root);
         let first = self.names.len();
@@ -165,43 +183,39 @@ impl Census {
 
     /// Puts into a member's ledger what it would leave behind, and what is to follow it unasked, in the place of
     /// what an earlier census here said. The files of members for which `comes_along` holds are neither.
+    /// `origin` is this node, if the member began here and has never been restored.
     pub fn enter(
         &self,
         (member, mut ledger): (u32, Ledger),
-        has_moved: bool,
+        origin: Option<&Origin>,
         comes_along: impl Fn(u32) -> bool,
     ) -> io::Result<()> {
         let old = ledger.lock_and_read()?;
-        let earlier = records(&old).filter_map(Counted::parse).filter(|it| it.kind == Kind::Origin);
-        let origins: Vec<_> =
-            if has_moved { earlier.map(|it| it.site).collect() } else { self.sites.clone() };
+        let origin = origin.cloned().or_else(|| records(&old).find_map(Origin::parse));
         let is_outdated = |record: &[u8]| {
             let tagged = Entry::Counted.of(record).or(Entry::Offered.of(record));
-            tagged.and_then(Site::split).is_some_and(|(site, _)| self.sites.contains(&site))
+            Entry::Origin.of(record).or(Entry::Withheld.of(record)).is_some()
+                || tagged.and_then(Site::split).is_some_and(|(site, _)| self.sites.contains(&site))
         };
         let mut new: HashSet<_> =
             records(&old).filter(|record| !is_outdated(record)).map(Vec::from).collect();
-        let (mut bytes_left, mut names_left) = (OFFERED_BYTES_MAX, OFFERED_NAMES_MAX);
+        let record = |entry: Entry, prefix: &[u8], path: &Path| {
+            [&[entry as u8], prefix, path.as_os_str().as_bytes()].concat()
+        };
         for name in &self.names {
             let is_carried = name.writers.iter().any(|&it| it == member || comes_along(it));
             // What another node had by itself is nothing that the rank would have found at its first.
-            let is_origin = origins.contains(&name.counted.site);
+            let is_origin = origin.as_ref().is_some_and(|it| it.has_site(name.counted.site));
             if is_carried || !is_origin && name.writers.is_empty() {
                 continue;
             }
             new.insert(name.counted.record());
-            let left = name.offered_bytes.and_then(|bytes| bytes_left.checked_sub(bytes));
-            if let Some(left) = left.filter(|_| names_left > 0) {
-                (bytes_left, names_left) = (left, names_left - 1);
-                let path = name.path.as_os_str().as_bytes();
-                new.insert([&[Entry::Offered as u8], name.counted.site.bytes(), path].concat());
+            if name.offered_bytes.is_some() {
+                new.insert(record(Entry::Offered, name.counted.site.bytes(), &name.path));
             }
         }
-        let origins = origins.into_iter().filter(|site| self.sites.contains(site));
-        new.extend(origins.map(|site| {
-            let (name, parent) = (PathHash(0), PathHash(0));
-            Counted { site, kind: Kind::Origin, is_users: false, name, parent, version: 0 }.record()
-        }));
+        new.extend(self.withheld.iter().map(|path| record(Entry::Withheld, b"", path)));
+        new.extend(origin.map(|origin| origin.record()));
         let bytes: Vec<u8> = new.into_iter().flat_map(|it| it.into_iter().chain([0])).collect();
         ledger.0.write_all_at(&bytes, 0)?;
         ledger.0.set_len(bytes.len() as u64)
@@ -209,7 +223,7 @@ impl Census {
 }
 
 /// Nothing, if the directory cannot be read or is too large.
-fn list(directory: &Path) -> Option<Vec<fs::DirEntry>> {
+pub fn list(directory: &Path) -> Option<Vec<fs::DirEntry>> {
     let entries = directory.read_dir().ok()?.take(NAMES_IN_ONE_MAX + 1);
     entries.collect::<io::Result<Vec<_>>>().ok().filter(|all| all.len() <= NAMES_IN_ONE_MAX)
 }

@@ -6,8 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Entry, Site};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PathHash(pub u64);
 
 impl PathHash {
@@ -16,7 +17,7 @@ impl PathHash {
     }
 }
 
-fn hash(bytes: &[u8]) -> u64 {
+pub fn hash(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(blake3::hash(bytes).as_bytes().as_chunks().0[0])
 }
 
@@ -36,8 +37,6 @@ pub enum Kind {
     Directory,
     /// A directory that is another user's, or was too large to count.
     UncountedDirectory,
-    /// Says only that the rank began on this site.
-    Origin,
 }
 
 impl Kind {
@@ -46,8 +45,8 @@ impl Kind {
     }
 }
 
-const KINDS: [Kind; 5] =
-    [Kind::File, Kind::NeighboursFile, Kind::Directory, Kind::UncountedDirectory, Kind::Origin];
+const KINDS: [Kind; 4] =
+    [Kind::File, Kind::NeighboursFile, Kind::Directory, Kind::UncountedDirectory];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Counted {

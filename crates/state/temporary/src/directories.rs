@@ -8,6 +8,8 @@ use causeway_checkpoint::temporary::{Site, environment};
 use causeway_watch::STORE_PREFIX;
 use serde::{Deserialize, Serialize};
 
+use crate::origin::site_of;
+
 /// No path here has a link in it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Directories {
@@ -39,7 +41,7 @@ impl Directories {
     }
 
     pub(crate) fn sites(&self) -> Vec<Site> {
-        self.roots().filter_map(|root| Site::of(root.as_os_str().as_bytes())).collect()
+        self.roots().filter_map(site_of).collect()
     }
 
     /// The job's hidden directory in each of them.

@@ -1,21 +1,26 @@
 //! The keeper's part: looking at each path that a rank or one of its commands is about to use.
 
+mod sharing;
+
 use std::collections::{HashMap, HashSet};
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use causeway_checkpoint::temporary::{Deed, Entry, JournalRecord, RELEASED};
+use causeway_checkpoint::temporary::{
+    ACCESS_LIST, ARRIVING, Deed, Entry, JournalRecord, RELEASED, UNKNOWN,
+};
 use causeway_watch::{Intent, Naming};
 use serde::{Deserialize, Serialize};
 
+use crate::agent::Request;
 use crate::census::{path_of, records};
 use crate::counted::{Counted, Kind, PathHash};
-use crate::journal::{UNKNOWN, identity};
+use crate::journal::identity;
 use crate::left_behind::{LeftBehind, Need};
 use crate::resolver::Resolver;
-use crate::{Directories, Journal};
+use crate::{AgentPlan, Directories, Journal, Origin};
 
 /// A command's last call has no next one. Past this many, the calls of ended threads are looked for.
 const UNFINISHED_MAX: usize = 64;
@@ -23,6 +28,7 @@ const UNFINISHED_MAX: usize = 64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub directories: Directories,
+    pub agent: AgentPlan,
     pub member: u32,
     pub timeline: u32,
     /// The attempt that made this copy of the rank.
@@ -56,15 +62,22 @@ pub struct Guard {
     since: u32,
     /// The rank is still being rebuilt, so its calls put its image's files in place.
     is_arriving: bool,
+    /// Absent while the rank arrives, and while no rank has come to its first node or left it.
+    origin: Option<Origin>,
     left_behind: LeftBehind,
     /// The files that the latest snapshot can put back because a rank has written them. An older one either
     /// can too, or came before they were made.
     outputs: HashSet<PathHash>,
     /// The inputs that every image of this copy has held. Absent before the first.
     inputs: Option<HashSet<PathHash>>,
+    /// The offered files that could not be put in place.
+    unplaced: HashSet<PathHash>,
     /// The names that each thread's last call may have made or removed.
     unfinished: HashMap<u32, Vec<Unfinished>>,
-    irreversible: Option<String>,
+    /// What has turned up while the present call was recorded.
+    objection: Option<Objection>,
+    /// Whether that call would open a file which another rank has just made.
+    may_make_file: bool,
 }
 
 impl Guard {
@@ -77,15 +90,13 @@ impl Guard {
             left_behind: LeftBehind::default(),
             outputs: HashSet::new(),
             inputs: None,
+            unplaced: HashSet::new(),
             unfinished: HashMap::new(),
-            irreversible: None,
+            objection: None,
+            may_make_file: false,
+            origin: None,
             plan,
         }
-    }
-
-    /// Whether even a look may have to be stopped.
-    pub fn has_left_files(&self) -> bool {
-        !self.left_behind.is_empty()
     }
 
     pub fn before(&mut self, call: &Naming) -> Result<(), Objection> {
@@ -93,11 +104,19 @@ impl Guard {
         if self.unfinished.len() > UNFINISHED_MAX {
             self.finish_calls(|thread| !Path::new(&format!("/proc/{thread}")).exists());
         }
-        if let Some((records, token)) = announcement(&call.path) {
+        if let Some((message, _)) = announcement(&call.path, ACCESS_LIST) {
+            // The rank takes the want of an answer for a failure.
+            let ask = |it| self.plan.agent.ask::<Vec<u8>>(&Request::AccessList(it));
+            let _ = std::fs::read(message).and_then(|it| std::fs::write(message, ask(it)));
+            return Ok(());
+        } else if let Some((answer, _)) = announcement(&call.path, ARRIVING) {
+            let _ = std::fs::write(answer, "watched");
+            return Ok(());
+        } else if let Some((records, token)) = announcement(&call.path, RELEASED) {
             let cause = |error| format!("its list of temporary files cannot be read: {error}");
             return self.release(records, token).map_err(|error| Objection::Stop(cause(error)));
         }
-        if matches!(call.intent, Intent::Look | Intent::List) && self.left_behind.is_empty() {
+        if matches!(call.intent, Intent::Look | Intent::List) && !self.is_disturbed() {
             return Ok(());
         }
         let name = self.resolve(&call.path, call.follows);
@@ -107,8 +126,9 @@ impl Guard {
             Intent::Make | Intent::MakeOrChange => Need::Vacancy,
             _ => Need::Content,
         };
-        self.check(&name, need)?;
+        self.check(call, &name, need)?;
         let thread = call.thread;
+        self.may_make_file = matches!(call.intent, Intent::MakeOrChange | Intent::Overwrite);
         match &call.intent {
             Intent::Look | Intent::List => {}
             Intent::Change => self.before_change(&name),
@@ -120,7 +140,7 @@ impl Guard {
             Intent::Remove => self.before_removal(thread, &name),
             Intent::LinkAs(new) => {
                 let new = self.resolve(new, false);
-                self.check(&new, Need::Vacancy)?;
+                self.check(call, &new, Need::Vacancy)?;
                 self.before_making(thread, &new);
                 // A link has its file's time of birth, by which it would not be known.
                 let old = if call.follows { Path::metadata } else { Path::symlink_metadata };
@@ -130,7 +150,7 @@ impl Guard {
             }
             Intent::RenameToFree(new) => {
                 let new = self.resolve(new, false);
-                self.check(&new, Need::Vacancy)?;
+                self.check(call, &new, Need::Vacancy)?;
                 if !self.is_temporary(&new) || self.is_free(&new) {
                     self.before_rename(thread, &name, &new)?;
                 }
@@ -138,7 +158,7 @@ impl Guard {
             Intent::RenameTo(new) | Intent::ExchangeWith(new) => {
                 let new = self.resolve(new, false);
                 let is_exchange = matches!(call.intent, Intent::ExchangeWith(_));
-                self.check(&new, if is_exchange { Need::Content } else { Need::Way })?;
+                self.check(call, &new, if is_exchange { Need::Content } else { Need::Way })?;
                 self.before_rename(thread, &name, &new)?;
                 if is_exchange {
                     self.before_rename(thread, &new, &name)?;
@@ -152,13 +172,13 @@ impl Guard {
             }
             _ => {}
         }
-        self.irreversible.take().map(Objection::Irreversible).map_or(Ok(()), Err)
+        self.objection.take().map_or(Ok(()), Err)
     }
 
     fn resolve(&mut self, path: &Path, follows: bool) -> PathBuf {
         let directories = &self.plan.directories;
         // A link anywhere may lead to a file that stayed. Looking may wait for home, so it takes such a file.
-        let has_left_any = self.left_behind.has_users_files;
+        let has_left_any = self.left_behind.has_inputs;
         let is_suspect = |name: &Path| has_left_any || directories.root_of(name).is_some();
         self.resolver.resolve(path, follows, is_suspect)
     }
@@ -176,39 +196,71 @@ impl Guard {
                 texts.filter_map(|text| text.get(text.iter().position(|&it| it == b'/')?..));
             paths.map(|path| PathHash::of(path_of(path)))
         };
-        let (here, elsewhere): (Vec<_>, Vec<_>) =
+        if self.plan.is_restored {
+            self.origin = records(&bytes).find_map(Origin::parse);
+        }
+        let (here, mut elsewhere): (Vec<_>, Vec<_>) =
             records(&bytes).filter_map(Counted::parse).partition(|it| sites.contains(&it.site));
         let neighbours = here.iter().filter(|it| it.kind == Kind::NeighboursFile).map(|it| it.name);
+        if self.plan.is_restored && self.inputs.is_none() {
+            self.take_over(&bytes);
+        }
         self.outputs = paths(Entry::HeldOutput).chain(neighbours).collect();
         let is_always_held =
             |hash: &PathHash| self.inputs.as_ref().is_none_or(|it| it.contains(hash));
         self.inputs = Some(paths(Entry::HeldInput).filter(is_always_held).collect());
         // On the node where it began, the rank finds what it would have found anyway.
-        let origins = here.iter().filter(|it| it.kind == Kind::Origin).map(|it| it.site);
-        let origins: Vec<_> = origins.collect();
-        let native = here.iter().filter(|it| origins.contains(&it.site)).map(|it| it.name);
+        let origin = self.origin.as_ref();
+        let native = here.iter().filter(|it| origin.is_none_or(|origin| origin.has_site(it.site)));
+        let native = native.map(|it| it.name);
         // A directory that came as an input has brought none of its names.
         let directories = elsewhere.iter().filter(|it| it.kind.is_directory()).map(|it| it.name);
         let directories: HashSet<_> = directories.collect();
         let held = paths(Entry::HeldInput).filter(|hash| !directories.contains(hash));
         let own = [Entry::Version, Entry::Removed, Entry::HeldOutput];
         let own = own.into_iter().flat_map(paths).chain(held);
-        self.left_behind = LeftBehind::new(elsewhere.into_iter(), own.chain(native).collect());
+        // What has the name of one of these here is another file, even if it agrees in size and time.
+        self.unplaced.extend(paths(Entry::Unplaced));
+        let unlike = elsewhere.iter_mut().filter(|it| it.kind == Kind::File);
+        unlike.filter(|it| self.unplaced.contains(&it.name)).for_each(|it| it.version = 0);
+        let settled = own.chain(native).collect();
+        let named = self.plan.directories.named.iter().map(Path::new);
+        let named: Vec<_> = named.filter_map(|root| origin?.site(root)).collect();
+        self.left_behind = LeftBehind::new(elsewhere, settled, &named);
         Ok(())
     }
 
-    fn check(&mut self, name: &Path, need: Need) -> Result<(), Objection> {
+    /// Records that what came with the image is in use, and which of it the rank has written.
+    fn take_over(&mut self, ledger: &[u8]) {
+        for record in records(ledger) {
+            let output = Entry::HeldOutput.of(record);
+            let Some(name) = output.or(Entry::HeldInput.of(record)).map(path_of) else { continue };
+            let Ok(status) = name.symlink_metadata() else { continue };
+            let placed = self.journal.author(name, &status).filter(|it| it.deed == Deed::Placed);
+            if placed.is_some_and(|it| output.is_some() || it.origin == 0) {
+                let is_written = output.is_some() && !status.is_dir();
+                let deed = if is_written { Deed::Made } else { Deed::Placed };
+                self.note(name, deed, identity(&status));
+            }
+        }
+    }
+
+    /// Whether the latest image holds the file.
+    fn holds(&self, name: &Path) -> bool {
+        let hash = PathHash::of(name);
+        self.outputs.contains(&hash) || self.inputs.iter().any(|it| it.contains(&hash))
+    }
+
+    fn check(&mut self, call: &Naming, name: &Path, need: Need) -> Result<(), Objection> {
+        self.check_census(name, need)?;
+        self.check_sharing(call, name, need)
+    }
+
+    fn check_census(&mut self, name: &Path, need: Need) -> Result<(), Objection> {
         let root = self.plan.directories.root_of(name).filter(|_| !self.left_behind.is_empty());
         let (Some(root), mut made) = (root, Vec::new()) else { return Ok(()) };
         if !self.left_behind.allows(root, name, need, |directory| made.push(directory.to_owned())) {
-            let (verb, subject) = match need {
-                Need::Listing => ("listed", "part of which"),
-                _ => ("used", "which"),
-            };
-            return Err(Objection::Stop(format!(
-                "it {verb} {name:?}, {subject} stayed on a node that it has left; \
-                 put that in the job's directory"
-            )));
+            return Err(stayed(name, need));
         }
         for directory in made {
             let _ =
@@ -258,15 +310,14 @@ impl Guard {
     fn before_change(&mut self, name: &Path) {
         let Some(status) = self.status(name).filter(|_| !self.is_arriving) else { return };
         self.left_behind.settle(name);
-        let (text, hash) = (self.journal.read(name), PathHash::of(name));
-        let record = text.as_deref().and_then(JournalRecord::parse);
-        let record = record.filter(|record| self.journal.describes(record, &status));
+        let record = self.journal.author(name, &status);
+        if record.is_some_and(|it| !status.is_dir() && self.is_strangers(&it, name)) {
+            return self.objection = Some(sharing::met(name));
+        }
         let is_own = |record: &JournalRecord| record.member == self.plan.member;
-        let is_held =
-            self.outputs.contains(&hash) || self.inputs.iter().any(|it| it.contains(&hash));
-        if !is_held && !record.is_some_and(|it| is_own(&it) || it.since >= self.since) {
-            self.irreversible =
-                Some(format!("it changed {name:?}, a temporary file that no snapshot holds"));
+        if !self.holds(name) && !record.is_some_and(|it| is_own(&it) || it.since >= self.since) {
+            let cause = format!("it changed {name:?}, a temporary file that no snapshot holds");
+            self.objection.get_or_insert(Objection::Irreversible(cause));
         }
         let deed = match record {
             None => Deed::Changed,
@@ -298,7 +349,7 @@ impl Guard {
             self.note(new, self.making(), identity(&status));
         }
         if status.is_dir() {
-            self.check(old, Need::Listing)?;
+            self.check_census(old, Need::Listing)?;
             for entry in old.read_dir().into_iter().flatten().flatten() {
                 self.before_rename(thread, &entry.path(), &new.join(entry.file_name()))?;
             }
@@ -308,12 +359,23 @@ impl Guard {
 
     fn note(&mut self, name: &Path, deed: Deed, identity: (u64, u64)) {
         let (Plan { member, timeline, .. }, since) = (&self.plan, self.since);
-        let path = name.as_os_str().as_bytes();
-        let record =
-            JournalRecord { deed, member: *member, timeline: *timeline, since, identity, path };
-        if let Err(error) = self.journal.write(record) {
-            self.irreversible =
-                Some(format!("its change to {name:?} could not be recorded: {error}"));
+        let (origin, path) = (self.origin_number(name), name.as_os_str().as_bytes());
+        let (member, timeline, may_race) = (*member, *timeline, self.may_make_file);
+        let record = JournalRecord { deed, member, origin, timeline, since, identity, path };
+        // Another keeper may have found the name free too.
+        let is_raced = |other: JournalRecord| {
+            may_race
+                && other.identity == UNKNOWN
+                && self.is_strangers(&other, name)
+                && self.journal.is_fresh(name)
+        };
+        match self.journal.write_unless(record, is_raced) {
+            Ok(true) => {}
+            Ok(false) => self.objection = Some(sharing::met(name)),
+            Err(error) => {
+                let cause = format!("its change to {name:?} could not be recorded: {error}");
+                self.objection.get_or_insert(Objection::Irreversible(cause));
+            }
         }
     }
 
@@ -348,8 +410,19 @@ impl Guard {
     }
 }
 
-/// The list and the token, if this path is a rank's word that it runs on.
-fn announcement(path: &Path) -> Option<(&Path, u32)> {
-    let parent = path.parent().filter(|it| it.ends_with(RELEASED) && it.starts_with("/proc"))?;
+fn stayed(name: &Path, need: Need) -> Objection {
+    let (verb, subject) = match need {
+        Need::Listing => ("listed", "part of which"),
+        _ => ("used", "which"),
+    };
+    Objection::Stop(format!(
+        "it {verb} {name:?}, {subject} stayed on a node that it has left; \
+         put that in the job's directory"
+    ))
+}
+
+/// The message and the token, if this path is a rank's word on a subject.
+fn announcement<'a>(path: &'a Path, subject: &str) -> Option<(&'a Path, u32)> {
+    let parent = path.parent().filter(|it| it.ends_with(subject) && it.starts_with("/proc"))?;
     Some((parent.parent()?, path.file_name()?.to_str()?.parse().ok()?))
 }

@@ -3,7 +3,8 @@
 //! A record lies in the same temporary directory as its file, so whoever finds the file finds the record:
 //! the node after a restart, or another node that shares the directory.
 
-use std::ffi::{CString, OsStr};
+use std::collections::BTreeSet;
+use std::ffi::{CString, OsStr, OsString};
 use std::fs::{self, DirBuilder, File, Metadata};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -11,11 +12,14 @@ use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use causeway_checkpoint::temporary::{Deed, Entry, JournalRecord, each_record};
+use causeway_checkpoint::temporary::{
+    Deed, Entry, JournalRecord, Site, UNKNOWN, Unsealed, each_record,
+};
 
 use crate::Directories;
 use crate::census::{Ledger, path_of, records};
 use crate::counted::PathHash;
+use crate::origin::{site_number, site_of};
 
 /// A node may die between a call and its keeper's look at what it made. The name was free when the record was
 /// written, and a keeper lets a call run within this time of that.
@@ -24,9 +28,6 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 /// In a store, the member's number follows this in the name of a mover's last ledger.
 const LEDGER_PREFIX: &str = "ledger-";
 
-/// Of a file that is yet to be made.
-pub const UNKNOWN: (u64, u64) = (0, 0);
-
 /// The time of birth tells a file from a removed one that had its number. It is zero where none is kept.
 pub fn identity(status: &Metadata) -> (u64, u64) {
     let birth = status.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
@@ -34,12 +35,40 @@ pub fn identity(status: &Metadata) -> (u64, u64) {
 }
 
 pub struct Journal {
-    directories: Directories,
+    pub(crate) directories: Directories,
+    /// Where a directory is found that was made for the job, and that only its ranks see.
+    ranks_root: Option<PathBuf>,
 }
 
 impl Journal {
     pub fn new(directories: Directories) -> Self {
-        Self { directories }
+        Self { directories, ranks_root: None }
+    }
+
+    /// For an agent, with a process that sees what the job's ranks do.
+    pub fn beside(self, pid: Option<u32>) -> Self {
+        Self { ranks_root: pid.map(|pid| format!("/proc/{pid}/root").into()), ..self }
+    }
+
+    pub(crate) fn root_of(&self, path: &Path) -> Option<&Path> {
+        self.directories.root_of(path)
+    }
+
+    /// The path by which this process finds what a rank does.
+    pub(crate) fn reach(&self, path: &Path) -> PathBuf {
+        let holders = self.directories.roots().filter(|root| path.starts_with(root));
+        match &self.ranks_root {
+            Some(base) if holders.max().is_some_and(|root| !root.is_dir()) => {
+                base.join(path.strip_prefix("/").unwrap_or(path))
+            }
+            _ => path.into(),
+        }
+    }
+
+    /// With `--scratch /` the user has said that each node's own files will do, so that is left out.
+    pub fn sites(&self) -> Vec<(OsString, Site)> {
+        let roots = self.directories.roots().filter(|root| root.parent().is_some());
+        roots.filter_map(|root| Some((root.into(), site_of(&self.reach(root))?))).collect()
     }
 
     /// Where the record of a path is: in its own directory, or in another if the user cannot write there.
@@ -47,24 +76,89 @@ impl Journal {
         let name = self.directories.records().join(format!("{:016x}", PathHash::of(path).0));
         let roots = self.directories.root_of(path).into_iter().chain(self.directories.roots());
         let may_write =
-            |root: &&Path| rustix::fs::access(*root, rustix::fs::Access::WRITE_OK).is_ok();
-        let root = roots.filter(|root| root.parent().is_some()).find(may_write);
-        root.map(|root| root.join(name))
+            |root: &PathBuf| rustix::fs::access(root, rustix::fs::Access::WRITE_OK).is_ok();
+        let mut roots = roots.filter(|root| root.parent().is_some()).map(|root| self.reach(root));
+        roots.find(may_write).map(|root| root.join(name))
     }
 
     pub(crate) fn read(&self, path: &Path) -> Option<Vec<u8>> {
         Some(self.place(path)?.read_link().ok()?.into_os_string().into_vec())
     }
 
+    /// The record of this very file, without its path.
+    pub(crate) fn author(&self, path: &Path, status: &Metadata) -> Option<JournalRecord<'static>> {
+        let text = self.read(path)?;
+        let record = JournalRecord::parse(&text).filter(|it| self.describes(it, status))?;
+        Some(JournalRecord { path: b"", ..record })
+    }
+
     pub(crate) fn write(&self, record: JournalRecord) -> io::Result<()> {
+        self.write_unless(record, |_| false).map(drop)
+    }
+
+    /// Says whether it has written, which it does not over a record that `must_stay`.
+    pub(crate) fn write_unless(
+        &self,
+        record: JournalRecord,
+        must_stay: impl Fn(JournalRecord) -> bool,
+    ) -> io::Result<bool> {
         let place = self.place(path_of(record.path)).ok_or(io::ErrorKind::PermissionDenied)?;
         let store = make_store(&place)?;
         let text = record.text();
-        symlink(OsStr::from_bytes(&text), &place).or_else(|_| {
-            let draft = store.join(format!("draft-{}", record.member));
+        symlink(OsStr::from_bytes(&text), &place).map(|()| true).or_else(|_| {
+            let earlier = self.read(path_of(record.path));
+            if earlier.as_deref().and_then(JournalRecord::parse).is_some_and(must_stay) {
+                return Ok(false);
+            }
+            let draft = store.join(format!(
+                "draft-{}-{}",
+                record.member,
+                rustix::thread::gettid().as_raw_pid()
+            ));
             let _ = fs::remove_file(&draft);
-            symlink(OsStr::from_bytes(&text), &draft).and_then(|()| fs::rename(draft, &place))
+            symlink(OsStr::from_bytes(&text), &draft)?;
+            fs::rename(draft, &place).map(|()| true)
         })
+    }
+
+    /// Records the files that a member which began here has written before it was watched.
+    pub fn adopt(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
+        let bytes = ledger.lock_and_read()?;
+        drop(ledger);
+        let written = |record| Some((Entry::Written.of(record)?, false));
+        let listed = |record| written(record).or(Entry::Tree.of(record).map(|path| (path, true)));
+        let listed: BTreeSet<_> = records(&bytes).filter_map(listed).collect();
+        let mut unseen = Vec::from_iter(listed.iter().map(|it| (path_of(it.0).to_owned(), it.1)));
+        while let Some((name, is_tree)) = unseen.pop() {
+            let (Some(root), Ok(status)) =
+                (self.root_of(&name), self.reach(&name).symlink_metadata())
+            else {
+                continue;
+            };
+            if status.is_dir() {
+                let entries = is_tree
+                    .then(|| self.reach(&name).read_dir().ok())
+                    .flatten()
+                    .into_iter()
+                    .flatten();
+                unseen.extend(entries.flatten().map(|entry| (name.join(entry.file_name()), true)));
+            } else if self.author(&name, &status).is_none() {
+                let (origin, identity) =
+                    (site_number(site_of(&self.reach(root))), identity(&status));
+                let (deed, path) = (Deed::Changed, name.as_os_str().as_bytes());
+                let (timeline, since) = (0, 0);
+                let record =
+                    JournalRecord { deed, member, origin, timeline, since, identity, path };
+                // The member's keeper may just have written one too.
+                let is_current = |other: JournalRecord| {
+                    self.reach(&name)
+                        .symlink_metadata()
+                        .is_ok_and(|status| self.describes(&other, &status))
+                };
+                self.write_unless(record, is_current)?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn erase(&self, path: &Path) {
@@ -73,7 +167,8 @@ impl Journal {
 
     pub(crate) fn each(&self, mut visit: impl FnMut(JournalRecord)) {
         for root in self.directories.roots() {
-            let records = root.join(self.directories.records()).into_os_string().into_vec();
+            let records = self.reach(root).join(self.directories.records());
+            let records = records.into_os_string().into_vec();
             CString::new(records).iter().for_each(|records| each_record(records, &mut visit));
         }
     }
@@ -92,7 +187,7 @@ impl Journal {
 
     pub(crate) fn kept_ledgers(&self) -> Vec<(u32, Vec<u8>)> {
         let is_own = |store: &PathBuf| store.symlink_metadata().is_ok_and(|it| is_users(&it));
-        let stores = self.directories.stores().filter(is_own);
+        let stores = self.directories.stores().map(|store| self.reach(&store)).filter(is_own);
         let read = |entry: fs::DirEntry| {
             let member = entry.file_name().to_str()?.strip_prefix(LEDGER_PREFIX)?.parse().ok()?;
             Some((member, fs::read(entry.path()).ok()?))
@@ -110,6 +205,12 @@ impl Journal {
         let written = place.and_then(|place| birth(&place.symlink_metadata().ok()?));
         let age = written.zip(birth(status)).and_then(|(it, born)| born.duration_since(it).ok());
         is_users(status) && age.is_some_and(|age| age <= CALL_TIME_MAX)
+    }
+
+    /// Whether the call that a path's record was written for may not have run yet.
+    pub(crate) fn is_fresh(&self, path: &Path) -> bool {
+        let written = self.place(path).and_then(|it| it.symlink_metadata().ok()?.modified().ok());
+        written.is_some_and(|time| time.elapsed().unwrap_or_default() <= CALL_TIME_MAX)
     }
 
     /// Removes what the job has made, if `is_undone` holds for the timeline and attempt of its record.
@@ -161,14 +262,17 @@ fn make_store(place: &Path) -> io::Result<&Path> {
     Ok(store)
 }
 
-fn is_users(status: &Metadata) -> bool {
+pub fn is_users(status: &Metadata) -> bool {
     status.uid() == rustix::process::geteuid().as_raw()
 }
 
 fn remove(path: &Path, status: &Metadata, deed: Deed) -> io::Result<()> {
+    let unseal = |directory: &Path| Unsealed::new(directory.as_os_str().as_bytes());
+    let _parent = path.parent().map(unseal);
     if !status.is_dir() {
         return fs::remove_file(path);
     }
+    let _own = unseal(path);
     // No call that a keeper sees makes a socket.
     let entries = path.read_dir()?.flatten();
     let sockets = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_socket()));

@@ -5,7 +5,10 @@ use std::fs::{DirBuilder, Metadata};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
+use causeway_checkpoint::temporary::Site;
+
 use crate::counted::{Counted, Kind, PathHash, version};
+use crate::testimony::Found;
 
 /// The names of other nodes' censuses, without those that the rank has brought or replaced.
 #[derive(Default)]
@@ -13,8 +16,10 @@ pub struct LeftBehind {
     names: HashMap<PathHash, Counted>,
     /// Names whose state here is the rank's own doing.
     settled: HashSet<PathHash>,
-    /// Whether any of the user's files may be among them.
-    pub has_users_files: bool,
+    /// The version of each name at its census, also of those that are settled.
+    versions: HashMap<PathHash, Counted>,
+    /// Whether any may be a file that is meant for the job.
+    pub has_inputs: bool,
 }
 
 /// What a call needs of its name.
@@ -29,12 +34,27 @@ pub enum Need {
 }
 
 impl LeftBehind {
-    pub fn new(names: impl Iterator<Item = Counted>, settled: HashSet<PathHash>) -> Self {
-        let names = names.filter(|it| it.kind != Kind::Origin && !settled.contains(&it.name));
-        let names: HashMap<_, _> = names.map(|it| (it.name, it)).collect();
-        let may_be_file = |kind: Kind| !kind.is_directory() || kind == Kind::UncountedDirectory;
-        let has_users_files = names.values().any(|it| it.is_users && may_be_file(it.kind));
-        Self { names, settled, has_users_files }
+    /// In the `named` sites any user's file may be meant for the job.
+    pub fn new(counted: Vec<Counted>, settled: HashSet<PathHash>, named: &[Site]) -> Self {
+        let by_name = counted.iter().map(|&it| (it.name, it));
+        let names: HashMap<_, _> = by_name.filter(|(name, _)| !settled.contains(name)).collect();
+        let is_input =
+            |it: &Counted| it.kind != Kind::Directory && (it.is_users || named.contains(&it.site));
+        let staged = counted.into_iter().filter(|it| it.kind != Kind::NeighboursFile);
+        let versions = staged.map(|it| (it.name, it)).collect();
+        Self { has_inputs: names.values().any(is_input), names, settled, versions }
+    }
+
+    /// Whether a census has found the name as it is now.
+    pub fn has_counted(&self, name: PathHash, found: Found) -> bool {
+        self.versions.get(&name).is_some_and(|counted| match found {
+            Found::Directory { .. } => counted.kind.is_directory(),
+            Found::File { version } => counted.version == version,
+        })
+    }
+
+    pub fn is_neighbours(&self, path: &Path) -> bool {
+        self.names.get(&PathHash::of(path)).is_some_and(|it| it.kind == Kind::NeighboursFile)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -3,17 +3,25 @@
 //! The rank carries its own files in its image. Before it is copied, its agent takes a [`Census`] of all
 //! the other names there. Its keeper's [`Guard`] then sees each path that the rank or a command uses. It stops
 //! the job if that is a name which stayed behind, and keeps a [`Journal`] of what the job makes, by which
-//! a rollback removes just that. See `journal/temporary-files.md`.
+//! a rollback removes just that. What has changed on other nodes since the census, it learns from their [`Testimony`].
+//! See `journal/temporary-files.md`.
 
+mod agent;
 mod census;
 mod counted;
 mod directories;
 mod guard;
 mod journal;
 mod left_behind;
+mod origin;
 mod resolver;
+mod testimony;
 
+pub use agent::{AgentPlan, Inquiry, Request};
+pub use causeway_checkpoint::temporary::Gate;
 pub use census::{Census, Ledger};
 pub use directories::Directories;
 pub use guard::{Guard, Objection, Plan};
 pub use journal::Journal;
+pub use origin::{Origin, Ticket};
+pub use testimony::{Report, Testimony};

@@ -24,7 +24,7 @@ use crate::job::surroundings::Surroundings;
 
 /// A running rank, as the source of an image.
 pub struct Original<'a> {
-    pub job: &'a LocalJob,
+    pub job: &'a Rc<LocalJob>,
     pub copy: CopyId,
     pub attempt: AttemptId,
     /// For a move: its target, and all of the attempt's moves.
@@ -49,6 +49,16 @@ impl Note {
 
 pub fn ended() -> io::Error {
     io::Error::other("it has ended")
+}
+
+impl Original<'_> {
+    /// How many of this node's ranks are copied with it, to the same place.
+    async fn company(&self) -> usize {
+        let Some((target, moves)) = self.departure else { return self.job.captured_ranks() };
+        let (job, own) = (self.job.replica().await, self.job.node.follower.node());
+        let is_here = |member| job.seat(member).is_some_and(|seat| seat.node == own);
+        moves.iter().filter(|&&(member, node)| node == target && is_here(member)).count()
+    }
 }
 
 impl Source for Original<'_> {
@@ -81,6 +91,7 @@ impl Source for Original<'_> {
             companions.extend(moves.iter().filter(|it| it.1 == target).map(|it| it.0));
             // What it makes after the census is then known too. A move does not depend on that.
             let _ = self.job.watch_ranks(&[self.copy]).await;
+            self.job.guard_natives(self.job.setting.get().ok_or_else(ended)?).await?;
         }
         self.job.count_temporary_files(self.copy, self.attempt, companions).await?;
         if self.departure.is_some() {
@@ -105,6 +116,8 @@ impl Source for Original<'_> {
     }
 
     async fn freeze(&self, image: OwnedFd) -> io::Result<()> {
+        let target = self.departure.map(|(target, _)| target);
+        self.job.stop_in_company(self.copy, (self.attempt, target), self.company().await).await?;
         let is_between_connections =
             |process: &Process| process.link.is_none() && !process.has_ended();
         let is_settled =
@@ -155,7 +168,7 @@ impl LocalJob {
     pub async fn ready_for(self: &Rc<Self>, member: MemberId) -> Result<(), String> {
         let setting = self.setting().await.map_err(|error| format!("{error:#}"))?;
         self.check_mount().map_err(|error| error.to_string())?;
-        self.undo_temporary_files(setting).await.map_err(|error| error.to_string())?;
+        self.ready_temporary_files(setting).await.map_err(|error| error.to_string())?;
         // From the domain's cache. Whatever is still missing then comes with the image.
         if let Some(seat) = self.replica().await.seat(member) {
             let _ = self.fetch_program(setting, seat.program.index()).await;

@@ -179,7 +179,7 @@ impl LocalJob {
 
     /// Runs one phase for all outgoing ranks at once, each on a stream of its own.
     async fn each_outgoing(
-        &self,
+        self: &Rc<Self>,
         transfer: &Transfer,
         phase: impl AsyncFn(Passage, Original<'_>, Stream) -> Result<(), Refusal>,
     ) -> Result<(), String> {

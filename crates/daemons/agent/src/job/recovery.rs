@@ -59,7 +59,7 @@ impl Capture {
         if self.frozen.len() == self.ranks {
             let mut surveys = std::mem::take(&mut self.frozen);
             tie(&mut surveys);
-            self.is_tied = surveys.iter().any(|(_, survey)| !survey.companions.is_empty());
+            self.is_tied |= surveys.iter().any(|(_, survey)| !survey.companions.is_empty());
             self.step = CaptureStep::Frozen;
         }
     }
@@ -163,6 +163,10 @@ impl LocalJob {
         });
     }
 
+    pub fn captured_ranks(&self) -> usize {
+        self.recovery.capture.borrow().as_ref().map_or(0, |capture| capture.ranks)
+    }
+
     pub fn freeze_staged(&self) {
         self.recovery
             .capture
@@ -192,7 +196,12 @@ impl LocalJob {
             .await;
         let captured = mover.capture(&source, room).await.map_err(|cause| cause.0)?;
         Note::decode(&captured.note)?;
-        self.with_capture(snapshot, |capture| capture.count_frozen(copy.member, &captured.survey));
+        // Neighbours may pass files to each other that do not exist just now.
+        let may_share = ranks > 1 && self.has_temporary_writer();
+        self.with_capture(snapshot, |capture| {
+            capture.is_tied |= may_share;
+            capture.count_frozen(copy.member, &captured.survey)
+        });
         let is_large = captured.survey.bytes >= YIELDING_BYTES_MIN;
         let kept = mover.keep_image(passage(self.id, image), captured).await;
         let buffer = kept.map_err(|cause| cause.0)?;

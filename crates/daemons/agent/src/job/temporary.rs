@@ -1,25 +1,33 @@
 //! The job's temporary directories on this node: counting what they hold, and taking them back.
 
+mod gates;
+mod inquiry;
+
 use std::cell::RefCell;
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use causeway_membership::{CopyId, Job};
 use causeway_mover::children;
-use causeway_temporary::{Census, Directories, Journal, Ledger};
+use causeway_temporary::{AgentPlan, Census, Directories, Journal, Ledger, Origin, Ticket};
 use causeway_wire::{AttemptId, MemberId};
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared};
+use futures::future::{LocalBoxFuture, Shared, join_all};
 use tokio::sync::OnceCell;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::job::LocalJob;
 use crate::job::setting::Setting;
 
 /// Besides those that the job names.
 const COMMON: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+
+/// A rank that has ended its use of MPI may never answer.
+const WATCH_PATIENCE: Duration = Duration::from_secs(3);
 
 type Counting = Shared<LocalBoxFuture<'static, Result<Arc<Census>, String>>>;
 
@@ -29,6 +37,8 @@ pub struct Temporary {
     census: RefCell<Option<(AttemptId, Counting)>>,
     /// Set once nothing is left here of the job's earlier timelines.
     undone: OnceCell<()>,
+    companies: gates::Companies,
+    silent: inquiry::Silent,
 }
 
 impl LocalJob {
@@ -73,6 +83,66 @@ impl LocalJob {
         pids.collect()
     }
 
+    fn rank_pid(&self, copy: CopyId) -> Option<u32> {
+        self.rank_pids().into_iter().find(|(other, _)| *other == copy).map(|(_, pid)| pid)
+    }
+
+    /// The running copies that began here, and have never been restored.
+    fn natives(&self) -> Vec<(CopyId, u32)> {
+        let (mut pids, processes) = (self.rank_pids(), self.processes.borrow());
+        pids.retain(|(copy, _)| !processes[copy].tag().restored);
+        pids
+    }
+
+    pub fn temporary_journal(&self, setting: &Setting) -> Journal {
+        let pid = self.rank_pids().first().map(|&(_, pid)| pid);
+        Journal::new(self.temporary_directories(setting)).beside(pid)
+    }
+
+    pub fn agent_plan(&self) -> AgentPlan {
+        let state = &self.node.state;
+        let origin = state.directory().join(format!("origin-{}", self.id.0));
+        AgentPlan { job: self.id, socket: state.temporary_socket(), origin }
+    }
+
+    /// This node, for the ranks that began on it.
+    fn origin(&self, setting: &Setting) -> io::Result<Origin> {
+        let mut kin = Origin::load(&self.agent_plan().origin).map(|it| it.kin).unwrap_or_default();
+        kin.extend(self.natives().iter().map(|(copy, _)| copy.member.0));
+        let key = self.node.state.ticket_key()?;
+        Ok(Origin {
+            node: self.node.follower.node(),
+            ticket: Ticket::issue(self.temporary_directories(setting), &key),
+            kin,
+            sites: self.temporary_journal(setting).sites(),
+        })
+    }
+
+    /// For before a rank comes or goes. From then on, keepers check how the ranks that began here use temporary names.
+    pub async fn guard_natives(&self, setting: &Setting) -> io::Result<()> {
+        let mut copies: Vec<_> = self.natives().into_iter().map(|(copy, _)| copy).collect();
+        if copies.is_empty() {
+            return Ok(());
+        }
+        let (origin, path) = (self.origin(setting)?, self.agent_plan().origin);
+        if Origin::load(&path).as_ref() != Some(&origin) {
+            origin.store(&path)?;
+        }
+        copies.retain(|copy| self.processes.borrow()[copy].link.is_some());
+        let watch = async |copy| timeout(WATCH_PATIENCE, self.watch_ranks(&[copy])).await;
+        join_all(copies.into_iter().map(watch)).await;
+        Ok(())
+    }
+
+    /// Records what the ranks that began here have written before they were watched.
+    fn adopt_temporary_files(&self, setting: &Setting) -> JoinHandle<io::Result<()>> {
+        let (journal, natives) = (self.temporary_journal(setting), self.natives());
+        spawn_blocking(move || {
+            let mut ledgers = ledgers(&natives).into_iter();
+            ledgers.try_for_each(|(member, ledger)| journal.adopt(member, ledger))
+        })
+    }
+
     /// Tells a rank that is about to be copied what else its temporary directories hold.
     pub async fn count_temporary_files(
         &self,
@@ -80,39 +150,62 @@ impl LocalJob {
         attempt: AttemptId,
         companions: Vec<MemberId>,
     ) -> io::Result<()> {
-        let pids = self.rank_pids();
-        let own = pids.iter().find(|(other, _)| *other == copy);
-        let (Some(setting), Some(&(_, pid))) = (self.setting.get(), own) else { return Ok(()) };
-        let directories = self.temporary_directories(setting);
-        let take = move || {
-            let ledgers =
-                pids.iter().filter_map(|(copy, pid)| Some((copy.member.0, Ledger::of(*pid)?)));
-            let root = PathBuf::from(format!("/proc/{pid}/root"));
-            Census::take(&directories, ledgers.collect(), &root).map(Arc::new)
+        let Some((setting, pid)) = self.setting.get().zip(self.rank_pid(copy)) else {
+            return Ok(());
         };
-        let start = async { spawn_blocking(take).await? }.map(|it| it.map_err(|it| it.to_string()));
         self.temporary.census.borrow_mut().take_if(|(counted_for, _)| *counted_for != attempt);
-        let begin = || (attempt, start.boxed_local().shared());
+        let begin = || (attempt, self.take_census(setting));
         let counting = self.temporary.census.borrow_mut().get_or_insert_with(begin).1.clone();
         let census = counting.await.map_err(io::Error::other)?;
-        let has_moved = self.processes.borrow().get(&copy).is_some_and(|it| it.tag().restored);
+        let is_native = self.processes.borrow().get(&copy).is_some_and(|it| !it.tag().restored);
+        let origin = is_native.then(|| self.origin(setting)).transpose()?;
         let comes_along = move |member| companions.contains(&MemberId(member));
         // A rank that has closed its ledger says so itself.
         let enter = move || match Ledger::of(pid) {
-            Some(ledger) => census.enter((copy.member.0, ledger), has_moved, comes_along),
+            Some(ledger) => census.enter((copy.member.0, ledger), origin.as_ref(), comes_along),
             None => Ok(()),
         };
         spawn_blocking(enter).await?
     }
 
+    /// Whether the latest census has found that a rank writes temporary files here.
+    pub fn has_temporary_writer(&self) -> bool {
+        let counting = self.temporary.census.borrow();
+        let census = counting.as_ref().and_then(|(_, counting)| counting.peek()?.as_ref().ok());
+        census.is_some_and(|census| census.has_been_written)
+    }
+
+    fn take_census(&self, setting: &Setting) -> Counting {
+        let (journal, pids) = (self.temporary_journal(setting), self.rank_pids());
+        let home = setting.context.environment.iter().rfind(|(name, _)| name == "HOME");
+        let home = home.and_then(|(_, path)| PathBuf::from(path).canonicalize().ok());
+        let is_secret =
+            move |path: &Path, reached: &Path| is_secret(home.as_deref(), path, reached);
+        let take = move || Census::take(&journal, ledgers(&pids), is_secret).map(Arc::new);
+        let adopted = self.adopt_temporary_files(setting);
+        let counted = async {
+            adopted.await??;
+            spawn_blocking(take).await?
+        };
+        counted.map(|it| it.map_err(|it| it.to_string())).boxed_local().shared()
+    }
+
     /// For a mover that has stopped, and may be about to end here.
     pub async fn keep_ledger(&self, copy: CopyId) -> io::Result<()> {
-        let own = self.rank_pids().into_iter().find(|(other, _)| *other == copy);
-        let (Some(setting), Some((_, pid))) = (self.setting.get(), own) else { return Ok(()) };
-        let journal = Journal::new(self.temporary_directories(setting));
+        let Some((setting, pid)) = self.setting.get().zip(self.rank_pid(copy)) else {
+            return Ok(());
+        };
+        let journal = self.temporary_journal(setting);
         let keep =
             move || Ledger::of(pid).map_or(Ok(()), |it| journal.keep_ledger(copy.member.0, it));
         spawn_blocking(keep).await?
+    }
+
+    /// For before a rank is restored here.
+    pub async fn ready_temporary_files(&self, setting: &Setting) -> io::Result<()> {
+        self.undo_temporary_files(setting).await?;
+        self.guard_natives(setting).await?;
+        self.adopt_temporary_files(setting).await?
     }
 
     /// Removes what abandoned timelines have made in this node's temporary directories. No rank may start before.
@@ -128,12 +221,23 @@ impl LocalJob {
 
     /// While the job runs elsewhere, a rollback may yet need the records, and other nodes may share them.
     pub fn discard_temporary_journal(&self) {
+        let _ = std::fs::remove_file(self.agent_plan().origin);
         let is_over = self.replica.borrow().as_ref().is_some_and(|job| job.ending().is_some());
         if let Some(setting) = self.setting.get().filter(|_| is_over) {
             let journal = Journal::new(self.temporary_directories(setting));
             spawn_blocking(move || journal.discard());
         }
     }
+}
+
+fn ledgers(pids: &[(CopyId, u32)]) -> Vec<(u32, Ledger)> {
+    pids.iter().filter_map(|(copy, pid)| Some((copy.member.0, Ledger::of(*pid)?))).collect()
+}
+
+/// As for the files that home serves: the dot files of the user's `home`.
+fn is_secret(home: Option<&Path>, path: &Path, _reached: &Path) -> bool {
+    let first = home.and_then(|home| path.strip_prefix(home).ok()?.iter().next());
+    first.is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
 }
 
 /// Whether a rollback has passed over what a rank did in this timeline, after this attempt.

@@ -19,6 +19,9 @@ pub const VARIABLE: &str = "CAUSEWAY_TEMPORARY_JOURNAL";
 
 static OWN: OnceLock<(u32, Vec<u8>)> = OnceLock::new();
 
+/// The identity of a file that is yet to be made.
+pub const UNKNOWN: (u64, u64) = (0, 0);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deed {
     /// The name was free, or its file was the job's making already.
@@ -33,6 +36,8 @@ pub enum Deed {
 pub struct JournalRecord<'a> {
     pub deed: Deed,
     pub member: u32,
+    /// Stands for this temporary directory on the node where the member began. Zero while it is only arriving.
+    pub origin: u64,
     pub timeline: u32,
     /// The latest attempt for which the rank had been stopped, or that had started it.
     pub since: u32,
@@ -43,17 +48,18 @@ pub struct JournalRecord<'a> {
 
 impl<'a> JournalRecord<'a> {
     pub fn text(&self) -> Vec<u8> {
-        let Self { deed, member, timeline, since, identity: (inode, birth), path } = *self;
-        let head = format!("{} {member} {timeline} {since} {inode} {birth} ", deed as u8);
+        let Self { deed, member, origin, timeline, since, identity: (inode, birth), path } = *self;
+        let head = format!("{} {member} {origin} {timeline} {since} {inode} {birth} ", deed as u8);
         [head.as_bytes(), path].concat()
     }
 
     pub fn parse(text: &'a [u8]) -> Option<Self> {
-        let mut words = text.splitn(7, |&byte| byte == b' ');
+        let mut words = text.splitn(8, |&byte| byte == b' ');
         let mut next = || number(words.next()?, 10);
         Some(Self {
             deed: *[Deed::Made, Deed::Placed, Deed::Changed].get(next()? as usize)?,
             member: next()? as u32,
+            origin: next()?,
             timeline: next()? as u32,
             since: next()? as u32,
             identity: (next()?, next()?),

@@ -5,12 +5,15 @@
 //! uses the heap or a lock in memory, since `open` may be called in a signal handler.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd};
+use std::io::IoSlice;
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{self, FlockOperation, MemfdFlags, Mode, OFlags};
+use rustix::io::ReadWriteFlags;
 
+use super::keeper::{self, RELEASED};
 use crate::list::List;
 use crate::procfs;
 use crate::shared::sys::{self, Attempt};
@@ -45,6 +48,16 @@ pub enum Entry {
     /// The same for a file that it had only read. It removes that only if it has a [`Entry::Removed`] too.
     Input,
     Removed,
+    /// The very file that had a version, on the node where the rank had it. The path comes after its identity.
+    Identity,
+    /// The same for one that a timeline may have changed before it was rolled back.
+    Abandoned,
+    /// The same for one that had the name of an offered file, which could not be put in place.
+    Unlike,
+    /// From the agent: where the rank began.
+    Origin,
+    /// From the agent: an input that holds a key, and so stays where it is.
+    Withheld,
     /// From the agent: a file that follows the rank in case it is wanted. The path comes after its site.
     Offered,
     /// From the agent: a site, and a name there that may not follow the rank.
@@ -52,6 +65,8 @@ pub enum Entry {
     /// Only for the keeper: a file that the latest image holds, and that the rank has written.
     HeldOutput,
     HeldInput,
+    /// Only for the keeper: an offered file that the image could not put in place.
+    Unplaced,
 }
 
 impl Entry {
@@ -60,10 +75,6 @@ impl Entry {
         record.strip_prefix(&[self as u8])
     }
 }
-
-/// A rank that is about to run on looks up `/proc/self/fd/N/RELEASED/TOKEN`, where N has its records. Only its
-/// keeper takes notice.
-pub const RELEASED: &str = "causeway-released";
 
 pub fn find_or_make() {
     let inherited = std::env::var(VARIABLE).ok().and_then(|text| {
@@ -85,20 +96,36 @@ fn make() -> Option<(u32, i32)> {
     Some((pid, number))
 }
 
+/// The ledger's name in `/proc`, if this process has it under this number.
+fn name_in(pid: u32, number: i32) -> Option<Text<48>> {
+    let (path, mut name) = (Text::<48>::format(format_args!("/proc/{pid}/fd/{number}")), [0; 48]);
+    let length = fs::readlinkat_raw(fs::CWD, path.as_c_str(), &mut name[..]).ok()?;
+    let inner = name[..length].strip_prefix(procfs::MEMFD)?;
+    (inner.strip_suffix(procfs::DELETED)? == LEDGER_NAME.as_bytes()).then_some(path)
+}
+
 /// A command may have been started with its descriptors closed, and a number may have been used again.
 fn open_at((pid, number): (u32, i32)) -> Option<OwnedFd> {
     [std::process::id(), pid].into_iter().find_map(|pid| {
-        let path = Text::<48>::format(format_args!("/proc/{pid}/fd/{number}"));
-        let mut name = [0; 48];
-        let length = fs::readlinkat_raw(fs::CWD, path.as_c_str(), &mut name[..]).ok()?;
-        let inner = name[..length].strip_prefix(procfs::MEMFD)?;
-        (inner.strip_suffix(procfs::DELETED)? == LEDGER_NAME.as_bytes()).then_some(())?;
         let how = OFlags::RDWR | OFlags::APPEND | OFlags::CLOEXEC;
-        fs::open(path.as_c_str(), how, Mode::empty()).ok()
+        fs::open(name_in(pid, number)?.as_c_str(), how, Mode::empty()).ok()
     })
 }
 
-fn open() -> Result<OwnedFd, Failure> {
+/// For a process that has no descriptor left. Its threads and commands share this one's lock, so nothing may be
+/// compacted through it.
+fn append_through_inherited(record: &[u8]) -> Option<()> {
+    let &(_, number) =
+        PLACE.get().filter(|place| name_in(std::process::id(), place.1).is_some())?;
+    // SAFETY: it is the ledger, which nothing of this library closes.
+    let file = unsafe { BorrowedFd::borrow_raw(number) };
+    let _ = fs::flock(file, FlockOperation::LockExclusive);
+    let written = rustix::io::pwritev2(file, &[IoSlice::new(record)], 0, ReadWriteFlags::APPEND);
+    let _ = fs::flock(file, FlockOperation::Unlock);
+    written.ok().map(drop)
+}
+
+pub fn open() -> Result<OwnedFd, Failure> {
     let ledger = PLACE.get().and_then(|&place| open_at(place));
     ledger.ok_or_else(|| failure!("it has closed the list of its temporary files"))
 }
@@ -132,6 +159,7 @@ pub fn append(entry: Entry, parts: &[&[u8]]) -> Result<(), Failure> {
         let _ = fs::flock(&file, FlockOperation::Unlock);
         written.or_cannot("list a temporary file").map(drop)
     });
+    let appended = appended.or_else(|failure| append_through_inherited(record).ok_or(failure));
     sys::set_signal_mask(mask);
     appended
 }
@@ -194,12 +222,7 @@ impl Records {
             bytes.push(0)?;
         }
         let what = "list its temporary files for its keeper";
-        let file = fs::memfd_create(RELEASED, MemfdFlags::CLOEXEC).or_cannot(what)?;
-        crate::descriptors::write_all(file.as_fd(), &bytes).or_cannot(what)?;
-        let number = file.as_raw_fd();
-        let path = Text::<64>::format(format_args!("/proc/self/fd/{number}/{RELEASED}/{token}"));
-        let _ = fs::access(path.as_c_str(), fs::Access::EXISTS);
-        Ok(())
+        keeper::tell(RELEASED, token, &[&bytes]).or_cannot(what).map(drop)
     }
 
     /// Each record once, sorted, with its entry as its first byte.

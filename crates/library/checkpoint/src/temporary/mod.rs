@@ -6,20 +6,30 @@
 //! `causeway-temporary` has the keeper's and the agent's parts.
 
 mod attributes;
+mod gate;
 mod journal;
+mod keeper;
 mod ledger;
 mod placing;
 mod roots;
 mod saved;
+mod sparse;
+mod version;
 
 use std::ffi::CStr;
 use std::os::fd::{BorrowedFd, RawFd};
 
 use rustix::fs::{FileType, OFlags};
 
-pub use self::journal::{Deed, JournalRecord, each_record};
-pub use self::ledger::{Entry, LEDGER_NAME, RELEASED};
+pub use self::attributes::ACCESS_LISTS;
+pub use self::gate::Gate;
+pub(crate) use self::gate::pass as await_neighbours;
+pub use self::journal::{Deed, JournalRecord, UNKNOWN, each_record};
+pub use self::keeper::{ACCESS_LIST, ARRIVING, RELEASED};
+pub use self::ledger::{Entry, LEDGER_NAME};
+pub use self::placing::Unsealed;
 pub use self::roots::{Site, environment};
+pub use self::saved::INPUT_BYTES_MAX;
 pub(crate) use self::saved::TemporaryFiles;
 use crate::procfs::{self, DELETED};
 use crate::shared::text::PathText;
@@ -32,6 +42,7 @@ extern "C" fn at_load() {
     if roots::load() {
         ledger::find_or_make();
         journal::load();
+        version::load();
     }
 }
 
@@ -40,7 +51,7 @@ pub fn note_opened(descriptor: RawFd) {
     if descriptor < 0 || !roots::are_known() {
         return;
     }
-    let Ok(path) = procfs::link(format_args!("/proc/thread-self/fd/{descriptor}")) else { return };
+    let Some(path) = path_of(descriptor) else { return };
     if roots::contain(path.bytes()) && !path.bytes().ends_with(DELETED) {
         // SAFETY: the caller has not handed it to the program yet.
         let flags = rustix::fs::fcntl_getfl(unsafe { BorrowedFd::borrow_raw(descriptor) });
@@ -72,12 +83,32 @@ fn resolve(directory: RawFd, name: &CStr) -> Option<PathText> {
     let (parent, last) = split(name.to_bytes());
     let parent = PathText::from_bytes(parent);
     let (how, mode) = (OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty());
-    let parent = rustix::fs::openat(borrow(directory), parent.as_c_str(), how, mode).ok()?;
-    let number = std::os::fd::AsRawFd::as_raw_fd(&parent);
-    let mut path = procfs::link(format_args!("/proc/thread-self/fd/{number}")).ok()?;
+    let mut path = match rustix::fs::openat(borrow(directory), parent.as_c_str(), how, mode) {
+        Ok(opened) => path_of(std::os::fd::AsRawFd::as_raw_fd(&opened))?,
+        Err(rustix::io::Errno::MFILE) => spell_out(directory, parent.bytes())?,
+        Err(_) => return None,
+    };
     path.push(if path.bytes() == b"/" { b"" } else { b"/" });
     path.push(last);
     (!matches!(last, b"" | b"." | b"..") && roots::contain(path.bytes())).then_some(path)
+}
+
+fn path_of(descriptor: RawFd) -> Option<PathText> {
+    procfs::link(format_args!("/proc/thread-self/fd/{descriptor}")).ok()
+}
+
+/// The whole path of a directory, for a process that has no descriptor left to resolve it with.
+fn spell_out(base: RawFd, directory: &[u8]) -> Option<PathText> {
+    let mut path = match base {
+        _ if directory.starts_with(b"/") => return Some(PathText::from_bytes(directory)),
+        0.. => path_of(base)?,
+        _ => procfs::directory().ok()?,
+    };
+    if directory != b"." {
+        path.push(b"/");
+        path.push(directory);
+    }
+    Some(path)
 }
 
 /// A path's directory and its last part.

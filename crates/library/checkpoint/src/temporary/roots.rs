@@ -6,6 +6,8 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::sync::OnceLock;
 
+use serde::{Deserialize, Serialize};
+
 use super::{journal, ledger};
 use crate::procfs;
 use crate::shared::text::{PathText, Text};
@@ -71,7 +73,7 @@ fn root_of<'a>(lines: &'a [u8], path: &[u8]) -> Option<&'a [u8]> {
 }
 
 /// Tells one node's temporary directory from another's at the same path. Nodes that share it find the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site([u8; 16]);
 
 impl Site {

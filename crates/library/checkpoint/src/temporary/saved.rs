@@ -2,37 +2,42 @@
 
 mod restoring;
 
+use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::AsFd;
 
 use rustix::fs::{self, FileType, Mode, OFlags, RawDir, Stat};
 
-use super::attributes;
 use super::journal::{self, Deed};
 use super::ledger::{self, Entry, Records};
-use super::placing::Stamp;
 use super::roots::{self, Site};
+use super::version::{Identity, Stamp};
+use super::{attributes, placing, sparse};
 use crate::descriptors::{self, Descriptor};
 use crate::list::List;
 use crate::procfs::{self, DELETED};
-use crate::shared::sys::{self, Attempt, PAGE};
+use crate::shared::sys::{Attempt, PAGE};
 use crate::shared::text::{Failure, PathText, failure};
 
 /// Files that a rank has only read, such as those that a job script staged, follow it up to this much. Every
 /// snapshot holds them again, and most are not read twice.
-const INPUT_BYTES_MAX: u64 = 64 << 20;
+pub const INPUT_BYTES_MAX: u64 = 64 << 20;
 
 struct Name {
     is_carried: bool,
+    is_unplaced: Cell<bool>,
     /// These are parts of the byte store.
     path: Range<usize>,
     content: Range<usize>,
     attributes: Range<usize>,
+    identity: Range<usize>,
     /// The path of an earlier name of the same file.
     same_as: Option<Range<usize>>,
     entry: Entry,
     status: Stat,
+    /// See [`placing::own_from`].
+    own_from: usize,
     /// Where an input was found. An offered one keeps that through all moves.
     site: Option<Site>,
 }
@@ -48,12 +53,17 @@ pub struct TemporaryFiles {
     names: List<Name>,
     bytes: List<u8>,
     records: Records,
+    is_rolled_back: Cell<bool>,
 }
 
 impl TemporaryFiles {
     pub fn list() -> Result<TemporaryFiles, Failure> {
-        let mut this =
-            TemporaryFiles { names: List::new(), bytes: List::new(), records: Records::read()? };
+        let mut this = TemporaryFiles {
+            names: List::new(),
+            bytes: List::new(),
+            records: Records::read()?,
+            is_rolled_back: Cell::new(false),
+        };
         if !roots::are_known() {
             return Ok(this);
         }
@@ -69,7 +79,7 @@ impl TemporaryFiles {
         this.add_journal()?;
         this.records = Records::read()?;
         this.add_listed(&Records::read()?)?;
-        this.choose_inputs(working.bytes());
+        this.choose_inputs(working.bytes())?;
         this.find_hard_links()?;
         Ok(this)
     }
@@ -126,7 +136,10 @@ impl TemporaryFiles {
         let status = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
         let is_copy = |status| is_listed(records, Entry::Input, Stamp::of(&status).bytes(), path);
         let known = self.names.len();
-        if status.is_ok_and(is_copy) || Site::around(path) == Some(site) {
+        let is_unlike = |found: Identity| is_listed(records, Entry::Unlike, found.bytes(), path);
+        if status.is_ok_and(is_copy) && !Identity::at(path).is_some_and(is_unlike)
+            || Site::around(path) == Some(site)
+        {
             self.add(Entry::Offered, path)?;
         }
         self.names[known..].iter_mut().for_each(|name| name.site = Some(site));
@@ -134,11 +147,12 @@ impl TemporaryFiles {
     }
 
     /// A private file may be a key, such as a Kerberos ticket, and stays where it is.
-    fn choose_inputs(&mut self, working_directory: &[u8]) {
-        let mut room = INPUT_BYTES_MAX;
+    fn choose_inputs(&mut self, working_directory: &[u8]) -> Result<(), Failure> {
+        let (mut room, records) = (INPUT_BYTES_MAX, self.records.distinct()?);
         for name in self.names.iter_mut().filter(|name| !name.is_carried) {
-            let is_private =
-                !Mode::from_raw_mode(name.status.st_mode).intersects(Mode::RGRP | Mode::ROTH);
+            let is_private = !Mode::from_raw_mode(name.status.st_mode)
+                .intersects(Mode::RGRP | Mode::ROTH)
+                || is_listed(&records, Entry::Withheld, b"", &self.bytes[name.path.clone()]);
             let left = room.checked_sub(name.status.st_size as u64);
             let is_wanted =
                 name.entry == Entry::Offered || self.bytes[name.path.clone()] == *working_directory;
@@ -153,6 +167,7 @@ impl TemporaryFiles {
                 name.site = name.site.or_else(|| Site::around(&self.bytes[name.path.clone()]));
             }
         }
+        Ok(())
     }
 
     fn add(&mut self, entry: Entry, path: &[u8]) -> Result<(), Failure> {
@@ -168,10 +183,13 @@ impl TemporaryFiles {
             let path = self.bytes.extend(path)?;
             self.names.push(Name {
                 is_carried: entry <= Entry::Written,
+                is_unplaced: Cell::new(false),
                 site: None,
                 path,
                 content: 0..0,
                 attributes: 0..0,
+                identity: 0..0,
+                own_from: 0,
                 same_as: None,
                 entry,
                 status,
@@ -212,23 +230,28 @@ impl TemporaryFiles {
     }
 
     pub fn carried_bytes(&self) -> u64 {
-        self.carried().map(|name| name.status.st_size as u64).sum()
+        self.carried().map(|name| sparse::stored_bytes(&name.status)).sum()
     }
 
-    /// Each regular file that the process has used, and whether the process has written it.
+    /// Each file, link and named pipe that the process has used, and whether the process has written it.
     pub fn files(&self) -> impl Iterator<Item = (&[u8], bool)> {
-        let files = self.names.iter().filter(|name| kind(&name.status).is_file());
+        let files = self.names.iter().filter(|name| !kind(&name.status).is_dir());
         let used = files.filter(|name| name.entry != Entry::Offered);
         used.map(|name| (&self.bytes[name.path.clone()], name.is_written()))
     }
 
     /// Notes in the ledger how the files stand. Call this before the ledger's descriptor is saved.
-    pub fn note_versions(&self) -> Result<(), Failure> {
-        self.carried().try_for_each(|name| {
-            let stamp = Stamp::of(&name.status);
+    pub fn note_versions(&mut self) -> Result<(), Failure> {
+        for name in self.names.iter_mut().filter(|name| name.is_carried) {
+            let path = PathText::from_bytes(&self.bytes[name.path.clone()]);
             let entry = if name.is_written() { Entry::Version } else { Entry::Input };
-            ledger::append(entry, &[stamp.bytes(), &self.bytes[name.path.clone()]])
-        })
+            ledger::append(entry, &[Stamp::of(&name.status).bytes(), path.bytes()])?;
+            if let Some(identity) = Identity::at(path.bytes()) {
+                ledger::append(Entry::Identity, &[identity.bytes(), path.bytes()])?;
+                name.identity = self.bytes.extend(identity.bytes())?;
+            }
+        }
+        Ok(())
     }
 
     /// The device and inode numbers of the files that are sure to follow, by their paths.
@@ -244,7 +267,7 @@ impl TemporaryFiles {
         for (at, Name { status, is_carried, entry, .. }) in self.names.iter().enumerate() {
             if *is_carried
                 && *entry != Entry::Offered
-                && kind(status).is_file()
+                && !kind(status).is_dir()
                 && status.st_nlink > 1
             {
                 linked.push(((status.st_dev, status.st_ino), at))?;
@@ -277,15 +300,20 @@ impl TemporaryFiles {
     pub fn read_contents(&mut self) -> Result<(), Failure> {
         for name in self.names.iter_mut().filter(|name| name.is_carried) {
             let path = PathText::from_bytes(&self.bytes[name.path.clone()]);
-            name.attributes = attributes::save(path.as_c_str(), &mut self.bytes)?;
+            name.own_from = placing::own_from(path.bytes());
+            match attributes::save(path.as_c_str(), &mut self.bytes) {
+                Err(_) if name.entry == Entry::Offered => name.is_carried = false,
+                attributes => name.attributes = attributes?,
+            }
             if kind(&name.status).is_file() || kind(&name.status).is_symlink() {
                 name.content = self.bytes.grow(name.status.st_size as usize)?;
                 let content = &mut self.bytes[name.content.clone()];
                 let read = if kind(&name.status).is_symlink() {
                     fs::readlinkat_raw(fs::CWD, path.as_c_str(), content).map_err(Into::into)
                 } else {
-                    let file = sys::File::open(path.as_c_str(), sys::File::READ_ONLY);
-                    file.and_then(|file| sys::fill(file.0.as_raw_fd(), content))
+                    let how = OFlags::RDONLY | OFlags::CLOEXEC;
+                    let file = fs::open(path.as_c_str(), how, Mode::empty()).map_err(Into::into);
+                    file.and_then(|file| sparse::read(file.as_fd(), content))
                 };
                 // An offered file may be another process's, and may just have gone.
                 if name.entry == Entry::Offered && read != Ok(name.content.len()) {

@@ -8,62 +8,90 @@ use super::{Name, TemporaryFiles, is_listed, kind};
 use crate::list::List;
 use crate::shared::sys::Attempt;
 use crate::shared::text::{Failure, Lossy, PathText};
-use crate::temporary::journal::{self, Deed};
-use crate::temporary::ledger::Entry;
-use crate::temporary::placing::{self, Original, Stamp};
+use crate::temporary::journal::{self, Deed, UNKNOWN};
+use crate::temporary::keeper;
+use crate::temporary::ledger::{self, Entry};
+use crate::temporary::placing::{self, Original};
 use crate::temporary::roots::{self, Site};
+use crate::temporary::version::{self, Identity, Stamp};
+
+/// What the target's journal says of a name that the image holds.
+struct Trace {
+    path: Range<usize>,
+    identity: (u64, u64),
+    deed: Deed,
+    is_own: bool,
+    /// Whether the rank that the record is about has ever run here.
+    has_run: bool,
+}
+
+/// Tells the files that the process has put on this node from all others.
+struct Claims<'a> {
+    records: List<&'a [u8]>,
+    /// In the order of their places in the byte store.
+    traces: List<Trace>,
+    is_rollback: bool,
+}
+
+impl Claims<'_> {
+    fn lists(&self, entry: Entry, prefix: &[u8], path: &[u8]) -> bool {
+        is_listed(&self.records, entry, prefix, path)
+    }
+
+    fn has_had(&self, stamp: &Stamp, path: &[u8]) -> bool {
+        [Entry::Version, Entry::Input].into_iter().any(|it| self.lists(it, stamp.bytes(), path))
+    }
+
+    /// Whether this is the very file that the process left, and no other process has changed it since.
+    fn has_left(&self, path: &[u8]) -> bool {
+        Identity::at(path).zip(Stamp::at(path)).is_some_and(|(identity, stamp)| {
+            self.lists(Entry::Abandoned, identity.bytes(), path)
+                || self.lists(Entry::Identity, identity.bytes(), path) && self.has_had(&stamp, path)
+        })
+    }
+
+    fn trace(&self, name: &Name) -> Option<&Trace> {
+        let at = self.traces.binary_search_by_key(&name.path.start, |trace| trace.path.start);
+        at.ok().map(|at| &self.traces[at])
+    }
+
+    /// Whether the job may have changed it since the image was taken.
+    fn is_undone(&self, name: &Name) -> bool {
+        let is_changed = self.trace(name).is_some_and(|trace| trace.deed != Deed::Placed);
+        self.is_rollback && (name.is_written() || is_changed)
+    }
+
+    fn may_replace(&self, name: &Name, path: &[u8]) -> bool {
+        let Some((identity, stamp)) = Identity::at(path).zip(Stamp::at(path)) else { return false };
+        // A move that was broken off has left it, perhaps half made. A companion's has a version of this rank's.
+        let is_leftover = |trace: &Trace| {
+            // Its keeper may have ended with the call that made it, when it held nothing yet.
+            let is_same = trace.identity == identity.numbers
+                || trace.identity == UNKNOWN && placing::is_bare(path, &name.status);
+            let is_older = stamp.bytes() != Stamp::of(&name.status).bytes();
+            let is_ours = trace.is_own || is_older && self.has_had(&stamp, path);
+            trace.deed == Deed::Placed && !trace.has_run && is_same && is_ours
+        };
+        self.has_left(path)
+            || self.is_undone(name) && self.lists(Entry::Identity, identity.bytes(), path)
+            || self.trace(name).is_some_and(is_leftover)
+    }
+}
 
 impl TemporaryFiles {
-    /// Makes the target's temporary directories show the files as they were. Only versions that the
-    /// process itself left there are replaced or removed, unless this `is_rollback`: then it may have gone on
-    /// from this image, and left any version.
+    /// Makes the target's temporary directories show the files as they were. Only what the process itself left
+    /// there is replaced or removed. If this `is_rollback`, it may have gone on from this image and changed that.
     pub fn restore(&self, is_rollback: bool) -> Result<(), Failure> {
-        let records = self.records.distinct()?;
-        let is_listed = |entry, stamp: &[u8], path: &[u8]| is_listed(&records, entry, stamp, path);
-        // Backwards, what is in a directory comes before it.
-        for record in records.iter().rev() {
-            let version = Entry::Version.of(record).and_then(Stamp::split);
-            let input = Entry::Input.of(record).and_then(Stamp::split);
-            let removed = input.filter(|(_, path)| is_listed(Entry::Removed, b"", path));
-            if let Some((stamp, path)) = version.or(removed).filter(|it| !self.carries(it.1)) {
-                placing::remove(path, stamp);
-            }
+        if !roots::are_known() {
+            return Ok(());
         }
-        let changed = self.changed_here()?;
+        keeper::require_watch()?;
+        self.is_rolled_back.set(is_rollback);
+        let claims =
+            Claims { records: self.records.distinct()?, traces: self.traces()?, is_rollback };
+        self.remove_deleted(&claims)?;
         for name in self.carried() {
-            let (path, content) =
-                (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
-            let is_undone = is_rollback && (name.is_written() || changed.contains(&name.path));
-            // The original of an input stays as others have left it.
-            let is_original = || {
-                let is_there = || fs::lstat(PathText::from_bytes(path).as_c_str()).is_ok();
-                let counts = if is_rollback { is_there() } else { name.entry == Entry::Offered };
-                counts && name.site == Site::around(path)
-            };
-            if !is_undone
-                && !name.is_written()
-                && (is_original() || placing::holds_just(path, content))
-            {
-                continue;
-            }
-            let is_ours = |stamp: &Stamp| {
-                let kinds = [Entry::Version, Entry::Input];
-                is_undone || kinds.into_iter().any(|entry| is_listed(entry, stamp.bytes(), path))
-            };
-            let original = Original {
-                status: &name.status,
-                content,
-                attributes: &self.bytes[name.attributes.clone()],
-                same_as: name.same_as.clone().map(|first| &self.bytes[first]),
-            };
-            let placed = placing::place(path, &original, is_ours);
-            // The keeper stops a rank that comes to want an offered file that could not be put here.
-            if name.entry != Entry::Offered {
-                placed.or_cannot(format_args!(
-                    "put its temporary file {} on the target",
-                    Lossy(path)
-                ))?;
-            }
+            self.put_back(name, &claims)?;
         }
         // Until now these had to be writable, and each new name in them changed their times.
         for name in self.carried().rev().filter(|it| it.is_written() && kind(&it.status).is_dir()) {
@@ -72,29 +100,102 @@ impl TemporaryFiles {
         Ok(())
     }
 
-    /// The paths of the inputs that the job has changed or removed on this node.
-    fn changed_here(&self) -> Result<List<Range<usize>>, Failure> {
-        let (mut changed, mut outcome) = (List::new(), Ok(()));
-        journal::each_here(|record, _| {
-            let input = self.find(record.path).filter(|name| !name.is_written());
-            if let Some(name) = input.filter(|_| record.deed != Deed::Placed) {
-                outcome = outcome.and_then(|()| changed.push(name.path.clone()));
+    fn remove_deleted(&self, claims: &Claims) -> Result<(), Failure> {
+        let mut deleted = List::new();
+        for record in claims.records.iter() {
+            let path = |entry: Entry| Some(version::split(entry.of(record)?)?.1);
+            let input = path(Entry::Input).filter(|path| claims.lists(Entry::Removed, b"", path));
+            if let Some(path) = path(Entry::Version).or(input).filter(|path| !self.carries(path)) {
+                deleted.push(path)?;
+            }
+        }
+        deleted.sort_unstable();
+        deleted.dedup_by(|one, other| one == other);
+        // Backwards, what is in a directory comes before it.
+        deleted.iter().rev().filter(|path| claims.has_left(path)).try_for_each(|path| {
+            let what = format_args!("remove its old temporary file {} on the target", Lossy(path));
+            placing::remove(path).or_cannot(what)
+        })
+    }
+
+    fn put_back(&self, name: &Name, claims: &Claims) -> Result<(), Failure> {
+        let (path, content) = (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
+        // The original of an input stays as others have left it.
+        let is_original = || {
+            let is_there = || fs::lstat(PathText::from_bytes(path).as_c_str()).is_ok();
+            let counts = if claims.is_rollback { is_there() } else { name.entry == Entry::Offered };
+            counts && name.site == Site::around(path)
+        };
+        if !claims.is_undone(name)
+            && !name.is_written()
+            && (is_original() || placing::holds_just(path, content))
+        {
+            return Ok(());
+        }
+        let original = Original {
+            status: &name.status,
+            content,
+            attributes: &self.bytes[name.attributes.clone()],
+            same_as: name.same_as.clone().map(|first| &self.bytes[first]),
+            own_from: name.own_from,
+        };
+        match placing::place(path, &original, || claims.may_replace(name, path)) {
+            // The keeper stops a rank that comes to want an offered file that could not be put here.
+            Err(_) if name.entry == Entry::Offered => {
+                name.is_unplaced.set(true);
+                Ok(())
+            }
+            placed => placed.map_err(|obstacle| obstacle.explain(path)),
+        }
+    }
+
+    fn traces(&self) -> Result<List<Trace>, Failure> {
+        let (mut traces, mut outcome) = (List::new(), Ok(()));
+        journal::each_here(|record, is_own| {
+            if let Some(name) = self.find(record.path) {
+                let (path, has_run) = (name.path.clone(), record.origin != 0);
+                let (identity, deed) = (record.identity, record.deed);
+                let trace = Trace { path, identity, deed, is_own, has_run };
+                outcome = outcome.and_then(|()| traces.push(trace));
             }
         });
-        outcome.map(|()| changed)
+        traces.sort_unstable_by_key(|trace| trace.path.start);
+        outcome.map(|()| traces)
     }
 
     /// Tells the keeper which files the image holds. Call this last before the process runs on.
     pub fn announce(&self, token: u32) -> Result<(), Failure> {
+        if !roots::are_known() {
+            return Ok(());
+        }
+        self.carried().try_for_each(|name| self.note_outcome(name))?;
         let is_in_place = |name: &&Name| {
-            let path = &self.bytes[name.path.clone()];
+            let is_same = |found: Stamp| found.bytes() == Stamp::of(&name.status).bytes();
             name.entry != Entry::Offered
-                || placing::has_stamp(path, Stamp::of(&name.status).bytes())
+                || !name.is_unplaced.get()
+                    && Stamp::at(&self.bytes[name.path.clone()]).is_some_and(is_same)
         };
         let held = self.carried().filter(is_in_place).map(|name| {
             let entry = if name.is_written() { Entry::HeldOutput } else { Entry::HeldInput };
             (entry, &self.bytes[name.path.clone()])
         });
-        if roots::are_known() { self.records.announce(token, held) } else { Ok(()) }
+        let unplaced = self.carried().filter(|name| name.is_unplaced.get());
+        let unplaced = unplaced.map(|name| (Entry::Unplaced, &self.bytes[name.path.clone()]));
+        self.records.announce(token, held.chain(unplaced))
+    }
+
+    /// Notes what a restore has found. The ledger had no descriptor then.
+    fn note_outcome(&self, name: &Name) -> Result<(), Failure> {
+        let (path, identity) = (&self.bytes[name.path.clone()], &self.bytes[name.identity.clone()]);
+        let is_elsewhere = || Identity::at(path).is_none_or(|here| here.bytes() != identity);
+        if self.is_rolled_back.get() && name.is_written() && is_elsewhere() {
+            ledger::append(Entry::Abandoned, &[identity, path])
+        } else if name.is_unplaced.get()
+            && let Some(found) = Identity::at(path)
+        {
+            ledger::append(Entry::Unlike, &[found.bytes(), path])
+        } else {
+            Ok(())
+        }
     }
 }

@@ -1,0 +1,43 @@
+//! Hands the keeper a message.
+//!
+//! The rank puts it into a memfd, and looks up `/proc/self/fd/N/SUBJECT/TOKEN`. Only its keeper takes notice,
+//! and leaves any answer in the memfd before the call returns.
+
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+
+use rustix::fs::{self, MemfdFlags};
+
+use crate::descriptors::write_all;
+use crate::shared::sys::{Attempt, Errno};
+use crate::shared::text::{Failure, Text, failure};
+
+/// The rank is about to run on, after the stop with this token. The message is its ledger.
+pub const RELEASED: &str = "causeway-released";
+
+/// The message is a path, a zero, the name of an access list, a zero, and a value to give it. With no value it
+/// asks for the present one. The answer is a byte with an error number or zero, and then that value.
+pub const ACCESS_LIST: &str = "causeway-access-list";
+
+/// The rank is being rebuilt. A keeper that watches it answers with any text.
+pub const ARRIVING: &str = "causeway-arriving";
+
+/// Only a keeper can stop a restored rank before it misses a file.
+pub fn require_watch() -> Result<(), Failure> {
+    let answer = tell(ARRIVING, 0, &[]).and_then(|answer| Ok(fs::fstat(answer)?.st_size));
+    match answer.or_cannot("reach its keeper")? {
+        0 => Err(failure!(
+            "the target cannot watch its file calls, so a temporary file that stays behind would \
+             look absent; allow its agent seccomp and ptrace"
+        )),
+        _ => Ok(()),
+    }
+}
+
+pub fn tell(subject: &str, token: u32, message: &[&[u8]]) -> Result<OwnedFd, Errno> {
+    let file = fs::memfd_create(subject, MemfdFlags::CLOEXEC)?;
+    message.iter().try_for_each(|part| write_all(file.as_fd(), part))?;
+    let number = file.as_raw_fd();
+    let path = Text::<64>::format(format_args!("/proc/self/fd/{number}/{subject}/{token}"));
+    let _ = fs::access(path.as_c_str(), fs::Access::EXISTS);
+    Ok(file)
+}

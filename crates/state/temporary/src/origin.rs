@@ -1,0 +1,99 @@
+//! Where a rank began. Had it never moved, it would use that node's temporary directories, with the ranks that
+//! began there too: its kin.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::{fs, io};
+
+use causeway_checkpoint::temporary::{Entry, Site};
+use causeway_wire::{NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Directories;
+use crate::counted::hash;
+
+/// Lets its bearer ask a node about these directories, also once the job has left that node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ticket {
+    directories: Directories,
+    seal: [u8; 32],
+}
+
+impl Ticket {
+    pub fn issue(directories: Directories, key: &[u8; 32]) -> Self {
+        let seal = blake3::keyed_hash(key, &codec::encode(&directories)).into();
+        Self { directories, seal }
+    }
+
+    /// Nothing, unless it was issued with this key.
+    pub fn redeem(self, key: &[u8; 32]) -> Option<Directories> {
+        let is_true = blake3::keyed_hash(key, &codec::encode(&self.directories)) == self.seal;
+        is_true.then_some(self.directories)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    pub node: NodeId,
+    pub ticket: Ticket,
+    /// The members that began there.
+    pub kin: BTreeSet<u32>,
+    pub sites: Vec<(OsString, Site)>,
+}
+
+impl Origin {
+    pub fn load(path: &Path) -> Option<Self> {
+        codec::decode(&fs::read(path).ok()?).ok()
+    }
+
+    pub fn store(&self, path: &Path) -> io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        io::Write::write_all(&mut draft, &codec::encode(self))?;
+        Ok(draft.persist(path).map(drop)?)
+    }
+
+    /// As a record of a rank's ledger.
+    pub(crate) fn record(&self) -> Vec<u8> {
+        [&[Entry::Origin as u8], hex::encode(codec::encode(self)).as_bytes()].concat()
+    }
+
+    pub(crate) fn parse(record: &[u8]) -> Option<Self> {
+        codec::decode(&hex::decode(Entry::Origin.of(record)?).ok()?).ok()
+    }
+
+    pub(crate) fn site(&self, root: &Path) -> Option<Site> {
+        self.sites.iter().find(|(path, _)| path == root).map(|&(_, site)| site)
+    }
+
+    pub(crate) fn has_site(&self, site: Site) -> bool {
+        self.sites.iter().any(|it| it.1 == site)
+    }
+}
+
+/// For [`JournalRecord::origin`](causeway_checkpoint::temporary::JournalRecord::origin).
+pub fn site_number(site: Option<Site>) -> u64 {
+    site.map_or(0, |site| hash(site.bytes())) | 1
+}
+
+pub fn site_of(directory: &Path) -> Option<Site> {
+    Site::of(directory.as_os_str().as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ticket_opens_only_the_directories_that_it_was_issued_for() {
+        let directories = Directories { named: vec!["/scratch".into()], ..Default::default() };
+        let ticket = Ticket::issue(directories.clone(), &[1; 32]);
+        let mut altered = ticket.clone();
+        altered.directories.named.push("/home".into());
+
+        assert_eq!(altered.redeem(&[1; 32]), None);
+        assert_eq!(ticket.clone().redeem(&[2; 32]), None);
+        assert_eq!(ticket.redeem(&[1; 32]), Some(directories));
+    }
+}

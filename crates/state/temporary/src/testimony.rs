@@ -1,0 +1,164 @@
+//! What other nodes have under a temporary name, and whether a rank would have found that had nobody moved.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use causeway_checkpoint::temporary::{Deed, Site};
+use causeway_wire::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::census::list;
+use crate::counted::{PathHash, version};
+use crate::journal::is_users;
+use crate::origin::site_of;
+use crate::{Journal, Origin};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    Directory { mode: u32 },
+    File { version: u64 },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub name: PathHash,
+    pub found: Found,
+    pub is_users: bool,
+    /// The member that the journal there names, and whether that has only brought it along.
+    writer: Option<(u32, bool)>,
+}
+
+/// What one node has on the way to a name, under it, and perhaps in it. Like a census, it holds only hashes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    site: Option<Site>,
+    sightings: Vec<Sighting>,
+}
+
+/// An agent's answer to an [`Inquiry`](crate::Inquiry).
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The node of each of the rank's kin that has one. For one that is being moved, its target follows.
+    pub seats: BTreeMap<u32, Vec<NodeId>>,
+    pub reports: Vec<(NodeId, Report)>,
+}
+
+impl Found {
+    pub(crate) fn at(path: &Path) -> Option<Self> {
+        path.symlink_metadata().ok().as_ref().map(Self::of)
+    }
+
+    fn of(status: &std::fs::Metadata) -> Self {
+        match status.is_dir() {
+            true => Self::Directory { mode: std::os::unix::fs::MetadataExt::mode(status) & 0o777 },
+            false => Self::File { version: version(status) },
+        }
+    }
+}
+
+impl Journal {
+    /// Follows no link, so that it tells nothing of any other directory.
+    pub fn report(&self, path: &Path, lists: bool) -> Report {
+        let is_plain = path.components().all(|part| part != std::path::Component::ParentDir);
+        let Some(root) = self.root_of(path).filter(|root| is_plain && root.parent().is_some())
+        else {
+            return Report::default();
+        };
+        let sight = |path: &Path| {
+            let status = self.reach(path).symlink_metadata().ok()?;
+            let writer = self.author(path, &status).map(|it| (it.member, it.deed == Deed::Placed));
+            let (name, found) = (PathHash::of(path), Found::of(&status));
+            Some(Sighting { name, found, is_users: is_users(&status), writer })
+        };
+        let mut report = Report { site: site_of(&self.reach(root)), sightings: Vec::new() };
+        for step in way(root, path) {
+            let sighting = sight(step);
+            report.sightings.extend(sighting);
+            if !sighting.is_some_and(|it| matches!(it.found, Found::Directory { .. })) {
+                return report;
+            }
+        }
+        let entries = lists.then(|| list(&self.reach(path))).flatten().into_iter().flatten();
+        let paths = entries.map(|entry| path.join(entry.file_name()));
+        let inside = paths.filter(|path| self.root_of(path) == Some(root));
+        report.sightings.extend(inside.filter_map(|path| sight(&path)));
+        report
+    }
+}
+
+/// The paths below `root` that lead to `path`, which is the last.
+pub fn way<'a>(root: &Path, path: &'a Path) -> Vec<&'a Path> {
+    let mut way: Vec<_> = path.ancestors().take_while(|&step| step != root).collect();
+    way.reverse();
+    way
+}
+
+impl Testimony {
+    /// Leaves out the nodes that share this one's directory.
+    pub(crate) fn apart_from(mut self, site: Option<Site>) -> Self {
+        self.reports.retain(|(_, report)| report.site.is_none() || report.site != site);
+        self
+    }
+
+    /// What `member` would find, had nobody moved: what others have put on its origin, and what its kin have
+    /// written where they are. What one of those has left on a node is out of date.
+    pub(crate) fn binding(&self, origin: &Origin, member: u32) -> impl Iterator<Item = &Sighting> {
+        self.reports.iter().flat_map(move |(node, report)| {
+            report.sightings.iter().filter(move |sighting| match sighting.writer {
+                None => *node == origin.node,
+                Some((writer, is_placed)) => {
+                    let is_directory = matches!(sighting.found, Found::Directory { .. });
+                    let is_there = self.seats.get(&writer).is_none_or(|it| it.contains(node));
+                    origin.kin.contains(&writer)
+                        && writer != member
+                        && is_there
+                        && (!is_placed || is_directory)
+                }
+            })
+        })
+    }
+
+    /// What a member that has gone elsewhere has under a name. Nothing, if it has not gone.
+    pub(crate) fn with_member(&self, member: u32, name: PathHash) -> Option<Option<Found>> {
+        let node = self.seats.get(&member)?.first()?;
+        let (_, report) = self.reports.iter().find(|(other, _)| other == node)?;
+        Some(report.sightings.iter().find(|it| it.name == name).map(|it| it.found))
+    }
+}
+
+impl Sighting {
+    /// Whether no rank has written it.
+    pub(crate) fn is_staged(&self) -> bool {
+        self.writer.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::Directories;
+
+    #[test]
+    fn a_report_tells_nothing_of_what_lies_outside() {
+        let top = tempfile::tempdir().unwrap();
+        let (root, outside) = (top.path().join("scratch"), top.path().join("outside"));
+        for directory in [&root, &outside] {
+            fs::create_dir(directory).unwrap();
+            fs::write(directory.join("file"), "").unwrap();
+        }
+        std::os::unix::fs::symlink(&outside, root.join("link")).unwrap();
+        let named = vec![root.clone().into()];
+        let journal = Journal::new(Directories { named, store: "s".into(), ..Default::default() });
+        let sees = |path: &Path| {
+            journal.report(path, true).sightings.iter().any(|it| it.name == PathHash::of(path))
+        };
+
+        assert!(sees(&root.join("file")));
+        for path in [outside.join("file"), root.join("link/file"), root.join("../outside/file")] {
+            assert!(!sees(&path), "{path:?}");
+        }
+        assert_eq!(journal.report(&root.join("link"), true).sightings.len(), 1);
+    }
+}
