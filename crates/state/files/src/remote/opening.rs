@@ -59,13 +59,24 @@ impl Volume {
             state.inodes.get(number).change_blindly(&self.session.fence);
         }
         let (volume, is_held) = (self.clone(), state.handle_for(number).is_some());
+        let inode = state.inodes.get(number);
+        let checked = inode.parent.filter(|_| !is_meant).map(|parent| (parent, inode.path.clone()));
         drop(state);
         let request =
             move |target, anchor| Request::Open { target, handle, flags }.anchored(anchor);
         let reach = if is_meant { Reach::Anyhow } else { Reach::ByPath };
         self.call_anchored((number, reach), request, move |asked, outcome| match outcome {
             Ok(Answer::Opened(opened)) => {
-                volume.opened(&mut volume.state(), number, (handle, flags), opened, asked);
+                let mut state = volume.state();
+                volume.opened(&mut state, number, (handle, flags), opened, asked);
+                // A lease on the name's family covers it only from such an answer on.
+                if let Some((parent, path)) = checked
+                    && let Some((parent, name)) = state.inodes.find(parent).zip(path.file_name())
+                    && Some(&*parent.path) == path.parent()
+                {
+                    parent.names.set(name, Some(number), asked, &volume.session.fence);
+                }
+                drop(state);
                 then(Ok(handle));
             }
             other => then(Err(other.err().unwrap_or(libc::EIO))),
