@@ -54,6 +54,8 @@ pub struct Inode {
     pub knowledge: Option<Knowledge>,
     /// Its key among the kept files, and the bytes counted for it.
     keeping: Option<(u64, usize)>,
+    /// Home has checked it in a batch, and it has not been looked up since.
+    pub was_batched: bool,
     pub leasing: Leasing,
     pub twin: Option<Twin>,
     pub has_page_watcher: bool,

@@ -10,6 +10,7 @@ use fuser::INodeNo;
 use super::caller::session_of;
 use super::extents::Extents;
 use super::holds::Confirmation;
+use super::inodes::Inode;
 use super::knowledge::{Asked, Knowledge};
 use super::names::Finding;
 use super::volume::{State, Volume};
@@ -74,8 +75,11 @@ impl Volume {
         match before.filter(is_kept).map_or(finding, |(number, _)| Finding::Present(number)) {
             Finding::Present(number) => {
                 let inode = state.inodes.find(number);
-                if let Some(stat) = inode.and_then(|inode| Some(inode.current(horizon)?.stat)) {
-                    state.lookups_saved += usize::from(!stat.is_directory());
+                let known = |inode: &mut Inode| {
+                    Some((inode.current(horizon)?.stat, std::mem::take(&mut inode.was_batched)))
+                };
+                if let Some((stat, was_batched)) = inode.and_then(known) {
+                    state.lookups_saved += usize::from(was_batched);
                     drop(state);
                     return then(Ok((stat, None)));
                 }
@@ -243,6 +247,7 @@ impl Volume {
             };
             bytes += if known.is_verifiable() { known.stat.size } else { 0 };
             let (parent, path) = (inode.parent, inode.path.clone());
+            inode.was_batched = number != first;
             self.send_verify(state, number, asked);
             if number != first {
                 self.send_lookup(state, parent, path, (asked, false), drop);
