@@ -45,5 +45,15 @@ This and [naming files by identity](naming-files-by-identity.md) together, for o
 | The same, if a rank at home reads it too | 3.02 s | 5.18 s |
 | The same, if it lies two directories down | 3.26 s | 5.35 s |
 
-The cases of 50 small files and of 200 records met their aim of 0.5 s in three runs each, before and after. MITgcm was not at hand. By arithmetic its daily diagnostics, which are new files, cost what they did, and a
-rolling pickup that is written over the last one costs a round trip more for each file.
+The cases of 50 small files and of 200 records met their aim of 0.5 s in three runs each, before and after.
+
+MITgcm's coupled case gave the same 8,187 files as under stock MPICH, through moves and two lost nodes. But its day in a cloud took 4.1 to 9.2 s, beside 2.4 to 3.2 s before. It reopens each diagnostics file 17 times, and the first guess was
+that those opens now waited. A count of home's calls over 8 days showed 106 of them, and 97,000 calls that checked kept files in batches.
+
+| Change | Calls for batches |
+|---|---|
+| None. Each checked file now costs a lookup and the end of a hold as well | 97,000 |
+| A batch grows only by the lookups that the last one saved | 97,000. Two ranks that miss together had looked like a batch that was too small |
+| A batch goes on to earlier files only after an input, and not after the node's newest output | 1,300 |
+
+What is left in those 8 days, for 7 ranks together, is about 110 opens that wait, each for a round trip. By then the machine was four times overloaded, so the days' lengths said nothing.

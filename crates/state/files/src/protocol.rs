@@ -264,8 +264,7 @@ pub enum Request {
         wants_census: bool,
         /// Home may keep the file under this handle, which reaches it through renames and can only be a target.
         hold: Handle,
-        /// It does so even where that has a price, since the caller cannot lose another race for the name.
-        must_hold: bool,
+        urgency: Urgency,
     },
     /// As `Stat`, but fails unless the file has these contents.
     Verify {
@@ -374,6 +373,15 @@ impl Digest {
     pub fn of(contents: &[u8]) -> Self {
         Self(blake3::hash(contents).into())
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// It goes beside another call, or ahead of a need.
+    Beside,
+    Awaited,
+    /// The caller cannot lose another race for the name, so home holds the file even where that has a price.
+    LastTry,
 }
 
 /// What has a name, and what a mount needs in order to change that without asking.

@@ -1,7 +1,6 @@
 //! A mount's locks, as real locks on home's files, so that they also hold against ranks at home.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
@@ -30,8 +29,8 @@ static WAITING_THREADS: AtomicUsize = AtomicUsize::new(0);
 /// locks conflict with every other's.
 #[derive(Default)]
 pub struct Locks {
-    /// By the file's number and the owner, with the handle through which it first locked.
-    holders: HashMap<(u64, u64), (Handle, File)>,
+    /// By the file's number and the owner.
+    holders: HashMap<(u64, u64), Holder>,
     /// A thread waits for each of these with an open file of its own. If nobody is left to take
     /// that, it is closed, and the lock goes to the next in line.
     queued: HashMap<Handle, Receiver<File>>,
@@ -41,7 +40,37 @@ pub struct Locks {
     waiting: HashMap<u64, (Handle, Arc<Waiter>)>,
 }
 
+/// The open file that holds one owner's record locks.
+struct Holder {
+    /// The one through which it first locked.
+    handle: Handle,
+    file: File,
+    /// It is the handle's own open file, since the file's mode allows no other.
+    is_borrowed: bool,
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        if let (true, Ok(all)) = (self.is_borrowed, region(Lock::None, &(0..=BYTE_MAX))) {
+            let _ = fcntl(&self.file, FcntlArg::F_OFD_SETLK(&all));
+        }
+    }
+}
+
 impl Locks {
+    /// Fails with `EACCES` if the file can no longer be opened, and another owner has borrowed the handle's.
+    fn new_holder(&self, handle: Handle, open: &OpenFile) -> io::Result<Holder> {
+        let is_lent = || self.holders.values().any(|it| it.is_borrowed && it.handle == handle);
+        let (file, is_borrowed) =
+            match reopen(&open.file, OFlags::RDWR).or_else(|_| open_again(open)) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    (!is_lent()).then_some((open.file.try_clone(), true)).ok_or(error)?
+                }
+                opened => (opened, false),
+            };
+        Ok(Holder { handle, file: file.map_err(|_| Errno::NOLCK)?, is_borrowed })
+    }
+
     pub fn set(
         &mut self,
         handle: Handle,
@@ -59,15 +88,14 @@ impl Locks {
             return Ok(rustix::fs::flock(file, operation)?);
         };
         self.waiting.remove(&owner);
-        let (_, holder) = match self.holders.entry((open.number, owner)) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(_) if lock == Lock::None => return Ok(()),
-            Entry::Vacant(place) => {
-                let holder = reopen(&open.file, OFlags::RDWR).or_else(|_| open_again(open));
-                place.insert((handle, holder.map_err(|_| Errno::NOLCK)?))
+        let key = (open.number, owner);
+        if !self.holders.contains_key(&key) {
+            if lock == Lock::None {
+                return Ok(());
             }
-        };
-        match fcntl(&*holder, FcntlArg::F_OFD_SETLK(&region(lock, &bytes)?)) {
+            self.holders.insert(key, self.new_holder(handle, open)?);
+        }
+        match fcntl(&self.holders[&key].file, FcntlArg::F_OFD_SETLK(&region(lock, &bytes)?)) {
             // Either error may mean that another holds the lock.
             Err(nix::Error::EACCES) => Err(Errno::AGAIN.into()),
             result => Ok(result.map(drop)?),
@@ -85,11 +113,11 @@ impl Locks {
         let taken = self.set(handle, open, lock, Some(records.clone()));
         if taken.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
             let mut held = Vec::new();
-            for (&(file, _), (_, holder)) in
+            for (&(file, _), holder) in
                 self.holders.iter().filter(|(key, _)| key.1 == records.owner)
             {
                 held.extend(
-                    lock_lines(holder)?.lines().filter_map(|line| parse_region(file, line)),
+                    lock_lines(&holder.file)?.lines().filter_map(|line| parse_region(file, line)),
                 );
             }
             let wanted = Region { file: open.number, lock, bytes: records.bytes };
@@ -129,7 +157,10 @@ impl Locks {
     ) -> io::Result<Answer> {
         let holder = self.holders.get(&(open.number, records.owner));
         let mut found = region(lock, &records.bytes)?;
-        fcntl(holder.map_or(&*open.file, |(_, file)| file), FcntlArg::F_OFD_GETLK(&mut found))?;
+        fcntl(
+            holder.map_or(&*open.file, |holder| &holder.file),
+            FcntlArg::F_OFD_GETLK(&mut found),
+        )?;
         let lock = match i32::from(found.l_type) {
             libc::F_RDLCK => Lock::Shared,
             libc::F_WRLCK => Lock::Exclusive,
@@ -140,10 +171,10 @@ impl Locks {
     }
 
     pub fn describe(&self, handle: Handle, open: &OpenFile) -> io::Result<Answer> {
-        let holders = self.holders.values().filter(|(first, _)| *first == handle);
+        let holders = self.holders.values().filter(|it| it.handle == handle && !it.is_borrowed);
         let mut lines = String::new();
         for file in
-            holders.map(|(_, file)| file).chain(self.granted.get(&handle)).chain([&*open.file])
+            holders.map(|holder| &holder.file).chain(self.granted.get(&handle)).chain([&*open.file])
         {
             lines += &lock_lines(file)?;
         }
@@ -156,7 +187,7 @@ impl Locks {
     }
 
     pub fn drop_handle(&mut self, handle: Handle, open: &OpenFile) {
-        self.holders.retain(|_, (first, _)| *first != handle);
+        self.holders.retain(|_, holder| holder.handle != handle);
         self.waiting.retain(|_, (through, _)| *through != handle);
         self.queued.remove(&handle);
         self.granted.remove(&handle);

@@ -11,7 +11,7 @@ use tokio::sync::mpsc::{Receiver, Sender};
 use super::Server;
 use super::leases::SessionId;
 use super::session::Session;
-use crate::protocol::{Call, Reply, Request};
+use crate::protocol::{Call, Reply, Request, Urgency};
 use crate::watchlist::Touch;
 
 /// Also the most that run before the node's admission is checked again. They take about 10 ms.
@@ -112,6 +112,7 @@ fn is_awaited(request: &Request) -> bool {
         request.bare(),
         Request::Close(_)
             | Request::Hold { .. }
+            | Request::LookUp { urgency: Urgency::Beside, .. }
             | Request::Room(_)
             | Request::FlushAll
             | Request::Flush { .. }

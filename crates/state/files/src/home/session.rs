@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 use super::leases::SessionId;
 use super::locks::Locks;
-use super::open_file::error_number;
+use super::open_file::{OpenFile, error_number};
 use super::outside::Refusal;
 use super::tree::name_of;
 use super::undoing::Admission;
@@ -129,18 +129,19 @@ impl Session {
                 rustix::fs::fallocate(&files.get(handle)?.file, flags, offset, length)?;
             }
             Request::Lock { handle, lock, records } => {
-                locks.set(handle, files.get_own(home, handle)?, lock, records)?
+                let open = files.get_own(home, handle)?;
+                locks
+                    .set(handle, open, lock, records)
+                    .map_err(|error| refuse_lock(home, open, error))?
             }
             Request::Queue { handle, lock } => {
                 locks.queue(handle, files.get_own(home, handle)?, lock)?
             }
-            Request::AwaitRecords { handle, lock, records } => locks.await_records(
-                &home.lock_waiters,
-                handle,
-                files.get_own(home, handle)?,
-                lock,
-                records,
-            )?,
+            Request::AwaitRecords { handle, lock, records } => {
+                let open = files.get_own(home, handle)?;
+                let taken = locks.await_records(&home.lock_waiters, handle, open, lock, records);
+                taken.map_err(|error| refuse_lock(home, open, error))?
+            }
             Request::FindConflict { handle, lock, records } => {
                 return locks.find_conflict(files.get(handle)?, lock, records);
             }
@@ -224,6 +225,19 @@ impl Session {
         }
         Ok(Answer::Done)
     }
+}
+
+/// At home a lock needs no more than the descriptor, so the job must not succeed without it.
+fn refuse_lock(home: &Home, open: &OpenFile, error: io::Error) -> io::Error {
+    if error.kind() != io::ErrorKind::PermissionDenied {
+        return error;
+    }
+    (home.report)(Trouble::Refused(format!(
+        "{}: the job fails, since two remote processes lock it through one descriptor, and its mode lets \
+         home open it for only one; make it writable until they have closed it",
+        name_of(&*open.file).display()
+    )));
+    Errno::NOLCK.into()
 }
 
 /// A node would take `EMFILE` for its own rank's limit, so it is told `ENFILE`, and the user why.

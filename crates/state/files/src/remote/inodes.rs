@@ -175,11 +175,14 @@ impl Inodes {
     }
 
     /// The kept files from this one on. A program tends to read files in the order in which it wrote them.
-    /// The earlier ones follow, since files that were read all at once are in no order.
+    /// After an input the earlier ones follow, since files that were read all at once are in no order.
     pub fn kept_from(&self, number: INodeNo) -> impl Iterator<Item = INodeNo> {
-        let key = self.by_number.get(&number).and_then(|inode| inode.keeping).map(|(key, _)| key);
-        key.into_iter()
-            .flat_map(|key| self.kept.range(key..).chain(self.kept.range(..key)))
+        let ends = self.by_number.get(&number).and_then(|inode| {
+            let (key, _) = inode.keeping?;
+            Some((key, if inode.changed == Stamp::default() { key } else { 0 }))
+        });
+        ends.into_iter()
+            .flat_map(|(key, end)| self.kept.range(key..).chain(self.kept.range(..end)))
             .map(|(_, &number)| number)
     }
 

@@ -14,7 +14,7 @@ use super::inodes::Inode;
 use super::knowledge::{Asked, Knowledge};
 use super::names::Finding;
 use super::volume::{State, Volume};
-use crate::protocol::{Answer, BlobId, Outcome, Request, Sighting, Stat, is_fresh};
+use crate::protocol::{Answer, BlobId, Outcome, Request, Sighting, Stat, Urgency, is_fresh};
 
 /// How many kept files one round trip checks: at first, and at most. Home has to read each.
 pub const LOOKUPS_SAVED_FIRST: usize = 64 / VERIFIED_FILES_GROWTH;
@@ -59,9 +59,10 @@ impl Volume {
             then(found)
         };
         let (horizon, mut state) = (self.horizon(thread), self.state());
-        let must_hold = state.holds.retrying.contains(&thread);
-        let (Some(parent), Some(name), false) = (parent, path.file_name(), must_hold) else {
-            return self.send_lookup(&mut state, parent, path, (self.asking(), must_hold), then);
+        let is_retrying = state.holds.retrying.contains(&thread);
+        let (Some(parent), Some(name), false) = (parent, path.file_name(), is_retrying) else {
+            let urgency = if is_retrying { Urgency::LastTry } else { Urgency::Awaited };
+            return self.send_lookup(&mut state, parent, path, (self.asking(), urgency), then);
         };
         state.inodes.get(parent).names.note_use(name);
         let names = &state.inodes.get(parent).names;
@@ -130,7 +131,7 @@ impl Volume {
             self.keep_open(&mut state, number, asked.stamp);
             self.renew_below(&mut state, number, asked);
         }
-        self.send_lookup(&mut state, Some(parent), path, (asked, false), then);
+        self.send_lookup(&mut state, Some(parent), path, (asked, Urgency::Awaited), then);
     }
 
     /// A path is likely to go on from a directory as the last few did, and each part would cost a round trip.
@@ -141,7 +142,7 @@ impl Volume {
             for (name, file) in directory.names.last_used().into_iter().take(left) {
                 let path = state.inodes.get(number).path.join(name);
                 self.send_verify(state, file, asked);
-                self.send_lookup(state, Some(number), path, (asked, false), drop);
+                self.send_lookup(state, Some(number), path, (asked, Urgency::Beside), drop);
                 pending.push(file);
                 left -= 1;
             }
@@ -154,14 +155,14 @@ impl Volume {
         state: &mut State,
         parent: Option<INodeNo>,
         path: PathBuf,
-        (asked, must_hold): (Asked, bool),
+        (asked, urgency): (Asked, Urgency),
         then: impl FnOnce(Found) + Send + 'static,
     ) {
         let name = path.file_name().unwrap_or_default().to_owned();
         let directory = parent.and_then(|parent| state.inodes.find(parent));
         let wants_census = directory.is_some_and(|it| it.names.wants_census(&name));
         let (volume, hold) = (self.clone(), self.session.new_handle());
-        let request = Request::LookUp { path: path.into(), wants_census, hold, must_hold };
+        let request = Request::LookUp { path: path.into(), wants_census, hold, urgency };
         self.session.call(self.inside(state, parent.as_slice(), request), move |outcome| {
             let Ok(Answer::Sighted(sighting)) = outcome else {
                 let error = outcome.err().unwrap_or(libc::EIO);
@@ -250,7 +251,7 @@ impl Volume {
             inode.was_batched = number != first;
             self.send_verify(state, number, asked);
             if number != first {
-                self.send_lookup(state, parent, path, (asked, false), drop);
+                self.send_lookup(state, parent, path, (asked, Urgency::Beside), drop);
             }
             if bytes > VERIFIED_BATCH_BYTES_MAX {
                 break;

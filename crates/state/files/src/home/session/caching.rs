@@ -13,7 +13,7 @@ use crate::home::tree::name_of;
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
 use crate::protocol::{
-    Anchor, Answer, Call, Digest, LeaseKind, POSTPONED, Request, Sighting, Stat, Target,
+    Anchor, Answer, Call, Digest, LeaseKind, POSTPONED, Request, Sighting, Stat, Target, Urgency,
     VERIFIED_BYTES_MAX,
 };
 use crate::watchlist::Touch;
@@ -74,8 +74,8 @@ impl Session {
         request: Request,
     ) -> io::Result<Answer> {
         match request {
-            Request::LookUp { path, wants_census, hold, must_hold } => self
-                .sight(home, admission, &path, wants_census, (hold, must_hold))
+            Request::LookUp { path, wants_census, hold, urgency } => self
+                .sight(home, admission, &path, wants_census, (hold, urgency == Urgency::LastTry))
                 .map(Answer::Sighted),
             Request::Hold { handle, hold } => {
                 match self.hold(home, &Target::Open(handle), hold, false)? {
