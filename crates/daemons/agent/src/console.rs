@@ -17,6 +17,9 @@ pub const TARGETS_SERVICE: &str = "targets";
 /// The agent sends `()` and gets the set of pids that the cluster's ranks have.
 pub const PIDS_SERVICE: &str = "pids";
 
+/// The agent sends `()` and gets the inode numbers of the files whose names rollbacks have given to copies.
+pub const REPLACED_SERVICE: &str = "replaced";
+
 /// Carries [`ToConsole`] and [`FromConsole`] for all of a node's ranks.
 pub const TERMINAL_SERVICE: &str = "terminal";
 

@@ -70,8 +70,9 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     let openings = openings::start(&mut stream)?;
     let own_vdso = vdso::park()?;
     memory::unmap_all_but_the_restorer()?;
+    let is_replaced = |inode| handoff.is_replaced(inode);
     handoff.executable =
-        memory::map(&mut stream, header.executable, |path| arguments.replacement(3, path))?;
+        memory::map(&mut stream, header.executable, |path| arguments.replacement(3, path), is_replaced)?;
     memory::fill(&mut stream)?;
     // Nothing of the image is trusted until the agent has checked all of it.
     let mut verdict = [0];

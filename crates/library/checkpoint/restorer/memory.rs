@@ -51,7 +51,9 @@ pub fn map<'a>(
     stream: &mut Stream,
     executable: usize,
     replacement: impl Fn(&[u8]) -> Option<&'a [u8]>,
+    is_replaced: impl Fn(u64) -> bool,
 ) -> Result<i32, Failure> {
+    let is_it = |file: &File, inode| is_replaced(inode) || has_inode(file, inode);
     let mut kept = -1;
     // A library's mappings follow each other, so one open serves them all.
     let mut last: Option<(PathText, File, Fingerprint)> = None;
@@ -76,7 +78,7 @@ pub fn map<'a>(
                     last.insert((PathText::from_bytes(path), file, fingerprint))
                 }
             };
-            let is_vouched_for = replacement(path).is_some() || has_inode(file, mapping.inode);
+            let is_vouched_for = replacement(path).is_some() || is_it(file, mapping.inode);
             // A shared mapping of the very same file is meant to show what has been written to it.
             let may_differ = mapping.kind == Mapping::SHARED_FILE && replacement(path).is_none();
             if *fingerprint != mapping.fingerprint && !may_differ || !is_vouched_for {
@@ -86,7 +88,7 @@ pub fn map<'a>(
             if mapping.advice & Mapping::MAY_WRITE_FILE != 0 {
                 // No copy will do.
                 let own = File::open(PathText::from_bytes(path).as_c_str(), File::READ_WRITE).ok();
-                writable = own.filter(|own| has_inode(own, mapping.inode)).ok_or_else(|| {
+                writable = own.filter(|own| is_it(own, mapping.inode)).ok_or_else(|| {
                     failure!("it may write its mapped file {}, which the target does not share", Lossy(path))
                 })?;
                 descriptor = writable.0;

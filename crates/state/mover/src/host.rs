@@ -68,6 +68,11 @@ pub trait Target {
     /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.
     async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()>;
 
+    /// The inode numbers of the files whose names rollbacks have given to copies.
+    async fn replaced_files(&self) -> io::Result<Vec<u64>> {
+        Ok(Vec::new())
+    }
+
     /// Takes the source's [`Source::note`], after the image. The new copy is finished only if this passes.
     async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String>;
 

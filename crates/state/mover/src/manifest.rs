@@ -1,6 +1,6 @@
 //! What a rank needs of a node, and whether this node has it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, Metadata};
 use std::io;
@@ -54,6 +54,9 @@ pub struct Entry {
     /// Of a mapped file, as in [`MappedFile`](causeway_checkpoint::MappedFile).
     pub is_code: bool,
     pub is_mapped_shared: bool,
+    /// A rollback has given its name to a copy.
+    #[serde(skip)]
+    is_replaced: bool,
     /// Of a directory, its [`ancestors`].
     ancestors: Vec<Identity>,
 }
@@ -146,6 +149,7 @@ impl Manifest {
                 usage,
                 is_code: false,
                 is_mapped_shared: false,
+                is_replaced: false,
                 ancestors,
             })
         };
@@ -179,6 +183,14 @@ impl Manifest {
             locked: files.locked.clone(),
             mapped: mapped.collect::<Result<_, _>>()?,
         })
+    }
+
+    /// Takes whatever has its name for each file with one of these inode numbers.
+    pub fn accept_copies(&mut self, replaced: &[u64]) {
+        let replaced = HashSet::<_>::from_iter(replaced);
+        for entry in self.open.iter_mut().chain(&mut self.mapped) {
+            entry.is_replaced = replaced.contains(&entry.identity.inode);
+        }
     }
 
     /// Leaves out the directory and the open files that the target need not check.
@@ -238,8 +250,11 @@ impl Manifest {
 
 impl Entry {
     fn is_shared(&self) -> bool {
-        Identity::of(Path::new(&self.path)).is_ok_and(|(here, _)| here.is_same_file(&self.identity))
-            || self.is_remade()
+        let is_it = |(here, _): (Identity, _)| {
+            let inode = if self.is_replaced { self.identity.inode } else { here.inode };
+            Identity { inode, ..here }.is_same_file(&self.identity)
+        };
+        Identity::of(Path::new(&self.path)).is_ok_and(is_it) || self.is_remade()
     }
 
     /// A rollback makes a removed directory anew, with another inode. The job's directory above it, which

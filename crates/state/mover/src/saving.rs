@@ -168,7 +168,8 @@ impl Mover {
 
     /// Starts a new copy from an image that is here. It waits to be released with the image's attempt.
     pub async fn restore_image(&self, target: &impl Target, image: Passage) -> Result<(), Refusal> {
-        let (Label { manifest, note, .. }, file) = self.0.archive.open(image)?;
+        let (Label { mut manifest, note, .. }, file) = self.0.archive.open(image)?;
+        manifest.accept_copies(&target.replaced_files().await?);
         let checked = self.check(target, image, manifest).await?;
         checked.reserve(image.member, self.blocking(|_| memory::available_bytes()).await)?;
         let deliver = async |mut socket| {

@@ -36,7 +36,7 @@ pub const NUMBERS_DESCRIPTOR: i32 = 100;
 pub const NUMBERS_NAME: &CStr = c"causeway-numbers";
 
 /// Set in a restorer's environment if the process ran on after its image was made. Its temporary
-/// files then replace whatever has their names.
+/// files then replace whatever has their names. For its value, see [`Handoff::is_replaced`].
 pub const ROLLBACK_VARIABLE: &str = "CAUSEWAY_ROLLBACK";
 /// The exit status of a restorer or new copy that has given up, and has written its reason.
 pub const ABANDONED: i32 = 125;
@@ -326,4 +326,14 @@ pub fn parse_maps_line(line: &[u8]) -> Option<(Span, &[u8], usize, &[u8])> {
     let flags = fields.next().filter(|flags| flags.len() == 4)?;
     let offset = hexadecimal(fields.next()?)?;
     Some((span, flags, offset, fields.nth(2).unwrap_or_default().trim_ascii_start()))
+}
+
+impl Handoff {
+    /// Whether a rollback has given the name of this file to a copy. [`ROLLBACK_VARIABLE`] has the low half
+    /// of each such inode's number, between commas, or a star if they are too many.
+    pub fn is_replaced(&self, inode: u64) -> bool {
+        let low_half = Text::<16>::format(format_args!("{:x}", inode as u32));
+        let mut listed = self.rollback.bytes().split(|&byte| byte == b',');
+        listed.any(|word| word == b"*" || word == low_half.bytes())
+    }
 }

@@ -6,13 +6,14 @@ use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Duration;
 
 use causeway_agent::console::{
-    CONTEXT_SERVICE, Context, FromConsole, PIDS_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE,
-    ToConsole,
+    CONTEXT_SERVICE, Context, FromConsole, PIDS_SERVICE, REPLACED_SERVICE, TARGETS_SERVICE,
+    TERMINAL_SERVICE, ToConsole,
 };
 use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server};
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
 use causeway_mesh::{Mesh, Stream};
+use causeway_undo::Journal;
 use causeway_wire::NodeId;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -80,6 +81,7 @@ impl Console {
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);
         console.offer(mesh, TARGETS_SERVICE, |nodes| &nodes.hosts, Self::serve_targets);
         console.offer(mesh, PIDS_SERVICE, |nodes| &nodes.hosts, Self::serve_pids);
+        console.offer(mesh, REPLACED_SERVICE, |nodes| &nodes.hosts, Self::serve_replaced);
         console.offer(mesh, TERMINAL_SERVICE, |nodes| &nodes.ever, Self::serve_terminal);
         console.offer(mesh, SESSION_SERVICE, |nodes| &nodes.hosts, Self::serve_files);
         console.offer(mesh, LEASE_SERVICE, |nodes| &nodes.hosts, Self::serve_leases);
@@ -144,6 +146,14 @@ impl Console {
     async fn serve_targets(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let (mut reader, mut writer) = stream.messages::<(), _>();
         writer.send(&spawn_blocking(move || self.files.link_targets()).await?).await?;
+        while reader.receive().await?.is_some() {}
+        Ok(())
+    }
+
+    async fn serve_replaced(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let (mut reader, mut writer) = stream.messages::<(), _>();
+        let journal = Journal::new(&self.context.places);
+        writer.send(&spawn_blocking(move || journal.replaced()).await??).await?;
         while reader.receive().await?.is_some() {}
         Ok(())
     }

@@ -29,6 +29,10 @@ const FAILURES_UNTOLD_MAX: u32 = 3;
 const PERIOD_PER_EXTRA_SNAPSHOT: u32 = 20;
 const EXTRA_SNAPSHOT_DELAY_MAX: Duration = Duration::from_secs(300);
 
+/// The journal is looked over at most this often, and for at most one part in so many of the time.
+const AUDIT_PERIOD_MIN: Duration = Duration::from_secs(3);
+const PERIOD_PER_AUDIT: u32 = 50;
+
 pub struct Protector {
     book: Arc<Book>,
     feeder: Arc<Feeder>,
@@ -39,6 +43,8 @@ pub struct Protector {
     journal: Journal,
     /// Held while old records are merged or applied. It says whether the job has ended.
     is_closed: Mutex<bool>,
+    /// The last snapshot whose files another process has made unfit for a rollback.
+    obstructed: Mutex<Option<SnapshotId>>,
 }
 
 /// What has been done and said for the job as it was last seen.
@@ -75,6 +81,7 @@ impl Protector {
             first_timeline: timeline,
             journal,
             is_closed: Mutex::new(false),
+            obstructed: Mutex::default(),
         })
     }
 
@@ -95,6 +102,7 @@ impl Protector {
     /// Does what each version of the job asks of the console.
     pub async fn follow(self: Arc<Self>, client: Client, mut versions: watch::Receiver<Arc<Job>>) {
         tokio::spawn(self.clone().tidy(versions.clone()));
+        tokio::spawn(self.clone().audit(versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
         let mut progress = Progress { announced: self.first_timeline, ..Progress::default() };
         loop {
@@ -214,8 +222,10 @@ impl Protector {
             let Some(safe) = job.safe_snapshot().filter(|_| may_begin).map(|it| it.id) else {
                 continue;
             };
-            let is_barred =
-                move || book.open().effects_since(safe, Channel::Irreversible).count() > 0;
+            let is_obstructed = *self.obstructed.lock().unwrap() == Some(safe);
+            let is_barred = move || {
+                is_obstructed || book.open().effects_since(safe, Channel::Irreversible).count() > 0
+            };
             if job.rollback().is_some() || !spawn_blocking(is_barred).await.unwrap_or(false) {
                 delay = RETRY_DELAY;
                 continue;
@@ -224,6 +234,33 @@ impl Protector {
             let is_taken = matches!(client.snapshot(job.id()).await, Outcome::Done { .. });
             let cost = began.elapsed() * if is_taken { PERIOD_PER_EXTRA_SNAPSHOT } else { 1 };
             delay = (delay * 3 / 2).min(EXTRA_SNAPSHOT_DELAY_MAX).max(cost);
+        }
+    }
+
+    /// Finds out before a node is lost that a user has, say, compressed a file that a rollback would need.
+    async fn audit(self: Arc<Self>, versions: watch::Receiver<Arc<Job>>) {
+        let is_steady = |job: &&Arc<Job>| job.rollback().is_none() && !job.is_doomed();
+        let latest = || Some(Some(&*versions.borrow()).filter(is_steady)?.safe_snapshot()?.id);
+        let (mut delay, mut suspect) = (AUDIT_PERIOD_MIN, None);
+        loop {
+            sleep(delay).await;
+            let Some(safe) = latest().filter(|&it| *self.obstructed.lock().unwrap() != Some(it))
+            else {
+                continue;
+            };
+            let (this, began) = (self.clone(), Instant::now());
+            let found = spawn_blocking(move || this.journal.obstacle(safe)).await.ok().flatten();
+            delay = AUDIT_PERIOD_MIN.max(began.elapsed() * PERIOD_PER_AUDIT);
+            // What a call that was under way has caused is gone the next time.
+            let earlier = std::mem::replace(&mut suspect, found.clone().map(|cause| (safe, cause)));
+            if let Some(cause) = found.filter(|_| earlier == suspect && latest() == Some(safe)) {
+                *self.obstructed.lock().unwrap() = Some(safe);
+                let (book, id) = (self.book.clone(), safe.0);
+                let text = format!(
+                    "warning: the job needs a newer snapshot than {id} to roll back, since {cause}"
+                );
+                let _ = spawn_blocking(move || book.say(text)).await;
+            }
         }
     }
 
@@ -296,7 +333,8 @@ impl Protector {
             // What a failure leaves is still right, and the next snapshot brings another try.
             let _ = spawn_blocking(move || {
                 let is_closed = this.is_closed.lock().unwrap();
-                (!*is_closed).then(|| this.journal.keep_only(&needed))
+                (!*is_closed)
+                    .then(|| this.journal.keep_only(&needed).and(this.journal.drop_replayed()))
             })
             .await;
         }
