@@ -160,3 +160,73 @@ fn var_tmp_is_temporary_too() {
     world.finish();
     assert_eq!(fs::read_to_string(log).unwrap(), "..");
 }
+
+#[test]
+fn an_input_that_is_rewritten_after_the_move_stops_the_job() {
+    let world = World::start("home-0", 1, "obeys");
+    world.lab.resize("move j 0:east-0").done();
+    world.obey("grep -q script $TMPDIR/staged");
+    fs::write(world.temporary.path().join("staged"), "anew").unwrap();
+    world.lab.causeway("snapshot j").succeeded();
+    world.order("cat $TMPDIR/staged; true");
+    world.job.wait().failed().said("staged\", which stayed");
+}
+
+#[test]
+fn a_directory_that_is_made_after_the_move_is_there_and_its_files_are_missed() {
+    let world = World::start("home-0", 1, "obeys");
+    world.lab.resize("move j 0:east-0").done();
+    let late = world.temporary.path().join("late");
+    fs::create_dir(&late).unwrap();
+    fs::write(late.join("forcing"), "1").unwrap();
+    world.obey("echo 1 > $TMPDIR/late/own && test ! -e $TMPDIR/late/absent");
+    world.order("ls $TMPDIR/late; true");
+    world.job.wait().failed().said("late\", part of which");
+}
+
+#[test]
+fn a_rank_that_stays_does_not_miss_what_its_former_neighbour_makes() {
+    let world = World::start("home-0:2", 2, "obeys");
+    world.lab.resize("move j 1:east-0").done();
+    world.obey("echo 1 > $TMPDIR/table");
+    world.lab.write("first-orders", "test ! -e $TMPDIR/absent && echo 1 > $TMPDIR/own");
+    world.obey("true");
+    world.lab.write("first-orders", "test -e $TMPDIR/table; true");
+    world.order("true");
+    world.job.wait().failed().said("table\", which a rank that began on its node has written");
+}
+
+#[test]
+fn a_key_that_the_rank_has_read_stays_at_home() {
+    let script = "echo MC4CAQAwBQYDK2VwBCIEIA > $TMPDIR/copy";
+    let world = World::start_after("home-0", 1, "obeys", script);
+    world.obey("cat $TMPDIR/copy > /dev/null");
+    world.lab.resize("move j 0:east-0").done();
+    world.order("cat $TMPDIR/copy; true");
+    world.job.wait().failed().said("copy\", which stayed");
+}
+
+#[test]
+fn an_access_list_lasts_through_moves_and_a_rollback() {
+    const LIST: &str = "0200000001000600ffffffff02000000feff000004000400ffffffff\
+                        10000400ffffffff20000400ffffffff";
+    let world = World::start("home-0,home-1", 2, "obeys");
+    let call = |name: &str, value: &str| {
+        format!("os.{name}(os.environ['TMPDIR'] + '/work', 'system.posix_acl_access'{value})")
+    };
+    let set = call("setxattr", &format!(", bytes.fromhex('{LIST}')"));
+    world.obey(&format!("touch $TMPDIR/work && python3 -c \"import os; {set}\""));
+    for moves in ["1:east-0", "1:east-1"] {
+        world.lab.resize(&format!("move j {moves}")).done();
+    }
+    world.obey("echo more >> $TMPDIR/work");
+    world.lab.causeway("snapshot j").succeeded();
+    world.restart("east-1");
+    world.job.wait_for("runs again");
+    world.lab.resize("move j 1:home-1").done();
+    world.finish();
+    let (work, mut list) = (world.temporary.path().join("work"), [0; 44]);
+    rustix::fs::getxattr(&work, "system.posix_acl_access", &mut list[..]).unwrap();
+    assert_eq!(list.map(|byte| format!("{byte:02x}")).concat(), LIST);
+    assert_eq!(fs::read_to_string(work).unwrap(), "more\n");
+}

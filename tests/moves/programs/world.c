@@ -147,6 +147,7 @@ static void unseen(void) {
 /* From its second look on, the rank runs the commands in the file `orders`. */
 static void obeys(void) {
     if (looks && rank == size - 1) CHECK(system(". ./orders") == 0);
+    if (looks && rank == 0 && access("first-orders", F_OK) == 0) CHECK(system(". ./first-orders") == 0);
 }
 
 /* Each rank finds no file at its second look, and makes one. */

@@ -5,6 +5,7 @@ mod inquiry;
 
 use std::cell::RefCell;
 use std::ffi::OsString;
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use causeway_temporary::{AgentPlan, Census, Directories, Journal, Ledger, Origin
 use causeway_wire::{AttemptId, MemberId};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
+use rustix::fs::{Mode, OFlags};
 use tokio::sync::OnceCell;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::timeout;
@@ -234,10 +236,13 @@ fn ledgers(pids: &[(CopyId, u32)]) -> Vec<(u32, Ledger)> {
     pids.iter().filter_map(|(copy, pid)| Some((copy.member.0, Ledger::of(*pid)?))).collect()
 }
 
-/// As for the files that home serves: the dot files of the user's `home`.
-fn is_secret(home: Option<&Path>, path: &Path, _reached: &Path) -> bool {
+/// As for the files that home serves: any cluster's keys, and the dot files of the user's `home`.
+fn is_secret(home: Option<&Path>, path: &Path, reached: &Path) -> bool {
     let first = home.and_then(|home| path.strip_prefix(home).ok()?.iter().next());
+    let how = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let opened = || rustix::fs::open(reached, how, Mode::empty()).map(File::from);
     first.is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+        || opened().map_or(true, |file| causeway_files::is_key(&file))
 }
 
 /// Whether a rollback has passed over what a rank did in this timeline, after this attempt.

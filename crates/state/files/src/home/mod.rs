@@ -31,6 +31,7 @@ use std::sync::{Arc, Mutex};
 
 use causeway_mesh::Mesh;
 use causeway_wire::{NodeId, Role, Timeline};
+pub use keys::is_key;
 use rustix::fs::{Mode, OFlags};
 pub use share::{Marker, MountTable, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
