@@ -1,6 +1,6 @@
 # A paused home node that returns after the job has succeeded empties the job's results
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/paused-node-overwrites-the-results-of-a-finished-job`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,9 @@
 - The tester's cause: the only fence is the store's `notice` file, which crates/state/undo/src/journal.rs:150 removes at the job's end. A keeper opens it only at its rank's first change of a file. One that has not done so takes the missing file for "no snapshot has been taken" (recorder.rs:307 and :196), and lets the call run (read; the control agrees).
 - The tester's idea for a fix: have the keeper open the notice when its rank is released from a snapshot or restore, or treat a missing notice as Fenced once it has been in a snapshot. A check of the keeper's own lease before each change would cover this and temporary files alike.
 - Found by: the rollback tester (a model)
+
+## The fix
+
+The cause was as read. The keeper now looks for the journal when its rank is let go after a snapshot, a move or a restore. Once it has seen one, a missing notice is told to the console like any change that cannot be undone, and the call waits for the console's answer. A job that has ended gives none, so the call never runs. A user who deletes the journal of a running job only rules its rollback out.
+
+Holding the caller at once would have hung such a job. Leaving a tombstone in the user's directory would have left litter. Looking at the first call after the freeze was too early, since the frozen rank makes calls before the console's mark.

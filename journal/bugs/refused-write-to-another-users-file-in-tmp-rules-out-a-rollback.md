@@ -1,6 +1,6 @@
 # A refused write to another user's file in /tmp counts as a change, and rules out the rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/refused-write-to-another-users-file-in-tmp-rules-out-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/temporary/src/guard.rs:258 (`before_change`) marks the interval as irreversible before the call runs, without asking whether the user may change that file (read; the message agrees).
 - The tester's idea for a fix: pass over a file that the user may not write, or may not remove, for a removal. The undo crate has the same mistake in its own code: see refused-call-on-a-colleagues-file-makes-the-rollback-fail and python-import-at-home-rules-out-a-rollback.
 - Found by: the plain tester (a model)
+
+## The fix
+
+The cause was as read. The guard passes over a call on another user's temporary file if `access`, or the directory's sticky bit, says that it will be refused.

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
+use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard};
 use causeway_temporary::{Guard, Objection};
 use causeway_undo::{Caller, Places, Recorder, Refusal};
@@ -168,7 +169,7 @@ impl causeway_watch::Observer for Observer {
 
     fn before(&mut self, thread: u32, call: &Call) {
         if self.shared.pid.load(Ordering::Relaxed) == 0
-            && matches!(call, Call::Execute(_) | Call::Hidden(_))
+            && matches!(call, Call::Execute(_) | Call::Disarm(_) | Call::Hidden(_))
         {
             return;
         }
@@ -177,6 +178,11 @@ impl causeway_watch::Observer for Observer {
         }
         self.guard.iter_mut().for_each(|guard| guard.before(call));
         match call {
+            Call::Disarm(program) => self.stop(&format!(
+                "a rank is stopped: it ran {}, which would lack the rights of its owner or group, since the \
+                 job has had a snapshot or a move; run that before or after the job",
+                program.display()
+            )),
             Call::Execute(command) => self.tell(Channel::Command, command),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
         }
@@ -195,6 +201,12 @@ impl Observer {
     }
 
     fn before_naming(&mut self, naming: &Naming) {
+        // The rank runs on after a snapshot or a move. Its node may next be paused until the job has ended,
+        // and only a recorder that has seen the journal knows what it means that it is gone.
+        if naming.path.parent().is_some_and(|parent| parent.ends_with(RELEASED)) {
+            self.with_recorder(Recorder::pause);
+            let _ = self.with_recorder(Recorder::check);
+        }
         // Nodes may share their temporary directories too.
         if !matches!(naming.intent, Intent::Look | Intent::List) {
             self.obey(self.with_recorder(Recorder::check));
@@ -202,14 +214,16 @@ impl Observer {
         match self.temporary.before(naming) {
             Ok(()) => {}
             Err(Objection::Irreversible(cause)) => self.tell(Channel::Irreversible, &cause),
-            Err(Objection::Stop(cause)) => {
-                self.tell(Channel::Error, &format!("causeway: a moved rank is stopped: {cause}\n"));
-                let pid = self.shared.pid.load(Ordering::Relaxed);
-                assert!(pid > 0, "a rank has run before it can have left anything behind");
-                crate::child::send_signal(pid as i32, libc::SIGKILL);
-                hold_caller()
-            }
+            Err(Objection::Stop(cause)) => self.stop(&format!("a moved rank is stopped: {cause}")),
         }
+    }
+
+    fn stop(&self, text: &str) -> ! {
+        self.tell(Channel::Error, &format!("causeway: {text}\n"));
+        let pid = self.shared.pid.load(Ordering::Relaxed);
+        assert!(pid > 0, "only a rank that has run is stopped");
+        crate::child::send_signal(pid as i32, libc::SIGKILL);
+        hold_caller()
     }
 
     fn tell(&self, channel: Channel, text: &str) {

@@ -14,6 +14,13 @@ pub use crate::verdict::{children, release};
 /// A static executable that reads an image from descriptor 3 and becomes that process.
 pub static RESTORER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/restorer"));
 
+/// The value of [`ROLLBACK_VARIABLE`], if the names of the files with these inode numbers have gone to copies.
+pub fn rollback_value(replaced: &[u64]) -> String {
+    let listed: String = replaced.iter().map(|&inode| format!("{:x},", inode as u32)).collect();
+    // The agent has checked all but the served files anyway.
+    if listed.len() < 500 { format!(",{listed}") } else { "*".into() }
+}
+
 /// Whether this node lets a process trace its threads, without which none can be stopped.
 pub fn allows_tracing() -> bool {
     crate::tracer::check().is_ok()

@@ -4,7 +4,9 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags};
+use rustix::fs::{
+    Access, AtFlags, CWD, FileType, Mode, OFlags, StatVfsMountFlags, Statx, StatxFlags,
+};
 use rustix::io::Errno;
 
 use crate::naming::Naming;
@@ -34,6 +36,8 @@ pub enum Call {
     Edit(Found, Edit),
     /// Runs this command line.
     Execute(String),
+    /// Runs this program, which the filter keeps from the rights of its owner or group.
+    Disarm(PathBuf),
     /// The watcher cannot tell, for this reason.
     Hidden(String),
 }
@@ -149,6 +153,29 @@ impl Found {
 
     pub fn is_own(&self) -> bool {
         self.stat.stx_uid == rustix::process::geteuid().as_raw()
+    }
+
+    /// Whether the user is sure to be refused its removal from this directory.
+    pub fn is_fixed_in(&self, directory: &Path) -> bool {
+        let is_guarded = |it: Self| it.stat.stx_mode & libc::S_ISVTX as u16 != 0 && !it.is_own();
+        let is_others = !self.is_own() && !rustix::process::geteuid().is_root();
+        is_unwritable(directory) || is_others && Self::at(directory.into()).is_ok_and(is_guarded)
+    }
+
+    /// Whether running it would give the user another's id.
+    pub fn grants_rights(&self) -> bool {
+        let has = |bits| u32::from(self.stat.stx_mode) & bits == bits;
+        let is_own_group = self.stat.stx_gid == rustix::process::getegid().as_raw();
+        let is_marked = has(libc::S_ISUID) && !self.is_own()
+            || has(libc::S_ISGID | libc::S_IXGRP) && !is_own_group;
+        // A mount from home ignores the marks, but home does not.
+        let is_ignored = || {
+            let flags = rustix::fs::statvfs(&self.path).map(|it| it.f_flag);
+            let is_served =
+                rustix::fs::statfs(&self.path).is_ok_and(|it| it.f_type == libc::FUSE_SUPER_MAGIC);
+            !is_served && flags.is_ok_and(|it| it.contains(StatVfsMountFlags::NOSUID))
+        };
+        self.kind() == FileType::RegularFile && is_marked && !is_ignored()
     }
 
     pub fn kind(&self) -> FileType {

@@ -325,5 +325,11 @@ fn execute(thread: Thread, program: PathBuf, arguments: u64) -> Calls {
         Some(thread.text(address).ok()?.to_string_lossy().into_owned())
     };
     let words: Vec<_> = (0..ARGUMENTS_SHOWN_MAX).map_while(argument).collect();
-    Ok(vec![Call::Look(program), Call::Execute(words.join(" "))])
+    let privileged = Found::at(program.clone()).ok().filter(Found::grants_rights);
+    let disarming = privileged.map(|file| Call::Disarm(file.name().unwrap_or(file.path)));
+    Ok([Call::Look(program)]
+        .into_iter()
+        .chain(disarming)
+        .chain([Call::Execute(words.join(" "))])
+        .collect())
 }

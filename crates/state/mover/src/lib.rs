@@ -38,7 +38,7 @@ pub use arrivals::Arrivals;
 pub use baggage::Baggage;
 pub use capture::Buffer;
 use causeway_checkpoint::carrier;
-pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children};
+pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children, rollback_value};
 pub use causeway_checkpoint::{Cpu, DIRECTORIES_VARIABLE, Survey, Usage};
 use causeway_program_store::Store;
 use causeway_wire::AttemptId;

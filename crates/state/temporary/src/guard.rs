@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use causeway_checkpoint::temporary::{
     ACCESS_LIST, ARRIVING, Deed, Entry, JournalRecord, RELEASED, UNKNOWN,
 };
-use causeway_watch::{Intent, Naming};
+use causeway_watch::{Found, Intent, Naming, is_unwritable};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Request;
@@ -130,6 +130,7 @@ impl Guard {
         let thread = call.thread;
         self.may_make_file = matches!(call.intent, Intent::MakeOrChange | Intent::Overwrite);
         match &call.intent {
+            _ if self.is_refused(&call.intent, &name) => {}
             Intent::Look | Intent::List => {}
             Intent::Change => self.before_change(&name),
             Intent::Make => self.before_making(thread, &name),
@@ -293,6 +294,19 @@ impl Guard {
             self.await_outcome(thread, name);
             self.note(name, self.making(), UNKNOWN);
         }
+    }
+
+    /// Whether a call is sure to fail, because the name is that of another user's temporary file.
+    fn is_refused(&self, intent: &Intent, name: &Path) -> bool {
+        let is_refused: fn(&Found) -> bool = match intent {
+            Intent::Look | Intent::List | Intent::Make | Intent::LinkAs(_) => return false,
+            Intent::Change | Intent::MakeOrChange | Intent::Overwrite => {
+                |file| is_unwritable(&file.path)
+            }
+            _ => |file| file.path.parent().is_some_and(|directory| file.is_fixed_in(directory)),
+        };
+        let file = self.is_temporary(name).then(|| Found::named(name.into()).ok()).flatten();
+        file.is_some_and(|file| !file.is_own() && is_refused(&file))
     }
 
     fn before_removal(&mut self, thread: u32, name: &Path) {

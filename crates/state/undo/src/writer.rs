@@ -60,13 +60,15 @@ impl Holding {
     fn of(name: &Path) -> Result<Self, Refusal> {
         let look = || {
             let Some(entry) = Entry::at(name)? else { return Ok(Self::Barred) };
-            if is_unwritable(disk::parent(&entry.path)) {
-                return Ok(Self::Barred);
-            }
+            let directory = disk::parent(&entry.path);
             io::Result::Ok(match Found::named(entry.path.clone()) {
-                Ok(found) if is_sticky(disk::parent(&entry.path), &found)? => Self::Barred,
+                Ok(found) if found.is_fixed_in(directory) => Self::Barred,
                 Ok(found) => Self::Something(entry, found.into()),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Self::Nothing,
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotFound && !is_unwritable(directory) =>
+                {
+                    Self::Nothing
+                }
                 Err(error) if is_dead_end(&error) => Self::Barred,
                 Err(error) => return Err(error),
             })
@@ -76,15 +78,6 @@ impl Holding {
             holding => holding.map_err(irreversible(name)),
         }
     }
-}
-
-/// Whether this directory lets only their owners remove its files, and the user is not that.
-fn is_sticky(directory: &Path, file: &Found) -> io::Result<bool> {
-    if file.is_own() || rustix::process::geteuid().is_root() {
-        return Ok(false);
-    }
-    let directory = Found::at(directory.into())?;
-    Ok(directory.stat.stx_mode & 0o1000 != 0 && !directory.is_own())
 }
 
 impl Writer {
@@ -149,7 +142,7 @@ impl Writer {
 
     fn record(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
         match call {
-            Call::Name(_) | Call::Look(_) | Call::Execute(_) => Ok(()),
+            Call::Name(_) | Call::Look(_) | Call::Execute(_) | Call::Disarm(_) => Ok(()),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),
             Call::Remove(name) => match Holding::of(name)? {

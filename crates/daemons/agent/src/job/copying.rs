@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use causeway_keeper::ToKeeper;
 use causeway_membership::CopyId;
-use causeway_mover::{Baggage, ROLLBACK_VARIABLE, Restorer, Source, Survey};
+use causeway_mover::{Baggage, ROLLBACK_VARIABLE, Restorer, Source, Survey, rollback_value};
 use causeway_program_store::Shown;
 use causeway_wire::local::{Question, ToRank};
 use causeway_wire::{AttemptId, DomainId, MemberId, NodeId, codec};
@@ -184,16 +184,18 @@ impl LocalJob {
         restorer: Restorer,
     ) -> io::Result<()> {
         let setting = self.setting().await.map_err(io::Error::other)?;
+        let is_rollback = taken_in != copy.made_by;
+        let rollback =
+            if is_rollback { Some(rollback_value(self.replaced_files().await?)) } else { None };
         if self.is_disowned() || self.processes.borrow().contains_key(&copy) {
             return Err(io::Error::other("it has arrived already, or is no longer wanted"));
         }
-        let is_rollback = taken_in != copy.made_by;
         let secret = rand::random();
         let tag = Tag { secret, stopped_for: Some(taken_in), restored: true, ..Tag::default() };
         let mut launch = self.bare_launch(setting, copy, &tag);
         self.processes.borrow_mut().insert(copy, Process::new(tag));
         (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
-        launch.environment.extend(is_rollback.then(|| (ROLLBACK_VARIABLE.into(), "1".into())));
+        launch.environment.extend(rollback.map(|value| (ROLLBACK_VARIABLE.into(), value.into())));
         self.start_keeper(copy, launch, Some(restorer.image), None);
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -10,8 +11,10 @@ use anyhow::Context as _;
 use causeway_embedded_library::Installed;
 use causeway_files::{Cargo, Landed, MountTable, Share};
 use causeway_wire::{DomainId, HostId, Lane};
+use serde::de::DeserializeOwned;
+use tokio::sync::OnceCell;
 
-use crate::console::{CONTEXT_SERVICE, Context, ProgramContext, TARGETS_SERVICE};
+use crate::console::{CONTEXT_SERVICE, Context, ProgramContext, REPLACED_SERVICE, TARGETS_SERVICE};
 use crate::job::LocalJob;
 use crate::job::surroundings::check_scratch_under_view;
 use crate::job::view::View;
@@ -29,6 +32,7 @@ pub struct Setting {
     pub view: Option<View>,
     /// Where each program's files are on this node, by their position in the context.
     landed: tokio::sync::Mutex<BTreeMap<usize, Shipment>>,
+    replaced: OnceCell<Vec<u64>>,
 }
 
 /// The files of one program that are not at home's paths here.
@@ -113,14 +117,39 @@ impl LocalJob {
         if in_home_domain || !shared.is_empty() {
             self.await_watchlist().await;
         }
-        Ok(Setting { context, library, served, mounted_by, view, landed: Default::default() })
+        Ok(Setting {
+            context,
+            library,
+            served,
+            mounted_by,
+            view,
+            landed: Default::default(),
+            replaced: OnceCell::new(),
+        })
+    }
+
+    /// The inode numbers of the files whose names rollbacks have given to copies. Ask only once this
+    /// timeline's files are in place.
+    pub async fn replaced_files(self: &Rc<Self>) -> io::Result<&[u64]> {
+        let setting = self.setting().await.map_err(io::Error::other)?;
+        let ask =
+            || self.with_console(async |console| self.ask_console(console, REPLACED_SERVICE).await);
+        setting.replaced.get_or_try_init(ask).await.map(Vec::as_slice)
+    }
+
+    async fn ask_console<T: DeserializeOwned>(
+        &self,
+        console: HostId,
+        service: &str,
+    ) -> io::Result<T> {
+        let (mut reader, mut writer) =
+            self.node.mesh.connect(console, service, Lane::Control).messages();
+        writer.send(&()).await?;
+        reader.expect().await
     }
 
     async fn sees_link_targets(&self, console: HostId) -> anyhow::Result<bool> {
-        let (mut reader, mut writer) =
-            self.node.mesh.connect(console, TARGETS_SERVICE, Lane::Control).messages();
-        writer.send(&()).await?;
-        let targets: Vec<OsString> = reader.expect().await?;
+        let targets: Vec<OsString> = self.ask_console(console, TARGETS_SERVICE).await?;
         Ok(targets.iter().all(|target| Path::new(target).exists()))
     }
 
