@@ -1,6 +1,6 @@
 # A snapshot is refused for a descriptor that `MPI_File_open` itself holds for a moment
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/snapshot-is-refused-for-a-file-that-mpi-file-open-itself-reads`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,5 @@
 - The tester's cause: crates/library/mpi/src/file/descriptor.rs:264 (read). `is_served_device` reads /proc/self/mountinfo at each open, and again for each file in each epoch, so also just when the snapshot after a resize comes. Nothing holds off a stop meanwhile. mpi/src/elastic/source.rs:36 and cores/src/team.rs:127 also read /proc, and were not checked.
 - The tester's idea for a fix: ask the descriptor with the ioctl that checkpoint's `is_served` uses, or block the stop while the file is open.
 - Found by: the clients tester (a model)
+
+The survey already tried again for such an obstacle, and the stop did not. A rank that finds, as it stops, a descriptor that cannot move or a listing under way now lets its threads run for a millisecond, and stops again, up to 20 times. That covers the library's other looks at /proc, and glibc's and the program's own.

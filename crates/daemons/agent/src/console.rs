@@ -63,6 +63,8 @@ pub enum ToConsole {
     Pid(CopyId, u32),
     /// Ranks that are tied to each other wait to be put on one node.
     Parted,
+    /// A rank cannot be restored until the user has ended this cause.
+    RollbackWaits(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 use rustix::net::Shutdown;
 
 use crate::attributes::Attributes;
-use crate::descriptors::Descriptors;
+use crate::descriptors::{self, Descriptors};
 use crate::directory::Directory;
 use crate::identity::Identities;
 use crate::inventory::Inventory;
@@ -27,7 +27,7 @@ use crate::usage::{Account, Spent};
 use crate::views::Views;
 use crate::{birth, clock, dump, handlers, mappings, survey, thread, vectors, verdict};
 
-/// How often, and how far apart, a thread is given the chance to return from a signal handler.
+/// How often, and how far apart, a thread is given the chance to return from a signal handler or close a file.
 const STOPS_MAX: u32 = 20;
 const STOP_PAUSE: Duration = Duration::from_millis(1);
 
@@ -117,7 +117,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let purpose =
         if asked == [Purpose::Snapshot as u8] { Purpose::Snapshot } else { Purpose::Move };
     let vdso = mappings::vdso()?;
-    let (parking, in_handler) = stop_outside_handlers(vdso.code)?;
+    let (parking, in_handler) = stop_at_a_good_moment(vdso.code, stream.as_raw_fd())?;
 
     survey::check_process()?;
     mappings::each(|region| region.classify().map(drop))?;
@@ -195,13 +195,14 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     written.map(|()| handoff)
 }
 
-/// Stops every thread, and says whether one would not leave a signal handler.
-fn stop_outside_handlers(vdso: Span) -> Result<(Parking, bool), Failure> {
+/// Stops every thread, and says whether one would not leave a signal handler. Libraries read /proc and list
+/// directories now and then, which is an obstacle for a moment only.
+fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, bool), Failure> {
     let mut tries = 1;
     loop {
         let parking = Parking::stop_all(vdso)?;
         let in_handler = handlers::any_is_running(parking.threads())?;
-        if !in_handler || tries == STOPS_MAX {
+        if tries == STOPS_MAX || !in_handler && descriptors::check(stream).is_ok() {
             return Ok((parking, in_handler));
         }
         drop(parking);
@@ -248,6 +249,7 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
         .actions
         .restore()
         .and_then(|()| carried.restore_files(handoff))
+        .and_then(|()| carried.descriptors.locks.claim(stream))
         .and_then(|()| carried.timers.restore(new_id))
         .and_then(|()| parking.queue_signals())
         .and_then(|()| sys::send(stream, &[image::READY]).or_cannot("reach the agent"));

@@ -49,6 +49,7 @@ mod views;
 pub use birth::{NEW_IDS_VARIABLE, Needs, REAL_NODES_VARIABLE, note_own_filter, streams_variable};
 pub use clock::{now, with_raw_offset};
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
+pub use descriptors::WAITING;
 pub use freeze::{Outcome, freeze};
 pub use identity::{DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, Translation};
 pub use inventory::{Files, MappedFile, OpenFile, Usage};

@@ -167,7 +167,13 @@ impl Mover {
     }
 
     /// Starts a new copy from an image that is here. It waits to be released with the image's attempt.
-    pub async fn restore_image(&self, target: &impl Target, image: Passage) -> Result<(), Refusal> {
+    /// `report_wait` hears of anything in its way that only the user can end.
+    pub async fn restore_image(
+        &self,
+        target: &impl Target,
+        image: Passage,
+        report_wait: impl Fn(String),
+    ) -> Result<(), Refusal> {
         let (Label { mut manifest, note, .. }, file) = self.0.archive.open(image)?;
         manifest.accept_copies(&target.replaced_files().await?);
         let checked = self.check(target, image, manifest).await?;
@@ -176,7 +182,8 @@ impl Mover {
             self.blocking(move |_| transfer::unpack_stored(file, &mut socket)).await?;
             Ok(((), note))
         };
-        self.run_restorer(target, image, self.restorer_arguments(checked)?, deliver).await
+        self.run_restorer(target, image, self.restorer_arguments(checked)?, deliver, report_wait)
+            .await
     }
 }
 

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_checkpoint::WAITING;
 use causeway_checkpoint::carrier::{self, PAGE, READY};
 use causeway_program_store::SHIPPED_BYTES_MAX;
 use causeway_wire::MemberId;
@@ -176,7 +177,7 @@ impl Mover {
                 transfer::receive(stream, pool, Inspector::new(socket), u64::MAX).await?;
             Ok((inspector, protocol::read(stream).await?))
         };
-        let inspector = self.run_restorer(target, passage, arguments, deliver).await?;
+        let inspector = self.run_restorer(target, passage, arguments, deliver, drop).await?;
         self.blocking(move |_| locks::check_waiters(&locked, 1)).await.map(|()| inspector)
     }
 
@@ -201,6 +202,7 @@ impl Mover {
         passage: Passage,
         arguments: Vec<OsString>,
         deliver: impl AsyncFnOnce(UnixStream) -> io::Result<(T, Vec<u8>)>,
+        report_wait: impl Fn(String),
     ) -> Result<T, Refusal> {
         let (socket, theirs) = ImageSocket::pair()?;
         let restorer =
@@ -217,7 +219,18 @@ impl Mover {
             Err(error) => Err(error),
         };
         let _ = socket.0.shutdown(Shutdown::Write);
-        let answer = socket.read_up_to(REASON_BYTES_MAX).await?;
+        let mut answer = socket.read_up_to(1).await?;
+        while answer == [WAITING] {
+            let mut cause = Vec::new();
+            while cause.len() < REASON_BYTES_MAX as usize
+                && let [byte @ 1..=u8::MAX] = socket.read_up_to(1).await?[..]
+            {
+                cause.push(byte);
+            }
+            report_wait(Refusal::new(String::from_utf8_lossy(&cause)).0);
+            answer = socket.read_up_to(1).await?;
+        }
+        answer.extend(socket.read_up_to(REASON_BYTES_MAX).await?);
         let restorer_left = |error: &io::Error| {
             matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset)
         };

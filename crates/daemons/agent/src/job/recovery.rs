@@ -15,6 +15,7 @@ use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target}
 use causeway_program_store::Shown;
 use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
 
+use crate::console::ToConsole;
 use crate::job::LocalJob;
 use crate::job::copying::{Note, Original, tie};
 use crate::node::images::passage;
@@ -229,8 +230,10 @@ impl LocalJob {
             let job = &target.job;
             let restored = async {
                 job.node.complete_image(job.id, image).await?;
-                let restored = job.node.mover.restore_image(&target, passage(job.id, image)).await;
-                restored.map_err(|cause| cause.0)
+                let report = |cause| job.tell_console(ToConsole::RollbackWaits(cause));
+                let restored =
+                    job.node.mover.restore_image(&target, passage(job.id, image), report);
+                restored.await.map_err(|cause| cause.0)
             };
             let progress = restored.await.map_or_else(Progress::Failed, |()| Progress::Done);
             job.recovery.restores.borrow_mut().insert(copy.member, progress);

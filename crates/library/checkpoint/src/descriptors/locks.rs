@@ -24,10 +24,15 @@ const LIST_LOCKS: usize = 0x9000_4301;
 
 const HDF5_SIGNATURE: [u8; 8] = *b"\x89HDF\r\n\x1a\n";
 
+/// From a new copy to its agent, before it is ready: it waits for something that only the user can end. The
+/// cause and a zero follow.
+pub const WAITING: u8 = 1;
+
 /// Nothing tells when a lock that is merely watched has gone.
 const WATCH_PAUSE: Duration = Duration::from_millis(2);
 /// The other copy is killed at the verdict, unless its node is cut off.
 const WATCH_PATIENCE: Duration = Duration::from_secs(5);
+const SILENT_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A lock that was taken with `flock`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -159,6 +164,26 @@ impl Held {
         (libc::SYS_flock, [self.number as usize, self.lock.operation() | flags as usize, 0])
     }
 
+    /// In a rollback the lock is not an old copy's, but for a moment. A viewer may have the file, which the job had
+    /// closed since the snapshot, and only the user can end that.
+    fn await_release(&self, stream: RawFd) -> Result<(), Errno> {
+        let try_with = |flags| {
+            on_each([self].into_iter(), |held| held.flock(flags));
+            self.syscall.finish().map(drop)
+        };
+        let deadline = clock::now() + SILENT_WAIT_MAX;
+        while clock::now() < deadline {
+            match try_with(libc::LOCK_NB) {
+                Err(Errno(libc::EWOULDBLOCK)) => std::thread::sleep(SILENT_WAIT_MAX / 20),
+                taken => return taken,
+            }
+        }
+        let cause = failure!("another process has locked {}, and must close it", self.path());
+        sys::send(stream, &[WAITING])?;
+        sys::send(stream, cause.as_c_str().to_bytes_with_nul())?;
+        try_with(0)
+    }
+
     fn stat(&self) -> (i64, [usize; 3]) {
         (libc::SYS_fstat, [self.number as usize, self.status.as_ptr() as usize, 0])
     }
@@ -215,8 +240,8 @@ impl Locks {
         self.outlive(Owner::Old, Owner::New);
     }
 
-    /// In the new copy, before the verdict.
-    pub fn claim(&self) -> Result<(), Failure> {
+    /// In the new copy, before the verdict. It may tell its agent, on `stream`, what it waits for.
+    pub fn claim(&self, stream: RawFd) -> Result<(), Failure> {
         self.on_markers(Owner::New, libc::F_OFD_SETLK, libc::F_RDLCK);
         on_each(self.exclusive(), Held::stat);
         for held in self.exclusive() {
@@ -226,6 +251,9 @@ impl Locks {
         on_each(self.held.iter(), |held| held.flock(libc::LOCK_NB));
         for held in self.held.iter() {
             let claimed = match held.syscall.finish() {
+                Err(Errno(libc::EWOULDBLOCK)) if self.markers.is_none() => {
+                    held.await_release(stream)
+                }
                 Err(Errno(libc::EWOULDBLOCK)) if held.lock == Lock::Exclusive => {
                     let (call, arguments) = held.flock(0);
                     // SAFETY: the call takes no pointer, and the list stays until `take_over`.

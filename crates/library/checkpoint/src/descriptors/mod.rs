@@ -11,9 +11,9 @@ use std::os::fd::{BorrowedFd, RawFd};
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
-pub use self::locks::{Lock, check_mapped_locks};
+pub use self::locks::{Lock, WAITING, check_mapped_locks};
 pub use self::reopening::{reopen, write_all};
-pub use self::saved::Descriptors;
+pub use self::saved::{Descriptors, check};
 use crate::birth::{self, Inode};
 use crate::inventory::{Inventory, Usage};
 use crate::list::List;

@@ -365,7 +365,7 @@ impl Descriptors {
                 })?;
             }
         }
-        self.locks.claim()
+        Ok(())
     }
 
     /// The name may have gone to another file since the stop. Devices differ between nodes, and the
@@ -459,6 +459,15 @@ impl Descriptors {
             }
         }
     }
+}
+
+/// Says why one of the descriptors, but for the image's `stream`, cannot move as it is now.
+pub fn check(stream: RawFd) -> Result<(), Failure> {
+    let all = super::list(&[stream])?;
+    all.iter().try_for_each(|descriptor| {
+        let Some(path) = descriptor.path() else { return Ok(()) };
+        descriptor.classify(&path, &all).and_then(|_| Position::of(descriptor, &path)).map(drop)
+    })
 }
 
 impl Position {

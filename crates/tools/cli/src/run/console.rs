@@ -204,6 +204,9 @@ impl Console {
                     }
                     ToConsole::InputWanted(copy, _) | ToConsole::Pid(copy, _) if !self.book.hears(copy) => {}
                     ToConsole::Parted => self.parted.notify_one(),
+                    ToConsole::RollbackWaits(cause) => {
+                        self.book.say(format!("the rollback waits: {}", cause.replace(char::is_control, "?")));
+                    }
                     ToConsole::Pid(copy, pid) => self.pids.note(copy.member, pid),
                     ToConsole::InputWanted(copy, offset) => {
                         while feeding.try_join_next().is_some() {}
